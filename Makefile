@@ -1,0 +1,30 @@
+PYTHON ?= python3
+BIN := .venv/bin
+EXTRAS := dev
+# Every test starts several worker processes of its own.
+JOBS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n < 24 ? n / 2 : 12 )))
+
+.PHONY: setup demo lint test rules
+
+setup: .venv/.installed
+
+.venv/.installed: pyproject.toml constraints.txt
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --constraint constraints.txt --editable ".[$(EXTRAS)]"
+	touch $@
+
+demo: setup
+	$(BIN)/python benchmarks/demo.py
+
+lint: setup
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/lint-imports --no-logo
+
+test: lint
+	$(BIN)/pytest -q -n $(JOBS)
+
+# The rule checker's long form.
+rules: setup
+	$(BIN)/pytest -q -n $(JOBS) --thorough --timeout 3600 tests/rules

@@ -1,0 +1,243 @@
+"""The array type. Its methods are thin: the work is in the namespace's functions."""
+
+from __future__ import annotations
+
+import functools
+import importlib
+import operator
+from collections.abc import Callable, Iterator, Sequence
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from skerry.api.calls import operation
+from skerry.api.handle import Handle
+from skerry.driver import transfers
+from skerry.driver.mesh import Mesh
+from skerry.errors import PlanError
+from skerry.layout import Placement
+from skerry.units import MiB, format_bytes
+
+_IMPLICIT_READ = 64 * MiB
+
+
+@functools.cache
+def _find(name: str) -> Callable[..., Any]:
+    """A function of the namespace, which imports this module and so cannot be imported by it."""
+    section, _, name = f"skerry.api.{name}".rpartition(".")
+    function: Callable[..., Any] = getattr(importlib.import_module(section), name)
+    return function
+
+
+def _method(name: str) -> Callable[..., Array]:
+    def method(self: Array, *args: Any, **kwargs: Any) -> Array:
+        result: Array = _find(name)(self, *args, **kwargs)
+        return result
+
+    method.__name__, method.__doc__ = name, f"The same as `sk.{name}(self, ...)`."
+    return method
+
+
+_Operator = Callable[["Array", Any], "Array"]
+
+
+def _operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
+    """The forward, reflected and in-place forms of one operator."""
+
+    def apply(a: Any, b: Any) -> Any:
+        return _find(name)(a, b) if _is_operand(a) and _is_operand(b) else NotImplemented
+
+    @operation
+    def in_place(self: Array, other: Any) -> Any:
+        result = apply(self, other)
+        return result if result is NotImplemented else _find("indexing.write_result")(self, result)
+
+    return apply, lambda self, other: apply(other, self), in_place
+
+
+def _is_operand(x: object) -> bool:
+    return isinstance(x, (Handle, float, int, complex, np.generic, np.ndarray, list, tuple))
+
+
+class Array(Handle):
+    """An array that lies on a mesh. Its shape, dtype and placements are known at once; its
+    elements are computed in the background, and waited for only when they are read."""
+
+    __slots__ = ()
+    __hash__ = None  # type: ignore[assignment]
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self._spec.layout.shape
+
+    @property
+    def dtype(self) -> np.dtype:
+        return self._spec.dtype
+
+    @property
+    def ndim(self) -> int:
+        return len(self.shape)
+
+    @property
+    def size(self) -> int:
+        return self._spec.layout.size
+
+    @property
+    def itemsize(self) -> int:
+        return self.dtype.itemsize
+
+    @property
+    def nbytes(self) -> int:
+        return self._spec.nbytes
+
+    @property
+    def mesh(self) -> Mesh:
+        mesh: Mesh = self._program.owner
+        return mesh
+
+    device = mesh
+
+    @property
+    def placements(self) -> tuple[Placement, ...]:
+        """One for each mesh axis."""
+        return self._spec.layout.placements if self._value else self._refreshed_placements()
+
+    @operation
+    def _refreshed_placements(self) -> tuple[Placement, ...]:
+        return self._get().layout.placements
+
+    def redistribute(self, placements: Sequence[Placement], *, donate: bool = False) -> Array:
+        """The same elements, evenly cut, under `placements`. `donate=True` gives this one up."""
+        result: Array = _find("placing.redistribute")(self, placements, donate)
+        return result
+
+    @operation
+    def to_numpy(self) -> np.ndarray:
+        """Wait for the elements and read them. Refuses what the driver cannot hold."""
+        return transfers.download(self._get())
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:
+        if copy is False:
+            raise ValueError("an array on a mesh cannot become a NumPy array without a copy")
+        if self.nbytes > _IMPLICIT_READ:
+            raise PlanError(
+                f"something tried to turn an array of {format_bytes(self.nbytes)} into a NumPy "
+                f"array, and the limit for that is {format_bytes(_IMPLICIT_READ)}. Use the sk "
+                f"function instead, or call to_numpy() to gather it on purpose"
+            )
+        return np.asarray(self.to_numpy(), dtype)
+
+    def __array_namespace__(self, *, api_version: str | None = None) -> ModuleType:
+        if api_version not in (None, "2021.12", "2022.12", "2023.12", "2024.12"):
+            raise ValueError(f"version {api_version!r} of the Array API standard is not supported")
+        return importlib.import_module("skerry")
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **kwargs: Any) -> Any:
+        if not all(map(_is_operand, inputs)):
+            return NotImplemented
+        return _find("protocols.array_ufunc")(ufunc, method, inputs, kwargs)
+
+    def item(self) -> Any:
+        if self.size != 1:
+            raise ValueError("can only convert an array of size 1 to a Python scalar")
+        return self.to_numpy().item()
+
+    def _scalar(self) -> np.ndarray:
+        if self.ndim:
+            raise TypeError("only 0-dimensional arrays can be converted to Python scalars")
+        return self.to_numpy()
+
+    def __bool__(self) -> bool:
+        if self.size != 1:
+            raise ValueError(
+                f"the truth value of {self.size} elements is ambiguous; use any() or all()"
+            )
+        return bool(self.item())
+
+    def __int__(self) -> int:
+        return int(self._scalar())
+
+    def __float__(self) -> float:
+        return float(self._scalar())
+
+    def __complex__(self) -> complex:
+        return complex(self._scalar())
+
+    def __index__(self) -> int:
+        if self.dtype.kind not in "iu":
+            raise TypeError("only integer scalar arrays can be converted to a scalar index")
+        return operator.index(self._scalar())
+
+    def __format__(self, spec: str) -> str:
+        return format(self._scalar(), spec) if spec else repr(self)
+
+    def __repr__(self) -> str:
+        return f"Array({self._spec})"
+
+    def __len__(self) -> int:
+        if not self.ndim:
+            raise TypeError("len() of unsized object")
+        return self.shape[0]
+
+    def __iter__(self) -> Iterator[Array]:
+        return map(self.__getitem__, range(len(self)))
+
+    def __getitem__(self, key: Any) -> Array:
+        result: Array = _find("indexing.get_item")(self, key)
+        return result
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        _find("indexing.set_item")(self, key, value)
+
+    def __copy__(self) -> Array:
+        return self.copy()
+
+    def __deepcopy__(self, _: object) -> Array:
+        return self.copy()
+
+    def __reduce__(self) -> Any:
+        raise TypeError("an array on a mesh cannot be pickled; use sk.save, or to_numpy()")
+
+    def reshape(self, *shape: Any, copy: bool | None = None) -> Array:
+        result: Array = _find("reshape")(self, shape[0] if len(shape) == 1 else shape, copy=copy)
+        return result
+
+    def transpose(self, *axes: Any) -> Array:
+        result: Array = _find("transpose")(self, (axes[0] if len(axes) == 1 else axes) or None)
+        return result
+
+    T = property(_method("transpose"))
+    mT = property(_method("matrix_transpose"))
+    real = property(_method("real"))
+    imag = property(_method("imag"))
+
+    all, any, sum, prod, min, max = map(_method, ("all", "any", "sum", "prod", "min", "max"))
+    mean, var, std, argmin, argmax = map(_method, ("mean", "var", "std", "argmin", "argmax"))
+    cumsum, cumprod, clip, round, conj = map(
+        _method, ("cumsum", "cumprod", "clip", "round", "conj")
+    )
+    astype, copy, squeeze, ravel = map(_method, ("astype", "copy", "squeeze", "ravel"))
+
+    __neg__, __pos__ = _method("negative"), _method("positive")
+    __abs__, __invert__ = _method("abs"), _method("bitwise_invert")
+    __add__, __radd__, __iadd__ = _operators("add")
+    __sub__, __rsub__, __isub__ = _operators("subtract")
+    __mul__, __rmul__, __imul__ = _operators("multiply")
+    __truediv__, __rtruediv__, __itruediv__ = _operators("divide")
+    __floordiv__, __rfloordiv__, __ifloordiv__ = _operators("floor_divide")
+    __mod__, __rmod__, __imod__ = _operators("remainder")
+    __divmod__, __rdivmod__, _ = _operators("divmod")
+    __pow__, __rpow__, __ipow__ = _operators("elementwise.power_operator")
+    __matmul__, __rmatmul__, __imatmul__ = _operators("matmul")
+    __and__, __rand__, __iand__ = _operators("bitwise_and")
+    __or__, __ror__, __ior__ = _operators("bitwise_or")
+    __xor__, __rxor__, __ixor__ = _operators("bitwise_xor")
+    __lshift__, __rlshift__, __ilshift__ = _operators("bitwise_left_shift")
+    __rshift__, __rrshift__, __irshift__ = _operators("bitwise_right_shift")
+    __lt__, __gt__, _ = _operators("less")
+    __le__, __ge__, _ = _operators("less_equal")
+    __eq__ = _operators("equal")[0]  # type: ignore[assignment]
+    __ne__ = _operators("not_equal")[0]  # type: ignore[assignment]
+    del _

@@ -1,0 +1,119 @@
+"""The boundary that every public function crosses, once, however many others it is built from."""
+
+import functools
+import sys
+import threading
+from collections.abc import Callable, Iterable
+from typing import Any, ParamSpec, TypeVar
+
+import numpy as np
+
+from skerry.api.handle import Handle
+from skerry.driver import sites, transfers
+from skerry.driver.mesh import Mesh, default_mesh
+from skerry.driver.program import Program
+from skerry.driver.value import Value
+from skerry.layout.defaults import default_layout
+
+_P = ParamSpec("_P")
+_R = TypeVar("_R")
+
+SCALARS = (bool, int, float, complex, np.generic)
+
+
+class _Running(threading.local):
+    program: Program | None = None
+
+
+_running = _Running()
+
+
+def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
+    """Make `function` one operation: it has the user's line, and if it raises it never runs.
+
+    Within it, elementwise results stay lazy, so building it from others costs no extra memory.
+    """
+
+    @functools.wraps(function)
+    def bracketed(*args: _P.args, **kwargs: _P.kwargs) -> _R:
+        if _running.program is not None:
+            return function(*args, **kwargs)
+        program = _find_program(args) or _find_program(kwargs.values()) or default_mesh()._program
+        with program.lock:
+            program.begin(sites.site_of(sys._getframe(1)))
+            try:
+                _running.program, program.depth = program, 1
+                result = function(*args, **kwargs)
+                _settle(program, result)
+                return result
+            except BaseException as error:
+                program.abandon()
+                _forget_locals(error)
+                raise
+            finally:
+                _running.program, program.depth = None, 0
+
+    return bracketed
+
+
+def running() -> Program:
+    """The program that the current operation belongs to."""
+    assert _running.program is not None, "only inside an @operation"
+    return _running.program
+
+
+def value_of(x: Any) -> Value:
+    """The value of one of our arrays, or of anything that NumPy can make an array from."""
+    if isinstance(x, Handle):
+        return x._value or x._get()
+    program, data = running(), np.asarray(x)
+    layout = default_layout(program.mesh, data.shape, data.itemsize, program.policy.shard_above)
+    return transfers.upload(program, data, layout)
+
+
+def operands_of(operands: Iterable[Any]) -> list[Any]:
+    """Values and scalars, with at least one value. Python's scalars stay weak, as in NumPy."""
+    found, arrays = [], 0
+    for x in operands:
+        if isinstance(x, np.ndarray) and not x.ndim:
+            x = x[()]
+        if not isinstance(x, SCALARS):
+            x, arrays = value_of(x), arrays + 1
+        found.append(x)
+    return found if arrays else [value_of(found[0]), *found[1:]]
+
+
+def exports(namespace: dict[str, Any]) -> list[str]:
+    """A section's `__all__`: the public functions that it defines."""
+    return [
+        name
+        for name, x in namespace.items()
+        if name[0] != "_" and getattr(x, "__module__", None) == namespace["__name__"]
+    ]
+
+
+def _find_program(arguments: Iterable[Any]) -> Program | None:
+    for argument in arguments:
+        if isinstance(argument, (Handle, Mesh)):
+            return argument._program
+        if isinstance(argument, (list, tuple)) and (found := _find_program(argument[:4096])):
+            return found
+        if isinstance(argument, dict) and (found := _find_program(argument.values())):
+            return found
+    return None
+
+
+def _settle(program: Program, result: Any) -> None:
+    if isinstance(result, Handle):
+        if result._value is not None and result._value.lazy:
+            program.settle(result._value)
+    elif isinstance(result, (list, tuple, dict)):
+        for item in result.values() if isinstance(result, dict) else result:
+            _settle(program, item)
+
+
+def _forget_locals(error: BaseException) -> None:
+    """A notebook keeps the last traceback, whose frames would keep half-made values alive."""
+    trace = error.__traceback__
+    while trace is not None and (trace := trace.tb_next):
+        trace.tb_frame.clear()

@@ -1,0 +1,275 @@
+"""New arrays. Each takes `placements=`, and `device=` for a mesh that is not the default."""
+
+import math
+import operator
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from skerry.api.array import Array
+from skerry.api.calls import exports, operation, running, value_of
+from skerry.api.elementwise import where
+from skerry.api.manipulation import broadcast_to, stack
+from skerry.api.placing import Placements, layout_for
+from skerry.driver import operations, transfers
+from skerry.driver.mesh import Mesh
+from skerry.kernels import generators
+from skerry.kernels.elementwise import Cast
+from skerry.layout import Layout, Spec
+from skerry.layout.defaults import scattered
+from skerry.plan.movement import redistribution
+
+Shape = int | Sequence[int]
+_DType = DTypeLike | None
+_Device = Mesh | None
+
+
+@operation
+def asarray(
+    obj: Any,
+    /,
+    dtype: _DType = None,
+    *,
+    device: _Device = None,
+    copy: bool | None = None,
+    placements: Placements = None,
+) -> Array:
+    """Put data on the mesh. It is copied there, so later changes to `obj` do not show."""
+    _check_device(device)
+    if isinstance(obj, (list, tuple)) and _holds_arrays(obj):
+        obj = stack([asarray(item) for item in obj])
+    if not isinstance(obj, Array):
+        if copy is False:
+            raise ValueError("data cannot be put on a mesh without a copy; leave out copy=False")
+        if np.ma.is_masked(obj):
+            raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
+        data = np.asarray(obj, dtype)
+        layout = layout_for(data.shape, operations.checked_dtype(data.dtype), placements)
+        return Array(transfers.upload(running(), data, layout))
+    found = astype(obj, obj.dtype if dtype is None else dtype, copy=bool(copy))
+    if placements is not None and found.placements != tuple(placements):
+        found = found.redistribute(placements)
+    if copy is False and found is not obj:
+        raise ValueError("a new dtype or new placements need a copy; leave out copy=False")
+    return found
+
+
+@operation
+def astype(x: Array, dtype: DTypeLike, /, *, copy: bool = True, device: _Device = None) -> Array:
+    _check_device(device)
+    value, dtype = value_of(x), operations.checked_dtype(np.dtype(dtype))
+    if dtype == value.dtype and not copy:
+        return x if isinstance(x, Array) else Array(value)
+    np.empty(0, value.dtype).astype(dtype)  # for NumPy's warning, if an imaginary part is lost
+    # Values never change, so a copy can share one, unless that would keep a larger one alive.
+    same = dtype == value.dtype and value.dense
+    return Array(value if same else operations.elementwise(Cast(dtype), [value]))
+
+
+@operation
+def copy(x: Array, /) -> Array:
+    value = value_of(x)
+    if value.permuted or not value.dense:
+        value = operations.elementwise(Cast(value.dtype), [value])
+        value.permuted = False
+    return Array(value)
+
+
+@operation
+def full(
+    shape: Shape,
+    fill_value: Any,
+    dtype: _DType = None,
+    *,
+    device: _Device = None,
+    placements: Placements = None,
+) -> Array:
+    shape = _shape(shape)
+    if isinstance(fill_value, Array) or np.ndim(fill_value):
+        filled = copy(broadcast_to(asarray(fill_value, dtype), shape))
+        return asarray(filled, device=device, placements=placements)
+    fill = np.full((), fill_value, dtype)
+    return _generated(shape, fill.dtype, device, placements, generators.constant, fill)
+
+
+@operation
+def full_like(
+    x: Array,
+    /,
+    fill_value: Any,
+    dtype: _DType = None,
+    *,
+    device: _Device = None,
+    placements: Placements = None,
+) -> Array:
+    """By default the result lies where `x` does, so that the two combine without moving."""
+    like = x if isinstance(x, Array) else np.asarray(x)
+    dtype = like.dtype if dtype is None else dtype
+    if placements is not None or not isinstance(x, Array) or not np.isscalar(fill_value):
+        return full(like.shape, fill_value, dtype, device=device, placements=placements)
+    _check_device(device)
+    fill, value = np.full((), fill_value, dtype), x._get()
+    spec = Spec(value.layout.with_partial(()), operations.checked_dtype(fill.dtype))
+    result = operations.generate(running(), spec, generators.constant, fill)
+    result.permuted = value.permuted
+    return Array(result)
+
+
+def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[..., Array]]:
+    def new(
+        shape: Shape, dtype: _DType = None, *, device: _Device = None, placements: Placements = None
+    ) -> Array:
+        return full(shape, fill, np.dtype(dtype), device=device, placements=placements)
+
+    def like(
+        x: Array, /, dtype: _DType = None, *, device: _Device = None, placements: Placements = None
+    ) -> Array:
+        return full_like(x, fill, dtype, device=device, placements=placements)
+
+    new.__name__ = new.__qualname__ = name
+    like.__name__ = like.__qualname__ = f"{name}_like"
+    return new, like
+
+
+zeros, zeros_like = _filled_with("zeros", 0)
+ones, ones_like = _filled_with("ones", 1)
+empty, empty_like = _filled_with("empty", 0)  # leftover memory would not be repeatable
+
+
+@operation
+def arange(
+    start: float,
+    /,
+    stop: float | None = None,
+    step: float = 1,
+    dtype: _DType = None,
+    *,
+    device: _Device = None,
+    placements: Placements = None,
+) -> Array:
+    start, stop = (0, start) if stop is None else (start, stop)
+    start, stop, step = (
+        x.to_numpy()[()] if isinstance(x, Array) else x for x in (start, stop, step)
+    )
+    dtype = (
+        np.result_type(np.intp, *map(np.asarray, (start, stop, step))) if dtype is None else dtype
+    )
+    length = max(0, math.ceil((stop - start) / step))
+    if np.dtype(dtype).kind == "b" and length > 2:
+        raise TypeError(
+            "arange() is only supported for booleans when the result has at most length 2"
+        )
+    head = np.array([start, start + step][:length], dtype)
+    return _generated((length,), head.dtype, device, placements, generators.progression, head)
+
+
+@operation
+def linspace(
+    start: complex,
+    stop: complex,
+    /,
+    num: int = 50,
+    *,
+    dtype: _DType = None,
+    device: _Device = None,
+    endpoint: bool = True,
+    placements: Placements = None,
+) -> Array:
+    ends = np.array([start, stop], np.linspace(start, stop, 0).dtype)
+    dtype, shape = np.dtype(ends.dtype if dtype is None else dtype), _shape(num)
+    arguments = ends, shape[0], endpoint, dtype.kind in "iu"
+    return _generated(shape, dtype, device, placements, generators.evenly_spaced, *arguments)
+
+
+@operation
+def eye(
+    n_rows: int,
+    n_cols: int | None = None,
+    /,
+    k: int = 0,
+    dtype: _DType = None,
+    *,
+    device: _Device = None,
+    placements: Placements = None,
+) -> Array:
+    shape = _shape((n_rows, n_rows if n_cols is None else n_cols))
+    return _generated(shape, np.dtype(dtype), device, placements, generators.band, k, k)
+
+
+@operation
+def tril(x: Array, /, k: int = 0) -> Array:
+    return _banded(asarray(x), -math.inf, k)
+
+
+@operation
+def triu(x: Array, /, k: int = 0) -> Array:
+    return _banded(asarray(x), k, math.inf)
+
+
+@operation
+def meshgrid(*arrays: Array, indexing: str = "xy") -> tuple[Array, ...]:
+    if indexing not in ("xy", "ij"):
+        raise ValueError("Valid values for `indexing` are 'xy' and 'ij'.")
+    lines, places = [asarray(x) for x in arrays], list(range(len(arrays)))
+    if indexing == "xy":
+        places[:2] = places[1::-1]
+    shape = tuple(lines[d].size for d in places)
+    return tuple(
+        copy(
+            broadcast_to(
+                line.reshape([line.size if d == own else 1 for d in range(len(shape))]), shape
+            )
+        )
+        for line, own in zip(lines, places, strict=True)
+    )
+
+
+def _banded(x: Array, low: float, high: float) -> Array:
+    value = operations.resolve(value_of(x if x.ndim != 1 else broadcast_to(x, x.shape * 2)))
+    if not value.shape:
+        raise TypeError("a triangle needs an array of at least one dimension")
+    mask = operations.generate(
+        running(), Spec(value.layout, np.dtype(bool)), generators.band, low, high
+    )
+    return where(Array(mask), Array(value), np.zeros((), x.dtype))
+
+
+def _generated(
+    shape: tuple[int, ...],
+    dtype: np.dtype,
+    device: _Device,
+    placements: Placements,
+    function: Callable[..., Any],
+    *arguments: Any,
+) -> Array:
+    _check_device(device)
+    layout = layout_for(shape, operations.checked_dtype(dtype), placements)
+    first: Layout = scattered(layout, layout.partial)
+    value = operations.generate(running(), Spec(first, dtype), function, *arguments)
+    return Array(operations.follow(redistribution, value, layout))
+
+
+def _shape(shape: Shape) -> tuple[int, ...]:
+    found = tuple(map(operator.index, shape if np.iterable(shape) else (shape,)))
+    if min(found, default=0) < 0:
+        raise ValueError(f"negative dimensions are not allowed; got {found}")
+    return found
+
+
+def _check_device(device: _Device) -> None:
+    if device is not None and device is not running().owner:
+        raise ValueError(
+            f"device={device!r} is not this array's mesh; to change mesh, use "
+            f"sk.asarray(x.to_numpy(), device=mesh), or save and load it"
+        )
+
+
+def _holds_arrays(items: Sequence[Any]) -> bool:
+    return any(
+        isinstance(x, Array) or (isinstance(x, (list, tuple)) and _holds_arrays(x)) for x in items
+    )
+
+
+__all__ = exports(globals())

@@ -1,0 +1,56 @@
+"""Data types and constants. They are NumPy's own."""
+
+from typing import Any
+
+import numpy as np
+from numpy import (
+    bool,
+    complex64,
+    complex128,
+    e,
+    float16,
+    float32,
+    float64,
+    inf,
+    int8,
+    int16,
+    int32,
+    int64,
+    isdtype,
+    nan,
+    newaxis,
+    pi,
+    uint8,
+    uint16,
+    uint32,
+    uint64,
+)
+
+from skerry.api.array import Array
+
+__all__ = [
+    *("bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64"),
+    *("float16", "float32", "float64", "complex64", "complex128"),
+    *("e", "inf", "nan", "newaxis", "pi"),
+    *("can_cast", "finfo", "iinfo", "isdtype", "result_type"),
+]
+
+
+def _dtype_of(x: Any) -> Any:
+    return x.dtype if isinstance(x, Array) else x
+
+
+def can_cast(from_: Any, to: Any, /, casting: Any = "safe") -> Any:
+    return np.can_cast(_dtype_of(from_), to, casting)
+
+
+def finfo(type: Any, /) -> Any:
+    return np.finfo(_dtype_of(type))
+
+
+def iinfo(type: Any, /) -> Any:
+    return np.iinfo(_dtype_of(type))
+
+
+def result_type(*arrays_and_dtypes: Any) -> np.dtype:
+    return np.result_type(*map(_dtype_of, arrays_and_dtypes))

@@ -1,0 +1,182 @@
+"""Elementwise functions. A new one is one line; its dtypes and errors are NumPy's own."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from skerry.api.array import Array
+from skerry.api.calls import exports, operands_of, operation, value_of
+from skerry.api.handle import View
+from skerry.api.indexing import write_result
+from skerry.driver import operations
+from skerry.kernels.elementwise import Bound, Output, WithPart
+
+
+@operation
+def apply_ufunc(ufunc: np.ufunc, *operands: Any, out: Any = None) -> Any:
+    values = operands_of(operands)
+    if ufunc.nout > 1:
+        values = [x if np.isscalar(x) else operations.resolve(x) for x in values]
+    functions = [ufunc] if ufunc.nout == 1 else [Output(ufunc, k) for k in range(ufunc.nout)]
+    results = [Array(operations.elementwise(function, values)) for function in functions]
+    if out is not None:
+        targets = zip(out if isinstance(out, tuple) else (out,), results, strict=True)
+        results = [new if into is None else write_result(into, new) for into, new in targets]
+    return results[0] if ufunc.nout == 1 else tuple(results)
+
+
+def _function(ufunc: np.ufunc) -> Callable[..., Any]:
+    def general(*operands: Any, out: Any = None) -> Any:
+        if len(operands) != ufunc.nin:
+            raise TypeError(f"{ufunc.__name__} takes {ufunc.nin} operands, and got {len(operands)}")
+        if out is None and ufunc.nout == 1:
+            return Array(operations.elementwise(ufunc, operands_of(operands)))
+        return apply_ufunc(ufunc, *operands, out=out)
+
+    general.__name__ = general.__qualname__ = ufunc.__name__
+    general.__doc__ = f"`numpy.{ufunc.__name__}`, element by element."
+    return operation(general)
+
+
+abs = absolute = _function(np.abs)
+acos = arccos = _function(np.acos)
+acosh = arccosh = _function(np.acosh)
+add = _function(np.add)
+asin = arcsin = _function(np.asin)
+asinh = arcsinh = _function(np.asinh)
+atan = arctan = _function(np.atan)
+atan2 = arctan2 = _function(np.atan2)
+atanh = arctanh = _function(np.atanh)
+bitwise_and = _function(np.bitwise_and)
+bitwise_invert = invert = _function(np.bitwise_invert)
+bitwise_left_shift = left_shift = _function(np.bitwise_left_shift)
+bitwise_or = _function(np.bitwise_or)
+bitwise_right_shift = right_shift = _function(np.bitwise_right_shift)
+bitwise_xor = _function(np.bitwise_xor)
+cbrt = _function(np.cbrt)
+ceil = _function(np.ceil)
+conj = conjugate = _function(np.conj)
+copysign = _function(np.copysign)
+cos = _function(np.cos)
+cosh = _function(np.cosh)
+deg2rad = _function(np.deg2rad)
+degrees = _function(np.degrees)
+divide = true_divide = _function(np.divide)
+divmod = _function(np.divmod)
+equal = _function(np.equal)
+exp = _function(np.exp)
+exp2 = _function(np.exp2)
+expm1 = _function(np.expm1)
+fabs = _function(np.fabs)
+float_power = _function(np.float_power)
+floor = _function(np.floor)
+floor_divide = _function(np.floor_divide)
+fmax = _function(np.fmax)
+fmin = _function(np.fmin)
+fmod = _function(np.fmod)
+frexp = _function(np.frexp)
+gcd = _function(np.gcd)
+greater = _function(np.greater)
+greater_equal = _function(np.greater_equal)
+heaviside = _function(np.heaviside)
+hypot = _function(np.hypot)
+isfinite = _function(np.isfinite)
+isinf = _function(np.isinf)
+isnan = _function(np.isnan)
+lcm = _function(np.lcm)
+ldexp = _function(np.ldexp)
+less = _function(np.less)
+less_equal = _function(np.less_equal)
+log = _function(np.log)
+log1p = _function(np.log1p)
+log2 = _function(np.log2)
+log10 = _function(np.log10)
+logaddexp = _function(np.logaddexp)
+logaddexp2 = _function(np.logaddexp2)
+logical_and = _function(np.logical_and)
+logical_not = _function(np.logical_not)
+logical_or = _function(np.logical_or)
+logical_xor = _function(np.logical_xor)
+maximum = _function(np.maximum)
+minimum = _function(np.minimum)
+modf = _function(np.modf)
+multiply = _function(np.multiply)
+negative = _function(np.negative)
+nextafter = _function(np.nextafter)
+not_equal = _function(np.not_equal)
+positive = _function(np.positive)
+pow = power = _function(np.pow)
+rad2deg = _function(np.rad2deg)
+radians = _function(np.radians)
+reciprocal = _function(np.reciprocal)
+remainder = mod = _function(np.remainder)
+rint = _function(np.rint)
+sign = _function(np.sign)
+signbit = _function(np.signbit)
+sin = _function(np.sin)
+sinh = _function(np.sinh)
+spacing = _function(np.spacing)
+sqrt = _function(np.sqrt)
+square = _function(np.square)
+subtract = _function(np.subtract)
+tan = _function(np.tan)
+tanh = _function(np.tanh)
+trunc = _function(np.trunc)
+
+
+@operation
+def where(condition: Any, x1: Any, x2: Any, /) -> Array:
+    return Array(operations.elementwise(np.where, operands_of((condition, x1, x2))))
+
+
+@operation
+def clip(x: Array, /, min: Any = None, max: Any = None, out: Array | None = None) -> Array:
+    given = {name: bound for name, bound in (("min", min), ("max", max)) if bound is not None}
+    operands = operands_of([Array(value_of(x)), *given.values()])
+    result = Array(operations.elementwise(Bound(np.clip, tuple(given)), operands))
+    return result if out is None else write_result(out, result)
+
+
+@operation
+def round(x: Array, /, decimals: int = 0) -> Array:
+    return Array(operations.elementwise(Bound(np.round, ("decimals",)), [value_of(x), decimals]))
+
+
+@operation
+def nan_to_num(x: Array, /, *, nan: float = 0.0, posinf: Any = None, neginf: Any = None) -> Array:
+    function = Bound(np.nan_to_num, ("nan", "posinf", "neginf"))
+    return Array(operations.elementwise(function, [value_of(x), nan, posinf, neginf]))
+
+
+@operation
+def real(x: Array, /) -> Array:
+    x = x if isinstance(x, Array) else Array(value_of(x))
+    return x._view(_part("real")) if x.dtype.kind == "c" else x
+
+
+@operation
+def imag(x: Array, /) -> Array:
+    x = x if isinstance(x, Array) else Array(value_of(x))
+    return x._view(_part("imag") if x.dtype.kind == "c" else _part("imag")._replace(put=None))
+
+
+def _part(name: str) -> View:
+    return View(
+        name,
+        lambda whole: operations.elementwise(getattr(np, name), [whole]),
+        lambda whole, part: operations.elementwise(WithPart(name), [whole, part]),
+        lambda array: array,
+    )
+
+
+def power_operator(x1: Any, x2: Any) -> Any:
+    """`**`, which in NumPy has shortcuts that `power` lacks."""
+    if type(x2) is int and x2 == 2:
+        return square(x1)
+    if type(x2) in (int, float) and x2 in (0.5, -1) and x1.dtype.kind in "fc":
+        return sqrt(x1) if x2 == 0.5 else reciprocal(x1)
+    return pow(x1, x2)
+
+
+__all__ = [name for name in exports(globals()) if name not in ("apply_ufunc", "power_operator")]

@@ -1,0 +1,157 @@
+"""Mutable arrays and views, on top of immutable values.
+
+A write makes a new value. Arrays that NumPy would make share memory form a *family*: it holds the
+root value, and each member knows the chain of views that leads from the root to itself. A write
+goes back up the writer's chain, and the others go down theirs again when they are next used.
+"""
+
+import weakref
+from collections.abc import Callable, Hashable
+from functools import partial
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from skerry.driver import operations
+from skerry.driver.value import Value
+
+
+class View(NamedTuple):
+    key: Hashable  # equal keys are the same view
+    take: Callable[[Value], Value]
+    put: Callable[[Value, Value], Value] | None  # (whole, new part) -> new whole; None: read-only
+    mimic: Callable[[np.ndarray], np.ndarray]  # the same view of a NumPy array, for its strides
+    doubtful: bool = False  # NumPy might have made a copy instead
+
+
+class Family:
+    def __init__(self, root: Value) -> None:
+        self.root = root
+        self.members: dict[int, weakref.ref[Handle]] = {}
+        self.fresh: set[int] = set()  # members whose own value is up to date
+        self.doubtful = False  # some member has had a doubtful view
+
+    def join(self, member: "Handle") -> None:
+        leave = partial(
+            _leave_later, self.root.program.chores.append, weakref.ref(self), id(member)
+        )
+        self.members[id(member)] = weakref.ref(member, leave)
+        self.fresh.add(id(member))
+        member._family = self
+
+    def leave(self, key: int) -> None:
+        """A last survivor needs no root, which frees the root's memory and its own chain."""
+        if key in self.members and self.members[key]() is None:
+            del self.members[key]
+        survivor = next(iter(self.members.values()))() if len(self.members) == 1 else None
+        if survivor is not None and survivor._value is not None and survivor._family is self:
+            survivor._value.permuted |= not survivor._mimic().flags.c_contiguous
+            survivor._family, survivor._chain = None, ()
+
+
+def _leave_later(
+    defer: Callable[[Callable[[], None]], None], family: weakref.ref[Family], key: int, _: object
+) -> None:
+    def leave() -> None:
+        if found := family():
+            found.leave(key)
+
+    defer(leave)
+
+
+class Handle:
+    __slots__ = ("__weakref__", "_chain", "_family", "_program", "_read_only", "_spec", "_value")
+
+    def __init__(self, value: Value) -> None:
+        self._value: Value | None = value  # None if donated, or if a relative has been written to
+        self._program, self._spec = value.program, value.spec
+        self._family: Family | None = None
+        self._chain: tuple[View, ...] = ()
+        self._read_only = False
+
+    def _get(self) -> Value:
+        if self._value is not None:
+            return self._value
+        if self._family is None:
+            raise ValueError(
+                "this array was given up by redistribute(donate=True); use that call's result"
+            )
+        value = self._family.root
+        for view in self._chain:
+            value = view.take(value)
+        self._program.store(value)
+        self._program.commit()
+        self._family.fresh.add(id(self))
+        self._value, self._spec = value, value.spec
+        return value
+
+    def _view(self, view: View) -> Self:
+        found = type(self)(view.take(self._get()))
+        if self._family is None:
+            Family(self._get()).join(self)
+        assert self._family
+        self._family.join(found)
+        self._family.doubtful |= view.doubtful
+        found._chain = (*self._chain, view)
+        found._read_only = self._read_only or view.put is None
+        return found
+
+    def _write(self, new: Value, through: View | None = None) -> None:
+        """Replace this array's elements, or those of one more view of it."""
+        if self._read_only:
+            raise ValueError("assignment destination is read-only; write to a copy() of it")
+        family, chain = self._family, (*self._chain, *([through] if through else []))
+        wholes = [family.root if family else self._get()]
+        operations.program_of([wholes[0], new])
+        layout, permuted = wholes[0].layout, wholes[0].permuted
+        if (
+            family
+            and family.doubtful
+            and any(v.doubtful for m in self._relatives() for v in m._chain)
+        ):
+            raise ValueError(
+                "this array is linked to another by a reshape of transposed data, and whether "
+                "NumPy would show the write in both cannot be told; copy() one of them first"
+            )
+        for view in chain[:-1]:
+            wholes.append(view.take(wholes[-1]))
+        for view in reversed(chain):
+            assert view.put
+            new = view.put(wholes.pop(), new)
+        if chain and not layout.partial:
+            new = operations.align(new, layout)
+        self._program.settle(new)
+        self._program.commit()
+        new.permuted = permuted
+        if family:
+            family.root = new
+            for member in [family.members[key]() for key in family.fresh if key in family.members]:
+                if member is not None:
+                    member._value = None
+            family.fresh.clear()
+        if not self._chain:
+            self._value, self._spec = new, new.spec
+            if family:
+                family.fresh.add(id(self))
+
+    def _give_up(self) -> None:
+        if self._family:
+            del self._family.members[id(self)]
+            self._family.leave(id(self))
+        self._value, self._family, self._chain = None, None, ()
+
+    def _relatives(self) -> list["Handle"]:
+        members = self._family.members.values() if self._family else ()
+        return [member for ref in members if (member := ref()) is not None]
+
+    def _mimic(self) -> np.ndarray:
+        """An array with the strides of NumPy's, given a root in C order. Never read it."""
+        shape = self._family.root.shape if self._family else self._spec.shape
+        strides = np.cumprod([1, *shape[:0:-1]])[::-1][: len(shape)].tolist()
+        array = np.lib.stride_tricks.as_strided(np.empty(1, np.uint8), shape, strides)
+        for view in self._chain:
+            array = view.mimic(array)
+        return array
+
+    def _root_is_permuted(self) -> bool:
+        return (self._family.root if self._family else self._get()).permuted

@@ -1,0 +1,224 @@
+"""Rearranging arrays. Where NumPy gives a view, so do these."""
+
+import math
+import operator
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+
+from skerry.api.array import Array
+from skerry.api.calls import exports, operation, value_of
+from skerry.api.handle import View
+from skerry.driver import operations
+from skerry.driver.value import Value
+from skerry.rules import index_maps, signatures
+
+Axes = int | Sequence[int]
+
+
+@operation
+def reshape(x: Array, /, shape: Axes, *, copy: bool | None = None) -> Array:
+    x = _array(x)
+    old, new = x.shape, _full_shape(shape, x.size)
+    view = View(
+        ("reshape", new),
+        lambda whole: operations.reshape(whole, new),
+        lambda _, part: operations.reshape(part, old),
+        lambda array: array.reshape(new, copy=False),
+    )
+    only_ones = [n for n in old if n != 1] == [n for n in new if n != 1]
+    if not copy and (only_ones or x._root_is_permuted()):
+        return x._view(view._replace(doubtful=not only_ones))
+    if not copy and _is_viewable(x, new):
+        return x._view(view)
+    if copy is False:
+        raise ValueError("Unable to avoid creating a copy while reshaping.")
+    result = Array(view.take(x._get()))
+    if old != new:
+        result._get().permuted = False
+    return result
+
+
+@operation
+def ravel(x: Array, /) -> Array:
+    x = _array(x)
+    return reshape(
+        x, -1, copy=None if x._root_is_permuted() or x._mimic().flags.c_contiguous else True
+    )
+
+
+@operation
+def permute_dims(x: Array, /, axes: Sequence[int]) -> Array:
+    x = _array(x)
+    if len(axes) != x.ndim:
+        raise ValueError(f"axes {tuple(axes)} don't match an array of shape {x.shape}")
+    order = normalize_axis_tuple(axes, x.ndim)
+    inverse = tuple(order.index(d) for d in range(x.ndim))
+    return x._view(
+        View(
+            ("permute", order),
+            lambda whole: _transposed(whole, order),
+            lambda _, part: _transposed(part, inverse),
+            lambda array: array.transpose(order),
+        )
+    )
+
+
+def transpose(x: Array, /, axes: Sequence[int] | None = None) -> Array:
+    return permute_dims(x, range(x.ndim)[::-1] if axes is None else axes)
+
+
+def swapaxes(x: Array, /, axis1: int, axis2: int) -> Array:
+    order = list(range(x.ndim))
+    a, b = (normalize_axis_index(axis, x.ndim) for axis in (axis1, axis2))
+    order[a], order[b] = b, a
+    return permute_dims(x, order)
+
+
+def matrix_transpose(x: Array, /) -> Array:
+    if x.ndim < 2:
+        raise ValueError(f"a matrix transpose needs at least 2 dimensions; got shape {x.shape}")
+    return swapaxes(x, -1, -2)
+
+
+def moveaxis(x: Array, source: Axes, destination: Axes, /) -> Array:
+    old, new = (normalize_axis_tuple(axes, x.ndim) for axes in (source, destination))
+    if len(old) != len(new):
+        raise ValueError("`source` and `destination` must have the same number of axes")
+    rest, moved = (d for d in range(x.ndim) if d not in old), dict(zip(new, old, strict=True))
+    return permute_dims(x, [moved[d] if d in moved else next(rest) for d in range(x.ndim)])
+
+
+@operation
+def expand_dims(x: Array, /, axis: Axes = 0) -> Array:
+    x = _array(x)
+    ndim = x.ndim + np.size(axis)
+    new = normalize_axis_tuple(axis, ndim)
+    return x[(*(None if d in new else slice(None) for d in range(ndim)), ...)]
+
+
+@operation
+def squeeze(x: Array, /, axis: Axes | None = None) -> Array:
+    x = _array(x)
+    ones = [d for d in range(x.ndim) if x.shape[d] == 1]
+    gone = ones if axis is None else normalize_axis_tuple(axis, x.ndim)
+    if not set(gone) <= set(ones):
+        raise ValueError(f"cannot squeeze axis {axis} of shape {x.shape}: its length is not 1")
+    return x[(*(0 if d in gone else slice(None) for d in range(x.ndim)), ...)]
+
+
+@operation
+def flip(x: Array, /, axis: Axes | None = None) -> Array:
+    x = _array(x)
+    axes = range(x.ndim) if axis is None else normalize_axis_tuple(axis, x.ndim)
+    return x[tuple(slice(None, None, -1 if d in axes else 1) for d in range(x.ndim))]
+
+
+@operation
+def broadcast_to(x: Array, /, shape: Axes) -> Array:
+    new = np.broadcast_shapes(shape)
+
+    def take(whole: Value) -> Value:
+        return (
+            whole if whole.shape == new else operations.apply(signatures.broadcast, [whole], new)[0]
+        )
+
+    return _array(x)._view(View(("broadcast", new), take, None, lambda a: np.broadcast_to(a, new)))
+
+
+@operation
+def broadcast_arrays(*arrays: Array) -> tuple[Array, ...]:
+    found = [_array(x) for x in arrays]
+    shape = np.broadcast_shapes(*(x.shape for x in found))
+    return tuple(x if x.shape == shape else broadcast_to(x, shape) for x in found)
+
+
+@operation
+def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
+    value = value_of(x)
+    if axis is None:
+        flat = roll(Array(operations.reshape(value, (value.layout.size,))), shift, 0)
+        return Array(operations.reshape(flat._get(), value.shape))
+    shifts = [0] * len(value.shape)
+    axes = normalize_axis_tuple(axis, len(shifts), allow_duplicate=True)
+    for amount, d in np.broadcast(shift, axes) if axes else ():
+        shifts[d] = (shifts[d] + operator.index(amount)) % max(1, value.shape[d])
+    return Array(
+        operations.remap(index_maps.rolling, [value], tuple(shifts)) if any(shifts) else value
+    )
+
+
+@operation
+def concat(arrays: Sequence[Array], /, axis: int | None = 0) -> Array:
+    values = [value_of(x) for x in arrays]
+    if not values:
+        raise ValueError("need at least one array to concatenate")
+    if axis is None:
+        values, axis = [operations.reshape(x, (x.layout.size,)) for x in values], 0
+    if not values[0].shape:
+        raise ValueError("zero-dimensional arrays cannot be concatenated; use stack")
+    axis = normalize_axis_index(axis, len(values[0].shape))
+    if len({(len(x.shape), x.shape[:axis], x.shape[axis + 1 :]) for x in values}) > 1:
+        raise ValueError(
+            f"arrays to concatenate must match in every dimension but {axis}; got shapes "
+            f"{', '.join(dict.fromkeys(str(x.shape) for x in values))}"
+        )
+    dtype = np.result_type(*{x.dtype for x in values})
+    return Array(
+        operations.remap(
+            index_maps.concatenation, [operations.cast(x, dtype) for x in values], axis
+        )
+    )
+
+
+concatenate = concat
+
+
+@operation
+def stack(arrays: Sequence[Array], /, axis: int = 0) -> Array:
+    found = [Array(value_of(x)) for x in arrays]
+    if len(shapes := dict.fromkeys(x.shape for x in found)) != 1:
+        raise ValueError(f"need one or more arrays of the same shape to stack; got {list(shapes)}")
+    return concat([expand_dims(x, axis) for x in found], axis=axis)
+
+
+@operation
+def unstack(x: Array, /, *, axis: int = 0) -> tuple[Array, ...]:
+    if not (x := _array(x)).ndim:
+        raise ValueError("Input array must be at least 1-d.")
+    return tuple(moveaxis(x, axis, 0))
+
+
+def _array(x: Any) -> Array:
+    return x if isinstance(x, Array) else Array(value_of(x))
+
+
+def _transposed(x: Value, order: tuple[int, ...]) -> Value:
+    return (
+        x
+        if order == tuple(sorted(order))
+        else operations.apply(signatures.transpose, [x], order)[0]
+    )
+
+
+def _is_viewable(x: Array, shape: tuple[int, ...]) -> bool:
+    try:
+        return not x._chain or x._mimic().reshape(shape, copy=False) is not None
+    except ValueError:
+        return False
+
+
+def _full_shape(shape: Axes, size: int) -> tuple[int, ...]:
+    asked = tuple(map(operator.index, shape if np.iterable(shape) else (shape,)))
+    if sum(n < 0 for n in asked) > 1:
+        raise ValueError("can only specify one unknown dimension")
+    known = math.prod(n for n in asked if n >= 0)
+    found = tuple(size // known if n < 0 and known else n for n in asked)
+    if math.prod(found) != size or min(found, default=0) < 0:
+        raise ValueError(f"cannot reshape array of size {size} into shape {asked}")
+    return found
+
+
+__all__ = exports(globals())

@@ -1,0 +1,206 @@
+"""The process that forks, feeds and watches one machine's workers for one mesh.
+
+It reads `HostSettings` from its standard input, writes
+`HostInfo` to its standard output, and ends with its workers when that input closes.
+"""
+
+import contextlib
+import gc
+import os
+import pickle
+import resource
+import secrets
+import select
+import signal
+import socket
+import sys
+import time
+
+from skerry.cluster.channel import Channel, frame
+from skerry.cluster.messages import Beat, Failed, HostInfo, HostSettings, Start, Stop
+from skerry.cluster.rank import run_rank
+from skerry.cluster.relay import Child, Relay
+from skerry.cluster.watch import Watched
+from skerry.errors import MeshError
+from skerry.transport import direct, health
+from skerry.transport.auth import Door
+from skerry.transport.sockets import Endpoint
+from skerry.worker.context import Slot
+
+_BACKLOG = 4096
+_GRACE = 2.0  # seconds for a worker to raise its error before it is killed
+
+
+class Host:
+    def __init__(self, settings: HostSettings) -> None:
+        self._settings, self._launcher = settings, os.getppid()
+        self._watched: dict[Child, Watched] = {}
+        self._parent: Channel | None = None
+        self._unanswered = 0.0
+        self._failed_for: float | None = None
+        can_copy, endpoints = direct.is_allowed(), {}
+        gc.freeze()  # so that collecting garbage does not copy the pages that workers share
+        for rank in settings.ranks:
+            endpoints[rank] = self._fork(rank, can_copy)
+        self._relay = Relay(settings.deadline)
+        for child in self._watched:
+            self._relay.adopt(child)
+        listener = socket.create_server((settings.interface, 0), backlog=_BACKLOG)
+        self._door = Door([listener], settings.secret, settings.machine)
+        self.info = HostInfo(settings.machine, os.getpid(), listener.getsockname(), endpoints)
+
+    def _fork(self, rank: int, can_copy: bool) -> Endpoint:
+        settings, host_pid = self._settings, os.getpid()
+        unix = f"\0skerry-{secrets.token_hex(12)}"
+        listeners = [
+            socket.create_server((settings.interface, 0), backlog=_BACKLOG),
+            socket.create_server(unix, family=socket.AF_UNIX, backlog=_BACKLOG),
+        ]
+        ours, theirs = socket.socketpair()
+        watched = Watched(rank, settings.machine)
+        watched.pid = os.fork()
+        if not watched.pid:
+            try:
+                for sock in (ours, *(child.channel.sock for child in self._watched)):
+                    sock.close()
+                os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+                os.dup2(2, 1)
+                run_rank(rank, settings, host_pid, theirs, listeners, watched.board)
+                sys.stdout.flush()
+            finally:
+                os._exit(0)
+        endpoint = Endpoint(
+            settings.machine, watched.pid, listeners[0].getsockname(), unix, can_copy
+        )
+        for sock in (theirs, *listeners):
+            sock.close()
+        self._watched[Child(watched.name, Channel(ours), frozenset([rank]), is_host=False)] = (
+            watched
+        )
+        return endpoint
+
+    def serve(self) -> Stop:
+        """Pass messages both ways until it is time to stop."""
+        relay, ticker = self._relay, health.Ticker()
+        relay.poller.register(0, select.EPOLLIN)
+        relay.poller.register(self._door, select.EPOLLIN)
+        while True:
+            for fd, _ in relay.poller.poll(ticker.remaining()):
+                if fd in relay.children:
+                    self._from_below(relay.children[fd])
+                elif fd == 0:
+                    return Stop("the launcher has gone")
+                elif fd == self._door.fileno():
+                    self._admit()
+                elif stop := self._from_above():
+                    return stop
+            if (elapsed := ticker.tick()) and (stop := self._tick(elapsed)):
+                return stop
+
+    def _admit(self) -> None:
+        for _, sock in self._door.admit():
+            if self._parent is None:
+                self._parent = Channel(sock)
+                self._relay.poller.register(sock, select.EPOLLIN)
+
+    def _from_above(self) -> Stop | None:
+        assert self._parent
+        self._relay.send(self._parent)
+        try:
+            messages = self._parent.receive()
+        except OSError:
+            return Stop("the driver has gone")
+        for message in messages:
+            if isinstance(message, Stop):
+                return message
+            if isinstance(message, Start):
+                try:
+                    self._relay.connect(self.info.machine, message.hosts, self._settings.secret)
+                except MeshError as error:
+                    self._tell(Failed(str(error)))
+                    return Stop(str(error))
+            self._relay.broadcast(message)
+        return None
+
+    def _from_below(self, child: Child) -> None:
+        try:
+            for message in self._relay.hear(child):
+                self._tell(message)
+        except OSError:
+            self._relay.forget(child)
+            watched = self._watched.get(child)
+            self._tell(_obituary(watched) if watched else Failed(f"{child.name} was lost"))
+
+    def _tick(self, elapsed: float) -> Stop | None:
+        deadline = self._settings.deadline
+        reports = [self._relay.tick(elapsed)]
+        reports += [watched.look(elapsed, deadline) for watched in self._watched.values()]
+        beats = [report for report in reports if isinstance(report, Beat)]
+        self._tell(Beat(any(b.progress for b in beats), [w for b in beats for w in b.waits][:4]))
+        if failure := next((r for r in reports if isinstance(r, Failed)), None):
+            self._tell(failure)
+        if self._failed_for is not None:
+            self._failed_for += elapsed
+        # The driver may be idle or busy for hours, but its kernel answers our beats.
+        cut_off = self._parent is not None and health.is_unanswered(self._parent.sock)
+        self._unanswered = self._unanswered + elapsed if cut_off else 0.0
+        if self._unanswered >= deadline or os.getppid() != self._launcher:
+            return Stop("the driver cannot be reached")
+        return Stop("the mesh has failed") if (self._failed_for or 0) > _GRACE else None
+
+    def _tell(self, message: object) -> None:
+        if isinstance(message, Failed) and self._failed_for is None:
+            self._failed_for = 0.0
+        if self._parent:
+            self._relay.send(self._parent, frame(message))
+
+    def stop(self, stop: Stop) -> None:
+        self._relay.broadcast(stop)
+        left = {watched.pid for watched in self._watched.values()}
+        for pid in left:
+            os.kill(pid, signal.SIGTERM if stop.reason else signal.SIGKILL)
+        give_up = time.monotonic() + _GRACE
+        while left and time.monotonic() < give_up:
+            left = {pid for pid in left if not os.waitpid(pid, os.WNOHANG)[0]}
+            time.sleep(0.005 if left else 0)
+        for pid in left:
+            os.kill(pid, signal.SIGKILL)
+        for pid in left:
+            os.waitpid(pid, 0)
+
+
+def _obituary(watched: Watched) -> Failed:
+    """Why a worker's socket closed. It is left unreaped, so that its pid stays ours."""
+    site = watched.board[Slot.SITE]
+    for _ in range(50):
+        if end := os.waitid(os.P_PID, watched.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG):
+            if end.si_code == os.CLD_EXITED:
+                reason = f"{watched.name} exited with code {end.si_status}"
+                return Failed(reason, site, secondhand=not end.si_status)
+            hint = (
+                " (by a person, or for want of memory)" if end.si_status == signal.SIGKILL else ""
+            )
+            name = signal.strsignal(end.si_status)
+            return Failed(
+                f"{watched.name} was killed by signal {end.si_status}, {name}{hint}", site
+            )
+        time.sleep(0.002)
+    return Failed(f"{watched.name} was lost", site)
+
+
+def main() -> None:
+    settings: HostSettings = pickle.load(sys.stdin.buffer)
+    sys.path += [entry for entry in settings.path if entry not in sys.path]
+    with contextlib.suppress(ValueError, OSError):  # a full transposition links every pair
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    host = Host(settings)
+    stop = Stop("the host failed")
+    try:
+        pickle.dump(host.info, sys.stdout.buffer)
+        sys.stdout.flush()
+        os.dup2(2, 1)
+        stop = host.serve()
+    finally:
+        host.stop(stop)
+    os._exit(0)

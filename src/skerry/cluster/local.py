@@ -1,0 +1,106 @@
+"""Launching hosts on this computer. Several can stand in for several machines."""
+
+import contextlib
+import os
+import pickle
+import select
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from skerry.cluster.messages import HostInfo, HostSettings
+from skerry.errors import MeshError
+from skerry.units import MiB
+
+# One BLAS thread, since a worker has one core and the count changes bits. Fixed thresholds make
+# the allocator return each shard to the system when it is freed, and keep tiles for reuse.
+_ENVIRONMENT = {
+    **dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1"),
+    "MALLOC_MMAP_THRESHOLD_": str(1 * MiB),
+    "MALLOC_TRIM_THRESHOLD_": str(4 * MiB),
+}
+_PATIENCE = 25.0  # seconds for a host to start, or to end
+
+
+class HostProcess:
+    def __init__(self, settings: HostSettings) -> None:
+        self._machine = settings.machine
+        package = str(Path(__file__).parents[2])
+        # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
+        self._process = subprocess.Popen(
+            [sys.executable, "-P", "-c", _BOOT, package],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=os.environ | _ENVIRONMENT,
+            process_group=0,
+        )
+        assert self._process.stdin
+        pickle.dump(settings, self._process.stdin)
+        self._process.stdin.flush()
+
+    def info(self, give_up: float) -> HostInfo:
+        assert self._process.stdout
+        data, poller = b"", select.poll()
+        poller.register(self._process.stdout, select.POLLIN)
+        while poller.poll(1000 * max(0.0, give_up - time.monotonic())):
+            if not (more := os.read(self._process.stdout.fileno(), MiB)):
+                break
+            data += more
+        try:
+            info: HostInfo = pickle.loads(data)
+        except (EOFError, pickle.UnpicklingError):
+            raise MeshError(f"machine {self._machine} did not start its workers") from None
+        return info
+
+    def stop(self, grace: float) -> None:
+        process = self._process
+        assert process.stdin and process.stdout
+        with contextlib.suppress(OSError):
+            process.stdin.close()
+        try:
+            process.wait(grace)
+        except subprocess.TimeoutExpired:
+            os.killpg(process.pid, signal.SIGKILL)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(_PATIENCE)
+        process.stdout.close()
+
+
+# The host must run the driver's own copy of the library, wherever that was found.
+_BOOT = "import sys; sys.path.insert(0, sys.argv[1]); from skerry.cluster.host import main; main()"
+
+
+class LocalLauncher:
+    def __init__(self, ranks: int, machines: int) -> None:
+        self._shares = [
+            tuple(range(k * ranks // machines, (k + 1) * ranks // machines))
+            for k in range(machines)
+        ]
+        self._processes: list[HostProcess] = []
+        self.memory_per_worker = int(0.9 * machine_memory() / ranks)
+
+    def start(self, secret: bytes, deadline: float) -> Sequence[HostInfo]:
+        for machine, ranks in enumerate(self._shares):
+            settings = HostSettings(machine, ranks, "127.0.0.1", secret, deadline, tuple(sys.path))
+            self._processes.append(HostProcess(settings))
+        return [process.info(time.monotonic() + _PATIENCE) for process in self._processes]
+
+    def stop(self) -> None:
+        give_up = time.monotonic() + 3.0
+        while self._processes:
+            self._processes.pop().stop(max(0.0, give_up - time.monotonic()))
+
+
+def machine_memory() -> int:
+    """This machine's memory, or its control group's limit if that is lower."""
+    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    with contextlib.suppress(OSError):
+        group = Path("/proc/self/cgroup").read_text().rpartition("::")[2].strip()
+        folder = Path("/sys/fs/cgroup" + group)
+        for path in (parent / "memory.max" for parent in (folder, *folder.parents)):
+            with contextlib.suppress(OSError, ValueError):
+                limits.append(int(path.read_text()))
+    return min(limits)

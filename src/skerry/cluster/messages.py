@@ -1,0 +1,62 @@
+"""What the driver, the hosts and the workers say to one another."""
+
+from typing import Any, NamedTuple
+
+from skerry.transport.sockets import Endpoint
+
+DRIVER = -1  # its identity on a link; a host's is its machine's number
+
+
+class HostSettings(NamedTuple):
+    """Given to a host on its standard input, where no other user can read the secret."""
+
+    machine: int
+    ranks: tuple[int, ...]
+    interface: str  # the address to listen on
+    secret: bytes
+    deadline: float
+    path: tuple[str, ...]  # where workers look for the user's modules
+
+
+class HostInfo(NamedTuple):
+    """A host's answer, on its standard output."""
+
+    machine: int
+    pid: int
+    address: tuple[str, int]
+    workers: dict[int, Endpoint]
+
+
+class Start(NamedTuple):
+    mesh: tuple[int, ...]
+    hosts: tuple[HostInfo, ...]
+
+
+class Work(NamedTuple):
+    number: int
+    batch: bytes
+    parcels: list[tuple[frozenset[int], bytes]]  # each for some ranks only
+
+
+class Done(NamedTuple):
+    """Every rank below the sender has finished this batch. Batch 0 is start-up."""
+
+    number: int
+    replies: dict[int, Any]
+
+
+class Beat(NamedTuple):
+    """Sent by a host every tick."""
+
+    progress: bool  # some rank below it is computing, or has got further
+    waits: list[tuple[int, int, int]]  # a few ranks that are waiting: rank, peer, site
+
+
+class Failed(NamedTuple):
+    reason: str
+    site: int = 0
+    secondhand: bool = False  # a broken link, say, whose cause someone else may know
+
+
+class Stop(NamedTuple):
+    reason: str = ""  # empty for an orderly close

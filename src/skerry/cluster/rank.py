@@ -1,0 +1,81 @@
+"""The life of one worker process, from its fork to its end."""
+
+import ctypes
+import os
+import pickle
+import signal
+import socket
+import traceback
+from collections.abc import Sequence
+
+import numpy as np
+
+from skerry.cluster.channel import Channel, frame
+from skerry.cluster.messages import Done, Failed, HostSettings, Start, Stop, Work
+from skerry.errors import MeshError
+from skerry.transport import direct
+from skerry.transport.sockets import SocketTransport
+from skerry.worker.context import Slot, State, Worker
+from skerry.worker.executor import Executor
+
+_PR_SET_PDEATHSIG = 1
+
+
+def run_rank(
+    rank: int,
+    settings: HostSettings,
+    host_pid: int,
+    control: socket.socket,
+    listeners: Sequence[socket.socket],
+    board: memoryview,
+) -> None:
+    # An idle worker blocks for ever on its host, so the kernel must end it if the host dies.
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+    if os.getppid() != host_pid:
+        return
+    direct.allow_descendants_of(host_pid)
+    signal.signal(signal.SIGTERM, _interrupt)
+    np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
+    channel, name = Channel(control), f"rank {rank} on machine {settings.machine}"
+    try:
+        _serve(rank, settings, channel, listeners, board)
+    except MeshError as error:
+        channel.send(frame(Failed(f"{name}: {error}", board[Slot.SITE], secondhand=True)))
+    except BaseException:
+        channel.send(frame(Failed(f"{name} failed:\n{traceback.format_exc()}", board[Slot.SITE])))
+
+
+def _serve(
+    rank: int,
+    settings: HostSettings,
+    channel: Channel,
+    listeners: Sequence[socket.socket],
+    board: memoryview,
+) -> None:
+    while True:
+        board[Slot.STATE] = State.IDLE
+        for message in channel.receive():
+            board[Slot.STATE] = State.WORKING
+            if isinstance(message, Stop):
+                return
+            if isinstance(message, Start):
+                found = {r: e for host in message.hosts for r, e in host.workers.items()}
+                endpoints = [found[r] for r in range(len(found))]
+                worker = Worker(rank, message.mesh, board)
+                worker.transport = SocketTransport(
+                    rank, endpoints, listeners, settings.secret, settings.deadline, worker.note_wait
+                )
+                executor = Executor(worker)
+                channel.send(frame(Done(0, {})))
+            elif isinstance(message, Work):
+                worker.parcels = [pickle.loads(data) for _, data in message.parcels]
+                executor.run(pickle.loads(message.batch))
+                replies = {} if worker.reply is None else {rank: worker.reply}
+                channel.send(frame(Done(message.number, replies)))
+                worker.parcels, worker.reply, replies = [], None, {}
+            message = None  # its parcels may be large
+
+
+def _interrupt(*_: object) -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    raise MeshError("the mesh has failed, and this rank was told to stop")

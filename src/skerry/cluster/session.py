@@ -1,0 +1,174 @@
+"""The driver's end of one generation of workers: batches go out, and answers come back."""
+
+import os
+import pickle
+import secrets
+import select
+import threading
+import time
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol
+
+from skerry.cluster.messages import DRIVER, Done, Failed, HostInfo, Start, Stop, Work
+from skerry.cluster.relay import Child, Relay
+from skerry.errors import MeshError
+from skerry.transport import health
+
+Parcel = tuple[Sequence[int], Any]  # some ranks, and what only they need
+
+_WINDOW = 16  # batches in flight; beyond it the driver waits, so that no queue grows
+_FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
+
+
+class Launcher(Protocol):
+    memory_per_worker: int  # known once started
+
+    def start(self, secret: bytes, deadline: float) -> Sequence[HostInfo]:
+        """Get every host running, or raise `MeshError`. Hosts are numbered from 0, in order."""
+
+    def stop(self) -> None:
+        """End every host that is left. It must not hang, and may be called twice."""
+
+
+class Session:
+    """A thread listens to the hosts, so a failure is noticed even while the analyst is away."""
+
+    def __init__(
+        self,
+        mesh: tuple[int, ...],
+        launcher: Launcher,
+        deadline: float,
+        describe_site: Callable[[int], str],
+    ) -> None:
+        self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
+        self._relay = Relay(deadline)
+        self._changed = threading.Condition()
+        self._sent, self._finished, self._replies = 0, -1, dict[int, Any]()
+        self._reports: list[Failed] = []
+        self._first_report = self._stalled = 0.0
+        self._wake, self._closing = os.eventfd(0), False
+        self.failure: str | None = None
+        self.last_site = 0  # the newest line sent, for a failure that knows of none
+        self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
+        try:
+            secret = secrets.token_bytes(32)
+            self.hosts = tuple(launcher.start(secret, deadline))
+            self._relay.connect(DRIVER, self.hosts, secret)
+            self._relay.broadcast(Start(mesh, self.hosts))
+            self._thread.start()
+            self.wait()
+        except BaseException:
+            self.close()
+            raise
+
+    def wait_for_room(self) -> None:
+        self._wait_until(self._sent - _WINDOW + 1)
+
+    def submit(self, batch: bytes, parcels: Sequence[Parcel] = ()) -> None:
+        packed = [(frozenset(ranks), pickle.dumps(data, 5)) for ranks, data in parcels]
+        with self._changed:
+            self.check()
+            self._sent += 1
+            self._relay.broadcast(Work(self._sent, batch, packed))
+
+    def wait(self) -> dict[int, Any]:
+        """Wait for everything sent, and return the ranks' replies to the last batch."""
+        self._wait_until(self._sent)
+        replies, self._replies = self._replies, {}
+        return replies
+
+    def check(self) -> None:
+        if self.failure is not None:
+            raise MeshError(self.failure)
+
+    def fail(self, reason: str) -> None:
+        """Stop every rank. Nothing more is ever taken from them."""
+        with self._changed:
+            if self.failure is None:
+                self.failure = reason
+                self._relay.broadcast(Stop(reason))
+                self._changed.notify_all()
+                os.eventfd_write(self._wake, 1)
+
+    def close(self) -> None:
+        with self._changed:
+            if self._closing:
+                return
+            self._closing = True
+            if self.failure is None:
+                self.failure = "the mesh is closed"
+                self._relay.broadcast(Stop())
+            self._changed.notify_all()
+            os.eventfd_write(self._wake, 1)
+        if self._thread.ident:
+            self._thread.join()
+        self._launcher.stop()
+        self._relay.close()
+        os.close(self._wake)
+
+    def _wait_until(self, number: int) -> None:
+        """This needs no deadline of its own: the listener fails a mesh that gets nowhere."""
+        with self._changed:
+            while self._finished < number and self.failure is None:
+                self._changed.wait()
+            self.check()
+
+    def _listen(self) -> None:
+        relay, ticker = self._relay, health.Ticker()
+        relay.poller.register(self._wake, select.EPOLLIN)
+        try:
+            while self.failure is None:
+                ready = relay.poller.poll(0.05 if self._reports else ticker.remaining())
+                with self._changed:
+                    for fd, _ in ready:
+                        if fd in relay.children:
+                            self._hear(relay.children[fd])
+                    if elapsed := ticker.tick():
+                        self._tick(elapsed)
+                    if self._reports:
+                        self._judge()
+        except BaseException as error:
+            self.fail(f"the driver could not follow its workers: {error!r}")
+        self._launcher.stop()
+
+    def _hear(self, child: Child) -> None:
+        try:
+            for message in self._relay.hear(child):
+                if isinstance(message, Done):
+                    self._finished, self._replies = message
+                    self._stalled = 0.0
+                    self._changed.notify_all()
+                else:
+                    self._report(message)
+        except OSError as error:
+            self._relay.forget(child)
+            self._report(Failed(f"{child.name} was lost: {error}"))
+
+    def _tick(self, elapsed: float) -> None:
+        news = self._relay.tick(elapsed)
+        if isinstance(news, Failed):
+            self._report(news)
+            return
+        self._stalled = (
+            0.0 if news.progress or self._finished == self._sent else self._stalled + elapsed
+        )
+        # A little longer than the deadline, so that a more exact cause gets there first.
+        if self._stalled >= self._deadline + 4 * health.TICK:
+            waits = "".join(f"; rank {rank} waits for rank {peer}" for rank, peer, _ in news.waits)
+            site = news.waits[0][2] if news.waits else 0
+            self._report(
+                Failed(f"no rank has made progress for {self._stalled:.0f} s{waits}", site)
+            )
+
+    def _report(self, report: Failed) -> None:
+        if not self._reports:
+            self._first_report = time.monotonic()
+        self._reports.append(report)
+
+    def _judge(self) -> None:
+        cause = min(self._reports, key=lambda report: report.secondhand)
+        if not cause.secondhand or time.monotonic() - self._first_report > _FIRSTHAND_WAIT:
+            site = cause.site or self.last_site
+            self.fail(
+                cause.reason + (f"\n  while running {self._describe_site(site)}" if site else "")
+            )

@@ -1,0 +1,50 @@
+"""A host's view of its workers: who is getting on, who is waiting and who is lost.
+
+A worker sends no heartbeats, since one long NumPy call would silence it and a thread could beat
+for a stuck one. The host reads the worker's board, and asks the kernel if it is being run.
+"""
+
+import mmap
+from pathlib import Path
+
+from skerry.cluster.messages import Beat, Failed
+from skerry.worker.context import Slot, State
+
+
+class Watched:
+    def __init__(self, rank: int, machine: int) -> None:
+        self.rank, self.pid = rank, 0
+        self.name = f"rank {rank} on machine {machine}"
+        self.board = memoryview(mmap.mmap(-1, 8 * len(Slot))).cast("q")
+        self._seen = (0, 0, 0)
+        self._quiet = 0.0
+
+    def look(self, elapsed: float, deadline: float) -> Beat | Failed:
+        board = self.board
+        run_state, work = _from_kernel(self.pid)
+        seen = board[Slot.BEATS], board[Slot.PROGRESS], work
+        beat, advanced, worked = (a != b for a, b in zip(seen, self._seen, strict=True))
+        self._seen, state, stopped = seen, board[Slot.STATE], run_state in "Tt"
+        running = worked or run_state == "R"  # on a crowded core, runnable is as good as running
+        alive = not stopped and (state == State.IDLE or beat or advanced or running)
+        self._quiet = 0.0 if alive else self._quiet + elapsed
+        if self._quiet >= deadline:
+            how = "has been stopped" if stopped else "has neither computed nor done I/O"
+            return Failed(f"{self.name} {how} for {deadline:g} s", board[Slot.SITE])
+        waits = [(self.rank, board[Slot.PEER], board[Slot.SITE])] if state == State.WAITING else []
+        return Beat(advanced or (running and (state != State.WAITING or run_state == "R")), waits)
+
+
+def _from_kernel(pid: int) -> tuple[str, int]:
+    """A process's run state, and a number that rises as it uses a processor or a file."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return "X", 0
+    work = int(fields[11]) + int(fields[12])
+    if fields[0] == "D":
+        try:
+            work += sum(map(int, Path(f"/proc/{pid}/io").read_text().split()[1::2]))
+        except OSError:
+            return fields[0], work
+    return fields[0], work

@@ -1,0 +1,40 @@
+"""The driver's prediction of what the workers hold and move."""
+
+import math
+from collections.abc import Sequence
+
+from skerry.errors import PlanError
+from skerry.layout import Spec
+from skerry.units import format_bytes
+
+
+class Ledger:
+    """Memory is the sum of each value's largest shard, so no worker holds more."""
+
+    def __init__(self, limit: int | None) -> None:
+        self.limit = limit
+        self.held = self.peak = self.moved = 0
+
+    def admit(self, results: Sequence[Spec], extra: int, *, for_now: bool = True) -> None:
+        """Refuse a step that needs `extra` bytes more, unless they fit."""
+        needed = self.held + extra
+        if self.limit is not None and needed > self.limit:
+            raise PlanError(self._refusal(results, extra, self.limit))
+        if for_now and needed > self.peak:
+            self.peak = needed
+
+    def _refusal(self, results: Sequence[Spec], extra: int, limit: int) -> str:
+        needed, making, advice = self.held + extra, "this operation", []
+        for spec in results[:1]:
+            making = f"making {spec}"
+            share = spec.nbytes // math.prod(spec.layout.mesh)
+            if spec.shard_bytes > 1.5 * share and self.held + share <= limit:
+                advice.append(f"shard it on every mesh axis, which takes {format_bytes(share)}")
+        if extra <= limit:
+            advice.append(f"drop or donate {format_bytes(needed - limit)} a worker of other arrays")
+        advice.append(f"use {needed / limit:.2g} times the workers or the memory_limit")
+        return (
+            f"{making} needs {format_bytes(needed)} ({needed} bytes) on each worker, of which "
+            f"{format_bytes(self.held)} is held already, and memory_limit is {format_bytes(limit)} "
+            f"({limit} bytes). Nothing has run. To make it fit, {', or '.join(advice)}"
+        )

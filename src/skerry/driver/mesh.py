@@ -1,0 +1,168 @@
+"""A grid of worker processes, and which one new arrays go to."""
+
+import atexit
+import contextlib
+import math
+import operator
+import os
+import threading
+from collections.abc import Iterator, Sequence
+from contextvars import ContextVar
+from typing import NamedTuple, Self
+
+from skerry.cluster.local import LocalLauncher
+from skerry.cluster.session import Session
+from skerry.driver import sites
+from skerry.driver.ledger import Ledger
+from skerry.driver.program import Program
+from skerry.errors import MeshError
+from skerry.plan.policy import Policy
+from skerry.plan.steps import Report
+
+_REPORT = Report()
+_IDLE = 0.05  # seconds without an operation, after which unsent ones are sent
+
+
+class WorkerInfo(NamedTuple):
+    rank: int
+    pid: int
+    machine: int
+
+
+class Stats(NamedTuple):
+    bytes_moved: int  # array bytes sent between workers so far
+    peak_bytes: int  # the most array memory that any worker has held
+    held_bytes: int  # the most that any holds now
+
+
+class Mesh:
+    """Worker processes arranged as a grid of `shape`. In a `with` block, it is the default mesh.
+
+    Args:
+        machines: How many stand-in machines to spread the workers over, with TCP between them.
+        memory_limit: Bytes per worker; an operation that needs more is refused. By default, a
+            worker's share of its machine. A dry run has no default.
+        deadline: Seconds of silence after which a worker counts as lost.
+        shard_above: Arrays of more bytes than this are sharded by default.
+        dry_run: Start no workers. Everything is planned and counted, and reading a value raises.
+    """
+
+    def __init__(
+        self,
+        shape: int | Sequence[int],
+        *,
+        machines: int = 1,
+        memory_limit: float | None = None,
+        deadline: float = 15.0,
+        shard_above: float = Policy().shard_above,
+        dry_run: bool = False,
+    ) -> None:
+        self.shape = tuple(map(operator.index, shape if isinstance(shape, Sequence) else (shape,)))
+        self.size, self.ndim = math.prod(self.shape), len(self.shape)
+        if not self.shape or min(self.shape) < 1:
+            raise ValueError(
+                f"a mesh needs one or more axes, each of length 1 or more; got {shape}"
+            )
+        if not 1 <= machines <= self.size:
+            raise ValueError(f"machines must be from 1 to {self.size}, the number of workers")
+        if deadline <= 0 or shard_above < 0 or (memory_limit is not None and memory_limit <= 0):
+            raise ValueError(
+                "deadline and memory_limit must be positive, and shard_above 0 or more"
+            )
+        self.dry_run = dry_run
+        ledger = Ledger(None if memory_limit is None else int(memory_limit))
+        self._program = program = Program(self.shape, Policy(int(shard_above)), ledger)
+        program.owner = self
+        self._pid, self._closing = os.getpid(), threading.Event()
+        if not dry_run:
+            launcher = LocalLauncher(self.size, machines)
+            program.session = Session(self.shape, launcher, deadline, sites.describe)
+            ledger.limit = ledger.limit or launcher.memory_per_worker
+            threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
+            atexit.register(self.close)
+
+    @property
+    def memory_limit(self) -> int | None:
+        return self._program.ledger.limit
+
+    @property
+    def workers(self) -> list[WorkerInfo]:
+        """Each worker, by rank. A dry run has none."""
+        hosts = self._program.session.hosts if self._program.session else ()
+        found = (WorkerInfo(r, e.pid, e.machine) for host in hosts for r, e in host.workers.items())
+        return sorted(found)
+
+    def wait(self) -> None:
+        """Return once everything issued has finished."""
+        self.stats()
+
+    def stats(self) -> Stats:
+        """Wait, then give the workers' own counts. A dry run gives the predicted ones."""
+        program = self._program
+        with program.lock:
+            program.check()
+            if self.dry_run:
+                program.flush()
+                return Stats(program.ledger.moved, program.ledger.peak, program.ledger.held)
+            moved, peak, held = zip(*program.ask(_REPORT).values(), strict=True)
+            return Stats(sum(moved), max(peak), max(held))
+
+    def close(self) -> None:
+        """End the workers. The mesh's arrays can no longer be used."""
+        if os.getpid() != self._pid:
+            return  # a forked copy of the driver does not own the workers
+        self._program.closed = True
+        self._closing.set()
+        atexit.unregister(self.close)
+        if self._program.session:
+            self._program.session.close()
+
+    @contextlib.contextmanager
+    def as_default(self) -> Iterator[Self]:
+        """Make this the default mesh for a block, and leave it open afterwards."""
+        self.__enter__()
+        try:
+            yield self
+        finally:
+            self._leave()
+
+    def __enter__(self) -> Self:
+        self._program.check()
+        _entered.append(self)
+        _entered_here.set((*_entered_here.get(), self))
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._leave()
+        self.close()
+
+    def _leave(self) -> None:
+        _entered.remove(self)
+        _entered_here.set(_entered_here.get()[:-1])
+
+    def __repr__(self) -> str:
+        notes = ", dry run" * self.dry_run + ", closed" * self._program.closed
+        return f"Mesh({self.shape}{notes})"
+
+    def _send_when_idle(self) -> None:
+        with contextlib.suppress(MeshError):  # the analyst hears of it at the next operation
+            while not self._closing.wait(_IDLE):
+                self._program.flush_if_idle()
+
+
+_entered: list[Mesh] = []
+_entered_here: ContextVar[tuple[Mesh, ...]] = ContextVar("meshes", default=())
+_automatic: list[Mesh] = []
+_starting = threading.Lock()
+
+
+def default_mesh() -> Mesh:
+    """This thread's innermost `with` block, or any thread's, or a mesh sized to the machine."""
+    if entered := _entered_here.get() or _entered:
+        return entered[-1]
+    with _starting:
+        if not _automatic or _automatic[0]._program.closed:
+            cores = len(os.sched_getaffinity(0))
+            rows = max(n for n in range(1, math.isqrt(cores) + 1) if cores % n == 0)
+            _automatic[:] = [Mesh((rows, cores // rows))]
+        return _automatic[0]

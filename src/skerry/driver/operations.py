@@ -1,0 +1,122 @@
+"""The primitives that the public functions are built from. They take and return values."""
+
+from collections.abc import Callable, Hashable, Sequence
+from functools import lru_cache
+from typing import Any
+
+import numpy as np
+
+from skerry.driver.program import Program
+from skerry.driver.value import Value
+from skerry.kernels.elementwise import Cast, Function
+from skerry.kernels.views import Broadcast
+from skerry.layout import Dim, Layout, Spec
+from skerry.plan.engine import plan_for
+from skerry.plan.movement import alignment, resolved
+from skerry.plan.plans import Plan
+from skerry.plan.remapping import remap_plan, reshape_plan
+from skerry.plan.steps import Compute, Generate
+from skerry.rules import signatures
+from skerry.rules.index_maps import Remapping
+from skerry.rules.operation import Rule
+
+
+def apply(
+    rule: Rule, operands: Sequence[Value], *params: Hashable, arguments: tuple[Any, ...] = ()
+) -> list[Value]:
+    """Run a signature rule by its cheapest plan."""
+    program = program_of(operands)
+    plan = plan_for(rule, tuple([x.spec for x in operands]), program.policy, *params)
+    return program.run(plan, operands, arguments)
+
+
+def remap(rule: Callable[..., Remapping], operands: Sequence[Value], *params: Hashable) -> Value:
+    """Run an index map rule."""
+    program = program_of(operands)
+    plan = remap_plan(rule, tuple(x.spec for x in operands), program.policy, *params)
+    return program.run(plan, operands)[0]
+
+
+def follow(planner: Callable[..., Plan], x: Value, *params: Hashable) -> Value:
+    """Run the plan that `planner(spec, *params, policy)` makes for one operand."""
+    return x.program.run(planner(x.spec, *params, x.program.policy), [x])[0]
+
+
+def elementwise(function: Function, operands: Sequence[Any]) -> Value:
+    """Apply a function to values and scalars. NumPy itself gives the dtype, or the error."""
+    values: list[Value] = []
+    scalars, samples, order = [], [], []
+    for operand in operands:
+        if type(operand) is Value:
+            order.append(len(values))
+            values.append(operand)
+            samples.append(_nothing(operand.spec.dtype))
+        else:
+            scalars.append(operand)
+            order.append(-len(scalars))
+            samples.append(operand)
+    dtype = checked_dtype(function(*samples).dtype)
+    params = function, tuple(order), dtype
+    return apply(signatures.elementwise, values, *params, arguments=tuple(scalars[::-1]))[0]
+
+
+def cast(x: Value, dtype: np.dtype) -> Value:
+    return x if x.dtype == dtype else elementwise(Cast(dtype), [x])
+
+
+def align(x: Value, layout: Layout) -> Value:
+    return follow(alignment, x, layout)
+
+
+def resolve(x: Value) -> Value:
+    """`x` with any pending reduction done. `x` itself stays as it is, so later bits do too."""
+    return align(x, resolved(x.spec, x.program.policy)) if x.layout.partial else x
+
+
+def reshape(x: Value, shape: tuple[int, ...]) -> Value:
+    return x if shape == x.shape else follow(reshape_plan, x, shape)
+
+
+def broadcast_into(x: Value, layout: Layout) -> Value:
+    """`x` repeated to fill `layout`, which has as many dimensions and no partial."""
+    dims = (
+        dim if dim.size == n else Dim.whole(1) for dim, n in zip(layout.dims, x.shape, strict=True)
+    )
+    return x.program.emit(_broadcast(Spec(layout, x.dtype)), [align(x, layout.with_dims(dims))])[0]
+
+
+def generate(program: Program, spec: Spec, function: Callable[..., Any], *arguments: Any) -> Value:
+    """A value whose elements are `function(positions, *arguments)`; see `Generate`."""
+    return program.emit(_generate(function, spec), (), arguments)[0]
+
+
+def program_of(operands: Sequence[Value]) -> Program:
+    program = operands[0].program
+    for operand in operands:
+        if operand.program is not program:
+            raise ValueError(
+                "these arrays belong to two different meshes; bring one over with "
+                "sk.asarray(x.to_numpy(), device=mesh), or save and load it"
+            )
+    return program
+
+
+def checked_dtype(dtype: np.dtype) -> np.dtype:
+    if dtype.kind not in "biufc":
+        raise TypeError(f"arrays of {dtype} are not supported; use numbers or booleans")
+    return dtype if dtype.isnative else dtype.newbyteorder("=")
+
+
+@lru_cache(maxsize=64)
+def _nothing(dtype: np.dtype) -> np.ndarray:
+    return np.empty(0, dtype)
+
+
+@lru_cache(maxsize=1024)
+def _generate(function: Callable[..., Any], spec: Spec) -> Generate:
+    return Generate(function, (spec,))
+
+
+@lru_cache(maxsize=1024)
+def _broadcast(spec: Spec) -> Compute:
+    return Compute(Broadcast(), (spec,))

@@ -1,0 +1,49 @@
+"""Instructions that have been issued but not yet sent."""
+
+import pickle
+from typing import Any
+
+import cloudpickle
+
+from skerry.plan.instructions import Batch, Instruction
+from skerry.plan.steps import Step
+
+_MOST_STEPS = 8192  # that workers remember; past it the numbering starts again
+
+# step, operand ids, first result id, arguments, site
+Pending = tuple[Step, tuple[int, ...], int, tuple[Any, ...], int]
+
+
+class Outbox:
+    def __init__(self) -> None:
+        self.pending: list[Pending] = []
+        self.drops: set[int] = set()
+        self._known: dict[Step, int] = {}
+
+    def take(self) -> bytes:
+        """Empty the outbox into a pickled `Batch`, with each drop as early as it can be."""
+        pending, drops, known = self.pending, self.drops, self._known
+        self.pending, self.drops = [], set()
+        if len(known) > _MOST_STEPS:
+            known.clear()
+        steps: dict[int, bytes] = {}
+        dropped_before: list[tuple[int, ...]] = [()] * (len(pending) + 1)
+        for index in range(len(pending) - 1, -1, -1):
+            step, operands, first, _, _ = pending[index]
+            if step not in known:
+                known[step] = len(known)
+                steps[known[step]] = cloudpickle.dumps(step)
+            for name in range(first, first + step.outputs):
+                if name in drops:
+                    drops.remove(name)
+                    dropped_before[index + 1] += (name,)
+            for name in operands:
+                if name in drops:
+                    drops.remove(name)
+                    dropped_before[index] += (name,)
+        dropped_before[0] += tuple(drops)
+        instructions: list[Instruction] = [
+            (known[step], operands, first, arguments, site, dropped)
+            for (step, operands, first, arguments, site), dropped in zip(pending, dropped_before)
+        ]
+        return pickle.dumps(Batch(steps, instructions, dropped_before[-1]), 5)

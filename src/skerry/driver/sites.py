@@ -1,0 +1,43 @@
+"""The user's lines, numbered so that every instruction can carry one cheaply."""
+
+import linecache
+import os
+import sysconfig
+from functools import lru_cache
+from pathlib import Path
+from types import FrameType
+
+_LIBRARIES = (
+    str(Path(__file__).parents[1]) + os.sep,
+    *(sysconfig.get_path(name) + os.sep for name in ("purelib", "platlib", "stdlib")),
+)
+_numbers: dict[tuple[str, int], int] = {}
+_places: dict[int, tuple[str, int]] = {}
+
+
+def site_of(frame: FrameType) -> int:
+    """The nearest line, from `frame` outwards, that is not in this or another library."""
+    found: FrameType | None = frame
+    while found is not None and _is_library(found.f_code.co_filename):
+        found = found.f_back
+    found = found or frame
+    place = found.f_code.co_filename, found.f_lineno
+    if (number := _numbers.get(place)) is None:
+        number = _numbers.setdefault(place, id(place))
+        _places.setdefault(number, place)
+    return number
+
+
+def place_of(site: int) -> tuple[str, int]:
+    return _places.get(site, ("<unknown>", 0))
+
+
+def describe(site: int) -> str:
+    filename, line = place_of(site)
+    text = linecache.getline(filename, line).strip()
+    return f"{filename}:{line}" + (f": {text}" if text else "")
+
+
+@lru_cache(maxsize=4096)
+def _is_library(filename: str) -> bool:
+    return filename.startswith(_LIBRARIES)

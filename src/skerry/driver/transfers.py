@@ -1,0 +1,97 @@
+"""Data between the driver and the workers: `asarray` one way, and `to_numpy` the other."""
+
+import math
+from functools import lru_cache
+from pathlib import Path
+
+import numpy as np
+
+from skerry.cluster.session import Parcel
+from skerry.driver import operations
+from skerry.driver.program import Program
+from skerry.driver.value import Value
+from skerry.errors import PlanError
+from skerry.kernels.tiles import Box, inside, tiles
+from skerry.layout import Layout, Spec
+from skerry.plan.movement import redistribution
+from skerry.plan.steps import Allocate, Download, Upload
+from skerry.units import KiB, MiB, format_bytes
+
+_UPLOAD = Upload()
+_INLINE = 16 * KiB  # arrays up to this size travel inside their instruction
+_IN_FLIGHT = 64 * MiB
+
+
+def upload(program: Program, data: np.ndarray, layout: Layout) -> Value:
+    spec = Spec(layout.with_partial(()), operations.checked_dtype(data.dtype))
+    if data.nbytes <= _INLINE:
+        value = operations.generate(program, spec, _pick, data.astype(spec.dtype))
+        program.store(value)
+    else:
+        (value,) = program.emit(Allocate((spec,)))
+        if program.session:
+            _fill(value, data)
+    value.permuted = not data.flags.c_contiguous
+    return operations.follow(redistribution, value, layout)
+
+
+def download(value: Value) -> np.ndarray:
+    if value.spec.nbytes > _INLINE and value.spec.nbytes > (room := _driver_room()):
+        raise PlanError(
+            f"reading {value.spec} needs {format_bytes(value.spec.nbytes)} "
+            f"({value.spec.nbytes} bytes) on the driver, whose limit is {format_bytes(room)}, most "
+            f"of its free memory. A slice or a reduction of up to that size would fit; or save it"
+        )
+    value = operations.resolve(value)
+    if not value.layout.plain:
+        value = operations.align(value, value.layout.rebalanced())
+    step, layout = _download(value.spec), value.layout
+    out = np.empty(value.shape, value.dtype)
+    index, missing = 0, out.size
+    while missing or not index:
+        for rank, (box, tile) in value.program.ask(step, [value], (index,)).items():
+            inside(out, layout.box(rank))[box] = tile
+            missing -= tile.size
+        index += 1
+    return out
+
+
+def _fill(value: Value, data: np.ndarray) -> None:
+    holders: dict[tuple[tuple[int, int], ...], list[int]] = {}
+    for rank in range(math.prod(value.layout.mesh)):
+        holders.setdefault(tuple((s.start, s.stop) for s in value.layout.box(rank)), []).append(
+            rank
+        )
+    limit = _tile_size(value.spec)
+    shards = [(ranks, data[tuple(slice(*s) for s in box)]) for box, ranks in holders.items()]
+    queues = [(ranks, shard, tiles(shard.shape, limit)) for ranks, shard in shards]
+    while True:
+        parcels: list[Parcel] = []
+        for ranks, shard, boxes in queues:
+            box: Box | None = next(boxes, None)
+            if box is not None:
+                parcels.append((ranks, (box, np.ascontiguousarray(shard[box]))))
+        if not parcels:
+            return
+        value.program.emit(_UPLOAD, [value])
+        value.program.wait(parcels)
+
+
+def _pick(positions: list[range], data: np.ndarray) -> np.ndarray:
+    return inside(data, tuple(slice(side.start, side.stop) for side in positions))
+
+
+def _tile_size(spec: Spec) -> int:
+    shards = math.prod(dim.parts for dim in spec.layout.dims)
+    nbytes = min(max(MiB, spec.shard_bytes // 32), _IN_FLIGHT // max(shards, 8))
+    return nbytes // spec.dtype.itemsize
+
+
+@lru_cache(maxsize=1024)
+def _download(spec: Spec) -> Download:
+    return Download(spec, _tile_size(spec))
+
+
+def _driver_room() -> int:
+    fields = Path("/proc/meminfo").read_text().split()
+    return int(0.8 * int(fields[fields.index("MemAvailable:") + 1]) * KiB)

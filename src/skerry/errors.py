@@ -1,0 +1,16 @@
+"""The library's own errors, divided by what the caller should conclude.
+
+Bad arguments raise what NumPy raises.
+"""
+
+
+class MeshError(RuntimeError):
+    """A worker was lost or failed, or the mesh is closed. It returns no array until recovered."""
+
+
+class PlanError(RuntimeError):
+    """An operation was refused before it ran. The mesh and its arrays are still usable."""
+
+
+class StoreError(OSError):
+    """A save or a load cannot be trusted. Nothing that was saved earlier has been harmed."""

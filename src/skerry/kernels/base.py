@@ -1,0 +1,27 @@
+"""What every kernel looks like."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from typing import ClassVar, NamedTuple
+
+import numpy as np
+
+from skerry.kernels.lazy import Local
+
+
+class Wanted(NamedTuple):
+    """One result, as this worker is to hold it."""
+
+    shape: tuple[int, ...]
+    dtype: np.dtype
+
+
+class Kernel(ABC):
+    """Local work. It must be picklable, and must not write to its operands."""
+
+    view: ClassVar[bool] = False  # its result shares its operand's memory
+    lazy: ClassVar[bool] = False  # its result is lazy, if that is larger than a tile
+    accumulates: ClassVar[bool] = False  # it can add to an earlier result, given as a last operand
+
+    @abstractmethod
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]: ...

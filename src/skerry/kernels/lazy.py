@@ -1,0 +1,74 @@
+"""Shards that are worked out a tile at a time, when a kernel reads them."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+
+from skerry.kernels import memory
+from skerry.kernels.tiles import Box, extent, inside, intersect, relative, tiles
+
+
+class Lazy(ABC):
+    shape: tuple[int, ...]
+    dtype: np.dtype
+
+    @abstractmethod
+    def read(self, box: Box) -> np.ndarray:
+        """The elements in `box`. The caller must not write to them."""
+
+    def store(self) -> np.ndarray:
+        out = memory.empty(self.shape, self.dtype)
+        for box in tiles(self.shape):
+            out[box] = self.read(box)
+        return out
+
+
+Local = np.ndarray | Lazy
+
+
+def read(shard: Local, box: Box) -> np.ndarray:
+    return shard.read(box) if isinstance(shard, Lazy) else inside(shard, box)
+
+
+def read_contiguous(shard: Local, box: Box) -> np.ndarray:
+    return np.asarray(read(shard, box), order="C")
+
+
+def stored(shard: Local) -> np.ndarray:
+    return shard.store() if isinstance(shard, Lazy) else shard
+
+
+class Patchwork(Lazy):
+    """Boxes of other arrays, left where they are: most of a source, say, and a halo beside it."""
+
+    def __init__(
+        self, shape: tuple[int, ...], dtype: np.dtype, patches: Sequence[tuple[Box, np.ndarray]]
+    ) -> None:
+        self.shape, self.dtype, self.patches = shape, dtype, patches
+
+    def read(self, box: Box) -> np.ndarray:
+        out = np.empty(extent(box), self.dtype)
+        for place, patch in self.patches:
+            if (common := intersect(place, box)) == box:
+                return read(patch, relative(box, place))
+            if common:
+                out[relative(common, box)] = patch[relative(common, place)]
+        return out
+
+    def store(self) -> np.ndarray:
+        out = memory.empty(self.shape, self.dtype)
+        for place, patch in self.patches:
+            out[place] = patch
+        return out
+
+
+class Generated(Lazy):
+    """A function of position."""
+
+    def __init__(self, shape: tuple[int, ...], dtype: np.dtype, make: Callable[[Box], Any]) -> None:
+        self.shape, self.dtype, self._make = shape, dtype, make
+
+    def read(self, box: Box) -> np.ndarray:
+        return np.broadcast_to(np.asarray(self._make(box), self.dtype), extent(box))

@@ -1,0 +1,46 @@
+"""Cutting a shard into pieces that fit a processor's cache."""
+
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+Box = tuple[slice, ...]
+
+TILE = 2**15  # elements. It fixes the order of every sum, so changing it changes bits.
+
+
+def tiles(shape: Sequence[int], limit: int = TILE) -> Iterator[Box]:
+    """Boxes of at most `limit` elements that cover `shape`, each contiguous, in C order."""
+    if not math.prod(shape):
+        return iter(())
+    choices, inner = [], 1
+    for size in reversed(shape):
+        count = -(-size // max(1, limit // inner))
+        cuts = [k * size // count for k in range(count + 1)]
+        choices.append(list(itertools.starmap(slice, itertools.pairwise(cuts))))
+        inner *= size
+    return itertools.product(*reversed(choices))
+
+
+def whole(shape: Sequence[int]) -> Box:
+    return tuple(slice(0, size) for size in shape)
+
+
+def extent(box: Box) -> tuple[int, ...]:
+    return tuple([side.stop - side.start for side in box])
+
+
+def intersect(a: Box, b: Box) -> Box | None:
+    found = tuple([slice(max(x.start, y.start), min(x.stop, y.stop)) for x, y in zip(a, b)])
+    return found if all(side.start < side.stop for side in found) else None
+
+
+def relative(box: Box, origin: Box) -> Box:
+    return tuple([slice(x.start - o.start, x.stop - o.start) for x, o in zip(box, origin)])
+
+
+def inside(array: np.ndarray, box: Box) -> np.ndarray:
+    """`array[box]`, but a view even if the array has no dimensions."""
+    return array[box] if box else array

@@ -1,0 +1,21 @@
+"""Where an array's elements lie on a mesh. Pure geometry: no data, no costs."""
+
+from skerry.layout.dims import Dim, Factor
+from skerry.layout.layout import Layout, Spec
+from skerry.layout.monoids import MONOIDS
+from skerry.layout.overlap import DimMap, Segment
+from skerry.layout.placements import Partial, Placement, Replicate, Shard
+
+__all__ = [
+    "MONOIDS",
+    "Dim",
+    "DimMap",
+    "Factor",
+    "Layout",
+    "Partial",
+    "Placement",
+    "Replicate",
+    "Segment",
+    "Shard",
+    "Spec",
+]

@@ -1,0 +1,58 @@
+"""Where an array goes when nobody has said."""
+
+import itertools
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
+
+from skerry.layout.dims import Dim
+from skerry.layout.layout import Layout
+
+
+def spread(mesh: tuple[int, ...], axes: Iterable[int], sizes: Sequence[float]) -> dict[int, int]:
+    """Give each of `axes` one of `sizes` to split, always the longest that is left.
+
+    Shards come out near to cubes, which keeps them even and their halos small.
+    """
+    left, chosen = list(sizes), {}
+    for axis in sorted(axes, key=lambda axis: -mesh[axis]) if left else ():
+        chosen[axis] = index = max(range(len(left)), key=lambda d: (left[d], -abs(d - axis)))
+        left[index] /= mesh[axis]
+    return chosen
+
+
+def spread_dims(mesh: tuple[int, ...], axes: Iterable[int], shape: Sequence[int]) -> list[Dim]:
+    chosen = spread(mesh, axes, shape)
+    return [
+        Dim.balanced(size, sorted(axis for axis in chosen if chosen[axis] == d), mesh)
+        for d, size in enumerate(shape)
+    ]
+
+
+@lru_cache(maxsize=1024)
+def default_layout(
+    mesh: tuple[int, ...], shape: tuple[int, ...], itemsize: int, shard_above: int
+) -> Layout:
+    whole = Layout.replicated(mesh, shape)
+    if whole.size * itemsize <= shard_above:
+        return whole
+    return Layout(mesh, spread_dims(mesh, range(len(mesh)), shape))
+
+
+def scattered(layout: Layout, axes: Iterable[int]) -> Layout:
+    """`layout` with its partial `axes` splitting each shard further: a reduce-scatter's result."""
+    dims, axes = list(layout.dims), tuple(axes)
+    chosen = spread(layout.mesh, axes, [dim.longest for dim in dims])
+    for axis, d in sorted(chosen.items()):
+        dims[d] = nested(dims[d], axis, layout.mesh[axis])
+    return Layout(layout.mesh, dims, set(layout.partial) - set(axes), layout.monoid)
+
+
+def nested(dim: Dim, axis: int, ways: int) -> Dim:
+    """`dim` with each part cut into `ways` more, along its longest factor."""
+    factors = list(dim.factors)
+    index = max(range(len(factors)), key=lambda f: factors[f].size / factors[f].parts)
+    size, axes, cuts = factors[index]
+    pairs = itertools.pairwise(cuts)
+    finer = [start + k * (stop - start) // ways for start, stop in pairs for k in range(ways)]
+    factors[index] = factors[index]._replace(axes=(*axes, axis), cuts=(*finer, size))
+    return Dim(factors)

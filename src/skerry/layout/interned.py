@@ -1,0 +1,28 @@
+"""One object for each distinct value, so that comparing and hashing cost a pointer."""
+
+import threading
+from typing import Any, Self
+from weakref import WeakValueDictionary
+
+_instances: WeakValueDictionary[tuple[Any, ...], Any] = WeakValueDictionary()
+_lock = threading.RLock()
+
+
+class Interned:
+    """Subclasses call `_intern` from `__new__`, with their constructor's arguments in order."""
+
+    _fields: tuple[Any, ...]
+
+    @classmethod
+    def _intern(cls, **fields: Any) -> Self:
+        key = (cls, *fields.values())
+        with _lock:
+            found: Self | None = _instances.get(key)
+            if found is None:
+                found = object.__new__(cls)
+                vars(found).update(fields, _fields=key[1:])
+                _instances[key] = found
+        return found
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), self._fields

@@ -1,0 +1,174 @@
+"""A whole array's position on a mesh."""
+
+import math
+from collections.abc import Iterable, Sequence
+from functools import cached_property, lru_cache
+from typing import NamedTuple, Self
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index
+
+from skerry.layout.dims import Dim
+from skerry.layout.interned import Interned
+from skerry.layout.placements import Partial, Placement, Replicate, Shard
+
+
+class Layout(Interned):
+    """Each mesh axis splits one of `dims`, is in `partial`, or else replicates.
+
+    One `monoid` serves every partial axis, because different ones do not commute.
+    """
+
+    mesh: tuple[int, ...]
+    dims: tuple[Dim, ...]
+    partial: tuple[int, ...]
+    monoid: str | None
+
+    def __new__(
+        cls,
+        mesh: tuple[int, ...],
+        dims: Iterable[Dim],
+        partial: Iterable[int] = (),
+        monoid: str | None = None,
+    ) -> Self:
+        partial = tuple(sorted(partial))
+        monoid = monoid if partial else None
+        return cls._intern(mesh=mesh, dims=tuple(dims), partial=partial, monoid=monoid)
+
+    @classmethod
+    def replicated(cls, mesh: tuple[int, ...], shape: Sequence[int]) -> Self:
+        return cls(mesh, map(Dim.whole, shape))
+
+    @classmethod
+    def of(
+        cls, mesh: tuple[int, ...], shape: Sequence[int], placements: Sequence[Placement]
+    ) -> Self:
+        """The evenly cut layout that `placements` name. Earlier mesh axes are outer."""
+        if isinstance(placements, Placement) or not all(
+            isinstance(placement, Placement) for placement in placements
+        ):
+            raise TypeError(
+                f"placements must be a tuple of Shard(dim), Replicate() or Partial(op), "
+                f"one for each mesh axis; got {placements!r}"
+            )
+        if len(placements) != len(mesh):
+            raise ValueError(
+                f"a mesh of shape {mesh} needs {len(mesh)} placements, one for each axis; "
+                f"got {len(placements)}: {tuple(placements)}"
+            )
+        axes: list[list[int]] = [[] for _ in shape]
+        partial = {}
+        for axis, placement in enumerate(placements):
+            if isinstance(placement, Shard):
+                context = f"{placement} on an array of shape {tuple(shape)}"
+                axes[normalize_axis_index(placement.dim, len(shape), context)].append(axis)
+            elif isinstance(placement, Partial):
+                partial[axis] = placement.op
+        if len(set(partial.values())) > 1:
+            raise ValueError(
+                f"{tuple(placements)} mixes kinds of Partial, whose order would change the "
+                f"answer; use one kind, and Replicate() or Shard(dim) on the other axes"
+            )
+        dims = (Dim.balanced(size, own, mesh) for size, own in zip(shape, axes, strict=True))
+        return cls(mesh, dims, partial, next(iter(partial.values()), None))
+
+    @cached_property
+    def shape(self) -> tuple[int, ...]:
+        return tuple(dim.size for dim in self.dims)
+
+    @cached_property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    @cached_property
+    def largest(self) -> int:
+        """Elements in the largest shard."""
+        return math.prod(dim.longest for dim in self.dims)
+
+    @cached_property
+    def placements(self) -> tuple[Placement, ...]:
+        found: list[Placement] = [Replicate()] * len(self.mesh)
+        for index, dim in enumerate(self.dims):
+            for axis in dim.axes:
+                found[axis] = Shard(index)
+        for axis in self.partial:
+            found[axis] = Partial(str(self.monoid))
+        return tuple(found)
+
+    @cached_property
+    def replicas(self) -> tuple[int, ...]:
+        """The mesh axes along which workers hold equal copies."""
+        return tuple(a for a, p in enumerate(self.placements) if isinstance(p, Replicate))
+
+    @property
+    def plain(self) -> bool:
+        return all(dim.plain for dim in self.dims)
+
+    def part(self, dim: int, rank: int) -> int:
+        return int(parts_by_rank(self.mesh, self.dims[dim].axes)[rank])
+
+    def local_shape(self, rank: int) -> tuple[int, ...]:
+        return tuple(dim.lengths[self.part(d, rank)] for d, dim in enumerate(self.dims))
+
+    def box(self, rank: int) -> tuple[slice, ...]:
+        """Where a rank's shard lies in the whole array. The layout must be plain."""
+        return tuple(slice(*dim.cuts[self.part(d, rank) :][:2]) for d, dim in enumerate(self.dims))
+
+    def is_first_copy(self, rank: int) -> bool:
+        return not parts_by_rank(self.mesh, self.replicas)[rank]
+
+    def with_dims(self, dims: Iterable[Dim]) -> "Layout":
+        return Layout(self.mesh, dims, self.partial, self.monoid)
+
+    def with_dim(self, index: int, dim: Dim) -> "Layout":
+        return self.with_dims((*self.dims[:index], dim, *self.dims[index + 1 :]))
+
+    def with_partial(self, axes: Iterable[int]) -> "Layout":
+        return Layout(self.mesh, self.dims, axes, self.monoid)
+
+    def rebalanced(self) -> "Layout":
+        """The same placements, with plain and even cuts."""
+        return Layout.of(self.mesh, self.shape, self.placements)
+
+    def __repr__(self) -> str:
+        partial = f" {self.monoid}/{','.join(map(str, self.partial))}" if self.partial else ""
+        return f"[{', '.join(map(repr, self.dims))}]{partial}"
+
+
+class Spec(NamedTuple):
+    """All that rules and plans know of an array."""
+
+    layout: Layout
+    dtype: np.dtype
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self.layout.shape
+
+    @property
+    def nbytes(self) -> int:
+        return self.layout.size * self.dtype.itemsize
+
+    @property
+    def shard_bytes(self) -> int:
+        return self.layout.largest * self.dtype.itemsize
+
+    def __repr__(self) -> str:
+        return f"{self.dtype}{list(self.shape)} {self.layout.placements}"
+
+
+@lru_cache(maxsize=1024)
+def parts_by_rank(mesh: tuple[int, ...], axes: tuple[int, ...]) -> np.ndarray:
+    """Each rank's coordinates on `axes`, read as one number."""
+    coordinates = np.indices(mesh).reshape(len(mesh), -1)
+    parts = np.zeros(math.prod(mesh), np.int64)
+    for axis in axes:
+        parts = parts * mesh[axis] + coordinates[axis]
+    return parts
+
+
+def peers(mesh: tuple[int, ...], axes: tuple[int, ...], rank: int) -> list[int]:
+    """The ranks that differ from `rank` only on `axes`, itself included, in order of their part."""
+    others = parts_by_rank(mesh, tuple(a for a in range(len(mesh)) if a not in axes))
+    found = np.flatnonzero(others == others[rank])
+    return list(found[np.argsort(parts_by_rank(mesh, axes)[found])].tolist())

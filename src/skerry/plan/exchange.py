@@ -1,0 +1,159 @@
+"""The two steps that move data, and exactly how much they move."""
+
+import math
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.layout import Dim, DimMap, Layout, Spec
+from skerry.layout.layout import parts_by_rank
+from skerry.layout.overlap import overlap
+from skerry.plan.steps import Step
+from skerry.rules.index_maps import Maps
+from skerry.units import MiB
+
+_BUFFERS_PER_SHARD = 24
+_LARGEST_BUFFER = 64 * MiB
+_MOST_PATCHES = 8
+
+
+class Source(NamedTuple):
+    layout: Layout
+    maps: Maps
+
+    @classmethod
+    def all_of(cls, layout: Layout) -> "Source":
+        return cls(layout, (None,) * len(layout.dims))
+
+    def tied(self, target: Layout) -> tuple[int, ...]:
+        """Mesh axes that nothing crosses, since each side has its own copy or its own term."""
+        return (*self.layout.replicas, *(a for a in self.layout.partial if a in target.partial))
+
+    def folded(self, target: Layout) -> tuple[int, ...]:
+        """Mesh axes whose terms are combined on arrival, in coordinate order."""
+        return tuple(a for a in self.layout.partial if a not in target.partial)
+
+    def embedded(self, target: Layout) -> tuple[int, ...]:
+        """Newly partial axes: coordinate 0 gets the value, and the rest the identity."""
+        return tuple(a for a in target.partial if a not in self.layout.partial)
+
+
+@dataclass(eq=False)
+class Exchange(Step):
+    """Each worker receives exactly the pieces of its result that it lacks.
+
+    Every piece is cut into `rounds` equal chunks, and a worker finishes one round before it starts
+    the next. That bounds the buffers, and lets a source be released as fast as the result grows.
+    """
+
+    sources: tuple[Source, ...]
+    results: tuple[Spec, ...]
+    floor: int
+    onto: bool = False  # the pieces are written over one more operand, the last
+    in_place: bool = False  # pieces that stay on their worker need not be copied
+
+    def __post_init__(self) -> None:
+        ((target, dtype),) = self.results
+        counts = sum(_counts(source, target) for source in self.sources) * dtype.itemsize
+        received, kept, sent = np.asarray(counts)
+        self.moved, self.most_received = int(received.sum()), int(received.max())
+        shard = max(target.largest, *(s.layout.largest for s in self.sources)) * dtype.itemsize
+        if self.in_place and self._is_boxes():
+            patches = sum(
+                math.prod(len(m.segments) for m in source.maps if m) for source in self.sources
+            )
+            self.view = not self.moved and patches == 1
+            mostly_here = 2 * self.most_received <= self.results[0].shard_bytes
+            self.lazy = not self.view and mostly_here and 0 < patches <= _MOST_PATCHES
+        if self.lazy:
+            self.holds = (self.most_received,)
+        volume = int((received + sent + (0 if self.lazy or self.view else kept)).max())
+        buffer = max(self.floor, min(shard // _BUFFERS_PER_SHARD, _LARGEST_BUFFER))
+        self.rounds = max(1, -(-volume // buffer))
+        self.scratch = -(-volume // self.rounds)
+
+    def _is_boxes(self) -> bool:
+        """Whether the result is simply boxes of the sources, side by side."""
+        target = self.results[0].layout
+        return not self.onto and all(
+            layout.partial == target.partial
+            and all(
+                (old is new and not m) or (old.plain and new.plain)
+                for old, new, m in zip(layout.dims, target.dims, maps, strict=True)
+            )
+            for layout, maps in self.sources
+        )
+
+    @property
+    def name(self) -> str:
+        target, (layout, _) = self.results[0].layout, self.sources[0]
+        if not self.moved:
+            return "local"
+        if self.sources[0].folded(target):
+            return "reduce-scatter"
+        if self.lazy:
+            return "halo"
+        return "all-gather" if set(target.replicas) > set(layout.replicas) else "all-to-all"
+
+
+@dataclass(eq=False)
+class AllReduce(Step):
+    """Combine tiny terms up a fixed tree over the mesh `axes`, and pass the total back down."""
+
+    axes: tuple[int, ...]
+    monoid: str
+    results: tuple[Spec, ...]
+    fan_in = 8
+
+    def __post_init__(self) -> None:
+        ((layout, dtype),) = self.results
+        ways = math.prod(layout.mesh[axis] for axis in self.axes)
+        copies = math.prod(layout.mesh[axis] for axis in layout.replicas + layout.partial) // ways
+        self.moved = 2 * (ways - 1) * copies * layout.size * dtype.itemsize
+        self.most_received = self.results[0].shard_bytes * min(ways - 1, 2)
+        self.scratch = self.results[0].shard_bytes * min(ways - 1, self.fan_in)
+
+    @property
+    def name(self) -> str:
+        return "all-reduce"
+
+
+def _counts(source: Source, target: Layout) -> np.ndarray:
+    """For each rank: elements received, elements kept, and at most how many distinct ones sent."""
+    mesh = target.mesh
+    counts = np.ones((3, math.prod(mesh)), np.int64)
+    for old, new, mapping in zip(source.layout.dims, target.dims, source.maps, strict=True):
+        counts *= _dim_counts(mesh, old, new, mapping)
+    wanted, kept, offered = counts
+    counts[:2] *= parts_by_rank(mesh, source.embedded(target)) == 0
+    wanted *= math.prod(mesh[axis] for axis in source.folded(target))
+    wanted -= kept
+    if set(target.replicas) <= set(source.layout.replicas):
+        offered -= kept
+    offered *= wanted.any()
+    return counts
+
+
+@lru_cache(maxsize=8192)
+def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | None) -> np.ndarray:
+    """Along one dimension, for each rank: indices wanted, already held, and held for anyone."""
+
+    def shared(i: int, dim: Dim, j: int) -> int:
+        return sum(math.prod(run.shape) for run in overlap(old, i, dim, j, mapping))
+
+    held_by, wanted_by = parts_by_rank(mesh, old.axes), parts_by_rank(mesh, new.axes)
+    pairs = list(zip(held_by.tolist(), wanted_by.tolist(), strict=True))
+    kept = {pair: shared(pair[0], new, pair[1]) for pair in set(pairs)}
+    wanted, offered = list(new.lengths), list(old.lengths)
+    if mapping is not None:
+        everything_old, everything_new = Dim.whole(old.size), Dim.whole(new.size)
+        offered = [shared(i, everything_new, 0) for i in range(old.parts)]
+        wanted = [
+            sum(math.prod(run.shape) for run in overlap(everything_old, 0, new, j, mapping))
+            for j in range(new.parts)
+        ]
+    return np.array(
+        [np.take(wanted, wanted_by), [kept[p] for p in pairs], np.take(offered, held_by)]
+    )

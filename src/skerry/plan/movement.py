@@ -1,0 +1,85 @@
+"""The steps from one layout of an array to another."""
+
+import math
+from functools import lru_cache
+
+from skerry.layout import Dim, Layout, Spec
+from skerry.layout.defaults import scattered
+from skerry.layout.overlap import can_overlap
+from skerry.plan.exchange import AllReduce, Exchange, Source
+from skerry.plan.plans import Plan
+from skerry.plan.policy import Policy
+
+Route = tuple[Exchange | AllReduce, ...]
+
+_FEW_PEERS = 16
+
+
+@lru_cache(maxsize=1024)
+def redistribution(source: Spec, target: Layout, policy: Policy) -> Plan:
+    plan = Plan("redistribute", [source])
+    return plan.returning(plan.chain(route(source, target, policy, in_place=False), 0))
+
+
+@lru_cache(maxsize=1024)
+def alignment(source: Spec, target: Layout, policy: Policy) -> Plan:
+    """Like a redistribution, but what is already on the right worker is not copied."""
+    plan = Plan("align", [source])
+    return plan.returning(plan.chain(route(source, target, policy), 0))
+
+
+def resolved(spec: Spec, policy: Policy) -> Layout:
+    """Where a partial goes when nothing else has a say: replicated only if it is small."""
+    if spec.shard_bytes <= policy.tiny or spec.nbytes <= policy.shard_above:
+        return spec.layout.with_partial(())
+    return scattered(spec.layout, spec.layout.partial)
+
+
+@lru_cache(maxsize=16384)
+def route(source: Spec, target: Layout, policy: Policy, in_place: bool = True) -> Route:
+    layout, dtype = source
+    if layout is target:
+        return ()
+
+    def by_way_of(middle: Layout) -> Route:
+        first = route(source, middle, policy, in_place=False)
+        return first + route(Spec(middle, dtype), target, policy, in_place)
+
+    def direct() -> Route:
+        results = (Spec(target, dtype),)
+        return (Exchange((Source.all_of(layout),), results, policy.floor, in_place=in_place),)
+
+    kept = target.partial if target.monoid == layout.monoid else ()
+    folded = tuple(axis for axis in layout.partial if axis not in kept)
+    if folded and source.shard_bytes <= policy.tiny:
+        total = Spec(layout.with_partial(set(layout.partial) - set(folded)), dtype)
+        tree = AllReduce(folded, str(layout.monoid), (total,))
+        return (tree, *route(total, target, policy, in_place))
+    if not all(can_overlap(a, b, None) for a, b in zip(layout.dims, target.dims, strict=True)):
+        return by_way_of(layout.rebalanced())
+    if folded:
+        middle = scattered(layout, folded)
+        if middle is target:
+            return direct()
+        if target.partial and target.monoid != layout.monoid:
+            return by_way_of(middle)
+        return min(direct(), by_way_of(middle), key=lambda steps: sum(s.moved for s in steps))
+    small = Spec(target, dtype).shard_bytes <= 4 * policy.tiny
+    if small and (stop := _less_split(layout, target)):
+        return by_way_of(stop)
+    return direct()
+
+
+def _less_split(layout: Layout, target: Layout) -> Layout | None:
+    """A stop on the way of a small all-gather, so that it goes one mesh axis at a time."""
+    changed = [d for d, dim in enumerate(layout.dims) if dim is not target.dims[d]]
+    axes = [axis for d in changed for axis in layout.dims[d].axes]
+    if (
+        len(axes) < 2
+        or math.prod(layout.mesh[axis] for axis in axes) <= _FEW_PEERS
+        or layout.partial != target.partial
+        or any(target.dims[d].axes or not layout.dims[d].plain for d in changed)
+    ):
+        return None
+    dim = layout.dims[changed[-1]]
+    return layout.with_dim(changed[-1], Dim.cut(dim.axes[:-1], dim.cuts[:: layout.mesh[axes[-1]]]))

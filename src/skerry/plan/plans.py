@@ -1,0 +1,69 @@
+"""A plan: a short program of steps that turns an operation's operands into its results."""
+
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+from skerry.layout import Spec
+from skerry.plan.steps import Step
+
+
+class Call(NamedTuple):
+    step: Step
+    operands: tuple[int, ...]  # slots
+    spends: bool  # the last operand is the plan's own, and its memory passes to the result
+
+
+class Plan:
+    """Values live in numbered slots: the operands first, then each call's results in turn."""
+
+    def __init__(self, name: str, operands: Sequence[Spec]) -> None:
+        self.name = name
+        self.arity = len(operands)
+        self.specs = list(operands)
+        self.calls: list[Call] = []
+        self.results: Sequence[int] = ()
+
+    def add(self, step: Step, *operands: int, spends: bool = False) -> int:
+        """Append a call, and return the slot of its first result."""
+        self.calls.append(Call(step, operands, spends))
+        self.specs += step.results
+        return len(self.specs) - len(step.results)
+
+    def chain(self, steps: Iterable[Step], slot: int) -> int:
+        """Pass a value through `steps`, each of which uses up what the one before it made."""
+        for index, step in enumerate(steps):
+            slot = self.add(step, slot, spends=index > 0 and not (step.view or step.lazy))
+        return slot
+
+    def include(self, other: "Plan", *operands: int) -> list[int]:
+        """Append another plan's calls, and return the slots of its results."""
+        slots = list(operands)
+        for step, own, spends in other.calls:
+            first = self.add(step, *(slots[slot] for slot in own), spends=spends)
+            slots += range(first, first + len(step.results))
+        return [slots[slot] for slot in other.results]
+
+    def returning(self, *slots: int) -> "Plan":
+        self.results = slots
+        return self
+
+    @cached_property
+    def finished_after(self) -> list[list[int]]:
+        """For each call, the slots that nothing later needs."""
+        last = {slot: index for index, call in enumerate(self.calls) for slot in call.operands}
+        finished: list[list[int]] = [[] for _ in self.calls]
+        for slot, index in last.items():
+            if slot not in self.results:
+                finished[index].append(slot)
+        return finished
+
+    @property
+    def moved(self) -> int:
+        return sum(call.step.moved for call in self.calls)
+
+    def __str__(self) -> str:
+        operands = ", ".join(map(repr, self.specs[: self.arity]))
+        results = ", ".join(repr(self.specs[slot]) for slot in self.results)
+        moves = dict.fromkeys(call.step.name for call in self.calls if call.step.moved)
+        return f"{self.name}: {operands} -> {results}" + "".join(f", {name}" for name in moves)

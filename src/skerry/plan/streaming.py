@@ -1,0 +1,134 @@
+"""Running an operation a panel at a time, when its moved operands would not fit whole.
+
+Streaming a reduced label of a product is SUMMA. Streaming a mapped one keeps a sort or a sum of
+differently placed arrays within the memory bound. A panel takes the same fraction of every part
+of the label, so that all workers send and compute in every panel.
+"""
+
+import itertools
+from bisect import bisect_left
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from skerry.layout import Dim, DimMap, Layout, Spec
+from skerry.layout.defaults import scattered
+from skerry.layout.overlap import can_overlap
+from skerry.plan.choices import Choice
+from skerry.plan.exchange import Exchange, Source
+from skerry.plan.movement import route
+from skerry.plan.plans import Plan
+from skerry.plan.policy import Policy
+from skerry.plan.steps import Allocate, Compute
+from skerry.rules.operation import Label, Labels, Operation
+
+
+class Stream(NamedTuple):
+    label: Label
+    dim: Dim  # how the kernel wants the label cut
+    panels: int
+    sliced: tuple[int, ...]  # operands that are moved a panel at a time
+    results: tuple[Spec, ...]
+
+
+def find_stream(
+    operation: Operation, operands: Sequence[Spec], choice: Choice, fold: bool, policy: Policy
+) -> Stream | None:
+    """The label that fits in the fewest panels. With `fold`, partial results are reduced too."""
+    results = choice.gives
+    if fold:
+        results = tuple(x._replace(layout=scattered(x.layout, x.layout.partial)) for x in results)
+    room = max(0.4 * max(x.shard_bytes for x in (*operands, *results)), 4 * policy.floor)
+    arrays = list(zip((*operation.inputs, *operation.outputs), (*choice.needs, *choice.gives)))
+    labels = operation.mapped
+    if operation.kernel.accumulates and not fold:
+        labels = operation.reduced + labels
+    found = []
+    for label in labels:
+        dim = next(x.layout.dims[own.index(label)] for own, x in arrays if label in own)
+        sliced, whole, per_panel = [], 0, 0
+        for index, (x, need) in enumerate(zip(operands, choice.needs, strict=True)):
+            copy = max((step.holds[0] for step in route(x, need.layout, policy)), default=0)
+            if label in operation.inputs[index] and _is_direct(x, need, policy):
+                sliced.append(index)
+                per_panel += need.shard_bytes if copy else 0
+            elif x.nbytes > policy.large:
+                whole += copy
+        if label in operation.mapped:
+            per_panel += sum(x.shard_bytes for x in choice.gives)
+        if dim.plain and whole < room and sliced and all(x.layout.plain for x in results if fold):
+            panels = int(per_panel // (room - whole)) + 1
+            if 1 < panels <= dim.longest:
+                found.append(Stream(label, dim, panels, tuple(sliced), results))
+    return min(found, key=lambda stream: stream.panels, default=None)
+
+
+def streamed(
+    operation: Operation, operands: Sequence[Spec], choice: Choice, stream: Stream, policy: Policy
+) -> Plan:
+    plan, label = Plan(operation.name, operands), stream.label
+    slots = [
+        index if index in stream.sliced else plan.chain(route(x, need.layout, policy), index)
+        for index, (x, need) in enumerate(zip(operands, choice.needs, strict=True))
+    ]
+    mapped = label in operation.mapped
+    results = [plan.add(Allocate((x,))) for x in stream.results if mapped]
+    ends = zip((*operation.inputs, *operation.outputs), (*operands, *stream.results), strict=True)
+    others = [x.layout.dims[labels.index(label)] for labels, x in ends if label in labels]
+    for dim, gather in _panels(stream.dim, others, stream.panels):
+        panel = list(slots)
+        for index, (labels, need) in enumerate(zip(operation.inputs, choice.needs, strict=True)):
+            if label in labels:
+                source = _source(plan.specs[slots[index]].layout, labels, label, gather)
+                wanted = (_narrowed(need, labels, label, dim),)
+                step = Exchange((source,), wanted, policy.floor, in_place=True)
+                panel[index] = plan.add(step, slots[index])
+        if not mapped:
+            step_on = Compute(operation.kernel, choice.gives)
+            results = [plan.add(step_on, *panel, *results, spends=bool(results))]
+            continue
+        gives = [_narrowed(x, own, label, dim) for x, own in zip(choice.gives, operation.outputs)]
+        first = plan.add(Compute(operation.kernel, tuple(gives)), *panel)
+        scatter = DimMap((segment.target, segment.source) for segment in gather.segments)
+        for index, (x, labels) in enumerate(zip(gives, operation.outputs, strict=True)):
+            source = _source(x.layout, labels, label, scatter)
+            step = Exchange((source,), (stream.results[index],), policy.floor, onto=True)
+            results[index] = plan.add(step, first + index, results[index], spends=True)
+    return plan.returning(*results)
+
+
+def _is_direct(x: Spec, need: Spec, policy: Policy) -> bool:
+    """Whether an operand can go straight to its panels, and not by way of another layout."""
+    dims = zip(x.layout.dims, need.layout.dims, strict=True)
+    tiny_partial = x.layout.partial and x.shard_bytes <= policy.tiny
+    return not tiny_partial and all(can_overlap(old, new, None) for old, new in dims)
+
+
+def _panels(dim: Dim, others: Sequence[Dim], count: int) -> list[tuple[Dim, DimMap]]:
+    """Each panel as a compact dimension, and the map that fills it."""
+    cuts = set(dim.cuts)
+    if dim.parts == 1:
+        cuts.update(cut for other in others if other.plain for cut in other.cuts)
+    ordered = sorted(cuts)
+    panels = []
+    for k in range(count):
+        # Staggering by `i` spreads the remainders of short stretches over the panels.
+        taken = [
+            range(
+                a + ((b - a) * k + i % count) // count, a + ((b - a) * (k + 1) + i % count) // count
+            )
+            for i, (a, b) in enumerate(itertools.pairwise(ordered))
+        ]
+        ends = list(itertools.accumulate(map(len, taken), initial=0))
+        if ends[-1]:
+            compact = Dim.cut(dim.axes, (ends[bisect_left(ordered, cut)] for cut in dim.cuts))
+            places = itertools.starmap(range, itertools.pairwise(ends))
+            panels.append((compact, DimMap(zip(taken, places, strict=True))))
+    return panels
+
+
+def _narrowed(x: Spec, labels: Labels, label: Label, dim: Dim) -> Spec:
+    return Spec(x.layout.with_dim(labels.index(label), dim), x.dtype)
+
+
+def _source(layout: Layout, labels: Labels, label: Label, mapping: DimMap) -> Source:
+    return Source(layout, tuple(mapping if own == label else None for own in labels))

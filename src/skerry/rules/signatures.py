@@ -1,0 +1,135 @@
+"""The signature rules. Each family of operations shares one."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from skerry.kernels import views
+from skerry.kernels.base import Wanted
+from skerry.kernels.blockwise import Blockwise
+from skerry.kernels.elementwise import Elementwise, Function, is_exact
+from skerry.kernels.products import Product
+from skerry.kernels.reductions import Reduce, Scan
+from skerry.layout import Spec
+from skerry.rules.operation import Labels, Operation, broadcast_labels, rule
+
+Operands = tuple[Spec, ...]
+
+
+@rule
+def elementwise(
+    operands: Operands, function: Function, order: tuple[int, ...], dtype: np.dtype
+) -> Operation:
+    """Every elementwise function, operator and cast."""
+    shape = _broadcast(function.__name__, *(x.shape for x in operands))
+    inputs = tuple(broadcast_labels(x.shape, shape) for x in operands)
+    kernel = Elementwise(function, order, is_exact(function, [dtype, *(x.dtype for x in operands)]))
+    # Only NumPy's own functions may match an entry in the table of partials.
+    name = function.__name__
+    name = name if getattr(np, name, None) is function else f"{name}()"
+    outputs, scalars = (tuple(range(len(shape))),), len(order) - len(operands)
+    return Operation(name, inputs, outputs, (Wanted(shape, dtype),), kernel, scalars=scalars)
+
+
+@rule
+def reduction(
+    operands: Operands, monoid: str, axes: tuple[int, ...], keepdims: bool, dtype: np.dtype
+) -> Operation:
+    """sum, prod, min, max, any and all; mean, var, std, argmin and argmax are built on them."""
+    ((x, _),) = operands
+    labels = tuple(range(len(x.shape)))
+    output = tuple(None if d in axes else d for d in labels if keepdims or d not in axes)
+    result = Wanted(tuple(1 if d is None else x.shape[d] for d in output), dtype)
+    return Operation(monoid, (labels,), (output,), (result,), Reduce(monoid, axes), monoid)
+
+
+@rule
+def scan(operands: Operands, monoid: str, axis: int, dtype: np.dtype) -> Operation:
+    """Cumulative sums and products of whole lines. Split lines scan their shards' totals."""
+    ((x, _),) = operands
+    labels = (tuple(None if d == axis else d for d in range(len(x.shape))),)
+    return Operation(
+        f"scan {monoid}", labels, labels, (Wanted(x.shape, dtype),), Scan(monoid, axis)
+    )
+
+
+@rule
+def product(operands: Operands, left: Labels, right: Labels, output: Labels) -> Operation:
+    """matmul, tensordot and vecdot. A mapped label of length 1 broadcasts."""
+    sizes: dict[Any, int] = {}
+    for labels, x in zip((left, right), operands, strict=True):
+        for label, size in zip(labels, x.shape, strict=True):
+            known = sizes.setdefault(label, size)
+            if known != size and (label not in output or 1 not in (known, size)):
+                raise ValueError(
+                    f"cannot multiply shapes {operands[0].shape} and {operands[1].shape}: "
+                    f"lengths {known} and {size} must match"
+                )
+            sizes[label] = size if known == 1 else known
+    a, b = (
+        tuple(label if size == sizes[label] else None for label, size in zip(labels, x.shape))
+        for labels, x in zip((left, right), operands)
+    )
+    dtype = np.result_type(*(x.dtype for x in operands))
+    result = Wanted(tuple(sizes[label] for label in output), dtype)
+    monoid = "any" if dtype.kind == "b" else "sum"
+    return Operation("product", (a, b), (output,), (result,), Product(a, b, output), monoid)
+
+
+@rule
+def batched(
+    operands: Operands,
+    name: str,
+    function: Callable[..., Any],
+    cores: tuple[int, ...],
+    results: tuple[Wanted, ...],
+) -> Operation:
+    """sort and linalg: each operand's last `cores` dimensions are whole, and the rest a batch.
+
+    `results` gives each result's own last dimensions.
+    """
+    batches = [x.shape[: len(x.shape) - core] for x, core in zip(operands, cores, strict=True)]
+    batch = _broadcast(name, *batches)
+    inputs = tuple(broadcast_labels(own, batch) + (None,) * n for own, n in zip(batches, cores))
+    outputs = tuple((*range(len(batch)), *(None,) * len(shape)) for shape, _ in results)
+    wanted = tuple(Wanted(batch + shape, dtype) for shape, dtype in results)
+    return Operation(f"{name}()", inputs, outputs, wanted, Blockwise(function, inputs, outputs))
+
+
+@rule
+def transpose(operands: Operands, order: tuple[int, ...]) -> Operation:
+    """permute_dims, moveaxis, `.T` and `.mT`."""
+    ((x, dtype),) = operands
+    result = Wanted(tuple(x.shape[d] for d in order), dtype)
+    labels = tuple(range(len(order)))
+    return Operation("transpose", (labels,), (order,), (result,), views.Transpose(order))
+
+
+@rule
+def rearrange(operands: Operands, kept: tuple[int | None, ...]) -> Operation:
+    """squeeze and expand_dims: the result has the `kept` dimensions, and a new 1 for each None."""
+    ((x, dtype),) = operands
+    labels = tuple(d if d in kept else None for d in range(len(x.shape)))
+    result = Wanted(tuple(1 if d is None else x.shape[d] for d in kept), dtype)
+    return Operation("rearrange", (labels,), (kept,), (result,), views.Reshape(may_copy=False))
+
+
+@rule
+def broadcast(operands: Operands, shape: tuple[int, ...]) -> Operation:
+    """broadcast_to and broadcast_arrays."""
+    ((x, dtype),) = operands
+    if _broadcast("broadcast_to", x.shape, shape) != shape:
+        raise ValueError(f"cannot broadcast shape {x.shape} to the smaller shape {shape}")
+    inputs, outputs = (broadcast_labels(x.shape, shape),), (tuple(range(len(shape))),)
+    return Operation("rearrange", inputs, outputs, (Wanted(shape, dtype),), views.Broadcast())
+
+
+def _broadcast(name: str, *shapes: tuple[int, ...]) -> tuple[int, ...]:
+    try:
+        return np.broadcast_shapes(*shapes)
+    except ValueError:
+        raise ValueError(
+            f"{name}: shapes {' and '.join(map(str, shapes))} could not be broadcast together; "
+            f"counting from the right, their lengths must be equal or 1"
+        ) from None

@@ -1,0 +1,1 @@
+"""Bytes between workers. Nothing here knows what they mean."""

@@ -1,0 +1,41 @@
+"""Telling a cut link from a busy peer, by asking the kernel: it answers for a busy process."""
+
+import socket
+import time
+
+TICK = 1.0  # seconds between looks at anything that has a deadline
+
+
+class Ticker:
+    """Time as this process has lived it, so that its own pause is not blamed on others."""
+
+    def __init__(self) -> None:
+        self._last = time.monotonic()
+
+    def remaining(self) -> float:
+        return max(0.0, self._last + TICK - time.monotonic())
+
+    def tick(self) -> float:
+        """The seconds to count, or 0 if a tick is not yet due."""
+        now = time.monotonic()
+        if now - self._last < TICK:
+            return 0.0
+        elapsed, self._last = now - self._last, now
+        return min(elapsed, 2 * TICK)
+
+
+def probe(sock: socket.socket, on: bool) -> None:
+    """Have the kernel test an idle link every second. Giving up is left to us."""
+    if sock.family != socket.AF_UNIX:
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 127)
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, on)
+
+
+def is_unanswered(sock: socket.socket) -> bool:
+    """Whether the peer's kernel owes an answer to a retransmission or a probe."""
+    if sock.family == socket.AF_UNIX:
+        return False
+    _, _, retransmits, probes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
+    return bool(retransmits or probes)

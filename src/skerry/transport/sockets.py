@@ -1,0 +1,128 @@
+"""The default transport: authenticated TCP between machines, and direct copies within one."""
+
+import contextlib
+import select
+import socket
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.errors import MeshError
+from skerry.transport import health
+from skerry.transport.auth import Dial, Door
+from skerry.transport.base import Message, OnWait, Tag
+from skerry.transport.link import Link
+
+
+class Endpoint(NamedTuple):
+    """How to reach one worker."""
+
+    machine: int
+    pid: int
+    tcp: tuple[str, int]
+    unix: str
+    direct: bool  # workers of its machine may read one another's memory
+
+
+class SocketTransport:
+    """Links are made on first use, by the lower rank, and kept."""
+
+    def __init__(
+        self,
+        rank: int,
+        endpoints: Sequence[Endpoint],
+        listeners: Sequence[socket.socket],
+        secret: bytes,
+        deadline: float,
+        on_wait: OnWait,
+    ) -> None:
+        self._rank, self._endpoints, self._secret = rank, endpoints, secret
+        self._deadline, self._on_wait = deadline, on_wait
+        self._door = Door(listeners, secret, rank)
+        self._links: dict[int, Link] = {}
+
+    def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
+        busy: dict[int, Link] = {}
+        for peer, data in sends:
+            busy[peer] = link = self._link(peer)
+            link.will_send(tag, data.reshape(-1).view(np.uint8))
+        for peer, data in receives:
+            busy[peer] = link = self._link(peer)
+            link.will_receive(data.reshape(-1, copy=False).view(np.uint8))
+        for link in busy.values():
+            link.begin()
+            self._advance(link, tag, receive=False)
+        self._wait(tag, [link for link in busy.values() if link.events])
+
+    def _wait(self, tag: Tag, links: list[Link]) -> None:
+        ticker, probed = health.Ticker(), set[Link]()
+        while links:
+            poller, waiting = select.poll(), {}
+            for link in links:
+                if sock := link.sock or (link.dial and link.dial.sock):
+                    poller.register(sock, link.events if link.sock else select.POLLIN)
+                    waiting[sock.fileno()] = link
+            if len(waiting) < len(links):
+                poller.register(self._door, select.POLLIN)
+            self._on_wait(links[0].peer)
+            for fd, _ in poller.poll(1000 * ticker.remaining()):
+                if fd in waiting:
+                    self._advance(waiting[fd], tag)
+                else:
+                    for peer, admitted in self._door.admit():
+                        self._link(peer).sock = admitted
+            links = [link for link in links if link.events]
+            if elapsed := ticker.tick():
+                for link in links:
+                    self._check(link, elapsed)
+                probed.update(links)
+        for link in probed:  # a thousand machines should not probe links that nobody waits on
+            assert link.sock
+            link.unanswered = 0
+            health.probe(link.sock, on=False)
+
+    def _advance(self, link: Link, tag: Tag, receive: bool = True) -> None:
+        try:
+            if link.sock is None and link.peer > self._rank:
+                self._connect(link)
+            if link.sock is not None:
+                if receive:
+                    link.receive(tag)
+                link.send()
+        except OSError as error:
+            raise MeshError(f"the link to {self._name(link.peer)} broke: {error}") from None
+
+    def _connect(self, link: Link) -> None:
+        if dial := link.dial:
+            # A door that is being flooded drops its oldest callers, who call again.
+            with contextlib.suppress(ConnectionResetError, BrokenPipeError):
+                if dial.advance():
+                    link.sock, link.dial = dial.sock, None
+                return
+            dial.sock.close()
+        theirs = self._endpoints[link.peer]
+        address = theirs.unix if self._is_near(link.peer) else theirs.tcp
+        link.dial = Dial(address, self._secret, self._rank, link.peer)
+
+    def _check(self, link: Link, elapsed: float) -> None:
+        if sock := link.sock or (link.dial and link.dial.sock):
+            health.probe(sock, on=True)
+            link.unanswered = link.unanswered + elapsed if health.is_unanswered(sock) else 0
+        if link.unanswered >= self._deadline:
+            raise MeshError(
+                f"the link to {self._name(link.peer)} is cut: no answer for {self._deadline:g} s"
+            )
+
+    def _link(self, peer: int) -> Link:
+        if peer not in self._links:
+            theirs = self._endpoints[peer]
+            readable = theirs.direct and self._is_near(peer)
+            self._links[peer] = Link(peer, theirs.pid if readable else None)
+        return self._links[peer]
+
+    def _is_near(self, peer: int) -> bool:
+        return self._endpoints[peer].machine == self._endpoints[self._rank].machine
+
+    def _name(self, peer: int) -> str:
+        return f"rank {peer} on machine {self._endpoints[peer].machine}"

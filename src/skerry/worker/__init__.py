@@ -1,0 +1,1 @@
+"""One rank: runs each instruction on its own shards."""

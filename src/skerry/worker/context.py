@@ -1,0 +1,46 @@
+"""What a running step can see of its worker."""
+
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import Any
+
+from skerry.transport.base import Message, Tag, Transport
+
+
+class State(IntEnum):
+    IDLE = 0
+    WORKING = 1
+    WAITING = 2
+
+
+class Slot(IntEnum):
+    """The numbers that a worker keeps in memory shared with its host, who watches them."""
+
+    STATE = 0
+    BEATS = 1  # rises whenever the worker shows life, even while it waits
+    PROGRESS = 2  # rises when it starts an instruction or finishes a transfer
+    SITE = 3
+    PEER = 4
+
+
+class Worker:
+    transport: Transport
+
+    def __init__(self, rank: int, mesh: tuple[int, ...], board: memoryview) -> None:
+        self.rank, self.mesh, self.board = rank, mesh, board
+        self.sequence = self.fingerprint = 0  # of the running instruction
+        self.bytes_moved = 0
+        self.parcels: list[Any] = []  # what came with this batch for this rank alone
+        self.reply: Any = None  # goes back to the driver when the batch ends
+
+    def transfer(self, sends: Sequence[Message], receives: Sequence[Message]) -> None:
+        if sends or receives:
+            self.transport.transfer(Tag(self.sequence, self.fingerprint), sends, receives)
+            self.bytes_moved += sum([data.nbytes for _, data in receives])
+            self.board[Slot.STATE] = State.WORKING
+            self.board[Slot.PROGRESS] += 1
+
+    def note_wait(self, peer: int) -> None:
+        board = self.board
+        board[Slot.STATE], board[Slot.PEER] = State.WAITING, peer
+        board[Slot.BEATS] += 1

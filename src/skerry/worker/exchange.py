@@ -1,0 +1,142 @@
+"""Running one exchange: every collective, halo, slice and assignment comes through here."""
+
+from collections.abc import Iterator
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from skerry.kernels import memory
+from skerry.kernels.lazy import Local, Patchwork
+from skerry.kernels.tiles import extent, inside
+from skerry.layout import MONOIDS
+from skerry.layout.layout import parts_by_rank
+from skerry.plan.exchange import Exchange
+from skerry.units import MiB
+from skerry.worker import pieces
+from skerry.worker.context import Worker
+from skerry.worker.pieces import Incoming
+from skerry.worker.release import Release
+
+_HUGE_PAGE = 2 * MiB
+
+
+class Exchanger:
+    def __init__(self, step: Exchange, worker: Worker) -> None:
+        self._step, self._worker, self._rank = step, worker, worker.rank
+        ((layout, self._dtype),) = step.results
+        self._shape = layout.local_shape(worker.rank)
+        self._incoming = pieces.incoming(step.sources, layout, worker.rank)
+        self._outgoing = pieces.outgoing(step.sources, layout, worker.rank) if step.moved else []
+        embedded = step.sources[0].embedded(layout)
+        self._is_identity = bool(parts_by_rank(layout.mesh, embedded)[worker.rank])
+
+    def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
+        step = self._step
+        if step.view or step.lazy:
+            return [self._in_place(shards)]
+        releases = [
+            Release(
+                shards[index], map(partial(self._reads, shards[index], index), range(step.rounds))
+            )
+            for index in range(len(step.sources))
+            if step.rounds > 1 and memory.is_last_reference(shards, index)
+        ]
+        growing = bool(releases) and not step.onto and not self._is_identity
+        out = self._result(shards, growing)
+        targets = [(piece, piece.target.of(out)) for piece in self._incoming]
+        for index in range(step.rounds):
+            written = self._round(index, shards, targets)
+            if growing:
+                memory.meter.adjust(out, written)
+            for release in releases:
+                release.after_round(index)
+        return [out]
+
+    def _result(self, shards: list[Any], growing: bool) -> np.ndarray:
+        if self._step.onto:
+            if memory.is_last_reference(shards, -1):
+                flags = shards[-1].flags
+                if flags.c_contiguous and flags.writeable:
+                    return np.asarray(shards[-1])
+            out = memory.empty(self._shape, self._dtype)
+            out[...] = shards[-1]
+        elif growing:
+            # Each piece grows from its own front, and a huge page at each would add up.
+            spare = self._step.results[0].shard_bytes // 8
+            huge_pages = 2 * len(self._incoming) * _HUGE_PAGE <= spare
+            out = memory.untouched(self._shape, self._dtype, huge_pages=huge_pages)
+        else:
+            out = memory.empty(self._shape, self._dtype)
+        if self._is_identity:
+            out[...] = MONOIDS[str(self._step.results[0].layout.monoid)].identity(self._dtype)
+        return out
+
+    def _in_place(self, shards: list[Any]) -> Local:
+        """Leave what is already here where it is, and receive the rest beside it."""
+        patches, targets = [], []
+        for piece in self._incoming:
+            assert piece.target.box is not None
+            if piece.peer == self._rank:
+                patches.append((piece.target.box, piece.source.of(shards[piece.operand])))
+            else:
+                patches.append((piece.target.box, memory.empty(piece.target.shape, self._dtype)))
+                targets.append((piece, patches[-1][1]))
+        for index in range(self._step.rounds if self._step.moved else 0):
+            self._round(index, shards, targets)
+        if len(patches) == 1 and extent(patches[0][0]) == self._shape:
+            return patches[0][1]
+        return (
+            Patchwork(self._shape, self._dtype, patches)
+            if patches
+            else np.empty(self._shape, self._dtype)
+        )
+
+    def _round(
+        self, index: int, shards: list[Any], targets: list[tuple[Incoming, np.ndarray]]
+    ) -> int:
+        """Send and receive one chunk of every piece. Returns the bytes newly written."""
+        sends, receives, copies, written = [], [], [], 0
+        for operand, window, peers in self._outgoing:
+            for view in self._chunk(window.of(shards[operand]), index):
+                if not view.flags.c_contiguous:
+                    view = memory.meter.count(view.copy())
+                sends += [(peer, view) for peer in peers]
+        for piece, target in targets:
+            intos = self._chunk(target, index)
+            if piece.peer == self._rank:
+                data = self._chunk(piece.source.of(shards[piece.operand]), index)
+            else:
+                data = [
+                    into
+                    if piece.first and into.flags.c_contiguous
+                    else memory.empty(into.shape, into.dtype)
+                    for into in intos
+                ]
+                receives += [(piece.peer, buffer) for buffer in data]
+            copies += [(piece.first, into, own) for into, own in zip(intos, data, strict=True)]
+        self._worker.transfer(sends, receives)
+        for first, into, own in copies:
+            if not first:
+                _fold(str(self._step.sources[0].layout.monoid), into, own)
+            elif own is not into:
+                into[...] = own
+            written += into.nbytes if first else 0
+        return written
+
+    def _chunk(self, view: np.ndarray, index: int) -> list[np.ndarray]:
+        if self._step.rounds == 1:
+            return [view]
+        return [inside(view, box) for box in pieces.chunk(view.shape, index, self._step.rounds)]
+
+    def _reads(self, shard: np.ndarray, operand: int, index: int) -> Iterator[np.ndarray]:
+        windows = [p.window for p in self._outgoing if p.operand == operand]
+        windows += [
+            p.source for p in self._incoming if (p.operand, p.peer) == (operand, self._rank)
+        ]
+        for window in windows:
+            yield from self._chunk(window.of(shard), index)
+
+
+def _fold(monoid: str, into: np.ndarray, term: np.ndarray) -> None:
+    MONOIDS[monoid].combine(into, np.asarray(term, order="C"), out=into)

@@ -1,0 +1,114 @@
+"""How a worker runs each kind of step. What depends only on the step is worked out once."""
+
+import itertools
+from collections.abc import Callable, Sequence
+from functools import singledispatch
+from typing import Any
+
+import numpy as np
+
+from skerry.kernels import memory
+from skerry.kernels.base import Wanted
+from skerry.kernels.lazy import Generated, Local, read_contiguous, stored
+from skerry.kernels.tiles import Box, tiles
+from skerry.plan import steps
+from skerry.plan.exchange import AllReduce, Exchange
+from skerry.plan.instructions import Counters
+from skerry.worker.context import Worker
+from skerry.worker.exchange import Exchanger
+from skerry.worker.tree import Tree
+
+Handler = Callable[[list[Any], tuple[Any, ...]], Sequence[Local]]
+
+
+@singledispatch
+def prepare(step: steps.Step, worker: Worker) -> Handler:
+    raise TypeError(f"no handler for {step}")
+
+
+def _wanted(step: steps.Step, worker: Worker) -> list[Wanted]:
+    return [Wanted(x.layout.local_shape(worker.rank), x.dtype) for x in step.results]
+
+
+@prepare.register
+def _compute(step: steps.Compute, worker: Worker) -> Handler:
+    kernel, wanted = step.kernel, _wanted(step, worker)
+
+    def run(shards: list[Any], arguments: tuple[Any, ...]) -> Sequence[Local]:
+        shards += arguments
+        return kernel(shards, wanted)
+
+    return run
+
+
+@prepare.register
+def _generate(step: steps.Generate, worker: Worker) -> Handler:
+    layout, ((shape, dtype),) = step.results[0].layout, _wanted(step, worker)
+    parts = [layout.part(d, worker.rank) for d in range(len(shape))]
+
+    def run(_: list[Any], arguments: tuple[Any, ...]) -> Sequence[Local]:
+        def make(box: Box) -> Any:
+            sides = zip(layout.dims, parts, box, strict=True)
+            return step.function([dim.positions(p, side) for dim, p, side in sides], *arguments)
+
+        return [Generated(shape, dtype, make)]
+
+    return run
+
+
+@prepare.register
+def _store(step: steps.Store, worker: Worker) -> Handler:
+    return lambda shards, _: [stored(shards[0])]
+
+
+@prepare.register
+def _allocate(step: steps.Allocate, worker: Worker) -> Handler:
+    wanted = _wanted(step, worker)
+    return lambda *_: [memory.empty(*result) for result in wanted]
+
+
+@prepare.register
+def _upload(step: steps.Upload, worker: Worker) -> Handler:
+    def run(shards: list[Any], _: tuple[Any, ...]) -> Sequence[Local]:
+        for box, data in worker.parcels:
+            shards[0][box] = data
+        return ()
+
+    return run
+
+
+@prepare.register
+def _download(step: steps.Download, worker: Worker) -> Handler:
+    first_copy = step.source.layout.is_first_copy(worker.rank)
+
+    def run(shards: list[Any], arguments: tuple[Any, ...]) -> Sequence[Local]:
+        (index,) = arguments
+        for box in itertools.islice(tiles(shards[0].shape, step.tile), index, index + first_copy):
+            worker.reply = box, read_contiguous(shards[0], box)
+        return ()
+
+    return run
+
+
+@prepare.register
+def _task(step: steps.Task, worker: Worker) -> Handler:
+    return lambda shards, arguments: step.function(worker, shards, *arguments) or ()
+
+
+@prepare.register
+def _report(step: steps.Report, worker: Worker) -> Handler:
+    def run(*_: object) -> Sequence[np.ndarray]:
+        worker.reply = Counters(worker.bytes_moved, memory.meter.peak, memory.meter.held)
+        return ()
+
+    return run
+
+
+@prepare.register
+def _exchange(step: Exchange, worker: Worker) -> Handler:
+    return Exchanger(step, worker).run
+
+
+@prepare.register
+def _all_reduce(step: AllReduce, worker: Worker) -> Handler:
+    return Tree(step, worker).run

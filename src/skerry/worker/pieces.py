@@ -1,0 +1,150 @@
+"""One worker's share of an exchange, derived from the layouts alone."""
+
+import itertools
+import math
+from collections.abc import Callable, Iterator, Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.lib.stride_tricks import as_strided
+
+from skerry.kernels.tiles import Box, inside
+from skerry.layout import Dim, DimMap, Layout
+from skerry.layout.layout import parts_by_rank
+from skerry.layout.overlap import Run, flat_boxes, overlap
+from skerry.plan.exchange import Source
+
+
+class Window:
+    """A strided block of a shard: for each dimension a start, and a step for each of its runs."""
+
+    def __init__(self, sides: Sequence[tuple[int, tuple[int, ...], tuple[int, ...]]]) -> None:
+        self.sides = tuple(sides)
+        self.shape = tuple(n for _, _, shape in sides for n in shape)
+        self.size = math.prod(self.shape)
+        self.box: Box | None = None
+        if len(self.shape) == len(sides):
+            ends = ((start, start + step * n, step) for start, (step,), (n,) in sides)
+            self.box = tuple(
+                slice(a, b if b >= 0 else None, None if s == 1 else s) for a, b, s in ends
+            )
+
+    def of(self, shard: np.ndarray) -> np.ndarray:
+        if self.box is not None:
+            return inside(shard, self.box)
+        corner = shard[tuple(slice(start, None) for start, _, _ in self.sides)]
+        units = zip(self.sides, shard.strides, strict=True)
+        return as_strided(
+            corner, self.shape, [s * unit for (_, steps, _), unit in units for s in steps]
+        )
+
+
+class Outgoing(NamedTuple):
+    operand: int
+    window: Window
+    peers: list[int]
+
+
+class Incoming(NamedTuple):
+    operand: int
+    peer: int
+    source: Window  # in the peer's shard
+    target: Window
+    first: bool  # else it is folded into what came before
+
+
+def outgoing(sources: Sequence[Source], target: Layout, rank: int) -> list[Outgoing]:
+    """Each distinct piece once, in the order in which each of its receivers expects it."""
+    found = []
+    for operand, source in enumerate(sources):
+        runs = [
+            _runs_from(old, source.layout.part(d, rank), new, mapping)
+            for d, (old, new, mapping) in enumerate(
+                zip(source.layout.dims, target.dims, source.maps)
+            )
+        ]
+        allowed = _tied(source, target, rank) & _takes_part(source, target)
+        allowed[rank] = False
+        receivers: dict[tuple[int, ...], list[int]] = {}
+        for peer, parts in _matches(target, runs, allowed):
+            receivers.setdefault(parts, []).append(peer)
+        for parts, peers in receivers.items():
+            for piece in itertools.product(*(own[p] for own, p in zip(runs, parts, strict=True))):
+                found.append(Outgoing(operand, _source_window(piece), peers))
+    # Starting just after oneself keeps everyone from sending to rank 0 first. The sort is stable.
+    ranks = math.prod(target.mesh)
+    return sorted(found, key=lambda piece: (piece.operand, (piece.peers[0] - rank) % ranks))
+
+
+def incoming(sources: Sequence[Source], target: Layout, rank: int) -> list[Incoming]:
+    """In order of rank, which for the terms of a partial is coordinate order."""
+    found = []
+    for operand, source in enumerate(sources):
+        if not _takes_part(source, target)[rank]:
+            continue
+        runs = [
+            _runs_into(old, new, target.part(d, rank), mapping)
+            for d, (old, new, mapping) in enumerate(
+                zip(source.layout.dims, target.dims, source.maps)
+            )
+        ]
+        terms = parts_by_rank(target.mesh, source.folded(target))
+        for peer, parts in _matches(source.layout, runs, _tied(source, target, rank)):
+            for piece in itertools.product(*(own[p] for own, p in zip(runs, parts, strict=True))):
+                into = Window([(run.target_start, run.target_steps, run.shape) for run in piece])
+                found.append(Incoming(operand, peer, _source_window(piece), into, not terms[peer]))
+    return found
+
+
+@lru_cache(maxsize=4096)
+def chunk(shape: tuple[int, ...], index: int, count: int) -> list[Box]:
+    """The boxes that make up one of `count` near-equal stretches of a piece, in C order."""
+    if count == 1 or not shape:
+        return [()] if index == 0 else []
+    depth = next((d for d in range(1, len(shape)) if math.prod(shape[:d]) >= 4 * count), len(shape))
+    rows = math.prod(shape[:depth])
+    strides = [math.prod(shape[d + 1 : depth]) for d in range(depth)]
+    boxes = flat_boxes(rows * index // count, rows * (index + 1) // count, strides)
+    return [tuple(itertools.starmap(slice, box)) for box in boxes]
+
+
+def _source_window(piece: Sequence[Run]) -> Window:
+    return Window([(run.source_start, run.source_steps, run.shape) for run in piece])
+
+
+def _tied(source: Source, target: Layout, rank: int) -> np.ndarray:
+    groups = parts_by_rank(target.mesh, source.tied(target))
+    return np.asarray(groups == groups[rank])
+
+
+def _takes_part(source: Source, target: Layout) -> np.ndarray:
+    return np.asarray(parts_by_rank(target.mesh, source.embedded(target)) == 0)
+
+
+def _matches(
+    layout: Layout, runs: list[dict[int, list[Run]]], allowed: np.ndarray
+) -> Iterator[tuple[int, tuple[int, ...]]]:
+    """The allowed ranks whose part of every dimension has runs, and those parts."""
+    tables = [parts_by_rank(layout.mesh, dim.axes) for dim in layout.dims]
+    for dim, table, own in zip(layout.dims, tables, runs, strict=True):
+        if len(own) < dim.parts:
+            wanted = np.zeros(dim.parts, bool)
+            wanted[list(own)] = True
+            allowed = allowed & wanted[table]
+    for peer in np.flatnonzero(allowed).tolist():
+        yield peer, tuple([int(table[peer]) for table in tables])
+
+
+def _nonempty(parts: int, runs: Callable[[int], list[Run]]) -> dict[int, list[Run]]:
+    return {part: found for part in range(parts) if (found := runs(part))}
+
+
+@lru_cache(maxsize=4096)
+def _runs_from(old: Dim, part: int, new: Dim, mapping: DimMap | None) -> dict[int, list[Run]]:
+    return _nonempty(new.parts, lambda j: overlap(old, part, new, j, mapping))
+
+
+@lru_cache(maxsize=4096)
+def _runs_into(old: Dim, new: Dim, part: int, mapping: DimMap | None) -> dict[int, list[Run]]:
+    return _nonempty(old.parts, lambda i: overlap(old, i, new, part, mapping))

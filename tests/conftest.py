@@ -1,0 +1,36 @@
+from collections.abc import Callable, Iterator
+
+import pytest
+
+import skerry as sk
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--thorough", action="store_true", help="run the long form of each campaign")
+
+
+@pytest.fixture(scope="session")
+def thorough(request: pytest.FixtureRequest) -> bool:
+    return bool(request.config.getoption("--thorough"))
+
+
+@pytest.fixture(scope="session")
+def meshes() -> Iterator[Callable[[tuple[int, ...]], sk.Mesh]]:
+    """Meshes that shard everything, shared between tests. None of them is the default mesh."""
+    started: dict[tuple[int, ...], sk.Mesh] = {}
+
+    def get(shape: tuple[int, ...]) -> sk.Mesh:
+        if shape not in started or started[shape]._program.session.failure:
+            started[shape] = sk.Mesh(shape, shard_above=0, machines=min(2, max(shape)))
+        return started[shape]
+
+    yield get
+    for mesh in started.values():
+        mesh.close()
+
+
+@pytest.fixture
+def mesh(meshes: Callable[[tuple[int, ...]], sk.Mesh]) -> Iterator[sk.Mesh]:
+    """A shared 2x3 mesh on two machines, as the default."""
+    with meshes((2, 3)).as_default() as found:
+        yield found
