@@ -7,6 +7,14 @@ Bad arguments raise what NumPy raises.
 class MeshError(RuntimeError):
     """A worker was lost or failed, or the mesh is closed. It returns no array until recovered."""
 
+    lasting = False  # the user's own code on the mesh caused it, so it would happen again
+
+
+def misuse(message: str) -> MeshError:
+    error = MeshError(message)
+    error.lasting = True
+    return error
+
 
 class PlanError(RuntimeError):
     """An operation was refused before it ran. The mesh and its arrays are still usable."""

@@ -8,6 +8,7 @@ from skerry.api.elementwise import *
 from skerry.api.manipulation import *
 from skerry.api.products import *
 from skerry.api.sorting import *
+from skerry.api.spmd import *
 from skerry.api.statistics import *
 from skerry.driver.mesh import Mesh
 from skerry.errors import MeshError, PlanError, StoreError

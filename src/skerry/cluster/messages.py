@@ -56,6 +56,7 @@ class Failed(NamedTuple):
     reason: str
     site: int = 0
     secondhand: bool = False  # a broken link, say, whose cause someone else may know
+    lasting: bool = False  # see `MeshError.lasting`
 
 
 class Stop(NamedTuple):

@@ -40,7 +40,8 @@ def run_rank(
     try:
         _serve(rank, settings, channel, listeners, board)
     except MeshError as error:
-        channel.send(frame(Failed(f"{name}: {error}", board[Slot.SITE], secondhand=True)))
+        failed = Failed(f"{name}: {error}", board[Slot.SITE], not error.lasting, error.lasting)
+        channel.send(frame(failed))
     except BaseException:
         channel.send(frame(Failed(f"{name} failed:\n{traceback.format_exc()}", board[Slot.SITE])))
 

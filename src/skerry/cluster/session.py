@@ -48,6 +48,7 @@ class Session:
         self._first_report = self._stalled = 0.0
         self._wake, self._closing = os.eventfd(0), False
         self.failure: str | None = None
+        self.lasting = False  # the failure would happen again
         self.last_site = 0  # the newest line sent, for a failure that knows of none
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
         try:
@@ -168,7 +169,7 @@ class Session:
     def _judge(self) -> None:
         cause = min(self._reports, key=lambda report: report.secondhand)
         if not cause.secondhand or time.monotonic() - self._first_report > _FIRSTHAND_WAIT:
-            site = cause.site or self.last_site
+            site, self.lasting = cause.site or self.last_site, cause.lasting
             self.fail(
                 cause.reason + (f"\n  while running {self._describe_site(site)}" if site else "")
             )

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from enum import IntEnum
 from typing import Any
 
-from skerry.transport.base import Message, Tag, Transport
+from skerry.transport.base import Message, OnWait, Tag, Transport
 
 
 class State(IntEnum):
@@ -32,6 +32,7 @@ class Worker:
         self.bytes_moved = 0
         self.parcels: list[Any] = []  # what came with this batch for this rank alone
         self.reply: Any = None  # goes back to the driver when the batch ends
+        self.on_wait: OnWait | None = None  # a step may set it, and raise from it to give up
 
     def transfer(self, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         if sends or receives:
@@ -44,3 +45,5 @@ class Worker:
         board = self.board
         board[Slot.STATE], board[Slot.PEER] = State.WAITING, peer
         board[Slot.BEATS] += 1
+        if self.on_wait:
+            self.on_wait(peer)

@@ -1,0 +1,106 @@
+"""Before any data moves, every rank learns what every other is about to do.
+
+The whole mesh takes part, whatever the collective's axis: ranks that chose different axes could
+otherwise wait for one another in a ring, with no two of them ever comparing notes.
+"""
+
+import math
+import pickle
+import time
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.errors import misuse
+from skerry.transport.base import Message
+from skerry.transport.health import TICK
+from skerry.worker.context import Worker
+
+_FAN_IN = 32
+_SLACK = 1.5  # seconds more for ranks that cannot tell who is missing, so that one who can is first
+
+
+class Call(NamedTuple):
+    name: str
+    axes: tuple[int, ...] = ()
+    options: str = ""
+    dtype: str = ""
+    shape: tuple[int, ...] = ()
+    place: str = ""  # the user's line. Ranks may differ in it
+
+    def __str__(self) -> str:
+        if not self.dtype:
+            return self.name
+        axis = self.axes[0] if len(self.axes) == 1 else self.axes
+        operand = f"{self.dtype}{list(self.shape)}"
+        return f"called {self.name}({operand}, axis={axis}, {self.options}) at {self.place}"
+
+
+Calls = dict[Call, list[int]]  # and the ranks that made each
+
+
+class RollCall:
+    def __init__(self, worker: Worker) -> None:
+        self._worker, rank = worker, worker.rank
+        self._parent = [(rank - 1) // _FAN_IN] if rank else []
+        self._children = range(math.prod(worker.mesh))[rank * _FAN_IN + 1 :][:_FAN_IN]
+
+    def take(self, own: Call, timeout: float = math.inf) -> Calls:
+        worker, waited, last, greeted = self._worker, 0.0, time.monotonic(), False
+
+        def on_wait(peer: int) -> None:
+            nonlocal waited, last
+            now = time.monotonic()
+            waited, last = waited + min(now - last, 2 * TICK), now  # our own pause does not count
+            if waited >= timeout + _SLACK * greeted:
+                who = "some rank" if greeted else f"rank {peer}"
+                raise misuse(
+                    f"local_map timed out: rank {worker.rank} {own}, and after {timeout:g} s "
+                    f"{who} had not reached it. If that rank is only slow, raise timeout="
+                )
+
+        moved, worker.on_wait = worker.bytes_moved, on_wait
+        try:
+            # Until neighbours in the tree have greeted, a wait is for one who has not arrived.
+            greetings = [(peer, np.zeros(1)) for peer in (*self._parent, *self._children)]
+            worker.transfer(greetings, [(peer, np.empty(1)) for peer, _ in greetings])
+            greeted, calls = True, {own: [worker.rank]}
+            for below in self._receive(self._children):
+                for call, ranks in below.items():
+                    calls.setdefault(call, []).extend(ranks)
+            self._send(self._parent, calls)
+            (calls,) = self._receive(self._parent) or [calls]
+            self._send(self._children, calls)
+            return calls
+        finally:
+            worker.bytes_moved, worker.on_wait = moved, None  # these were not array bytes
+
+    def _send(self, peers: Sequence[int], calls: Calls) -> None:
+        data = np.frombuffer(pickle.dumps(calls), np.uint8)
+        for message in (np.array([data.size]), data):
+            self._worker.transfer([(peer, message) for peer in peers], ())
+
+    def _receive(self, peers: Sequence[int]) -> list[Calls]:
+        sizes: list[Message] = [(peer, np.empty(1, np.int64)) for peer in peers]
+        self._worker.transfer((), sizes)
+        messages: list[Message] = [(peer, np.empty(size[0], np.uint8)) for peer, size in sizes]
+        self._worker.transfer((), messages)
+        return [pickle.loads(data.data) for _, data in messages]
+
+
+def require_same(calls: Calls, key: Callable[[Call], object], what: str) -> None:
+    if len({key(call) for call in calls}) > 1:
+        raise misuse(f"local_map: ranks disagree {what}:{who_did_what(calls.items())}")
+
+
+def who_did_what(deeds: Iterable[tuple[object, Sequence[int]]]) -> str:
+    """A line for each deed, the rarest first, as that is most likely the odd one out."""
+    ordered = sorted(deeds, key=lambda deed: (len(deed[1]), min(deed[1])))
+    lines = [f"\n  {_ranks(ranks)}: {deed}" for deed, ranks in ordered[:12]]
+    return "".join(lines) + (f"\n  and {len(ordered) - 12} more" if ordered[12:] else "")
+
+
+def _ranks(ranks: Sequence[int]) -> str:
+    named = ", ".join(f"rank {rank}" for rank in sorted(ranks)[:8])
+    return named + (f" and {len(ranks) - 8} more" if ranks[8:] else "")

@@ -1,0 +1,103 @@
+"""The two instructions of a `local_map`: run the function, then take its results as values.
+
+They are two because the driver cannot name a result's layout until it has heard every shape.
+"""
+
+import hashlib
+import math
+import pickle
+import traceback
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.lib.stride_tricks import as_strided
+
+from skerry.errors import MeshError, misuse
+from skerry.kernels import memory
+from skerry.worker.context import Worker
+from skerry.worker.spmd.comm import Comm, numeric
+from skerry.worker.spmd.roll_call import Call, RollCall
+
+
+class Outcome(NamedTuple):
+    """One rank's shard of one result."""
+
+    shape: tuple[int, ...]
+    dtype: np.dtype
+    digest: bytes
+
+
+class _Held(NamedTuple):
+    shards: list[np.ndarray]
+    outcomes: list[Outcome]
+
+
+def run(worker: Worker, shards: list[Any], call: bytes, timeout: float) -> list[_Held]:
+    """`call` is the pickled function, and its arguments that are not shards, by position."""
+    RollCall(worker).take(Call("began"))  # a rank that is behind on earlier work is not late
+    comm = Comm(worker, timeout)
+    try:
+        function, others = pickle.loads(call)
+        arguments = [_read_only(shard) for shard in shards]
+        for position, other in others:
+            arguments.insert(position, other)
+        results = _listed(function(comm, *arguments))
+        del arguments, function, others
+        for index in range(len(results)):
+            results[index] = numeric(results[index])
+            _own(results, index)
+    except BaseException as error:
+        if comm._failure or isinstance(error, MeshError):
+            raise comm._failure or error from None
+        past = f"after collective number {comm._count}, where it {comm._last}"
+        lines = traceback.format_exception(error)
+        raise misuse(
+            f"local_map: the function raised on rank {worker.rank}, "
+            f"{past if comm._count else 'before any collective'}:\n{''.join(lines).rstrip()}"
+        ) from None
+    finally:
+        np.seterr(all="ignore")  # as the library's own kernels expect, whatever the function set
+    comm._meet(Call("returned from the function"), math.inf)
+    comm._failure = misuse("a comm was used after its local_map had ended")
+    worker.reply = [Outcome(x.shape, x.dtype, _digest(x)) for x in results]
+    return [_Held(results, worker.reply)]
+
+
+def adopt(worker: Worker, shards: list[Any], digests: bytes) -> list[np.ndarray]:
+    """`digests` are each rank's from the first run, so a replay cannot bring other bits."""
+    (held,) = shards
+    own = b"".join(outcome.digest for outcome in held.outcomes)
+    ranks = math.prod(worker.mesh)
+    if len(digests) != ranks * len(own) or not digests.startswith(own, worker.rank * len(own)):
+        raise misuse(
+            "a local_map function gave another result when it was run again, so the arrays "
+            "cannot be recomputed. Make it deterministic, or save its result"
+        )
+    return list(held.shards)
+
+
+def check_faults(worker: Worker, shards: list[Any]) -> None:
+    """Does nothing. Like any step that replies, it reports an error that its operands carry."""
+
+
+def _listed(returned: Any) -> list[Any]:
+    return [] if returned is None else list(returned) if isinstance(returned, tuple) else [returned]
+
+
+def _read_only(shard: np.ndarray) -> np.ndarray:
+    # Unlike a plain view, this cannot be made writable again.
+    return as_strided(np.asarray(shard, order="C"), writeable=False)
+
+
+def _own(results: list[Any], index: int) -> None:
+    """Copy a result if the function could still change it, or if it keeps more memory alive."""
+    alone = memory.is_last_reference(results, index) and results[index].flags.writeable
+    if not alone or memory.owner(results[index]).nbytes != results[index].nbytes:
+        results[index] = results[index].copy()
+    memory.meter.count(results[index])
+
+
+def _digest(shard: np.ndarray) -> bytes:
+    digest = hashlib.sha256(f"{shard.dtype}{shard.shape}".encode())
+    digest.update(shard.reshape(-1).view(np.uint8).data)
+    return digest.digest()[:12]
