@@ -28,3 +28,9 @@ test: lint
 # The rule checker's long form.
 rules: setup
 	$(BIN)/pytest -q -n $(JOBS) --thorough --timeout 3600 tests/rules
+
+# Random programs against NumPy, each also rerun for the same bits.
+PROGRAMS ?= 100000
+.PHONY: programs
+programs: setup
+	$(BIN)/python -m tests.programs.campaign --count $(PROGRAMS)

@@ -1,0 +1,73 @@
+"""Many random programs on several mesh shapes: `python -m tests.programs.campaign --count N`.
+
+Each is checked against NumPy, then run again with no reads on a twin mesh for the same bits.
+"""
+
+import argparse
+import multiprocessing
+import os
+import sys
+import time
+import traceback
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache, partial
+
+import skerry as sk
+from tests.support.programs import Program, assert_same_bits, check, generate, run, shrink
+
+SHAPES = [(2, 3), (3,), (2, 2), (1, 4), (2, 2, 2), (5,), (1,)]
+_CHUNK = 50
+
+
+@cache
+def twins(shape: tuple[int, ...]) -> tuple[sk.Mesh, sk.Mesh]:
+    """Two meshes that differ in all that must not change a bit."""
+    return sk.Mesh(shape), sk.Mesh(shape, machines=min(2, max(shape)))
+
+
+def examine(shape: tuple[int, ...], program: Program) -> None:
+    first, second = twins(shape)
+    try:
+        assert_same_bits(check(program, first), run(program, second))
+    except sk.MeshError:
+        first.close()
+        second.close()
+        twins.cache_clear()
+        raise
+
+
+def failures_among(seeds: range) -> list[str]:
+    shape, found = SHAPES[seeds.start // _CHUNK % len(SHAPES)], []
+    for seed in seeds:
+        program = generate(seed)
+        try:
+            examine(shape, program)
+        except Exception as error:
+            error.__notes__ = [note.partition("\n")[0] for note in getattr(error, "__notes__", [])]
+            story = "".join(traceback.format_exception(error, limit=-2))[-1200:]
+            found.append(f"On {shape}:\n{shrink(program, partial(examine, shape))}\n{story}")
+    return found
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--count", type=int, default=100_000)
+    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
+    options = parser.parse_args()
+    seeds, start, failed = range(options.first, options.first + options.count), time.time(), 0
+    chunks = [seeds[k : k + _CHUNK] for k in range(0, len(seeds), _CHUNK)]
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
+        for done, failures in enumerate(pool.map(failures_among, chunks), 1):
+            failed += len(failures)
+            for failure in failures:
+                print(failure, flush=True)
+            if not done % 100:
+                print(f"{done * _CHUNK} done, {failed} failed", flush=True)
+    print(f"{len(seeds)} programs in {time.time() - start:.0f} s, {failed} failed")
+    sys.exit(failed > 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,54 @@
+"""Promises 1 and 2, on random programs. `make programs` runs 100,000 more."""
+
+import os
+import random
+import signal
+import threading
+
+import pytest
+from hypothesis import HealthCheck, Phase, given, settings
+from hypothesis import strategies as st
+
+import skerry as sk
+from tests.support.programs import assert_same_bits, check, generate, run
+
+
+@pytest.mark.parametrize("big", [False, True], ids=["small", "several tiles"])
+def test_programs_match_numpy(meshes, thorough, big):
+    @settings(
+        max_examples=(6 if big else 60) * (30 if thorough else 1),
+        deadline=None,
+        derandomize=not thorough,
+        phases=[Phase.generate, Phase.shrink],
+        suppress_health_check=list(HealthCheck),
+    )
+    @given(
+        st.builds(generate, st.integers(0, 2**32), big=st.just(big), length=st.integers(8, 20)),
+        st.sampled_from([(2, 3), (3,), (1, 4), (2, 2, 2)]),
+    )
+    def matches(program, shape):
+        check(program, meshes(shape))
+
+    matches()
+
+
+def test_delays_reads_and_machines_change_no_bit(meshes, thorough):
+    rng = random.Random(0)
+
+    def disturb(arrays):
+        if rng.random() < 0.25:
+            pid = rng.choice(other.workers).pid
+            os.kill(pid, signal.SIGSTOP)
+            timers.append(threading.Timer(rng.uniform(0, 0.02), os.kill, (pid, signal.SIGCONT)))
+            timers[-1].start()
+        if arrays and rng.random() < 0.6:
+            rng.choice(list(arrays.values())).to_numpy()
+
+    timers = []
+    with sk.Mesh((2, 3), machines=3) as other:
+        for seed in range(1000 if thorough else 26):
+            program = generate(seed)
+            calm = run(program, meshes((2, 3)))
+            assert_same_bits(calm, run(program, other, disturb), nan_payloads=True)
+        for timer in timers:
+            timer.join()

@@ -1,0 +1,12 @@
+"""Random programs, as lines of Python that run on NumPy and on a mesh alike.
+
+    program = generate(seed)
+    bits = check(program, mesh)                 # line by line against NumPy
+    assert_same_bits(bits, run(program, other)) # no reads on the way, so fusion has its chance
+
+To cover a new operation, add one function to `entries.py`.
+"""
+
+from tests.support.programs import entries
+from tests.support.programs.running import assert_same_bits, check, run, shrink
+from tests.support.programs.writing import Program, generate

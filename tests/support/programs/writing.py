@@ -1,0 +1,190 @@
+"""Writing a program. Each line is tried on NumPy as it is drawn, so later ones know the shapes."""
+
+import random
+import re
+import warnings
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.kernels.tiles import TILE
+from skerry.plan.policy import Policy
+from tests.support.arrays import sample
+from tests.support.checker import POLICIES
+
+DTYPES = ("?", "i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f2", "f4", "f8", "c8", "c16")
+NUMPY_ERRORS = (TypeError, ValueError, OverflowError, IndexError)
+_LARGEST = 40 * TILE
+
+
+class Line(NamedTuple):
+    text: str
+    # How far a floating-point result may be from NumPy's, in multiples of eps: None for not at
+    # all, "result" for those of the result, "terms" for those of the line on absolute values.
+    error: str | None = None
+
+    @property
+    def names(self) -> list[str]:
+        """The arrays that it mentions. The first is the one that it makes or writes to."""
+        return re.findall(r"\bv\d+\b", self.text)
+
+
+class Program(NamedTuple):
+    seed: int
+    policy: Policy
+    lines: tuple[Line, ...]
+
+    def __str__(self) -> str:
+        return "\n".join([f"# seed {self.seed}, {self.policy}", *(x.text for x in self.lines)])
+
+
+class NoFit(Exception):
+    """None of the program's arrays suits this entry."""
+
+
+class Draw(random.Random):
+    """What an entry makes its choices with."""
+
+    def __init__(self, seed: int, big: bool) -> None:
+        super().__init__(seed)
+        self.scope, self.big = numpy_scope(), big
+        self.arrays: list[str] = []
+        self.new = ""  # the name for this line's result
+
+    def __getitem__(self, name: str) -> np.ndarray:
+        return self.scope[name]
+
+    def array(self, kinds: str = "biufc", ndim: int = 0, where: Any = lambda x: True) -> str:
+        """The name of an array of at least `ndim` dimensions, most likely a recent one."""
+        arrays = ((name, self[name]) for name in self.arrays)
+        fit = [name for name, x in arrays if x.dtype.kind in kinds and x.ndim >= ndim and where(x)]
+        if not fit:
+            raise NoFit
+        weights = [k * k * (1 + 9 * (self[x].size > TILE)) for k, x in enumerate(fit, 1)]
+        return self.choices(fit, weights)[0]
+
+    def operand(self, shape: Sequence[int], kinds: str = "biufc") -> str:
+        """An array, a NumPy array or a scalar that broadcasts to `shape`."""
+        odds = self.random()
+        if odds < 0.2:
+            return self.scalar(kinds)
+        if odds < 0.8:
+            try:
+                return self.array(kinds, where=lambda x: _fits(x.shape, shape))
+            except NoFit:
+                pass
+        own = [self.choice([n, n, 1]) for n in shape[self.choice([0, 0, 1, 2]) :]]
+        return self.fresh(own, self.dtype(kinds), self.choice(["new", "new", "data"]))
+
+    def fresh(self, shape: Sequence[int], dtype: str, maker: str = "new") -> str:
+        return f"{maker}({self.randrange(10**6)}, {tuple(shape)}, {dtype!r})"
+
+    def scalar(self, kinds: str = "biufc") -> str:
+        by_kind = {
+            "b": ["True", "False"],
+            "i": ["0", "1", "2", "3", "-1", "np.int8(-3)", "np.int64(7)"],
+            "u": ["5", "np.uint8(200)"],
+            "f": ["0.1", "-0.0", "2.0", "np.inf", "np.nan", "np.float32(0.3)", "np.array(1.7)"],
+            "c": ["1j", "np.complex64(2-1j)"],
+        }
+        return self.choice([text for kind in kinds for text in by_kind[kind]])
+
+    def dtype(self, kinds: str = "biufc") -> str:
+        likely = (*DTYPES, *("f8",) * 8, "f4", "i8")
+        return self.choice([name for name in likely if np.dtype(name).kind in kinds])
+
+    def shape(self) -> tuple[int, ...]:
+        if not self.big:
+            lengths = [0, *[1, 2, 3, 4, 5, 6, 7, 8, 12] * 4]
+            return tuple(self.choices(lengths, k=self.choice([0, 1, 1, 2, 2, 2, 2, 3, 3, 4])))
+        shape = self.choices([2, 3, 6, 37], k=self.choice([0, 0, 1, 1, 2]))
+        left = self.randint(2 * TILE, 12 * TILE) // int(np.prod(shape))
+        side = self.choice([1, int(left**0.5), int(left**0.5), 12])
+        shape += [side, left // side] if side > 1 else [left]
+        self.shuffle(shape)
+        return tuple(shape)
+
+    def axis(self, name: str) -> int:
+        return self.randrange(-self[name].ndim, self[name].ndim)
+
+    def axes(self, name: str) -> tuple[int, ...] | None:
+        ndim = self[name].ndim
+        return tuple(self.sample(range(ndim), self.randint(0, ndim))) or None
+
+    def key(self, name: str) -> str:
+        """A basic index."""
+        items = []
+        for n in self[name].shape[: self.randint(1, 4)]:
+            ends = ["", "", "1", "-1", str(self.randint(-n - 1, n + 1))]
+            step = self.choice(["", "", "", "", 2, 3, -1, -2])
+            chosen = f"{self.choice(ends)}:{self.choice(ends)}:{step}"
+            index = str(self.randrange(-n, n)) if n else ":"
+            items.append(self.choice([":", ":", chosen, chosen, chosen, index, "None, :"]))
+        return ", ".join([*items, "..."] if not items or self.random() < 0.2 else items)
+
+
+Entry = Callable[[Draw], Line | str]
+ENTRIES: list[Entry] = []
+
+
+def entry(weight: int = 1) -> Callable[[Entry], Entry]:
+    """Register a way to draw a line. A plain string is a line that must be exact."""
+
+    def register(function: Entry) -> Entry:
+        ENTRIES.extend([function] * weight)
+        return function
+
+    return register
+
+
+def generate(seed: int, *, big: bool | None = None, length: int = 14) -> Program:
+    """`big` programs have shards of several tiles. By default, one in 25 is."""
+    draw = Draw(seed, seed % 25 == 0 if big is None else big)
+    policy = draw.choice([POLICIES[0], Policy()] if draw.big else [*POLICIES[:2] * 2, Policy()])
+    lines: list[Line] = []
+    while len(lines) < length:
+        draw.new = f"v{len(lines)}"
+        start = f"{draw.new} = {draw.fresh(draw.shape(), draw.dtype())}"
+        try:
+            line = draw.choice(ENTRIES)(draw) if draw.arrays else start
+        except NoFit:
+            continue
+        line = Line(line) if isinstance(line, str) else line
+        try:
+            execute(line, draw.scope)
+        except NUMPY_ERRORS:
+            if draw.random() < 0.3:  # it stays, to see that we raise as well
+                lines.append(line)
+            continue
+        lines.append(line)
+        made = draw.scope.get(draw.new)
+        if made is not None and made.size <= (_LARGEST if draw.big else 2000):
+            draw.arrays.append(draw.new)
+        draw.arrays = [name for name in draw.arrays if name in draw.scope]
+    return Program(seed, policy, tuple(lines))
+
+
+def execute(line: Line, scope: dict[str, Any]) -> None:
+    with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
+        exec(line.text, scope)
+    name = line.names[0]
+    if isinstance(scope.get(name), np.generic):  # we have 0-d arrays where NumPy has scalars
+        scope[name] = np.asarray(scope[name])
+
+
+def data(seed: int, shape: tuple[int, ...], dtype: str) -> np.ndarray:
+    """Half of all floating-point arrays are rough, so that any change of rounding shows."""
+    rng = np.random.default_rng(seed)
+    found = sample(rng, shape, dtype, edges=seed % 3 == 0)
+    if seed % 2 and found.dtype.kind in "fc":
+        found *= rng.uniform(0.5, 1.5, shape)
+    return found
+
+
+def numpy_scope() -> dict[str, Any]:
+    return {"np": np, "xp": np, "data": data, "new": data, "moved": lambda x, _: x.copy()}
+
+
+def _fits(shape: Sequence[int], into: Sequence[int]) -> bool:
+    return len(shape) <= len(into) and all(a in (1, b) for a, b in zip(shape[::-1], into[::-1]))
