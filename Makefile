@@ -4,7 +4,7 @@ EXTRAS := dev
 # Every test starts several worker processes of its own.
 JOBS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n < 24 ? n / 2 : 12 )))
 
-.PHONY: setup demo lint test rules
+.PHONY: setup demo lint test rules movement
 
 setup: .venv/.installed
 
@@ -34,3 +34,7 @@ PROGRAMS ?= 100000
 .PHONY: programs
 programs: setup
 	$(BIN)/python -m tests.programs.campaign --count $(PROGRAMS)
+
+# The memory bound for every pair of placements, a piece of over 2 GiB, and long loops.
+movement: setup
+	$(BIN)/pytest -q -n 2 --thorough --timeout 3600 tests/movement

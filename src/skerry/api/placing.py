@@ -6,6 +6,7 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import operation, running
+from skerry.driver import donation
 from skerry.driver.operations import follow
 from skerry.layout import MONOIDS, Layout, Placement
 from skerry.layout.defaults import default_layout
@@ -37,7 +38,6 @@ def redistribute(x: Array, placements: Sequence[Placement], donate: bool) -> Arr
     layout = layout_for(x.shape, x.dtype, placements)
     if not donate:
         return Array(follow(redistribution, value, layout))
-    with value.program.giving_up(value):
-        result = Array(follow(redistribution, value, layout))
+    result = Array(donation.donate(value, layout))
     x._give_up()
     return result

@@ -1,11 +1,9 @@
 """One mesh's instruction stream. Everything that the library does is a call to `emit`."""
 
-import contextlib
 import copy
-import sys
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from skerry.cluster.session import Parcel, Session
@@ -105,7 +103,7 @@ class Program:
         ledger, freed, taken = self.ledger, operands[-1].holds if spends else 0, sum(holds)
         if step.lazy:
             ledger.admit(step.results, step.results[0].shard_bytes, for_now=False)
-        ledger.admit(step.results, max(0, taken - freed) + step.scratch)
+        ledger.admit(step.results, taken - max(0, min(taken, freed) - step.lag) + step.scratch)
 
         first, names = self._next_id, tuple([operand.id for operand in operands])
         self._next_id += step.outputs
@@ -128,18 +126,6 @@ class Program:
                     x.shape == result.shape and not x.permuted for x in operands
                 )
         return results
-
-    @contextlib.contextmanager
-    def giving_up(self, value: Value) -> Iterator[None]:
-        """Count most of `value` as freed while it is sent, if only its array still refers to it."""
-        self.store(value)
-        # Its array's reference, the caller's, this frame's, the context manager's, and the count's.
-        credit = 3 * value.holds // 4 if sys.getrefcount(value) <= 5 else 0
-        self.ledger.held -= credit
-        try:
-            yield
-        finally:
-            self.ledger.held += credit
 
     def settle(self, value: Value) -> None:
         """`value` is about to be handed to the user."""

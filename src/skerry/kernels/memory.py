@@ -5,6 +5,7 @@ import mmap
 import sys
 import weakref
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
@@ -87,6 +88,17 @@ def is_last_reference(holder: list[object], index: int) -> bool:
     return isinstance(array.base, np.ndarray) and (
         sys.getrefcount(array.base) == 2 and array.base.flags.owndata
     )
+
+
+def reused(
+    holder: list[Any], index: int, shape: Sequence[int], dtype: np.dtype
+) -> np.ndarray | None:
+    """`holder[index]`, if it can be overwritten to make a result of this shape and dtype."""
+    if not is_last_reference(holder, index):
+        return None
+    array: np.ndarray = holder[index]
+    fits = array.shape == tuple(shape) and array.dtype == dtype
+    return array if fits and array.flags.c_contiguous and array.flags.writeable else None
 
 
 def _advise(start: int, length: int, advice: int) -> int:

@@ -46,7 +46,8 @@ class Scan(Kernel):
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         combine, axis = MONOIDS[self.monoid].combine, self.axis
-        out = memory.empty(*wanted[0])
+        out = memory.reused(shards, 0, *wanted[0])
+        out = memory.empty(*wanted[0]) if out is None else out
         carry = stored(shards[1]) if len(shards) > 1 else np.empty(0)
         for box in tiles(out.shape):
             tile = out[box]

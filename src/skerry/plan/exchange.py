@@ -73,6 +73,8 @@ class Exchange(Step):
         buffer = max(self.floor, min(shard // _BUFFERS_PER_SHARD, _LARGEST_BUFFER))
         self.rounds = max(1, -(-volume // buffer))
         self.scratch = -(-volume // self.rounds)
+        if not self.onto:
+            self.lag = self.results[0].shard_bytes // min(self.rounds, 4) + 2 * self.floor
 
     def _is_boxes(self) -> bool:
         """Whether the result is simply boxes of the sources, side by side."""
@@ -114,6 +116,7 @@ class AllReduce(Step):
         self.moved = 2 * (ways - 1) * copies * layout.size * dtype.itemsize
         self.most_received = self.results[0].shard_bytes * min(ways - 1, 2)
         self.scratch = self.results[0].shard_bytes * min(ways - 1, self.fan_in)
+        self.lag = self.results[0].shard_bytes
 
     @property
     def name(self) -> str:

@@ -16,9 +16,9 @@ _FEW_PEERS = 16
 
 
 @lru_cache(maxsize=1024)
-def redistribution(source: Spec, target: Layout, policy: Policy) -> Plan:
+def redistribution(source: Spec, target: Layout, policy: Policy, spends: bool = False) -> Plan:
     plan = Plan("redistribute", [source])
-    return plan.returning(plan.chain(route(source, target, policy, in_place=False), 0))
+    return plan.returning(plan.chain(route(source, target, policy, in_place=False), 0, spends))
 
 
 @lru_cache(maxsize=1024)

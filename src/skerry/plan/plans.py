@@ -30,10 +30,13 @@ class Plan:
         self.specs += step.results
         return len(self.specs) - len(step.results)
 
-    def chain(self, steps: Iterable[Step], slot: int) -> int:
+    def chain(self, steps: Iterable[Step], slot: int, spends: bool = False) -> int:
         """Pass a value through `steps`, each of which uses up what the one before it made."""
-        for index, step in enumerate(steps):
-            slot = self.add(step, slot, spends=index > 0 and not (step.view or step.lazy))
+        for step in steps:
+            slot, spends = (
+                self.add(step, slot, spends=spends and not (step.view or step.lazy)),
+                True,
+            )
         return slot
 
     def include(self, other: "Plan", *operands: int) -> list[int]:

@@ -16,6 +16,7 @@ class Step:
     results: tuple[Spec, ...]
     moved = 0  # sent between workers, in all
     scratch = 0  # held by one worker while the step runs, results aside
+    lag = 0  # how far its results may run ahead of the release of an operand that it spends
     lazy = False  # the result is not stored, and keeps the operands alive
     view = False  # the result shares the operands' memory
     reads_lazy = False  # operands need not be stored first

@@ -1,7 +1,6 @@
 """Running one exchange: every collective, halo, slice and assignment comes through here."""
 
 from collections.abc import Iterator
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -16,7 +15,7 @@ from skerry.units import MiB
 from skerry.worker import pieces
 from skerry.worker.context import Worker
 from skerry.worker.pieces import Incoming
-from skerry.worker.release import Release
+from skerry.worker.release import Release, in_c_order, is_permuted
 
 _HUGE_PAGE = 2 * MiB
 
@@ -36,31 +35,40 @@ class Exchanger:
         if step.view or step.lazy:
             return [self._in_place(shards)]
         releases = [
-            Release(
-                shards[index], map(partial(self._reads, shards[index], index), range(step.rounds))
-            )
+            self._release(shards, index)
             for index in range(len(step.sources))
             if step.rounds > 1 and memory.is_last_reference(shards, index)
         ]
-        growing = bool(releases) and not step.onto and not self._is_identity
+        growing = bool(releases) and not step.onto
         out = self._result(shards, growing)
         targets = [(piece, piece.target.of(out)) for piece in self._incoming]
         for index in range(step.rounds):
             written = self._round(index, shards, targets)
+            for part in self._chunk(out, index) if self._is_identity else ():
+                part[...] = MONOIDS[str(step.results[0].layout.monoid)].identity(self._dtype)
+                written += part.nbytes
             if growing:
                 memory.meter.adjust(out, written)
             for release in releases:
                 release.after_round(index)
         return [out]
 
+    def _release(self, shards: list[Any], operand: int) -> Release:
+        def release() -> Release:
+            rounds = range(self._step.rounds)
+            return Release(shards[operand], [self._reads(shards, operand, k) for k in rounds])
+
+        found = release()
+        if found.lags and is_permuted(shards[operand]):
+            shards[operand] = in_c_order(shards[operand])
+            return release()
+        return found
+
     def _result(self, shards: list[Any], growing: bool) -> np.ndarray:
         if self._step.onto:
-            if memory.is_last_reference(shards, -1):
-                flags = shards[-1].flags
-                if flags.c_contiguous and flags.writeable:
-                    return np.asarray(shards[-1])
-            out = memory.empty(self._shape, self._dtype)
-            out[...] = shards[-1]
+            if (out := memory.reused(shards, -1, self._shape, self._dtype)) is None:
+                out = memory.empty(self._shape, self._dtype)
+                out[...] = shards[-1]
         elif growing:
             # Each piece grows from its own front, and a huge page at each would add up.
             spare = self._step.results[0].shard_bytes // 8
@@ -68,8 +76,6 @@ class Exchanger:
             out = memory.untouched(self._shape, self._dtype, huge_pages=huge_pages)
         else:
             out = memory.empty(self._shape, self._dtype)
-        if self._is_identity:
-            out[...] = MONOIDS[str(self._step.results[0].layout.monoid)].identity(self._dtype)
         return out
 
     def _in_place(self, shards: list[Any]) -> Local:
@@ -129,13 +135,13 @@ class Exchanger:
             return [view]
         return [inside(view, box) for box in pieces.chunk(view.shape, index, self._step.rounds)]
 
-    def _reads(self, shard: np.ndarray, operand: int, index: int) -> Iterator[np.ndarray]:
+    def _reads(self, shards: list[Any], operand: int, index: int) -> Iterator[np.ndarray]:
         windows = [p.window for p in self._outgoing if p.operand == operand]
         windows += [
             p.source for p in self._incoming if (p.operand, p.peer) == (operand, self._rank)
         ]
         for window in windows:
-            yield from self._chunk(window.of(shard), index)
+            yield from self._chunk(window.of(shards[operand]), index)
 
 
 def _fold(monoid: str, into: np.ndarray, term: np.ndarray) -> None:

@@ -1,18 +1,19 @@
 """Handing a source's pages back to the system as an exchange finishes with them."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
 from skerry.kernels import memory
 
 _MOST_GRAINS = 2**16
+_SLABS = 16
 
 
 class Release:
     """Knows the last round that reads each grain of a buffer that nothing else can see."""
 
-    def __init__(self, shard: np.ndarray, rounds: Iterable[Iterable[np.ndarray]]) -> None:
+    def __init__(self, shard: np.ndarray, rounds: Sequence[Iterable[np.ndarray]]) -> None:
         self._buffer = memory.owner(shard)
         self._start, nbytes = memory.address(self._buffer), self._buffer.nbytes
         self._grain = memory.PAGE * (1 + nbytes // (memory.PAGE * _MOST_GRAINS))
@@ -22,6 +23,13 @@ class Release:
         for index, views in enumerate(rounds):
             for view in views:
                 self._mark(view, index)
+        self._rounds = len(rounds)
+
+    @property
+    def lags(self) -> bool:
+        """Whether pages would go back much later than the rounds go by."""
+        freed = np.bincount(self._last_read, minlength=self._rounds).cumsum() / len(self._last_read)
+        return bool((np.arange(1, self._rounds + 1) / self._rounds - freed).max() > 1 / 8)
 
     def after_round(self, index: int) -> None:
         done = np.concatenate([[False], self._last_read == index, [False]])
@@ -46,3 +54,30 @@ class Release:
         first, last = starts // self._grain, (starts + reach - 1) // self._grain
         grains = first[:, None] + np.arange(reach // self._grain + 2)
         self._last_read[np.minimum(grains, last[:, None])] = index
+
+
+def is_permuted(shard: np.ndarray) -> bool:
+    steps = [abs(step) for step, length in zip(shard.strides, shard.shape) if length > 1]
+    return all(steps) and steps != sorted(steps, reverse=True)
+
+
+def in_c_order(shard: np.ndarray) -> np.ndarray:
+    """A copy that takes the place of `shard` slab by slab, so that both are never whole.
+
+    Rounds go in C order, so in transposed data every round may read a little of every page.
+    """
+    out = memory.untouched(shard.shape, shard.dtype, huge_pages=False)
+
+    def overlap(d: int) -> float:  # the share held twice: a slab, and the pages that it splits
+        run = min(abs(shard.strides[d]), out.strides[d]) * shard.shape[d]
+        return 1 / min(shard.shape[d], _SLABS) + 2 * memory.PAGE / max(run, 1)
+
+    axis = min(range(shard.ndim), key=overlap)
+    count = min(shard.shape[axis], _SLABS)
+    slabs = np.array_split(shard, count, axis)
+    release = Release(shard, [[slab] for slab in slabs])
+    for index, into in enumerate(np.array_split(out, count, axis)):
+        into[...] = slabs[index]
+        memory.meter.adjust(out, into.nbytes)
+        release.after_round(index)
+    return out
