@@ -37,6 +37,7 @@ class Checker:
     def __init__(self, mesh: sk.Mesh, seed: Any) -> None:
         self.mesh, self.rng = mesh, np.random.default_rng(seed)
         self.rules: set[str] = set()  # those that have been used
+        self.streams: set[str] = set()  # the kinds of streamed plan that have been run
         self.runs = 0
 
     def check(self, case: Case, most: float = math.inf) -> None:
@@ -108,11 +109,12 @@ class Checker:
             found = engine.candidates(rule(operands, *params), operands, policy)
             legal = [candidate for candidate in found if not candidate.objection]
             counts.append(len(legal))
-            return (
-                legal[k % len(legal)].plan()
-                if legal
-                else engine.plan_for(rule, operands, policy, *params)
-            )
+            if not legal:
+                return engine.plan_for(rule, operands, policy, *params)
+            chosen = legal[k % len(legal)]
+            if chosen.stream:
+                self.streams.add(_kind_of_stream(chosen))
+            return chosen.plan()
 
         def noted(rule: Any, *rest: Any) -> Any:
             self.rules.add(rule.__name__)
@@ -124,6 +126,12 @@ class Checker:
             mock.patch.object(statistics, "scan_plan", scanning.scan_plan.__wrapped__),
         ):
             yield counts
+
+
+def _kind_of_stream(candidate: engine.Candidate) -> str:
+    if candidate.stream.results != candidate.gives:
+        return "folding"
+    return "mapped" if candidate.stream.label in candidate.operation.mapped else "reduced"
 
 
 def _fresh(x: Any) -> Any:

@@ -10,10 +10,9 @@ import numpy as np
 
 from skerry.kernels.tiles import TILE
 from skerry.plan.policy import Policy
-from tests.support.arrays import sample
+from tests.support.arrays import DTYPES, sample
 from tests.support.checker import POLICIES
 
-DTYPES = ("?", "i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f2", "f4", "f8", "c8", "c16")
 NUMPY_ERRORS = (TypeError, ValueError, OverflowError, IndexError)
 _LARGEST = 40 * TILE
 
