@@ -38,3 +38,8 @@ programs: setup
 # The memory bound for every pair of placements, a piece of over 2 GiB, and long loops.
 movement: setup
 	$(BIN)/pytest -q -n 2 --thorough --timeout 3600 tests/movement
+
+# The main job against NumPy on 512 workers, and at "small" on 32.
+.PHONY: main-job
+main-job: setup
+	$(BIN)/pytest -q --thorough --timeout 1800 tests/test_main_job.py

@@ -52,7 +52,9 @@ def _operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
     @operation
     def in_place(self: Array, other: Any) -> Any:
         result = apply(self, other)
-        return result if result is NotImplemented else _find("indexing.write_result")(self, result)
+        if result is NotImplemented or self._is_scalar:
+            return result
+        return _find("indexing.write_result")(self, result)
 
     return apply, lambda self, other: apply(other, self), in_place
 

@@ -3,6 +3,7 @@
 import functools
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterable
 from typing import Any, ParamSpec, TypeVar
 
@@ -114,6 +115,4 @@ def _settle(program: Program, result: Any) -> None:
 
 def _forget_locals(error: BaseException) -> None:
     """A notebook keeps the last traceback, whose frames would keep half-made values alive."""
-    trace = error.__traceback__
-    while trace is not None and (trace := trace.tb_next):
-        trace.tb_frame.clear()
+    traceback.clear_frames(error.__traceback__)

@@ -15,6 +15,7 @@ from skerry.api.manipulation import broadcast_to, stack
 from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations, transfers
 from skerry.driver.mesh import Mesh
+from skerry.driver.value import Value
 from skerry.kernels import generators
 from skerry.kernels.elementwise import Cast
 from skerry.layout import Layout, Spec
@@ -47,7 +48,9 @@ def asarray(
             raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
         data = np.asarray(obj, dtype)
         layout = layout_for(data.shape, operations.checked_dtype(data.dtype), placements)
-        return Array(transfers.upload(running(), data, layout))
+        return Array(transfers.upload(running(), data, layout))._as_scalar(False)
+    if obj._is_scalar:
+        obj = Array(obj._get())._as_scalar(False)
     found = astype(obj, obj.dtype if dtype is None else dtype, copy=bool(copy))
     if placements is not None and found.placements != tuple(placements):
         found = found.redistribute(placements)
@@ -65,7 +68,7 @@ def astype(x: Array, dtype: DTypeLike, /, *, copy: bool = True, device: _Device 
     np.empty(0, value.dtype).astype(dtype)  # for NumPy's warning, if an imaginary part is lost
     # Values never change, so a copy can share one, unless that would keep a larger one alive.
     same = dtype == value.dtype and value.dense
-    return Array(value if same else operations.elementwise(Cast(dtype), [value]))
+    return _like(x, value if same else operations.elementwise(Cast(dtype), [value]))
 
 
 @operation
@@ -74,7 +77,7 @@ def copy(x: Array, /) -> Array:
     if value.permuted or not value.dense:
         value = operations.elementwise(Cast(value.dtype), [value])
         value.permuted = False
-    return Array(value)
+    return _like(x, value)
 
 
 @operation
@@ -114,7 +117,7 @@ def full_like(
     spec = Spec(value.layout.with_partial(()), operations.checked_dtype(fill.dtype))
     result = operations.generate(running(), spec, generators.constant, fill)
     result.permuted = value.permuted
-    return Array(result)
+    return Array(result)._as_scalar(False)
 
 
 def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[..., Array]]:
@@ -248,7 +251,11 @@ def _generated(
     layout = layout_for(shape, operations.checked_dtype(dtype), placements)
     first: Layout = scattered(layout, layout.partial)
     value = operations.generate(running(), Spec(first, dtype), function, *arguments)
-    return Array(operations.follow(redistribution, value, layout))
+    return Array(operations.follow(redistribution, value, layout))._as_scalar(False)
+
+
+def _like(x: Any, value: Value) -> Array:
+    return Array(value)._as_scalar(isinstance(x, Array) and x._is_scalar)
 
 
 def _shape(shape: Shape) -> tuple[int, ...]:

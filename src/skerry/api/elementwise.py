@@ -127,7 +127,9 @@ trunc = _function(np.trunc)
 
 @operation
 def where(condition: Any, x1: Any, x2: Any, /) -> Array:
-    return Array(operations.elementwise(np.where, operands_of((condition, x1, x2))))
+    return Array(operations.elementwise(np.where, operands_of((condition, x1, x2))))._as_scalar(
+        False
+    )
 
 
 @operation

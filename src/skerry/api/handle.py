@@ -60,7 +60,16 @@ def _leave_later(
 
 
 class Handle:
-    __slots__ = ("__weakref__", "_chain", "_family", "_program", "_read_only", "_spec", "_value")
+    __slots__ = (
+        "__weakref__",
+        "_chain",
+        "_family",
+        "_is_scalar",
+        "_program",
+        "_read_only",
+        "_spec",
+        "_value",
+    )
 
     def __init__(self, value: Value) -> None:
         self._value: Value | None = value  # None if donated, or if a relative has been written to
@@ -68,6 +77,13 @@ class Handle:
         self._family: Family | None = None
         self._chain: tuple[View, ...] = ()
         self._read_only = False
+        # Where NumPy gives a scalar, `s += 1` binds the name to a new one, unseen by aliases.
+        self._is_scalar = not value.spec.layout.dims
+
+    def _as_scalar(self, scalar: bool) -> Self:
+        """Say whether a new result without dimensions is a scalar in NumPy, as most are."""
+        self._is_scalar &= scalar
+        return self
 
     def _get(self) -> Value:
         if self._value is not None:
@@ -86,7 +102,10 @@ class Handle:
         return value
 
     def _view(self, view: View) -> Self:
-        found = type(self)(view.take(self._get()))
+        found = type(self)(view.take(self._get()))._as_scalar(self._is_scalar)
+        if self._is_scalar:
+            found._read_only = view.put is None
+            return found
         if self._family is None:
             Family(self._get()).join(self)
         assert self._family

@@ -85,7 +85,7 @@ def get_item(x: Array, key: Any) -> Array:
     if not selection.kept and not any(item is Ellipsis for item in items):
         # NumPy gives a scalar here, which later writes do not change and which keeps nothing alive.
         return Array(selection.take(x._get())).copy()
-    return x._view(selection.view())
+    return x._view(selection.view())._as_scalar(False)
 
 
 @operation
@@ -99,6 +99,8 @@ def set_item(x: Array, key: Any, new: Any) -> None:
 
 def fitted(new: Any, x: Array, shape: tuple[int, ...]) -> Value:
     """`new` as NumPy would assign it to a part of `x` of `shape`: cast, and ready to broadcast."""
+    if isinstance(new, np.generic):
+        np.empty(1, x.dtype)[:] = new  # for NumPy's error, if it is out of range
     if not isinstance(new, Array):
         new = (
             np.asarray(new).astype(x.dtype)

@@ -35,7 +35,7 @@ def reshape(x: Array, /, shape: Axes, *, copy: bool | None = None) -> Array:
         return x._view(view)
     if copy is False:
         raise ValueError("Unable to avoid creating a copy while reshaping.")
-    result = Array(view.take(x._get()))
+    result = Array(view.take(x._get()))._as_scalar(False)
     if old != new:
         result._get().permuted = False
     return result
@@ -121,9 +121,11 @@ def broadcast_to(x: Array, /, shape: Axes) -> Array:
     new = np.broadcast_shapes(shape)
 
     def take(whole: Value) -> Value:
-        return (
-            whole if whole.shape == new else operations.apply(signatures.broadcast, [whole], new)[0]
-        )
+        if whole.shape == new:
+            return whole
+        (found,) = operations.apply(signatures.broadcast, [whole], new)
+        found.permuted = True  # NumPy lays a copy of it out with the repeated dimensions last
+        return found
 
     return _array(x)._view(View(("broadcast", new), take, None, lambda a: np.broadcast_to(a, new)))
 

@@ -37,7 +37,7 @@ def redistribute(x: Array, placements: Sequence[Placement], donate: bool) -> Arr
     value = x._get()
     layout = layout_for(x.shape, x.dtype, placements)
     if not donate:
-        return Array(follow(redistribution, value, layout))
+        return Array(follow(redistribution, value, layout))._as_scalar(x._is_scalar)
     result = Array(donation.donate(value, layout))
     x._give_up()
-    return result
+    return result._as_scalar(x._is_scalar)

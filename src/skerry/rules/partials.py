@@ -2,7 +2,8 @@
 
 All others have their operands reduced first, so a missing entry costs time and never an answer.
 An entry must hold for every value of its dtypes, including the identity that an empty shard
-holds. That is why no float is scaled here: terms of either sign times infinity give NaN.
+holds. That is why no float is scaled here: terms of either sign times infinity give NaN. Nor is
+one subtracted, which would turn the identity, -0.0, into 0.0.
 """
 
 from collections.abc import Sequence
@@ -22,13 +23,13 @@ _NUMBERS, _INTEGERS, _ANY = "iufc", "iu", "biufc"
 PASSES: dict[tuple[str, str], Passage] = {
     # Combining partials by their own monoid.
     ("add", "sum"): Passage(_NUMBERS),
-    ("subtract", "sum"): Passage(_NUMBERS),
     ("multiply", "prod"): Passage(_INTEGERS),
     ("maximum", "max"): Passage(_ANY),
     ("minimum", "min"): Passage(_ANY),
     ("logical_or", "any"): Passage("b"),
     ("logical_and", "all"): Passage("b"),
     # Linear maps, exact because integers wrap.
+    ("subtract", "sum"): Passage(_INTEGERS),
     ("negative", "sum"): Passage(_INTEGERS),
     ("multiply", "sum"): Passage(_INTEGERS, alone=True),
     ("product", "sum"): Passage(_INTEGERS, alone=True),

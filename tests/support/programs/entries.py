@@ -139,7 +139,9 @@ def product(d: Draw):
     x = d.array(REAL, ndim=1, where=_is_moderate)
     shape, dtype = d[x].shape, d.choice([d[x].dtype.str[1:], d.dtype("f")])
     other = d.fresh((shape[-1], *d.choice([(), (1,), (3,), (6,)])), dtype)
-    texts = [f"{x} @ {other}", f"xp.vecdot({x}, {x})", f"xp.tensordot({x}, {other}, 1)"]
+    texts = [f"{x} @ {other}", f"xp.vecdot({x}, {x})"]
+    if len(shape) > 1 and min(shape) > 1:  # or else NumPy's may take 0 times infinity for 0
+        texts.append(f"xp.tensordot({x}, {other}, 1)")
     if len(shape) > 1 and shape[-1] <= 4 * shape[-2]:
         texts.append(f"{x}.mT @ {x}")
     return Line(f"{d.new} = {d.choice(texts)}", "terms")
@@ -180,7 +182,7 @@ def subscript(d: Draw):
 
 @entry(6)
 def write(d: Draw):
-    x = d.array()
+    x = d.array(where=lambda x: isinstance(x, np.ndarray))
     target = f"{x}[{d.key(x)}]"
     kinds = WHOLE if d[x].dtype.kind in "iu" else REAL
     sign = d.choice(["=", "=", "=", "+=", "-=", "*="]) if d[x].dtype.kind != "c" else "="

@@ -58,7 +58,9 @@ def check(program: Program, mesh: sk.Mesh) -> Bits:
                     got = got.to_numpy()
                     _assert_close(got, want, terms + hidden * pending, _count(line, theirs))
                     hidden = max(hidden, np.max(terms, initial=0, where=np.isfinite(terms)))
-                    if want.flags.writeable:
+                    if isinstance(want, np.generic):
+                        theirs[name] = got[()]
+                    elif want.flags.writeable:
                         want[...] = got
         bits = {name: x.to_numpy() for name, x in _arrays(ours).items()}
     with _noting(program, "the end"):
@@ -115,10 +117,13 @@ def _terms(line: Line, scope: Scope) -> Any:
 
 
 def _count(line: Line, scope: Scope) -> int:
-    return max(scope[name].size for name in line.names) // max(1, scope[line.names[0]].size)
+    """At least as many terms as any one result has."""
+    result = scope[line.names[0]]
+    return max([max(scope[name].size for name in line.names) // max(1, result.size), *result.shape])
 
 
 def _assert_close(got: np.ndarray, want: np.ndarray, terms: Any, count: int) -> None:
+    want = np.asarray(want)
     info, finite = np.finfo(want.dtype), np.isfinite(want)
     if want.dtype.kind == "f":
         np.testing.assert_array_equal(got[~finite], want[~finite])

@@ -153,7 +153,9 @@ def generate(seed: int, *, big: bool | None = None, length: int = 14) -> Program
         try:
             execute(line, draw.scope)
         except NUMPY_ERRORS:
-            if draw.random() < 0.3:  # it stays, to see that we raise as well
+            # Some stay, to see that we raise as well. But NumPy refuses to store a scalar that is
+            # out of range, and we cast it as an array, since the driver does not know its value.
+            if draw.random() < 0.3 and line.names[0] == draw.new:
                 lines.append(line)
             continue
         lines.append(line)
@@ -167,9 +169,6 @@ def generate(seed: int, *, big: bool | None = None, length: int = 14) -> Program
 def execute(line: Line, scope: dict[str, Any]) -> None:
     with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
         exec(line.text, scope)
-    name = line.names[0]
-    if isinstance(scope.get(name), np.generic):  # we have 0-d arrays where NumPy has scalars
-        scope[name] = np.asarray(scope[name])
 
 
 def data(seed: int, shape: tuple[int, ...], dtype: str) -> np.ndarray:

@@ -1,0 +1,80 @@
+"""A write shows wherever NumPy would show it, and nowhere else, or it raises."""
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from tests.support.arrays import assert_matches
+
+SCRIPTS = [
+    "x[1:3] += 100",
+    "x[0][1] = 5",
+    "x[1:] = x[:-1]; x[:, ::-1] = x",
+    "x[1:] += x[:-1]",
+    "y = x.T; z = y[::2]; z *= 2; x[0] = -1",
+    "y = x.reshape(2, 12); y[1, 3:9] = 0; x += 1",
+    "y = x[:, ::2].reshape(-1); y[3] = -1",  # a view, by luck of the strides
+    "y = x[:, 1:].reshape(-1); y[3] = -1",  # a copy
+    "y = x.T.ravel(); y[3] = -1",
+    "y = x.copy(); z = x.astype(x.dtype); x[0] = -1; y[1] = -2",
+    "y = x.T.copy(); z = y.reshape(-1); z[3] = -1",
+    "y = xp.asarray(x); y[0] = -1",
+    "y = xp.broadcast_to(x[0], (3, 6)); x[0, 2] = -1",
+    "y = x[1]; z = x[:, 1]; del x; y[1] = -1",
+    "y, z = xp.unstack(x[:2]); z += y",
+    "y = xp.roll(x, 0, 0); z = xp.concat([x]); x[0] = -1",
+    "x = x * 1j; y = x.imag; y[1] = 7; z = x.real; z += 1",
+    "x[0], x[1] = x[1], x[0]",
+    "y = x[2]; xp.add(x, 1, out=x)",
+    # Scalars are not views, and are never changed in place.
+    "y = x[1, 1]; x[1, 1] = -1",
+    "y = x[1, 1]; y += 1",
+    "y = x.sum(); z = y; z *= 2",
+    "y = x.sum(); y /= 7",
+    "y = x.max(); y += x[0]",
+    "y = x.sum(); z = y[None]; z[0] = 0",
+    "x[1, 1] += 0.5",
+    # Arrays without dimensions are.
+    "y = x[1, 1, ...]; y += 1",
+    "y = xp.zeros(()); z = y; z += x.sum()",
+    "y = xp.asarray(x.sum()); z = y; z += 1",
+    "y = xp.asarray(3).copy(); z = y[None]; y += 1",
+]
+# Whether these reshapes are views depends on how NumPy happened to lay out a result.
+DOUBTFUL = [
+    "x = x.T + 1; y = x.reshape(-1); y[3] = -1",
+    "x = xp.roll(xp.broadcast_to(x, (2, 4, 6)), 1, 2); y = x.reshape(-1); x += 1",
+]
+
+
+def after(script, xp):
+    scope = {"xp": xp, "x": xp.arange(24).reshape(4, 6).copy()}
+    exec(script, scope)
+    return [scope[name] for name in "xyz" if name in scope]
+
+
+@pytest.mark.parametrize("script", SCRIPTS)
+def test_writes_show_as_in_numpy(mesh, script):
+    assert_matches(after(script, sk), after(script, np), exact=True)
+
+
+@pytest.mark.parametrize("script", DOUBTFUL)
+def test_a_doubtful_write_raises(mesh, script):
+    with pytest.raises(ValueError, match=r"cannot be told; copy\(\) one of them"):
+        after(script, sk)
+
+
+@pytest.mark.parametrize(
+    ("script", "error"),
+    [
+        ("xp.broadcast_to(x, (2, 4, 6))[0] = 1", ValueError),
+        ("x += 0.5", TypeError),
+        ("x[0] += x", ValueError),
+        ("x[0] = x", ValueError),
+        ("x.astype('i1')[:2] = xp.uint8(200)", OverflowError),
+    ],
+)
+def test_a_write_that_numpy_refuses_is_refused(mesh, script, error):
+    for xp in (np, sk):
+        with pytest.raises(error):
+            after(script, xp)
