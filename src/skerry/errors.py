@@ -22,3 +22,7 @@ class PlanError(RuntimeError):
 
 class StoreError(OSError):
     """A save or a load cannot be trusted. Nothing that was saved earlier has been harmed."""
+
+
+class UpperBoundWarning(UserWarning):
+    """A dry run met a shape that depends on the data, and went on with the largest it can be."""

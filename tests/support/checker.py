@@ -92,11 +92,13 @@ class Checker:
     def _compare(self, compute: Callable[[], Any], want: Any, exact: bool) -> None:
         ledger = self.mesh._program.ledger
         counted, predicted = self.mesh.stats().bytes_moved, ledger.moved
+        bounds = ledger.bounds
         got = compute()
         assert_matches(got, want, exact=exact)
         for x in got if isinstance(got, (tuple, list)) else [got]:
             _assert_well_formed(x)
-        assert self.mesh.stats().bytes_moved - counted == ledger.moved - predicted
+        counted, predicted = self.mesh.stats().bytes_moved - counted, ledger.moved - predicted
+        assert counted <= predicted if ledger.bounds > bounds else counted == predicted
         self.runs += 1
 
     @contextlib.contextmanager

@@ -7,11 +7,14 @@ from skerry.api.dtypes import *
 from skerry.api.elementwise import *
 from skerry.api.manipulation import *
 from skerry.api.products import *
+from skerry.api.repeating import *
+from skerry.api.searching import *
 from skerry.api.sorting import *
 from skerry.api.spmd import *
 from skerry.api.statistics import *
+from skerry.api.taking import *
 from skerry.driver.mesh import Mesh
-from skerry.errors import MeshError, PlanError, StoreError
+from skerry.errors import MeshError, PlanError, StoreError, UpperBoundWarning
 from skerry.layout import Partial, Replicate, Shard
 
 __array_api_version__ = "2024.12"

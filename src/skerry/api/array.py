@@ -222,6 +222,8 @@ class Array(Handle):
     )
     astype, copy, squeeze, ravel = map(_method, ("astype", "copy", "squeeze", "ravel"))
 
+    take, repeat, nonzero = map(_method, ("take", "repeat", "nonzero"))
+
     __neg__, __pos__ = _method("negative"), _method("positive")
     __abs__, __invert__ = _method("abs"), _method("bitwise_invert")
     __add__, __radd__, __iadd__ = _operators("add")

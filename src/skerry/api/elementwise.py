@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from skerry.api import searching
 from skerry.api.array import Array
 from skerry.api.calls import exports, operands_of, operation, value_of
 from skerry.api.handle import View
@@ -126,10 +127,14 @@ trunc = _function(np.trunc)
 
 
 @operation
-def where(condition: Any, x1: Any, x2: Any, /) -> Array:
-    return Array(operations.elementwise(np.where, operands_of((condition, x1, x2))))._as_scalar(
-        False
-    )
+def where(condition: Any, /, *choices: Any) -> Any:
+    """`where(condition, x1, x2)` chooses, and `where(condition)` is `nonzero`."""
+    if not choices:
+        return searching.nonzero(condition)
+    if len(choices) != 2:
+        raise ValueError("either both or neither of x and y should be given")
+    found = operations.elementwise(np.where, operands_of((condition, *choices)))
+    return Array(found)._as_scalar(False)
 
 
 @operation

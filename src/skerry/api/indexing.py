@@ -1,85 +1,19 @@
 """`x[key]`, `x[key] = value`, and writing a result in place."""
 
-import operator
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
+from skerry.api import advanced
 from skerry.api.array import Array
-from skerry.api.calls import operation, value_of
-from skerry.api.handle import View
-from skerry.driver import operations
-from skerry.driver.value import Value
-from skerry.layout import Spec
-from skerry.rules import index_maps, signatures
-
-
-class Selection(NamedTuple):
-    """A basic index: a range of each dimension, and then which dimensions stay or are new."""
-
-    ranges: tuple[range, ...]
-    kept: tuple[int | None, ...]
-
-    @property
-    def shape(self) -> tuple[int, ...]:
-        return tuple(1 if d is None else len(self.ranges[d]) for d in self.kept)
-
-    def take(self, x: Value) -> Value:
-        if any(chosen != range(size) for chosen, size in zip(self.ranges, x.shape, strict=True)):
-            x = operations.remap(index_maps.slicing, [x], self.ranges)
-        return _rearranged(x, self.kept)
-
-    def put(self, whole: Value, part: Value) -> Value:
-        """`part` has as many dimensions as the selection, and broadcasts to it."""
-        ndim, ranges = len(self.ranges), self.ranges
-        part = _rearranged(
-            part, tuple(self.kept.index(d) if d in self.kept else None for d in range(ndim))
-        )
-        whole = operations.resolve(whole)
-        if part.shape != tuple(map(len, ranges)):
-            (layout,) = index_maps.slicing([Spec(whole.layout, whole.dtype)], ranges).layouts
-            part = operations.broadcast_into(part, layout)
-        return operations.remap(index_maps.assignment, [part, whole], ranges)
-
-    def mimic(self, array: np.ndarray) -> np.ndarray:
-        ends = (
-            slice(r.start, r.stop if r.stop >= 0 else None, r.step) if r else slice(0)
-            for r in self.ranges
-        )
-        return array[(*ends, ...)].reshape(self.shape)
-
-    def view(self) -> View:
-        return View(self, self.take, self.put, self.mimic)
-
-
-def select(key: Any, shape: tuple[int, ...]) -> Selection:
-    items = list(key) if isinstance(key, tuple) else [key]
-    used = sum(item is not None and item is not Ellipsis for item in items)
-    dots = [place for place, item in enumerate(items) if item is Ellipsis]
-    if len(dots) > 1:
-        raise IndexError("an index can only have a single ellipsis ('...')")
-    if used > len(shape):
-        raise IndexError(
-            f"too many indices: the array is {len(shape)}-dimensional, but {used} were indexed"
-        )
-    place = dots[0] if dots else len(items)
-    items[place : place + 1] = [slice(None)] * (len(shape) - used)
-    ranges: list[range] = []
-    kept: list[int | None] = []
-    for item in items:
-        if item is None:
-            kept.append(None)
-        elif isinstance(item, slice):
-            kept.append(len(ranges))
-            ranges.append(range(shape[len(ranges)])[item])
-        else:
-            index = _position(item, len(ranges), shape[len(ranges)])
-            ranges.append(range(index, index + 1))
-    return Selection(tuple(ranges), tuple(kept))
+from skerry.api.calls import operation
+from skerry.api.selection import fitted, select
 
 
 @operation
 def get_item(x: Array, key: Any) -> Array:
+    if advanced.is_advanced(key):
+        return advanced.get_item(x, key)
     selection = select(key, x.shape)
     items = key if isinstance(key, tuple) else (key,)
     if not selection.kept and not any(item is Ellipsis for item in items):
@@ -90,33 +24,13 @@ def get_item(x: Array, key: Any) -> Array:
 
 @operation
 def set_item(x: Array, key: Any, new: Any) -> None:
+    if advanced.is_advanced(key):
+        return advanced.set_item(x, key, new)
     selection = select(key, x.shape)
     related = isinstance(new, Array) and new._family is not None and new._family is x._family
     if related and [v.key for v in new._chain] == [*(v.key for v in x._chain), selection]:
         return  # the second half of `x[key] += y`
     x._write(fitted(new, x, selection.shape), selection.view())
-
-
-def fitted(new: Any, x: Array, shape: tuple[int, ...]) -> Value:
-    """`new` as NumPy would assign it to a part of `x` of `shape`: cast, and ready to broadcast."""
-    if isinstance(new, np.generic):
-        np.empty(1, x.dtype)[:] = new  # for NumPy's error, if it is out of range
-    if not isinstance(new, Array):
-        new = (
-            np.asarray(new).astype(x.dtype)
-            if isinstance(new, np.ndarray)
-            else np.asarray(new, x.dtype)
-        )
-    value = value_of(new)
-    own = (1,) * (len(shape) - len(value.shape)) + value.shape
-    padded = (1,) * (len(own) - len(shape)) + shape
-    if any(size not in (1, wanted) for size, wanted in zip(own, padded, strict=True)):
-        raise ValueError(
-            f"could not broadcast input array from shape {value.shape} into shape {shape}"
-        )
-    ndim = len(value.shape)
-    kept = tuple(d if d >= 0 else None for d in range(ndim - len(shape), ndim))
-    return _rearranged(operations.cast(value, x.dtype), kept)
 
 
 @operation
@@ -141,20 +55,3 @@ def write_result(out: Array, result: Array) -> Array:
     else:
         out._write(fitted(result, out, out.shape))
     return out
-
-
-def _rearranged(x: Value, kept: tuple[int | None, ...]) -> Value:
-    same = kept == tuple(range(len(x.shape)))
-    return x if same else operations.apply(signatures.rearrange, [x], kept)[0]
-
-
-def _position(item: Any, axis: int, size: int) -> int:
-    try:
-        index = operator.index(None if isinstance(item, bool) else item)  # type: ignore[arg-type]
-    except TypeError:
-        raise IndexError(
-            f"only integers, slices, `...` and None are valid indices; got {item!r}"
-        ) from None
-    if not -size <= index < size:
-        raise IndexError(f"index {index} is out of bounds for axis {axis} with size {size}")
-    return index % size

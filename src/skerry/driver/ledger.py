@@ -14,6 +14,7 @@ class Ledger:
     def __init__(self, limit: int | None) -> None:
         self.limit = limit
         self.held = self.peak = self.moved = 0
+        self.bounds = 0  # how many of the figures that went in were only upper bounds
 
     def admit(self, results: Sequence[Spec], extra: int, *, for_now: bool = True) -> None:
         """Refuse a step that needs `extra` bytes more, unless they fit."""

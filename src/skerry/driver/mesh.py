@@ -33,6 +33,7 @@ class Stats(NamedTuple):
     bytes_moved: int  # array bytes sent between workers so far
     peak_bytes: int  # the most array memory that any worker has held
     held_bytes: int  # the most that any holds now
+    upper_bound: bool = False  # a dry run met shapes or movement that depend on the data
 
 
 class Mesh:
@@ -103,7 +104,8 @@ class Mesh:
             program.check()
             if self.dry_run:
                 program.flush()
-                return Stats(program.ledger.moved, program.ledger.peak, program.ledger.held)
+                ledger = program.ledger
+                return Stats(ledger.moved, ledger.peak, ledger.held, upper_bound=ledger.bounds > 0)
             moved, peak, held = zip(*program.ask(_REPORT).values(), strict=True)
             return Stats(sum(moved), max(peak), max(held))
 

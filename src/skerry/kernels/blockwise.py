@@ -39,7 +39,8 @@ class Blockwise(Kernel):
         for labels, array in arrays:
             sizes = list(zip(labels, array.shape, strict=True))
             batch.update({label: size for label, size in sizes if label is not None})
-            core = max(core, math.prod(size for label, size in sizes if label is None))
+            if any(label is not None for label in labels):  # a shared table is not cut up
+                core = max(core, math.prod(size for label, size in sizes if label is None))
         for box in tiles(list(batch.values()), max(1, 4 * TILE // core)):
             sides = dict(zip(batch, box, strict=True))
             boxes = [_select(sides, labels, array.shape) for labels, array in arrays]

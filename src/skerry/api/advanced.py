@@ -1,0 +1,209 @@
+"""Keys that hold arrays: NumPy's advanced indexing, and `ufunc.at`."""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from skerry.api.array import Array
+from skerry.api.calls import operation, value_of
+from skerry.api.selection import Selection, fitted, rearranged, select
+from skerry.driver import operations
+from skerry.driver.routed import counts, indices
+from skerry.driver.routed.indices import Index
+from skerry.driver.value import Value
+from skerry.kernels.bounds import check_bounds
+from skerry.layout import Layout
+
+# Those whose result does not depend on the order of the updates, rounding aside.
+_UNORDERED = {
+    *(np.add, np.subtract, np.multiply, np.maximum, np.minimum, np.fmax, np.fmin),
+    *(np.logical_and, np.logical_or, np.logical_xor, np.bitwise_and, np.bitwise_or, np.bitwise_xor),
+}
+_ARRAYS = (Array, np.ndarray, list, tuple, range, bool, np.bool_)
+
+
+def is_advanced(key: Any) -> bool:
+    if not isinstance(key, tuple):
+        return isinstance(key, _ARRAYS)
+    return any(isinstance(item, _ARRAYS) for item in key)
+
+
+class Key:
+    """A basic `selection`, then `arrays` that index some of its dimensions, `dims`.
+
+    The dimensions that the arrays broadcast to come at `place` in the result.
+    """
+
+    def __init__(self, key: Any, shape: tuple[int, ...]) -> None:
+        items = [_as_index(x) for x in (key if isinstance(key, tuple) else (key,))]
+        spare = len(shape) - sum(map(_dimensions, items))
+        self.arrays: list[tuple[Index, int]] = []  # each with the first axis that it indexes
+        basic: list[Any] = []
+        dims: list[int] = []
+        axis = kept = 0
+        for item in items:
+            used = max(spare, 0) if item is Ellipsis else _dimensions(item)
+            if isinstance(item, Index):
+                self.arrays.append((item, axis))
+                basic += [slice(None)] * used or [None]  # a scalar mask indexes a new dimension
+                dims += range(kept, kept + max(used, 1))
+                kept = dims[-1] + 1
+            else:
+                basic.append(item)
+                kept += used if item is Ellipsis else item is None or isinstance(item, slice)
+            axis += used
+        self.selection: Selection = select(tuple(basic), shape)
+        self.dims, self._whole = tuple(dims), shape
+        # Beside an array, an integer is one too. Arrays that a slice parts go to the front.
+        advanced = [k for k, x in enumerate(items) if not isinstance(x, _BASIC)]
+        self.place = dims[0] if advanced[-1] - advanced[0] < len(advanced) else 0
+        for item, axis in self.arrays:
+            if item.dtype == bool and item.shape != shape[axis : axis + len(item.shape)]:
+                raise IndexError(
+                    f"boolean index of shape {item.shape} did not match the indexed array, whose "
+                    f"shape from axis {axis} is {shape[axis : axis + len(item.shape)]}"
+                )
+
+    @property
+    def mask(self) -> Index | None:
+        """The only array, if it is a mask."""
+        (item, _), *others = self.arrays
+        return item if item.dtype == bool and not others else None
+
+    def integers(self) -> tuple[list[Index], tuple[int, ...]]:
+        """A checked index for each of `dims`, and the shape of what they select."""
+        found: list[tuple[Index, int | None]] = []
+        for item, axis in self.arrays:
+            found += [(x, None) for x in nonzero(item)] if item.dtype == bool else [(item, axis)]
+        try:
+            shape = np.broadcast_shapes(*(index.shape for index, _ in found))
+        except ValueError:
+            raise IndexError(
+                "shape mismatch: indexing arrays could not be broadcast together with shapes "
+                + " ".join(str(index.shape) for index, _ in found)
+            ) from None
+        checked = [
+            x if axis is None or not math.prod(shape) else in_bounds(x, axis, self._whole[axis])
+            for x, axis in found
+        ]
+        return checked, self.shape_with(shape)
+
+    def shape_with(self, shape: tuple[int, ...]) -> tuple[int, ...]:
+        rest = [size for d, size in enumerate(self.selection.shape) if d not in self.dims]
+        return (*rest[: self.place], *shape, *rest[self.place :])
+
+    def write(self, x: Array, part: Value) -> None:
+        whole = self.selection == select(..., x.shape)
+        x._write(part, None if whole else self.selection.view())
+
+
+_BASIC = (slice, type(None), type(Ellipsis))
+
+
+def get_item(x: Array, items: Any) -> Array:
+    key = Key(items, x.shape)
+    part = operations.resolve(key.selection.take(x._get()))
+    if isinstance(key.mask, Value):
+        counted = counts.count(part, key.dims, _at_least_1d(key.mask))
+        found = counts.select(part, counted, key.place)
+    else:
+        found = indices.take(part, key.dims, key.integers()[0], key.place)
+    found.permuted = key.place > 0 or (part.permuted and len(found.shape) > 1)
+    return Array(found)
+
+
+def set_item(x: Array, items: Any, new: Any) -> None:
+    key = Key(items, x.shape)
+    part, mask = operations.resolve(key.selection.take(x._get())), key.mask
+    from_right = len(key.shape_with((1,))) - key.place
+    same_for_all = np.shape(new)[::-1][from_right - 1 : from_right] in ((), (1,))
+    if mask is not None and same_for_all:
+        key.write(x, _where(key, mask, fitted(new, x, key.shape_with((1,))), part))
+    elif isinstance(mask, Value):
+        counted = counts.count(part, key.dims, _at_least_1d(mask), _dry_total(x, new, from_right))
+        values = fitted(new, x, key.shape_with((counted.total,)))
+        key.write(x, counts.assign(part, counted, key.place, values))
+    else:
+        found, shape = key.integers()
+        key.write(x, indices.put(part, key.dims, found, key.place, fitted(new, x, shape)))
+
+
+@operation
+def ufunc_at(ufunc: np.ufunc, x: Array, items: Any, new: Any = None) -> None:
+    """`np.add.at(x, key, new)` and its like: an index that is repeated counts each time."""
+    if not isinstance(x, Array):
+        raise TypeError(f"{ufunc.__name__}.at cannot write to a NumPy array; use sk.asarray first")
+    if ufunc not in _UNORDERED or new is None:
+        raise TypeError(
+            f"{ufunc.__name__}.at is not supported, as the order of its updates would matter; "
+            f"these are: {', '.join(sorted(own.__name__ for own in _UNORDERED))}"
+        )
+    weak = isinstance(new, (int, float, complex))
+    new = new if weak or isinstance(new, Array) else np.asarray(new)
+    given = np.result_type(x.dtype, new if weak else new.dtype)
+    ufunc(np.empty(0, x.dtype), np.empty(0, given), out=np.empty(0, x.dtype))  # for its errors
+    if not is_advanced(items):
+        x[items] = Array(operations.elementwise(ufunc, [x[items]._get(), value_of(new)]))
+        return
+    key = Key(items, x.shape)
+    found, shape = key.integers()
+    part, values = key.selection.take(x._get()), fitted(new, x, shape, given)
+    key.write(x, indices.put(part, key.dims, found, key.place, values, ufunc))
+
+
+def nonzero(mask: Index) -> list[Index]:
+    if isinstance(mask, np.ndarray):
+        return list(np.atleast_1d(mask).nonzero())
+    found = counts.positions(_at_least_1d(mask), flat=False)
+    return [select(np.s_[:, d], found.shape).take(found) for d in range(found.shape[1])]
+
+
+def in_bounds(index: Index, axis: int, size: int) -> Index:
+    """A bad index from NumPy raises now. One on the mesh is a fault, raised by a later read."""
+    if not size and 0 not in index.shape:
+        raise IndexError(f"cannot index axis {axis} with size 0")
+    if isinstance(index, Value):
+        return indices.checked(index, axis, size)
+    check_bounds(index, axis, size)
+    index = index.astype(np.intp)
+    index[index < 0] += size
+    return index
+
+
+def _as_index(item: Any) -> Any:
+    if not isinstance(item, _ARRAYS):
+        return item
+    found = item._get() if isinstance(item, Array) else np.asarray(item)
+    if isinstance(item, (list, tuple, range)) and not math.prod(found.shape):
+        return np.asarray(item, np.intp)
+    if found.dtype.kind not in "biu":
+        raise IndexError(f"arrays used as indices must be integers or booleans, not {found.dtype}")
+    return found
+
+
+def _dimensions(item: Any) -> int:
+    """How many of the array's dimensions an item of a key uses up."""
+    if isinstance(item, Index) and item.dtype == bool:
+        return len(item.shape)
+    return item is not None and item is not Ellipsis
+
+
+def _at_least_1d(mask: Value) -> Value:
+    return operations.reshape(mask, mask.shape or (1,))
+
+
+def _where(key: Key, mask: Index, new: Value, part: Value) -> Value:
+    """Assignment of one value to every chosen row, which needs no counting and no waiting."""
+    ndim, dims = len(part.shape), key.dims
+    rest = iter(d for d in range(len(new.shape)) if d != key.place)
+    new = rearranged(new, tuple(None if d in dims else next(rest) for d in range(ndim)))
+    chosen = _at_least_1d(mask if isinstance(mask, Value) else value_of(mask))
+    chosen = operations.align(chosen, Layout(part.layout.mesh, (part.layout.dims[d] for d in dims)))
+    chosen = rearranged(chosen, tuple(dims.index(d) if d in dims else None for d in range(ndim)))
+    return operations.align(operations.elementwise(np.where, [chosen, new, part]), part.layout)
+
+
+def _dry_total(x: Array, new: Any, from_right: int) -> int | None:
+    """A dry run cannot count a mask, but a program that works assigns as many rows as it has."""
+    return np.shape(new)[-from_right] if x.mesh.dry_run else None

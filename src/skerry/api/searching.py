@@ -1,0 +1,39 @@
+"""Finding where elements are, or would be."""
+
+import numpy as np
+
+from skerry.api import advanced
+from skerry.api.array import Array
+from skerry.api.calls import exports, operation, value_of
+from skerry.api.selection import select
+from skerry.driver import operations
+from skerry.driver.routed import counts
+from skerry.driver.value import Value
+
+
+@operation
+def nonzero(x: Array, /) -> tuple[Array, ...]:
+    if not (mask := _truth(x)).shape:
+        raise ValueError("Calling nonzero on 0d arrays is not allowed; reshape it first")
+    return tuple(Array(index) for index in advanced.nonzero(mask) if isinstance(index, Value))
+
+
+@operation
+def flatnonzero(x: Array, /) -> Array:
+    mask = _truth(x)
+    found = counts.positions(operations.reshape(mask, mask.shape or (1,)), flat=True)
+    return Array(operations.reshape(found, found.shape[:1]))
+
+
+@operation
+def argwhere(x: Array, /) -> Array:
+    mask = _truth(x)
+    found = counts.positions(operations.reshape(mask, mask.shape or (1,)), flat=False)
+    return Array(select(np.s_[:, : len(mask.shape)], found.shape).take(found))
+
+
+def _truth(x: Array) -> Value:
+    return operations.cast(value_of(x), np.dtype(bool))
+
+
+__all__ = exports(globals())

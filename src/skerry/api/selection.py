@@ -1,0 +1,117 @@
+"""Basic keys, of integers and slices, and values made ready to be assigned through a key."""
+
+import operator
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.api.array import Array
+from skerry.api.calls import value_of
+from skerry.api.handle import View
+from skerry.driver import operations
+from skerry.driver.value import Value
+from skerry.layout import Spec
+from skerry.rules import index_maps, signatures
+
+
+class Selection(NamedTuple):
+    """A basic index: a range of each dimension, and then which dimensions stay or are new."""
+
+    ranges: tuple[range, ...]
+    kept: tuple[int | None, ...]
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return tuple(1 if d is None else len(self.ranges[d]) for d in self.kept)
+
+    def take(self, x: Value) -> Value:
+        if any(chosen != range(size) for chosen, size in zip(self.ranges, x.shape, strict=True)):
+            x = operations.remap(index_maps.slicing, [x], self.ranges)
+        return rearranged(x, self.kept)
+
+    def put(self, whole: Value, part: Value) -> Value:
+        """`part` has as many dimensions as the selection, and broadcasts to it."""
+        ndim, ranges = len(self.ranges), self.ranges
+        part = rearranged(
+            part, tuple(self.kept.index(d) if d in self.kept else None for d in range(ndim))
+        )
+        whole = operations.resolve(whole)
+        if part.shape != tuple(map(len, ranges)):
+            (layout,) = index_maps.slicing([Spec(whole.layout, whole.dtype)], ranges).layouts
+            part = operations.broadcast_into(part, layout)
+        return operations.remap(index_maps.assignment, [part, whole], ranges)
+
+    def mimic(self, array: np.ndarray) -> np.ndarray:
+        ends = (
+            slice(r.start, r.stop if r.stop >= 0 else None, r.step) if r else slice(0)
+            for r in self.ranges
+        )
+        return array[(*ends, ...)].reshape(self.shape)
+
+    def view(self) -> View:
+        return View(self, self.take, self.put, self.mimic)
+
+
+def select(key: Any, shape: tuple[int, ...]) -> Selection:
+    items = list(key) if isinstance(key, tuple) else [key]
+    used = sum(item is not None and item is not Ellipsis for item in items)
+    dots = [place for place, item in enumerate(items) if item is Ellipsis]
+    if len(dots) > 1:
+        raise IndexError("an index can only have a single ellipsis ('...')")
+    if used > len(shape):
+        raise IndexError(
+            f"too many indices: the array is {len(shape)}-dimensional, but {used} were indexed"
+        )
+    place = dots[0] if dots else len(items)
+    items[place : place + 1] = [slice(None)] * (len(shape) - used)
+    ranges: list[range] = []
+    kept: list[int | None] = []
+    for item in items:
+        if item is None:
+            kept.append(None)
+        elif isinstance(item, slice):
+            kept.append(len(ranges))
+            ranges.append(range(shape[len(ranges)])[item])
+        else:
+            index = _position(item, len(ranges), shape[len(ranges)])
+            ranges.append(range(index, index + 1))
+    return Selection(tuple(ranges), tuple(kept))
+
+
+def fitted(new: Any, x: Array, shape: tuple[int, ...], dtype: np.dtype | None = None) -> Value:
+    """`new` as NumPy would assign it to a part of `x` of `shape`: cast, and ready to broadcast."""
+    dtype = x.dtype if dtype is None else dtype
+    if isinstance(new, np.generic):
+        np.empty(1, dtype)[:] = new  # for NumPy's error, if it is out of range
+    if not isinstance(new, Array):
+        new = (
+            np.asarray(new).astype(dtype) if isinstance(new, np.ndarray) else np.asarray(new, dtype)
+        )
+    value = value_of(new)
+    own = (1,) * (len(shape) - len(value.shape)) + value.shape
+    padded = (1,) * (len(own) - len(shape)) + shape
+    if any(size not in (1, wanted) for size, wanted in zip(own, padded, strict=True)):
+        raise ValueError(
+            f"could not broadcast input array from shape {value.shape} into shape {shape}"
+        )
+    ndim = len(value.shape)
+    kept = tuple(d if d >= 0 else None for d in range(ndim - len(shape), ndim))
+    return rearranged(operations.cast(value, dtype), kept)
+
+
+def rearranged(x: Value, kept: tuple[int | None, ...]) -> Value:
+    same = kept == tuple(range(len(x.shape)))
+    return x if same else operations.apply(signatures.rearrange, [x], kept)[0]
+
+
+def _position(item: Any, axis: int, size: int) -> int:
+    try:
+        index = operator.index(None if isinstance(item, bool) else item)  # type: ignore[arg-type]
+    except TypeError:
+        raise IndexError(
+            f"only integers, slices, `...`, None and integer or boolean arrays are valid "
+            f"indices; got {item!r}"
+        ) from None
+    if not -size <= index < size:
+        raise IndexError(f"index {index} is out of bounds for axis {axis} with size {size}")
+    return index % size

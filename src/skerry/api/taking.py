@@ -1,0 +1,97 @@
+"""Indexing by integers, as functions."""
+
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index
+
+from skerry.api import advanced
+from skerry.api.array import Array
+from skerry.api.calls import exports, operation, value_of
+from skerry.api.creation import arange, asarray
+from skerry.api.manipulation import moveaxis
+from skerry.driver import operations
+from skerry.driver.routed import tasks
+from skerry.driver.value import Value
+from skerry.kernels.base import Wanted
+from skerry.kernels.blockwise import WithOptions
+from skerry.rules import signatures
+
+_ALONG_LAST = WithOptions(np.take_along_axis, (("axis", -1),))
+
+
+@operation
+def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "raise") -> Array:
+    x, axis = along(x, axis)
+    if not isinstance(indices, Array):
+        indices = np.asarray(indices, None if np.size(indices) else np.intp)
+    if indices.dtype.kind not in "biu":
+        raise TypeError(f"Cannot cast array data from {indices.dtype} to integers for indexing")
+    if mode not in ("raise", "wrap", "clip"):
+        raise ValueError(f"mode must be one of 'raise', 'wrap' or 'clip'; got {mode!r}")
+    if mode != "raise" or indices.dtype == bool:
+        indices, last = indices.astype(np.intp), max(0, x.shape[axis] - 1)
+        if mode != "raise":
+            indices = indices % (last + 1) if mode == "wrap" else indices.clip(0, last)
+    found = advanced.get_item(x, (*[slice(None)] * axis, indices))
+    found._get().permuted = False
+    return found
+
+
+@operation
+def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array:
+    (x, axis), indices = along(x, axis), asarray(indices)
+    _check_match(x, indices, axis)
+    lines, wanted = (moveaxis(own, axis, -1)._get() for own in (x, indices))
+    if not indices.size or not (tasks.lines_fit(lines, 1) and tasks.lines_fit(wanted, 1)):
+        return advanced.get_item(x, _key_along(x, indices, axis))
+    checked = advanced.in_bounds(wanted, axis, x.shape[axis])
+    assert isinstance(checked, Value)
+    params = "take_along_axis", _ALONG_LAST, (1, 1), (Wanted(wanted.shape[-1:], x.dtype),)
+    (found,) = operations.apply(signatures.batched, [lines, checked], *params)
+    return Array(moveaxis(Array(found), -1, axis)._get())
+
+
+@operation
+def put_along_axis(x: Array, indices: Array, values: Any, /, axis: int) -> None:
+    axis, indices = normalize_axis_index(axis, x.ndim), asarray(indices)
+    _check_match(x, indices, axis)
+    advanced.set_item(x, _key_along(x, indices, axis), values)
+
+
+@operation
+def compress(condition: Any, x: Array, /, axis: int | None = None) -> Array:
+    x, axis = along(x, axis)
+    mask = (condition if isinstance(condition, Array) else np.asarray(condition)).astype(bool)
+    if mask.ndim != 1:
+        raise ValueError("condition must be a 1-d array")
+    before = [slice(None)] * axis
+    return x[(*before, slice(mask.size))][(*before, mask)]
+
+
+def along(x: Any, axis: int | None) -> tuple[Array, int]:
+    """An array and one of its axes. No axis means the flattened array's."""
+    value = value_of(x)
+    if axis is None:
+        return Array(operations.reshape(value, (value.layout.size,))), 0
+    return Array(value), normalize_axis_index(axis, len(value.shape))
+
+
+def _check_match(x: Array, indices: Array, axis: int) -> None:
+    if indices.dtype.kind not in "iu":
+        raise IndexError("`indices` must be an integer array")
+    if indices.ndim != x.ndim:
+        raise ValueError("`indices` and `arr` must have the same number of dimensions")
+    pairs = enumerate(zip(x.shape, indices.shape, strict=True))
+    if any(d != axis and a != b and 1 not in (a, b) for d, (a, b) in pairs):
+        raise IndexError(f"shape mismatch: cannot index {x.shape} along {axis} by {indices.shape}")
+
+
+def _key_along(x: Array, indices: Array, axis: int) -> tuple[Array, ...]:
+    return tuple(
+        indices if d == axis else arange(size).reshape(size, *[1] * (x.ndim - d - 1))
+        for d, size in enumerate(x.shape)
+    )
+
+
+__all__ = [name for name in exports(globals()) if name != "along"]
