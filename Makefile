@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-EXTRAS := dev
+EXTRAS := dev,bench,s3
 # Every test starts several worker processes of its own.
 JOBS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n < 24 ? n / 2 : 12 )))
 
@@ -14,7 +14,7 @@ setup: .venv/.installed
 	touch $@
 
 demo: setup
-	$(BIN)/python benchmarks/demo.py
+	$(BIN)/python benchmarks/main_job.py --size 16x4x96x200 --mesh 2x3 --machines 3
 
 lint: setup
 	$(BIN)/ruff check

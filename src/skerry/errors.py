@@ -26,3 +26,7 @@ class StoreError(OSError):
 
 class UpperBoundWarning(UserWarning):
     """A dry run met a shape that depends on the data, and went on with the largest it can be."""
+
+
+class NotSavedError(StoreError, FileNotFoundError):
+    """The store is sure that nothing is saved under this name."""

@@ -12,6 +12,7 @@ from skerry.api.searching import *
 from skerry.api.sorting import *
 from skerry.api.spmd import *
 from skerry.api.statistics import *
+from skerry.api.storage import *
 from skerry.api.taking import *
 from skerry.driver.mesh import Mesh
 from skerry.errors import MeshError, PlanError, StoreError, UpperBoundWarning

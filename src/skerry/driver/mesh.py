@@ -18,6 +18,7 @@ from skerry.driver.program import Program
 from skerry.errors import MeshError
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
+from skerry.store.places import open_store
 
 _REPORT = Report()
 _IDLE = 0.05  # seconds without an operation, after which unsent ones are sent
@@ -41,6 +42,8 @@ class Mesh:
 
     Args:
         machines: How many stand-in machines to spread the workers over, with TCP between them.
+        store: Where `save` and `load` keep arrays: a folder, or a file:// or s3:// URL. With
+            several stand-in machines, each has its own disk at `<store>/machine-<k>`.
         memory_limit: Bytes per worker; an operation that needs more is refused. By default, a
             worker's share of its machine. A dry run has no default.
         deadline: Seconds of silence after which a worker counts as lost.
@@ -53,6 +56,7 @@ class Mesh:
         shape: int | Sequence[int],
         *,
         machines: int = 1,
+        store: str | os.PathLike[str] | None = None,
         memory_limit: float | None = None,
         deadline: float = 15.0,
         shard_above: float = Policy().shard_above,
@@ -75,12 +79,15 @@ class Mesh:
         self._program = program = Program(self.shape, Policy(int(shard_above)), ledger)
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
+        self._store = None if store is None else open_store(store, machines, idle=dry_run)
         if not dry_run:
             launcher = LocalLauncher(self.size, machines)
             program.session = Session(self.shape, launcher, deadline, sites.describe)
             ledger.limit = ledger.limit or launcher.memory_per_worker
             threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
             atexit.register(self.close)
+            if self._store:
+                self._store.watch()
 
     @property
     def memory_limit(self) -> int | None:
@@ -118,6 +125,8 @@ class Mesh:
         atexit.unregister(self.close)
         if self._program.session:
             self._program.session.close()
+        if self._store:
+            self._store.close()
 
     @contextlib.contextmanager
     def as_default(self) -> Iterator[Self]:

@@ -1,0 +1,56 @@
+"""Saving arrays in the mesh's store, and loading them again on any mesh."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from skerry.api.array import Array
+from skerry.api.calls import exports, operation, running, value_of
+from skerry.api.placing import Placements, layout_for
+from skerry.driver import operations, saving
+from skerry.driver.mesh import Mesh
+from skerry.layout import Layout
+from skerry.store.format.manifest import Saved
+
+
+@operation
+def save(x: Array | Mapping[str, Array], name: str) -> None:
+    """Save an array, or a dict of arrays as one unit, in place of whatever had this name.
+
+    When it returns, the data is synced to disk, on two machines if the store is their own disks.
+    If it does not return, `load` gives the old version or the new one, whole.
+    """
+    if isinstance(x, Mapping) and None in x:
+        raise TypeError("the keys of a saved dict must be strings; got None")
+    arrays: Mapping[Any, Any] = x if isinstance(x, Mapping) else {None: x}
+    values = {label: value_of(array) for label, array in arrays.items()}
+    if values:
+        operations.program_of(list(values.values()))
+    saving.save(running(), name, values)
+
+
+@operation
+def load(
+    name: str,
+    *,
+    placements: Placements | Mapping[str, Placements] = None,
+    device: Mesh | None = None,
+) -> Any:
+    """The array, or dict of arrays, that was last saved under `name`.
+
+    Args:
+        placements: For a dict, either those of every array, or a dict with some of its keys.
+    """
+
+    def choose(label: Any, saved: Saved) -> Layout:
+        own = placements.get(label) if isinstance(placements, Mapping) else placements
+        return layout_for(saved.shape, np.dtype(saved.dtype), own)
+
+    found = {label: Array(value) for label, value in saving.load(running(), name, choose).items()}
+    if isinstance(placements, Mapping) and (unknown := placements.keys() - found.keys()):
+        raise KeyError(f"{name!r} has no arrays called {sorted(unknown)}")
+    return found.get(None, found)
+
+
+__all__ = exports(globals())

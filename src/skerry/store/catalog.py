@@ -1,0 +1,221 @@
+"""A store's names and versions: all that surrounds the writing and reading of chunks."""
+
+import contextlib
+import random
+import secrets
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple, TypeVar
+
+from skerry.errors import NotSavedError, StoreError
+from skerry.store.disks.fleet import Fleet
+from skerry.store.disks.keys import key_of, split_version, version_folder
+from skerry.store.format.manifest import Saved
+from skerry.store.protocol import membership, records
+from skerry.store.protocol.membership import View
+from skerry.store.protocol.records import Found
+from skerry.store.protocol.terms import Document, NoQuorum, Procedure, Roster
+
+_T = TypeVar("_T")
+_ATTEMPTS = 8
+RENEWAL = 1.0  # seconds between a running save's signs of life
+
+
+class Version(NamedTuple):
+    """What one save wrote. It never changes, but it goes when a newer one has been committed."""
+
+    name: str
+    folder: str
+    arrays: dict[str | None, Saved]  # an array that was saved alone is under None
+
+    @classmethod
+    def of(cls, record: Document) -> "Version":
+        folder = version_folder(key_of(record["name"]), record["version"])
+        return cls(record["name"], folder, {k: Saved.of(saved) for k, saved in record["arrays"]})
+
+
+class Catalog:
+    """It lasts for one operation. `copies` is how many disks each chunk must be on."""
+
+    def __init__(self, fleet: Fleet, copies: int) -> None:
+        self.fleet, self.copies = fleet, copies
+        self.current: dict[str, str] = {}  # the folders that this operation's commits left current
+        self._view: View | None = None
+
+    def view(self) -> View:
+        if self._view is None:
+            self._view = self.fleet.run(membership.survey(list(self.fleet.addresses)))
+        return self._view
+
+    def persist(self, doing: str, attempt: Callable[[], _T]) -> _T:
+        """Try a few times, since a refusal may only mean that the roster is being changed."""
+        for number in range(_ATTEMPTS):
+            try:
+                return attempt()
+            except NoQuorum as error:
+                reason, self._view = error, None
+                time.sleep(random.uniform(0, 0.01 * 2**number))
+        raise StoreError(f"cannot {doing}: {reason}{self.fleet.troubles()}")
+
+    def ready(self, without: Sequence[str] = (), dead: Sequence[str] = ()) -> Roster:
+        """The roster, once it has been founded, joined by new disks and put right if need be."""
+        for _ in range(3):
+            view = self.view()
+            if len(view.seats) < self.copies:
+                raise NoQuorum(
+                    f"two copies need two machines' disks, and only {len(view.seats)} answered"
+                    if self.copies > 1
+                    else "the store cannot be reached"
+                )
+            if view.is_ready(members := view.wanted([*without, *dead])):
+                return view.roster
+            self._view = None
+            self.fleet.run(membership.change(view, members, nonce(), dead))
+        raise NoQuorum("its disks could not all be brought up to date")
+
+    def find(self, name: str) -> Version:
+        key = key_of(name)
+        found = self._read(f"load {name!r}", lambda roster: records.look_up(roster, key))
+        if found is None or found.record["arrays"] is None:
+            raise NotSavedError(f"nothing is saved as {name!r} in this store")
+        return Version.of(found.record)
+
+    def versions(self) -> list[Version]:
+        entries, _ = self._read("list the store", records.look_up_all) or ({}, None)
+        found = (entry["record"] or records.NOTHING for entry in entries.values())
+        return sorted(Version.of(record) for record in found if record["arrays"] is not None)
+
+    def remove(self, name: str) -> None:
+        self.find(name)
+        doing = f"remove {name!r}"
+        self._commit(doing, name, self._reserve(doing, name), None)
+
+    @contextlib.contextmanager
+    def saving(self, name: str) -> Iterator["Draft"]:
+        """A new version for the block to fill. It is committed if the block ends well."""
+        doing = f"save {name!r}"
+        stamp = self._reserve(doing, name)
+        folder = version_folder(key_of(name), stamp)
+        draft = Draft(self.fleet, Version(name, folder, {}), sorted(self.view().seats))
+        with self._leased(folder):
+            try:
+                yield draft
+                draft.finish()
+            except BaseException as error:
+                self.fleet.ask(draft.disks, "drop", folder)  # never offered, so it cannot win
+                if isinstance(error, StoreError) and self._is_replaced(name, stamp):
+                    return
+                raise
+            self._commit(doing, name, stamp, list(draft.version.arrays.items()))
+
+    def collect(self, key: str, found: Found, held: dict[str, dict[str, float]]) -> None:
+        """Remove those versions of one name that can never be current again."""
+        self.fleet.each(
+            [
+                (disk, "drop", folder)
+                for disk, folders in held.items()
+                for folder in folders
+                if folder.startswith(key) and found.outdates(split_version(folder)[1])
+            ]
+        )
+
+    def _read(self, doing: str, procedure: Callable[[Roster], Procedure[_T]]) -> _T | None:
+        """None if the store is new."""
+
+        def attempt() -> _T | None:
+            view = self.view()
+            if view.roster.epoch:
+                return self.fleet.run(procedure(view.roster))
+            held = self.fleet.ask(list(view.seats), "versions")
+            if len(held) < max(1, len(self.fleet.addresses)) or any(held.values()):
+                raise NoQuorum("no disk that answers has the store's records")
+            return None
+
+        return self.persist(doing, attempt)
+
+    def _reserve(self, doing: str, name: str) -> str:
+        key = key_of(name)
+
+        def attempt() -> str:
+            return self.fleet.run(records.reserve(self.ready(), key, time.time_ns(), nonce()))
+
+        return self.persist(doing, attempt)
+
+    def _commit(self, doing: str, name: str, stamp: str, arrays: object) -> None:
+        key, record = key_of(name), {"name": name, "version": stamp, "arrays": arrays}
+        try:
+            found = self.persist(
+                f"be sure to {doing}, so a load may give the old version or the new",
+                lambda: self.fleet.run(records.commit(self.ready(), key, record)),
+            )
+        except records.Overtaken:
+            raise StoreError(
+                f"cannot {doing}: it was silent for so long that it was cleaned up; try again"
+            ) from None
+        if found.record["arrays"] is not None:
+            self.current[name] = version_folder(key, found.record["version"])
+        self.collect(key, found, self.fleet.ask(list(self.view().seats), "versions"))
+
+    def _is_replaced(self, name: str, stamp: str) -> bool:
+        """Whether a save that began later has committed, and so has removed this one's folder."""
+        key = key_of(name)
+        with contextlib.suppress(NoQuorum):
+            found = self.fleet.run(records.look_up(roster := self.view().roster, key))
+            if found.record["version"] > stamp:
+                return self.fleet.run(records.settle(roster, key, *found[:2])).settled
+        return False
+
+    @contextlib.contextmanager
+    def _leased(self, folder: str) -> Iterator[None]:
+        members, ended = self.view().roster.members, threading.Event()
+
+        def renew() -> None:
+            while not ended.wait(RENEWAL):
+                self.fleet.ask(members, "renew", folder)
+
+        self.fleet.ask(members, "renew", folder)
+        thread = threading.Thread(target=renew, name="skerry-lease", daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            ended.set()
+            thread.join(RENEWAL)
+            self.fleet.ask(members, "drop", folder, True)
+
+
+class Draft:
+    """A version that is being written, and the disks that it may use."""
+
+    def __init__(self, fleet: Fleet, version: Version, disks: list[str]) -> None:
+        self._fleet, self.version, self.disks = fleet, version, disks
+
+    def begin(self, metadata: dict[str, str]) -> None:
+        """Make the folders, once `version` has its arrays."""
+        homes = {home for x in self.version.arrays.values() for pair in x.homes for home in pair}
+        used = sorted(homes) or self.disks[:1]
+        if len(self._fleet.ask(used, "begin", metadata)) < len(used):
+            raise self.failure(self._fleet.troubles())
+
+    def finish(self) -> None:
+        """Sync the folders, and see that no disk has lost chunks meanwhile."""
+        expected = Counter(
+            (home, "finish", saved.folder)
+            for saved in self.version.arrays.values()
+            for index in saved.indices()
+            for home in saved.homes[saved.block_of(index)]
+        )
+        for (call, count), found in zip(expected.items(), self._fleet.each(list(expected))):
+            if found != count:
+                what = found if isinstance(found, OSError) else f"{found} of {count} chunks came"
+                raise self.failure(f"\n  {call[0]}: {what}")
+
+    def failure(self, reasons: str) -> StoreError:
+        name = self.version.name
+        return StoreError(f"cannot save {name!r}; any earlier version is unharmed{reasons}")
+
+
+def nonce() -> str:
+    return secrets.token_hex(4)

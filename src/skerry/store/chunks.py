@@ -1,0 +1,127 @@
+"""A worker's part in a save or a load: its own chunks, a few at a time."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.errors import StoreError
+from skerry.kernels import lazy, memory
+from skerry.kernels.tiles import extent, inside, intersect, relative
+from skerry.layout import Layout
+from skerry.store.disks.fleet import Fleet, in_parallel
+from skerry.store.disks.link import DiskAddress
+from skerry.store.format.manifest import Index, Saved
+from skerry.worker.context import Slot, Worker
+
+THREADS = 2  # chunks that one worker has in hand, so that it works while a disk does
+BUFFERS = 2 * THREADS  # of a chunk's size
+_LONGEST_WAIT = 150.0  # seconds for one chunk
+
+
+class Disks(NamedTuple):
+    addresses: tuple[DiskAddress, ...]
+    own: Mapping[int, str]  # the disk of each rank's machine, if it has one
+
+
+def write(
+    worker: Worker, shards: list[Any], disks: Disks, arrays: Sequence[tuple[Saved, Layout]]
+) -> None:
+    """Write and sync this rank's block of each array, and reply with what went wrong, if any."""
+    from skerry.store.format.zarr3 import Codec
+
+    def put(task: tuple[Saved, Codec, lazy.Local, tuple[slice, ...], Index]) -> None:
+        saved, codec, shard, box, index = task
+        place = intersect(saved.box(index), box) or ()
+        with computing:  # a lazy shard is not made for two threads
+            chunk = lazy.read(shard, relative(place, box))
+            if chunk.shape != saved.chunk:
+                chunk = np.pad(chunk, [(0, n - m) for n, m in zip(saved.chunk, extent(place))])
+            data = codec.encode(chunk)
+            del chunk
+        for home in saved.homes[saved.block_of(index)]:
+            try:
+                fleet.call(home, "put", saved.key(index), data)
+            except OSError as error:
+                raise StoreError(f"{home}: {error}") from None
+
+    tasks, computing = [], threading.Lock()
+    for shard, (saved, layout) in zip(shards, arrays, strict=True):
+        if layout.is_first_copy(worker.rank):
+            box, codec = layout.box(worker.rank), Codec(saved)
+            tasks += [(saved, codec, shard, box, index) for index in saved.indices(box)]
+    with contextlib.closing(Fleet(disks.addresses, disks.own.get(worker.rank))) as fleet:
+        try:
+            _for_each(worker, put, tasks)
+        except StoreError as error:
+            worker.reply = str(error)
+
+
+def read(
+    worker: Worker, _: list[Any], saved: Saved, layout: Layout, disks: Disks
+) -> list[np.ndarray]:
+    from skerry.store.format.zarr3 import Codec
+
+    def get(index: Index) -> None:
+        chunk, place = _sound_copy(fleet, saved, index, own, codec.decode), saved.box(index)
+        common = intersect(place, box) or ()
+        inside(out, relative(common, box))[...] = inside(chunk, relative(common, place))
+
+    box, own, codec = layout.box(worker.rank), disks.own.get(worker.rank), Codec(saved)
+    out = memory.empty(extent(box), np.dtype(saved.dtype))
+    with contextlib.closing(Fleet(disks.addresses, own)) as fleet:
+        _for_each(worker, get, list(saved.indices(box)))
+    return [out]
+
+
+def _sound_copy(
+    fleet: Fleet, saved: Saved, index: Index, own: str | None, decode: Callable[[Any], np.ndarray]
+) -> np.ndarray:
+    """The first copy that passes its checksum. Damaged ones on the way are written again."""
+    key, block, damaged = saved.key(index), saved.block_of(index), []
+    disks = saved.preference(block, fleet.addresses)
+    for disk in sorted(disks[:2], key=lambda disk: disk != own) + disks[2:]:
+        try:
+            chunk = decode(data := fleet.call(disk, "get", key))
+        except OSError:
+            continue
+        except ValueError:
+            damaged.append(disk)
+            continue
+        for other in damaged:
+            with contextlib.suppress(OSError):
+                fleet.call(other, "mend", key, data)
+        return chunk
+    raise StoreError(
+        f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "
+        f"more than one disk is lost"
+        + "".join(f"\n  {disk}: the copy is damaged" for disk in damaged)
+        + fleet.troubles()
+    )
+
+
+def _for_each(worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any]) -> None:
+    """Waiting for a disk counts as progress, but not for ever. The first failure ends it."""
+    failures: list[OSError] = []
+    last = time.monotonic()
+
+    def attempt(task: Any) -> None:
+        nonlocal last
+        try:
+            if not failures:
+                function(task)
+        except OSError as error:
+            failures.append(error)
+        last = time.monotonic()
+        worker.board[Slot.PROGRESS] += 1
+
+    def waiting() -> None:
+        if time.monotonic() - last < _LONGEST_WAIT:
+            worker.board[Slot.PROGRESS] += 1
+
+    in_parallel(attempt, tasks, THREADS, waiting)
+    if failures:
+        raise failures[0]

@@ -1,0 +1,109 @@
+"""All of a store's disks, asked at once."""
+
+import queue
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, TypeVar
+
+from skerry.store.disks.link import DiskAddress
+from skerry.store.protocol.terms import Procedure
+
+_T = TypeVar("_T")
+_THREADS = 32
+
+Call = tuple[Any, ...]  # a disk's name, a method, and its arguments
+
+
+class Fleet:
+    """It lasts for one operation, in which a disk that falls silent is not waited for again."""
+
+    def __init__(self, addresses: Iterable[DiskAddress], own: str | None = None) -> None:
+        self.addresses = {address.name: address for address in addresses}
+        self.errors: dict[str, OSError] = {}  # each disk's latest
+        self._own = own
+        self._open: dict[str, Any] = {}
+        self._silent: set[str] = set()
+
+    def call(self, disk: str, method: str, *arguments: Any) -> Any:
+        if disk not in self.addresses:
+            raise ConnectionError("it is not among the machines")
+        if disk in self._silent:
+            raise TimeoutError("it does not answer")
+        try:
+            if disk not in self._open:
+                self._open.setdefault(disk, self.addresses[disk].open(own=disk == self._own))
+            return self._open[disk].call(method, *arguments)
+        except OSError as error:
+            self.errors[disk] = error.with_traceback(None)
+            if isinstance(error, TimeoutError):
+                self._silent.add(disk)
+            raise
+
+    def each(self, calls: Sequence[Call]) -> list[Any]:
+        """The result of each call, or its `OSError`."""
+        return in_parallel(lambda call: self.call(*call), calls)
+
+    def ask(self, disks: Sequence[str], method: str, *arguments: Any) -> dict[str, Any]:
+        """The answers of those that did as they were asked."""
+        results = self.each([(disk, method, *arguments) for disk in disks])
+        return {d: result for d, result in zip(disks, results) if not isinstance(result, OSError)}
+
+    def run(self, procedure: Procedure[_T]) -> _T:
+        try:
+            disks, method, arguments = next(procedure)
+            while True:
+                disks, method, arguments = procedure.send(self.ask(disks, method, *arguments))
+        except StopIteration as end:
+            result: _T = end.value
+            return result
+
+    def troubles(self) -> str:
+        return "".join(f"\n  {disk}: {error}" for disk, error in sorted(self.errors.items())[:8])
+
+    def close(self) -> None:
+        for disk in list(self._open.values()):
+            disk.close()
+
+
+def in_parallel(
+    function: Callable[[Any], Any],
+    items: Iterable[Any],
+    threads: int = _THREADS,
+    waiting: Callable[[], None] = lambda: None,
+) -> list[Any]:
+    """Each item's result or `OSError`. `waiting` is called every second, and may raise.
+
+    The threads are daemons, so that a stuck disk cannot keep a process from ending.
+    """
+    todo = deque(enumerate(items))
+    results: list[Any] = [None] * len(todo)
+    done: queue.SimpleQueue[tuple[int, Any]] = queue.SimpleQueue()
+
+    def work() -> None:
+        while True:
+            try:
+                index, item = todo.popleft()
+            except IndexError:
+                return
+            try:
+                done.put((index, function(item)))
+            except Exception as error:
+                done.put((index, error))
+
+    for _ in range(min(threads, len(results))):
+        threading.Thread(target=work, name="skerry-store", daemon=True).start()
+    try:
+        left = len(results)
+        while left:
+            try:
+                index, result = done.get(timeout=1.0)
+            except queue.Empty:
+                waiting()
+                continue
+            if isinstance(result, Exception) and not isinstance(result, OSError):
+                raise result
+            results[index], left = result, left - 1
+    finally:
+        todo.clear()
+    return results

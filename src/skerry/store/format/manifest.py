@@ -1,0 +1,77 @@
+"""One saved array: its chunks, and the disks that they were written to."""
+
+import hashlib
+import itertools
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+Index = tuple[int, ...]  # of a chunk, in the grid
+
+CHECKSUM = 4  # bytes after each chunk
+
+
+class Saved(NamedTuple):
+    """A *block* is the box of whole chunks that one worker wrote."""
+
+    folder: str  # its version's folder, then its own
+    shape: tuple[int, ...]
+    dtype: str
+    itemsize: int
+    chunk: tuple[int, ...]
+    block: tuple[int, ...]  # in chunks
+    homes: Sequence[Sequence[str]]  # of each block, in C order
+
+    @classmethod
+    def of(cls, fields: Sequence[Any]) -> "Saved":
+        folder, shape, dtype, itemsize, chunk, block, homes = fields
+        homes = tuple(map(tuple, homes))
+        return cls(folder, tuple(shape), dtype, itemsize, tuple(chunk), tuple(block), homes)
+
+    @property
+    def grid(self) -> tuple[int, ...]:
+        return tuple(-(-size // side) for size, side in zip(self.shape, self.chunk))
+
+    @property
+    def nbytes(self) -> int:
+        return math.prod(self.shape) * self.itemsize
+
+    @property
+    def file_size(self) -> int:
+        return math.prod(self.chunk) * self.itemsize + CHECKSUM
+
+    def indices(self, box: Sequence[slice] | None = None) -> Iterator[Index]:
+        """The chunks that a box of the array touches."""
+        sides = [slice(0, size) for size in self.shape] if box is None else box
+        return itertools.product(
+            *(
+                range(s.start // n, -(-s.stop // n) if s.start < s.stop else 0)
+                for s, n in zip(sides, self.chunk)
+            )
+        )
+
+    def box(self, index: Index) -> tuple[slice, ...]:
+        """A chunk's place. At the array's edge it reaches beyond, as Zarr's chunks do."""
+        return tuple(slice(k * side, (k + 1) * side) for k, side in zip(index, self.chunk))
+
+    def key(self, index: Index) -> str:
+        return f"{self.folder}/{file_name(index)}"
+
+    def block_of(self, index: Index) -> int:
+        number = 0
+        for k, count, side in zip(index, self.grid, self.block):
+            number = number * -(-count // side) + k // side
+        return number
+
+    def preference(self, block: int, disks: Iterable[str]) -> list[str]:
+        """Where a block's copies belong, best first. Repair and readers agree without a word."""
+        disks, homes = set(disks), self.homes[block]
+
+        def score(disk: str) -> bytes:
+            return hashlib.sha1(f"{self.folder} {block} {disk}".encode()).digest()
+
+        return [home for home in homes if home in disks] + sorted(disks - set(homes), key=score)
+
+
+def file_name(index: Index) -> str:
+    return ".".join(["c", *map(str, index)])

@@ -1,0 +1,60 @@
+"""The protocol's vocabulary."""
+
+from collections.abc import Generator, Sequence
+from typing import Any, NamedTuple, TypeVar
+
+Document = dict[str, Any]  # as JSON has it
+_T = TypeVar("_T")
+
+
+class Round(NamedTuple):
+    """One request to several disks. The answer has an entry for each that did as it was asked."""
+
+    disks: Sequence[str]
+    method: str
+    arguments: tuple[Any, ...] = ()
+
+
+Procedure = Generator[Round, dict[str, Any], _T]
+
+
+class NoQuorum(Exception):
+    """Too few disks agreed. Trying again is safe."""
+
+
+class Roster(NamedTuple):
+    """The disks that vote. Any change to them, even an empty one's refilling, is a new epoch."""
+
+    store: str = ""  # tells this store's disks from another's
+    epoch: int = 0
+    members: Sequence[str] = ()
+
+    @classmethod
+    def of(cls, fields: Sequence[Any]) -> "Roster":
+        store, epoch, members = fields
+        return cls(store, epoch, tuple(members))
+
+    @property
+    def to_write(self) -> int:
+        """A majority, which for two members is both."""
+        return len(self.members) // 2 + 1
+
+    @property
+    def to_read(self) -> int:
+        """Enough to meet two of any write's disks, as one may be stale, or else all but one."""
+        count = len(self.members)
+        return max(1, min(count - 1, count - self.to_write + 2))
+
+
+def stamp(counter: int, nonce: str) -> str:
+    """Stamps order saves. They compare as text, and no two are equal."""
+    return f"{counter:016x}-{nonce}"
+
+
+def counter_of(stamp: str) -> int:
+    return int(stamp[:16] or "0", 16)
+
+
+def just_above(stamp: str, nonce: str) -> str:
+    """A stamp that is above this one, but below that of every later save."""
+    return f"{stamp}-{nonce}"
