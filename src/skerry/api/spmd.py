@@ -16,10 +16,10 @@ from skerry.errors import MeshError, PlanError
 from skerry.layout import Dim, Layout, Placement, Spec
 from skerry.layout.layout import parts_by_rank
 from skerry.plan.steps import Task
+from skerry.worker.shards import CHECK
 from skerry.worker.spmd import tasks
 from skerry.worker.spmd.roll_call import who_did_what
 
-_CHECK_FAULTS = Task(tasks.check_faults, replies=True)
 _MOST_DIMENSIONS = 64
 
 
@@ -60,7 +60,7 @@ def local_map(
     # Arrays with the same placements get the same cuts, whatever made them.
     values = [operations.align(x, x.layout.with_partial(()).rebalanced()) for x in values]
     if values:
-        operations.program_of(values).ask(_CHECK_FAULTS, values)
+        operations.program_of(values).ask(CHECK, values)
 
     nothing = Spec(Layout.replicated(program.mesh, (0,)), np.dtype(bool))
     held = program.emit(Task(tasks.run, (nothing,), replies=True), values, (call, timeout))
@@ -113,8 +113,7 @@ def _fail(program: Program, what: str, deeds: dict[int, Any]) -> NoReturn:
     where = f"\n  while running {sites.describe(program.site)}"
     reason = f"local_map: {what}:{who_did_what(ranks.items())}{where}"
     assert program.session
-    program.session.lasting = True
-    program.session.fail(reason)
+    program.session.fail(reason, lasting=True)
     raise MeshError(reason)
 
 

@@ -88,6 +88,9 @@ class LocalLauncher:
             self._processes.append(HostProcess(settings))
         return [process.info(time.monotonic() + _PATIENCE) for process in self._processes]
 
+    def others_are_queueing(self) -> bool:
+        return False
+
     def stop(self) -> None:
         give_up = time.monotonic() + 3.0
         while self._processes:

@@ -26,6 +26,9 @@ class Launcher(Protocol):
     def start(self, secret: bytes, deadline: float) -> Sequence[HostInfo]:
         """Get every host running, or raise `MeshError`. Hosts are numbered from 0, in order."""
 
+    def others_are_queueing(self) -> bool:
+        """Whether another mesh is waiting for these machines. It must return at once."""
+
     def stop(self) -> None:
         """End every host that is left. It must not hang, and may be called twice."""
 
@@ -62,6 +65,10 @@ class Session:
             self.close()
             raise
 
+    @property
+    def busy(self) -> bool:
+        return self._finished < self._sent
+
     def wait_for_room(self) -> None:
         self._wait_until(self._sent - _WINDOW + 1)
 
@@ -82,11 +89,11 @@ class Session:
         if self.failure is not None:
             raise MeshError(self.failure)
 
-    def fail(self, reason: str) -> None:
+    def fail(self, reason: str, lasting: bool = False) -> None:
         """Stop every rank. Nothing more is ever taken from them."""
         with self._changed:
             if self.failure is None:
-                self.failure = reason
+                self.lasting, self.failure = lasting, reason
                 self._relay.broadcast(Stop(reason))
                 self._changed.notify_all()
                 os.eventfd_write(self._wake, 1)
@@ -169,7 +176,6 @@ class Session:
     def _judge(self) -> None:
         cause = min(self._reports, key=lambda report: report.secondhand)
         if not cause.secondhand or time.monotonic() - self._first_report > _FIRSTHAND_WAIT:
-            site, self.lasting = cause.site or self.last_site, cause.lasting
-            self.fail(
-                cause.reason + (f"\n  while running {self._describe_site(site)}" if site else "")
-            )
+            site = cause.site or self.last_site
+            where = f"\n  while running {self._describe_site(site)}" if site else ""
+            self.fail(cause.reason + where, cause.lasting)

@@ -6,15 +6,19 @@ import math
 import operator
 import os
 import threading
+import time
 from collections.abc import Iterator, Sequence
 from contextvars import ContextVar
-from typing import NamedTuple, Self
+from functools import partial
+from typing import Literal, NamedTuple, Self
 
 from skerry.cluster.local import LocalLauncher
 from skerry.cluster.session import Session
 from skerry.driver import sites
 from skerry.driver.ledger import Ledger
 from skerry.driver.program import Program
+from skerry.driver.recovery.keeper import Keeper
+from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import MeshError
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
@@ -48,6 +52,9 @@ class Mesh:
             worker's share of its machine. A dry run has no default.
         deadline: Seconds of silence after which a worker counts as lost.
         shard_above: Arrays of more bytes than this are sharded by default.
+        on_failure: "raise", or "recover" to call `recover()` by itself and carry on.
+        lease: Seconds for which the mesh may be idle while others queue for its cluster. After
+            that it calls `release()`. None means for ever.
         dry_run: Start no workers. Everything is planned and counted, and reading a value raises.
     """
 
@@ -60,6 +67,8 @@ class Mesh:
         memory_limit: float | None = None,
         deadline: float = 15.0,
         shard_above: float = Policy().shard_above,
+        on_failure: Literal["raise", "recover"] = "raise",
+        lease: float | None = 900.0,
         dry_run: bool = False,
     ) -> None:
         self.shape = tuple(map(operator.index, shape if isinstance(shape, Sequence) else (shape,)))
@@ -74,15 +83,20 @@ class Mesh:
             raise ValueError(
                 "deadline and memory_limit must be positive, and shard_above 0 or more"
             )
-        self.dry_run = dry_run
+        if on_failure not in ("raise", "recover"):
+            raise ValueError(f'on_failure must be "raise" or "recover"; got {on_failure!r}')
+        self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
+        self._supervisor: Supervisor | None = None
         ledger = Ledger(None if memory_limit is None else int(memory_limit))
         self._program = program = Program(self.shape, Policy(int(shard_above)), ledger)
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
         self._store = None if store is None else open_store(store, machines, idle=dry_run)
         if not dry_run:
-            launcher = LocalLauncher(self.size, machines)
-            program.session = Session(self.shape, launcher, deadline, sites.describe)
+            self._launcher = launcher = LocalLauncher(self.size, machines)
+            start = partial(Session, self.shape, launcher, deadline, sites.describe)
+            program.session = self._supervisor = Supervisor(program, start, on_failure == "recover")
+            program.keeper = Keeper(program, self._supervisor, None)
             ledger.limit = ledger.limit or launcher.memory_per_worker
             threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
             atexit.register(self.close)
@@ -114,7 +128,37 @@ class Mesh:
                 ledger = program.ledger
                 return Stats(ledger.moved, ledger.peak, ledger.held, upper_bound=ledger.bounds > 0)
             moved, peak, held = zip(*program.ask(_REPORT).values(), strict=True)
-            return Stats(sum(moved), max(peak), max(held))
+            assert self._supervisor
+            return Stats(*self._supervisor.count(sum(moved), max(peak)), max(held))
+
+    @property
+    def recoveries(self) -> int:
+        """How many times the mesh has come back from a failure."""
+        return self._supervisor.recoveries if self._supervisor else 0
+
+    def recover(self) -> None:
+        """Start new workers, and recompute the live arrays bit for bit. See docs/recovery.md.
+
+        It does nothing to a mesh that has not failed. If an array cannot be recomputed, it raises
+        `MeshError` and names the line that made it.
+        """
+        with self._program.lock:
+            if self._program.closed:
+                self._program.check()
+            if self._supervisor:
+                self._supervisor.recover()
+
+    def release(self) -> bool:
+        """Checkpoint the live arrays and end the workers, until the mesh is next used.
+
+        Returns False, and keeps the workers, if some array could not then be had again.
+        """
+        program = self._program
+        with program.lock:
+            if self._supervisor and self._supervisor.released:
+                return True
+            self.wait()  # which also notes the workers' counters
+            return program.keeper is not None and program.keeper.release()
 
     def close(self) -> None:
         """End the workers. The mesh's arrays can no longer be used."""
@@ -156,9 +200,22 @@ class Mesh:
         return f"Mesh({self.shape}{notes})"
 
     def _send_when_idle(self) -> None:
-        with contextlib.suppress(MeshError):  # the analyst hears of it at the next operation
-            while not self._closing.wait(_IDLE):
+        while not self._closing.wait(_IDLE):
+            with contextlib.suppress(MeshError):  # the analyst hears of it at the next operation
                 self._program.flush_if_idle()
+                self._release_if_wanted()
+
+    def _release_if_wanted(self) -> None:
+        supervisor, lock = self._supervisor, self._program.lock
+        assert supervisor
+        if supervisor.failure or supervisor.current.busy:
+            supervisor.last_used = time.monotonic()
+        idle = time.monotonic() - supervisor.last_used > self._lease
+        if idle and self._launcher.others_are_queueing() and lock.acquire(blocking=False):
+            try:
+                self.release()
+            finally:
+                lock.release()
 
 
 _entered: list[Mesh] = []

@@ -15,10 +15,14 @@ Pending = tuple[Step, tuple[int, ...], int, tuple[Any, ...], int]
 
 
 class Outbox:
-    def __init__(self) -> None:
+    def __init__(self, first_key: int = 0) -> None:
+        self._first_key = first_key
         self.pending: list[Pending] = []
         self.drops: set[int] = set()
         self._known: dict[Step, int] = {}
+
+    def forget_steps(self) -> None:
+        self._known.clear()
 
     def take(self) -> bytes:
         """Empty the outbox into a pickled `Batch`, with each drop as early as it can be."""
@@ -31,7 +35,7 @@ class Outbox:
         for index in range(len(pending) - 1, -1, -1):
             step, operands, first, _, _ = pending[index]
             if step not in known:
-                known[step] = len(known)
+                known[step] = self._first_key + len(known)
                 steps[known[step]] = cloudpickle.dumps(step)
             for name in range(first, first + step.outputs):
                 if name in drops:

@@ -4,7 +4,7 @@ import copy
 import threading
 from collections import deque
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from skerry.cluster.session import Parcel, Session
 from skerry.driver import sites
@@ -18,6 +18,10 @@ from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Compute, Step, Store
 from skerry.units import MiB
+
+if TYPE_CHECKING:
+    from skerry.driver.recovery.keeper import Keeper
+    from skerry.driver.recovery.supervisor import Supervisor
 
 _STORE = Store()
 _LONGEST_FORMULA = 48
@@ -33,7 +37,9 @@ class Program:
 
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger) -> None:
         self.mesh, self.policy, self.ledger = mesh, policy, ledger
-        self.session: Session | None = None  # a dry run has none
+        self.session: Supervisor | Session | None = None  # a dry run has none
+        self.keeper: Keeper | None = None  # is told where values came from, for recovery
+        self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
         self.owner: Any = None  # the Mesh, which arrays give as their device
         self.lock = threading.RLock()
         self.depth = 0  # of operations within operations
@@ -47,10 +53,12 @@ class Program:
         self._mark = (0, 0, 0, 0)
 
     def begin(self, site: int) -> None:
-        self.check()
         self.site = site
         if len(self._outbox.pending) >= _BATCH_LENGTH or self._unsent_bytes >= _BATCH_BYTES:
             self.flush()
+        self.check()
+        while self.before_next:
+            self.before_next.pop()()
         while self.chores:
             self.chores.popleft()()
         self.commit()
@@ -177,6 +185,10 @@ class Program:
                 raise
         self._unsent_bytes = 0
         self.commit()
+
+    def forget_steps(self) -> None:
+        """The workers are new."""
+        self._outbox.forget_steps()
 
     def flush_if_idle(self) -> None:
         """Called now and then from another thread, so that work starts without being waited for."""

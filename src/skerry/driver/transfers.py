@@ -1,7 +1,7 @@
 """Data between the driver and the workers: `asarray` one way, and `to_numpy` the other."""
 
 import math
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 
 import numpy as np
@@ -27,10 +27,10 @@ def upload(program: Program, data: np.ndarray, layout: Layout) -> Value:
     if data.nbytes <= _INLINE:
         value = operations.generate(program, spec, _pick, data.astype(spec.dtype))
         program.store(value)
+    elif program.keeper:
+        value = program.keeper.uploading(data, partial(_filled, spec))
     else:
-        (value,) = program.emit(Allocate((spec,)))
-        if program.session:
-            _fill(value, data)
+        value = _filled(spec, data, program)
     value.permuted = not data.flags.c_contiguous
     return operations.follow(redistribution, value, layout)
 
@@ -54,6 +54,13 @@ def download(value: Value) -> np.ndarray:
             missing -= tile.size
         index += 1
     return out
+
+
+def _filled(spec: Spec, data: np.ndarray, program: Program) -> Value:
+    (value,) = program.emit(Allocate((spec,)))
+    if program.session:
+        _fill(value, data)
+    return value
 
 
 def _fill(value: Value, data: np.ndarray) -> None:

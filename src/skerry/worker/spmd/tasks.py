@@ -76,10 +76,6 @@ def adopt(worker: Worker, shards: list[Any], digests: bytes) -> list[np.ndarray]
     return list(held.shards)
 
 
-def check_faults(worker: Worker, shards: list[Any]) -> None:
-    """Does nothing. Like any step that replies, it reports an error that its operands carry."""
-
-
 def _listed(returned: Any) -> list[Any]:
     return [] if returned is None else list(returned) if isinstance(returned, tuple) else [returned]
 

@@ -1,0 +1,182 @@
+"""What has been sent to the workers, and which part of it the live values need."""
+
+import pickle
+from collections.abc import Callable, Hashable, Iterator
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from skerry.driver.outbox import Pending
+from skerry.driver.value import Value
+from skerry.layout import Spec
+from skerry.plan.instructions import Batch
+from skerry.plan.steps import Step, Store
+from skerry.units import MiB
+
+if TYPE_CHECKING:
+    from skerry.driver.program import Program
+
+MOST_BYTES = 256 * MiB
+MOST_INSTRUCTIONS = 100_000
+_PICKLED_INSTRUCTION = 32  # bytes, about
+_DEEPEST_VIEW = 200
+
+
+@dataclass(eq=False)
+class Source:
+    """A way to get one value's shards, bit for bit, without working them out."""
+
+    fetch: Callable[["Program"], Value]  # it raises if what it reads has gone or changed
+    nbytes: int = 0  # that it keeps on the driver
+    key: Hashable = None  # what it reads, if others can change that
+    discard: Callable[["Program"], None] | None = None  # frees what only it uses
+
+
+@dataclass
+class Script:
+    """Enough to make the live values, in the order of the first run."""
+
+    instructions: list[Pending]
+    given: set[int]  # values that are needed, and that no instruction here makes
+
+
+class Record:
+    """Batches are kept as they were sent, which costs nothing, and are unpacked only when needed.
+
+    A value may have sources. It is *cut* if they are the only way to it, and so lost with them.
+    """
+
+    def __init__(self) -> None:
+        self.live: dict[int, Spec] = {}  # as far as batches have been unpacked
+        self.sites: dict[int, int] = {}  # of the live and the cut
+        self.sources: dict[int, list[Source]] = {}  # the best first
+        self.unused: list[Source] = []  # waiting to be discarded
+        self.nbytes = self.length = 0
+        self._cut: set[int] = set()
+        self._batches: list[bytes] = []
+        self._instructions: list[Pending] = []
+        self._steps: dict[int, Step] = {}
+        self._step_bytes: dict[Step, int] = {}
+        self._views: dict[int, tuple[int, ...]] = {}  # unstored values, and their operands
+
+    @property
+    def fullness(self) -> float:
+        return max(self.nbytes / MOST_BYTES, self.length / MOST_INSTRUCTIONS)
+
+    def add(self, batch: bytes) -> None:
+        self._batches.append(batch)
+        self.nbytes += len(batch)
+        self.length += 1 + len(batch) // _PICKLED_INSTRUCTION
+
+    def offer(self, name: int, source: Source) -> None:
+        """Prefer `source` to the instructions, which stay as a fallback."""
+        self.sources.setdefault(name, []).insert(0, source)
+        self.nbytes += source.nbytes
+
+    def cut(self, name: int, source: Source | None) -> None:
+        """Forget every other way to a value."""
+        self._cut.add(name)
+        self._release(name)
+        if source:
+            self.offer(name, source)
+
+    def withdraw(self, is_gone: Callable[[Source], bool]) -> None:
+        for name, sources in list(self.sources.items()):
+            sources[:] = [source for source in sources if not is_gone(source)]
+            if not sources:
+                del self.sources[name]
+
+    def cut_all_offered(self) -> None:
+        self._cut.update(self.sources)
+
+    def unpack(self) -> None:
+        steps, live, sites, views = self._steps, self.live, self.sites, self._views
+        batches, self._batches = self._batches, []
+        try:
+            while batches:
+                batch: Batch = pickle.loads(batches[0])
+                for key, blob in batch.steps.items():
+                    steps[key] = pickle.loads(blob)
+                    self._step_bytes[steps[key]] = len(blob)
+                found, dropped = [], list(batch.drops)
+                for key, operands, first, arguments, site, drops in batch.instructions:
+                    step = steps[key]
+                    found.append((step, operands, first, arguments, site))
+                    dropped += drops
+                    for name, spec in enumerate(step.results, first):
+                        live[name], sites[name] = spec, site
+                    if step.lazy or step.view:
+                        views[first] = operands
+                    elif type(step) is Store:
+                        views.pop(first, None)
+                for name in dropped:
+                    live.pop(name, None)
+                self._instructions += found
+                del batches[0]
+        finally:  # all of the above may be done twice, so Ctrl-C loses nothing
+            self._batches[:0] = batches
+
+    def last(self, batches: list[bytes]) -> list[Pending]:
+        """The instructions of the batches that were added last."""
+        self.unpack()
+        count = sum(len(pickle.loads(batch).instructions) for batch in batches)
+        return self._instructions[len(self._instructions) - count :]
+
+    def script(self, given: set[int], also: list[Pending]) -> Script:
+        """What makes the live values and lets `also` run, if the `given` values are at hand."""
+        self.unpack()
+        given, forced = given | self._cut, set(map(id, also))
+        wanted, made, backwards = set(self.live), set[int](), []
+        for instruction in reversed(self._instructions):
+            step, operands, first, _, _ = instruction
+            names = range(first, first + step.outputs)
+            if type(step) is Store:
+                backwards.append(instruction)
+            elif id(instruction) in forced or any(n in wanted and n not in given for n in names):
+                backwards.append(instruction)
+                wanted.update(operands)
+                made.update(names)
+        # A value is stored where it was the first time, which keeps memory and speed as they were.
+        kept = [p for p in reversed(backwards) if type(p[0]) is not Store or p[2] in made]
+        return Script(kept, wanted - made)
+
+    def compact(self) -> None:
+        """Forget what no live value can need."""
+        script = self.script(set(), [])
+        kept = self._instructions = script.instructions
+        needed = script.given.union(self.live, *(operands for _, operands, *_ in kept))
+        for name in self.sources.keys() - needed:
+            self._release(name)
+        self._cut &= needed
+        self._views = {name: x for name, x in self._views.items() if name in needed}
+        self.sites = {name: x for name, x in self.sites.items() if name in needed}
+        steps = {step for step, *_ in kept}.union(self._steps.values())
+        self._step_bytes = {step: self._step_bytes[step] for step in steps}
+        self.length = len(kept)
+        self.nbytes = (
+            len(pickle.dumps([arguments for *_, arguments, _ in kept if arguments], 5))
+            + sum(self._step_bytes[step] for step in {step for step, *_ in kept})
+            + sum(source.nbytes for sources in self.sources.values() for source in sources)
+        )
+
+    def stored(self) -> Iterator[int]:
+        """The live values that hold memory. The rest are views and formulas of these."""
+        self.unpack()
+        known: dict[int, bool] = {}
+
+        def is_view(name: int, depth: int) -> bool:
+            if name not in known:
+                known[name] = (
+                    name in self._views
+                    and name not in self._cut
+                    and depth < _DEEPEST_VIEW
+                    and all(x in self.live or is_view(x, depth + 1) for x in self._views[name])
+                )
+            return known[name]
+
+        return (name for name in list(self.live) if not is_view(name, 0))
+
+    def _release(self, name: int) -> None:
+        for source in self.sources.pop(name, ()):
+            self.nbytes -= source.nbytes
+            if source.discard:
+                self.unused.append(source)

@@ -1,0 +1,89 @@
+"""Running a script on new workers."""
+
+from typing import Any
+
+from skerry.driver import sites
+from skerry.driver.outbox import Pending
+from skerry.driver.recovery.aside import Aside
+from skerry.driver.recovery.record import Record, Script, Source
+from skerry.errors import MeshError, misuse
+from skerry.plan.steps import Task
+from skerry.worker import shards
+
+_BATCH_LENGTH = 512
+
+
+class SourceGone(Exception):
+    """The workers hold half a replay, so they are of no more use."""
+
+    def __init__(self, source: Source, reason: str) -> None:
+        self.source, self.reason = source, reason
+
+
+def write_script(record: Record, gone: dict[Source, str], also: list[Pending]) -> Script:
+    """Start from the latest sources that are not `gone`. Refuses if a value has no way to it."""
+    usable = {name for name, own in record.sources.items() if not gone.keys() >= set(own)}
+    script = record.script(usable, also)
+    if lost := sorted(script.given - usable):
+        reasons = {
+            f"\n  the array made at {sites.describe(record.sites.get(name, 0))}\n    "
+            + (gone[record.sources[name][0]] if name in record.sources else _FORGOTTEN): None
+            for name in lost[:5]
+        }
+        raise misuse(
+            f"the mesh cannot be recovered, because its live arrays depend on{''.join(reasons)}\n"
+            f"Delete every array that came from there and call recover(), or open a new sk.Mesh"
+        )
+    return script
+
+
+_FORGOTTEN = (
+    "was saved over since, or outgrew the record that is kept for recovery "
+    "(with store=, such arrays are checkpointed instead)"
+)
+
+
+def replay(
+    program: Aside, record: Record, script: Script, gone: dict[Source, str], asking: bool
+) -> dict[int, Any]:
+    """If `asking`, the last instruction's replies are returned.
+
+    Each value is dropped at its last use, which is never later than in the first run.
+    """
+    instructions, missing = script.instructions, set(script.given)
+    last_use: dict[int, int] = {}
+    for index, (step, operands, first, _, _) in enumerate(instructions):
+        last_use.update(dict.fromkeys((*operands, *range(first, first + step.outputs)), index))
+
+    def fetch(name: int) -> None:
+        source = next(source for source in record.sources[name] if source not in gone)
+        program.site = record.sites.get(name, 0)
+        try:
+            value = source.fetch(program)
+            program.store(value)
+            program.ask(shards.CHECK, [value])
+        except MeshError:
+            raise
+        except Exception as error:
+            raise SourceGone(source, f"cannot be read again: {error}") from error
+        program.repeat((Task(shards.same, (value.spec,)), (value.id,), name, (), program.site))
+        missing.remove(name)
+
+    for index, instruction in enumerate(instructions):
+        step, operands, first, _, _ = instruction
+        if asking and index == len(instructions) - 1:
+            for name in sorted(missing):
+                fetch(name)
+            program.wait()  # so that no earlier reply is taken for this one's
+        for name in operands if missing else ():
+            if name in missing:
+                fetch(name)
+        used = (*operands, *range(first, first + step.outputs))
+        program.repeat(
+            instruction, [x for x in used if last_use[x] == index and x not in record.live]
+        )
+        if index % _BATCH_LENGTH == _BATCH_LENGTH - 1 and index < len(instructions) - 1:
+            program.flush()
+    for name in sorted(missing):
+        fetch(name)
+    return program.wait()

@@ -1,0 +1,211 @@
+"""One generation of workers after another, which a program sees as a single session."""
+
+import contextlib
+import logging
+import time
+import traceback
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar
+
+from skerry.cluster.messages import HostInfo
+from skerry.cluster.session import Parcel, Session
+from skerry.driver.program import Program
+from skerry.driver.recovery.aside import Aside
+from skerry.driver.recovery.record import Record, Source
+from skerry.driver.recovery.replay import SourceGone, replay, write_script
+from skerry.errors import MeshError, misuse
+from skerry.plan.steps import Task
+from skerry.worker import shards
+
+_T = TypeVar("_T")
+
+ATTEMPTS = 5  # automatic recoveries in a row, with nothing achieved between them
+_RELEASED = "the mesh's workers were released while it was idle"
+_log = logging.getLogger("skerry")
+
+
+class Supervisor:
+    """Sending never raises: a batch is recorded, so it has been issued whether it arrives or not.
+
+    A failure is dealt with where the program would notice it: in `wait`, or before an operation.
+    """
+
+    def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
+        self._program, self._start, self._automatic = program, start, automatic
+        self.record = Record()
+        self.current = start()
+        self.recoveries = self.last_site = 0
+        self.last_used = time.monotonic()
+        self.on_full: Callable[[], None] = lambda: None
+        self._next_look = 0.25  # the record's fullness at which `on_full` is due
+        self._unconfirmed: list[bytes] = []  # batches since the last wait
+        self._counted, self._carried = (0, 0), 0
+        self._given_up = self._reported = False
+        self._restartable = self._sending = self._torn = False
+
+    @property
+    def hosts(self) -> Sequence[HostInfo]:
+        return self.current.hosts
+
+    @property
+    def failure(self) -> str | None:
+        return self.current.failure
+
+    @property
+    def released(self) -> bool:
+        return self.current.failure == _RELEASED
+
+    def wait_for_room(self) -> None:
+        with contextlib.suppress(MeshError):
+            self.current.wait_for_room()
+        self._sending = True
+
+    def submit(self, batch: bytes, parcels: Sequence[Parcel] = ()) -> None:
+        self.record.add(batch)
+        self._unconfirmed.append(batch)
+        self._sending, self.last_used = False, time.monotonic()
+        self.note_growth()
+        try:
+            self.current.last_site = self.last_site
+            self.current.submit(batch, parcels)
+        except MeshError:
+            pass
+
+    def note_growth(self) -> None:
+        if self.record.fullness > self._next_look:
+            self._before_next(self._look)
+
+    def wait(self) -> dict[int, Any]:
+        try:
+            replies = self.current.wait()
+        except MeshError:
+            if self._restartable or not self._may_revive():
+                raise
+            replies = None
+        if replies is None:
+            replies = self._revive(resume=True)
+        self._unconfirmed.clear()
+        self.last_used = time.monotonic()
+        return replies
+
+    def check(self) -> None:
+        if self.failure is not None:
+            if not self._may_revive():
+                self.current.check()
+            self._before_next(self._revive_if_down)
+
+    def fail(self, reason: str, lasting: bool = False) -> None:
+        self._torn |= self._sending  # a batch has left the outbox, and is not in the record
+        self._reported |= lasting
+        self.current.fail(reason, lasting)
+
+    def close(self) -> None:
+        self.current.close()
+
+    def restartable(self, work: Callable[[], _T]) -> _T:
+        """Do work that cannot be resumed halfway, such as a save: a recovery starts it anew."""
+        if self._restartable:
+            return work()
+        attempts = 0
+        while True:
+            self._revive_if_down()
+            self._restartable, attempts = True, attempts + 1
+            try:
+                return work()
+            except MeshError as error:
+                self._given_up |= attempts > ATTEMPTS
+                if self.failure is None or not self._may_revive():
+                    raise
+                traceback.clear_frames(error.__traceback__)  # half-made values need no replay
+            finally:
+                self._restartable = False
+
+    def count(self, moved: int, peak: int) -> tuple[int, int]:
+        """These workers' counters, with the last that were heard from earlier ones."""
+        self._counted = self._carried + moved, max(self._counted[1], peak)
+        return self._counted
+
+    def release(self) -> None:
+        """End the workers. They come back when next needed."""
+        self.current.fail(_RELEASED)
+        self.current.close()
+
+    def recover(self) -> None:
+        self._program.flush()
+        with contextlib.suppress(MeshError):
+            Aside(self._program, self.current).ask(shards.CHECK)
+            return  # every worker answered
+        self._revive(resume=False)
+
+    def _may_revive(self) -> bool:
+        if self._program.closed:
+            return False
+        if self.current.lasting and not self._reported:
+            self._reported = True  # the user must hear of it, as only they can mend it
+            return False
+        return self.released or (self._automatic and not self._given_up)
+
+    def _revive_if_down(self) -> None:
+        if self.failure is not None:
+            if not self._may_revive():
+                self.current.check()
+            self._program.flush()
+            self._revive(resume=False)
+
+    def _revive(self, resume: bool) -> dict[int, Any]:
+        """If it is to `resume` a wait, what was in flight is run again, and its replies given."""
+        program, record, gone = self._program, self.record, dict[Source, str]()
+        if self._torn:
+            raise MeshError(f"the mesh cannot be recovered: {self.failure}")
+        in_flight = record.last(self._unconfirmed) if resume else []
+        asking = bool(in_flight) and in_flight[-1][0].replies
+        also = [p for p in in_flight if type(p[0]) is Task and not p[0].results]
+        also += in_flight[-1:] if asking else []
+        began, failed, attempts = time.monotonic(), not self.released, 0
+        if failed:
+            _log.warning("skerry: recovering the mesh, after: %s", self.failure)
+        while True:
+            self.current.close()
+            session = None
+            try:
+                script = write_script(record, gone, also)
+                session = self._start()
+                replies = replay(Aside(program, session), record, script, gone, asking)
+                break
+            except BaseException as error:
+                lasting = session.lasting if session else getattr(error, "lasting", False)
+                if session:
+                    session.close()
+                if isinstance(error, SourceGone):
+                    gone[error.source] = error.reason
+                elif not isinstance(error, MeshError):
+                    raise
+                elif lasting or (attempts := attempts + 1) >= ATTEMPTS or program.closed:
+                    self._given_up = failed
+                    error.add_note(f"This was while recovering from: {self.failure}")
+                    raise
+                else:
+                    _log.warning("skerry: trying again, after: %s", error)
+        program.forget_steps()
+        self.current, self._reported, self._given_up = session, False, False
+        self._unconfirmed.clear()
+        self._carried = self._counted[0]
+        if program.closed:  # by another thread, meanwhile
+            session.close()
+            raise misuse("the mesh was closed while it was recovering")
+        self.recoveries += failed
+        _log.log(
+            logging.WARNING if failed else logging.INFO,
+            "skerry: the mesh is back after %.1f s, from %d arrays and %d instructions",
+            *(time.monotonic() - began, len(script.given), len(script.instructions)),
+        )
+        return replies
+
+    def _look(self) -> None:
+        if self.record.fullness > self._next_look:
+            self.on_full()
+            self._next_look = max(0.25, min(1.5 * self.record.fullness, 1.25))
+
+    def _before_next(self, chore: Callable[[], None]) -> None:
+        if chore not in self._program.before_next:
+            self._program.before_next.append(chore)

@@ -1,0 +1,239 @@
+"""After a failure, the live arrays come back with the same bits."""
+
+import logging
+import os
+import random
+import signal
+import threading
+import time
+
+import numpy as np
+import psutil
+import pytest
+import reanalysis
+
+import skerry as sk
+from skerry.cluster.local import LocalLauncher
+from skerry.driver.recovery import record, supervisor
+from tests.support.programs import assert_same_bits, generate, run
+
+COPIED = (sk.Replicate(), sk.Replicate())
+
+
+def kill(mesh, rank=0):
+    os.kill(mesh.workers[rank].pid, signal.SIGKILL)
+
+
+def noise(*shape):
+    return np.random.default_rng(sum(shape)).standard_normal(shape)
+
+
+def test_recover_brings_back_partials_views_uploads_and_faults():
+    data = noise(300, 200)
+    with sk.Mesh((2, 2), shard_above=0) as mesh:
+        x = sk.asarray(data)
+        gram, view, bad = x.mT @ x, x[3:, ::2], sk.linalg.inv(sk.zeros((2, 2)))
+        mapped = sk.local_map(lambda comm, s: comm.all_reduce(s.sum()), x, placements=COPIED)
+        x[5] = 7
+        expected = [y.to_numpy() for y in (x, gram, view, mapped)]
+        data[...] = 0  # the record has its own copy
+        pids, before = {w.pid for w in mesh.workers}, mesh.stats()
+        mesh.recover()
+        assert {w.pid for w in mesh.workers} == pids, "nothing had failed"
+
+        kill(mesh, 2)
+        with pytest.raises(sk.MeshError, match="rank 2"):
+            (x + 1).to_numpy()
+        with pytest.raises(sk.MeshError):
+            x * 2
+        mesh.recover()
+        assert mesh.recoveries == 1 and not pids & {w.pid for w in mesh.workers}
+        assert not any(map(psutil.pid_exists, pids))
+        after = mesh.stats()
+        assert after.bytes_moved > before.bytes_moved and after.held_bytes == before.held_bytes
+        for y, want in zip((x, gram, view, mapped), expected, strict=True):
+            assert y.to_numpy().tobytes() == want.tobytes()
+        with pytest.raises(np.linalg.LinAlgError):
+            bad.to_numpy()
+
+
+def test_replay_skips_dead_work_and_needs_no_more_memory(tmp_path):
+    def noted(comm, shard, path):
+        with path.open("a") as file:
+            file.write(".")
+        return shard
+
+    with sk.Mesh((2,)) as mesh:
+        x = sk.ones((1000, 1000))
+        dead = sk.local_map(noted, x, tmp_path / "dead", placements=x.placements)
+        for _ in range(20):
+            x = sk.sin(x).redistribute((sk.Shard(1),)).mT + 1
+        del dead
+        expected, peak = x.to_numpy(), mesh.stats().peak_bytes
+        kill(mesh)
+        mesh.recover()
+        assert mesh.stats().peak_bytes == peak
+        assert np.array_equal(x.to_numpy(), expected)
+        assert (tmp_path / "dead").read_text() == ".."
+
+
+def test_random_programs_survive_kills_and_releases(meshes, thorough):
+    rng = random.Random(1)
+
+    def disturb(arrays):
+        draw = rng.random()
+        if draw < 0.03:
+            mesh.wait()
+            kill(mesh, rng.randrange(6))
+        elif draw < 0.05:
+            mesh.release()
+        elif draw < 0.3 and arrays:
+            rng.choice(list(arrays.values())).to_numpy()
+
+    with sk.Mesh((2, 3), on_failure="recover") as mesh:
+        for seed in range(1000 if thorough else 10):
+            program = generate(seed, big=seed % 10 == 9)
+            calm = run(program, meshes((2, 3)))
+            assert_same_bits(calm, run(program, mesh, disturb), nan_payloads=True)
+        assert mesh.recoveries
+
+
+def main_job(mesh, size="tiny"):
+    with mesh.as_default():
+        results = reanalysis.run(sk, **reanalysis.inputs(sk, size, seed=3))
+        return {name: x.to_numpy() for name, x in results.items()}
+
+
+@pytest.mark.parametrize("victim", ["worker", "machine"])
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_the_main_job_ends_with_the_same_bits(meshes, thorough, caplog, victim, how):
+    def strike():
+        worker = psutil.Process(rng.choice(mesh.workers).pid)
+        host = worker.parent()
+        for process in [worker] if victim == "worker" else [*host.children(), host]:
+            process.send_signal(how)
+
+    rng, began = random.Random(f"{victim}{how}"), time.monotonic()
+    calm = main_job(meshes((2, 2)))
+    seconds = time.monotonic() - began
+    with sk.Mesh((2, 2), machines=2, shard_above=0, deadline=3, on_failure="recover") as mesh:
+        for count in range(1, 21 if thorough else 2):
+            timer = threading.Timer(rng.uniform(0, 0.7 * seconds), strike)
+            timer.start()
+            found = main_job(mesh)
+            timer.join()
+            mesh.wait()
+            assert_same_bits(calm, found, nan_payloads=True)
+            assert mesh.recoveries >= count
+    assert any(r.levelno == logging.WARNING and "machine" in r.message for r in caplog.records)
+
+
+def dying(comm, shard, path, on_calls):
+    """Rank 1 is killed the first few times that it gets here."""
+    if comm.rank == 1:
+        with path.open("a") as file:
+            file.write(".")
+        if path.stat().st_size in on_calls:
+            os.kill(os.getpid(), signal.SIGKILL)
+    return shard + 1
+
+
+def test_failures_within_an_operation_and_within_recovery(tmp_path):
+    with sk.Mesh((2,), on_failure="recover") as mesh:
+        x = sk.zeros(5, placements=(sk.Shard(0),))
+        x = sk.local_map(dying, x, tmp_path / "a", {1, 2}, placements=x.placements)
+        assert (x.to_numpy().tolist(), mesh.recoveries) == ([1] * 5, 1)
+
+        with pytest.raises(sk.MeshError, match="killed"):
+            sk.local_map(dying, x, tmp_path / "b", range(100), placements=x.placements)
+        assert (tmp_path / "b").stat().st_size == 1 + supervisor.ATTEMPTS
+        mesh.recover()
+
+        with pytest.raises(sk.MeshError, match="ZeroDivisionError"):
+            sk.local_map(lambda _: 1 / 0, placements=x.placements)
+        assert mesh.recoveries == 2, "the user's own error is not tried again"
+        assert x.to_numpy().tolist() == [1] * 5
+
+
+@pytest.mark.parametrize("direction", ["upload", "read"])
+def test_a_failure_halfway_through_a_transfer(monkeypatch, direction):
+    def killing(*args):
+        calls.append(submit(*args))
+        if len(calls) == 3:
+            kill(mesh)
+
+    data, calls = noise(2000, 1000), []
+    with sk.Mesh((2,), on_failure="recover") as mesh:
+        x = sk.asarray(data) if direction == "read" else None
+        submit = mesh._program.session.submit
+        monkeypatch.setattr(mesh._program.session, "submit", killing)
+        x = sk.asarray(data) if x is None else x
+        assert np.array_equal(x.to_numpy(), data) and mesh.recoveries == 1
+
+
+def test_a_function_that_changes_its_answer_is_refused():
+    with sk.Mesh((2,)) as mesh:
+        kept = sk.arange(3)
+        pids = sk.local_map(lambda _: np.array([os.getpid()]), placements=(sk.Shard(0),))
+        kill(mesh)
+        with pytest.raises(sk.MeshError, match="another result"):
+            mesh.recover()
+        with pytest.raises(sk.MeshError):
+            pids.to_numpy()
+        del pids
+        mesh.recover()
+        assert kept.to_numpy().tolist() == [0, 1, 2]
+
+
+def test_with_no_store_the_record_is_bounded_and_then_refuses(monkeypatch):
+    monkeypatch.setattr(record, "MOST_INSTRUCTIONS", 400)
+    with sk.Mesh((2,)) as mesh:
+        small, large, kept = sk.zeros(10), sk.zeros(10**6), mesh._program.session.record
+        for _ in range(3000):
+            small = small + 1
+            assert kept.length < 2000
+        kill(mesh)
+        del large
+        mesh.recover()
+        assert small.to_numpy().tolist() == [3000] * 10
+
+        large = sk.zeros(600_000)
+        for _ in range(1500):
+            large = large + 1
+            assert kept.length < 2000
+        kill(mesh)
+        with pytest.raises(sk.MeshError, match=r"(?s)large = large \+ 1.*outgrew the record"):
+            mesh.recover()
+        del large
+        mesh.recover()
+        assert small.to_numpy().tolist() == [3000] * 10
+
+
+def test_uploads_that_nothing_needs_leave_the_record():
+    with sk.Mesh((2,)) as mesh:
+        first, kept = sk.asarray(noise(10**5)), mesh._program.session.record
+        for _ in range(12):
+            assert float(sk.asarray(np.ones(2 * 10**6))[-1]) == 1
+            assert kept.nbytes < record.MOST_BYTES / 2
+        kill(mesh)
+        mesh.recover()
+        assert np.array_equal(first.to_numpy(), noise(10**5))
+
+
+def test_an_idle_mesh_gives_way_only_while_others_queue(monkeypatch):
+    with sk.Mesh((2, 2), shard_above=0, lease=0.1) as mesh:
+        x = sk.asarray(noise(50, 40))
+        gram, pid = x.mT @ x, mesh.workers[0].pid
+        expected = (gram @ gram).to_numpy()
+        time.sleep(0.5)
+        assert psutil.pid_exists(pid)
+        with monkeypatch.context() as patch:
+            patch.setattr(LocalLauncher, "others_are_queueing", lambda _: True)
+            psutil.wait_procs([psutil.Process(pid)], timeout=60)
+        assert not psutil.pid_exists(pid)
+        assert (gram @ gram).to_numpy().tobytes() == expected.tobytes()
+        assert mesh.recoveries == 0
+
+        large = sk.sin(sk.arange(10.0**6)) @ sk.ones((10**6, 1)) + sk.zeros((10**6, 1))
+        assert not mesh.release(), "there is no store to keep it in"
+        del large
