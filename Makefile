@@ -22,6 +22,10 @@ lint: setup
 	$(BIN)/mypy
 	$(BIN)/lint-imports --no-logo
 
+.PHONY: docs
+docs: setup
+	$(BIN)/python docs/write_rules.py
+
 test: lint
 	$(BIN)/pytest -q -n $(JOBS)
 

@@ -50,3 +50,10 @@ def test_a_variance_survives_a_large_mean(mesh, placements, dtype):
     data = (offset + np.random.default_rng(0).normal(size=(60, 5))).astype(dtype)
     exact = data.astype(np.longdouble).var(0)
     assert_within(sk.asarray(data, placements=placements).var(0), exact, len(data), exact)
+
+
+def test_products(mesh, placements, dtype):
+    data = np.random.default_rng(0).uniform(0.8, 1.25, (300, 3)).astype(dtype)
+    x, exact = sk.asarray(data, placements=placements), data.astype(np.longdouble).cumprod(0)
+    assert_within(x.prod(0), exact[-1], len(data), exact[-1])
+    assert_within(x.cumprod(0), exact, len(data), exact)

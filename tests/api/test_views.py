@@ -42,6 +42,7 @@ SCRIPTS = [
 ]
 # Whether these reshapes are views depends on how NumPy happened to lay out a result.
 DOUBTFUL = [
+    "x = xp.copy(x.T); y = x.reshape(-1); y[3] = -1",
     "x = x.T + 1; y = x.reshape(-1); y[3] = -1",
     "x = xp.roll(xp.broadcast_to(x, (2, 4, 6)), 1, 2); y = x.reshape(-1); x += 1",
 ]
@@ -78,3 +79,19 @@ def test_a_write_that_numpy_refuses_is_refused(mesh, script, error):
     for xp in (np, sk):
         with pytest.raises(error):
             after(script, xp)
+
+
+def test_reading_a_view_does_not_change_where_it_later_lies(mesh):
+    """Its placements fix the order of its sums, so they must not depend on what was printed."""
+
+    def placements(read):
+        x = sk.ones((9, 6), placements=[sk.Replicate()] * 2)
+        y = x[1:]
+        x += 1
+        if read:
+            y.to_numpy()
+        del x
+        y += sk.ones((8, 6))
+        return y.placements
+
+    assert placements(read=True) == placements(read=False)

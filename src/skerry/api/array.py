@@ -59,6 +59,16 @@ def _operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
     return apply, lambda self, other: apply(other, self), in_place
 
 
+def _equality(name: str) -> _Operator:
+    compare = _operators(name)[0]
+
+    def apply(self: Array, other: Any) -> Array:
+        # Left to Python, `x == None` would be a single False. Nothing equals NaN either.
+        return compare(self, np.nan if other is None else other)
+
+    return apply
+
+
 def _is_operand(x: object) -> bool:
     return isinstance(x, (Handle, float, int, complex, np.generic, np.ndarray, list, tuple))
 
@@ -193,11 +203,15 @@ class Array(Handle):
     def __setitem__(self, key: Any, value: Any) -> None:
         _find("indexing.set_item")(self, key, value)
 
+    def copy(self, order: str = "C") -> Array:
+        result: Array = _find("copy")(self, order)
+        return result
+
     def __copy__(self) -> Array:
-        return self.copy()
+        return self.copy("K")
 
     def __deepcopy__(self, _: object) -> Array:
-        return self.copy()
+        return self.copy("K")
 
     def __reduce__(self) -> Any:
         raise TypeError("an array on a mesh cannot be pickled; use sk.save, or to_numpy()")
@@ -220,7 +234,7 @@ class Array(Handle):
     cumsum, cumprod, clip, round, conj = map(
         _method, ("cumsum", "cumprod", "clip", "round", "conj")
     )
-    astype, copy, squeeze, ravel = map(_method, ("astype", "copy", "squeeze", "ravel"))
+    astype, squeeze, ravel = map(_method, ("astype", "squeeze", "ravel"))
 
     take, repeat, nonzero = map(_method, ("take", "repeat", "nonzero"))
 
@@ -242,6 +256,6 @@ class Array(Handle):
     __rshift__, __rrshift__, __irshift__ = _operators("bitwise_right_shift")
     __lt__, __gt__, _ = _operators("less")
     __le__, __ge__, _ = _operators("less_equal")
-    __eq__ = _operators("equal")[0]  # type: ignore[assignment]
-    __ne__ = _operators("not_equal")[0]  # type: ignore[assignment]
+    __eq__ = _equality("equal")  # type: ignore[assignment]
+    __ne__ = _equality("not_equal")  # type: ignore[assignment]
     del _

@@ -81,7 +81,10 @@ def operands_of(operands: Iterable[Any]) -> list[Any]:
         if not isinstance(x, SCALARS):
             x, arrays = value_of(x), arrays + 1
         found.append(x)
-    return found if arrays else [value_of(found[0]), *found[1:]]
+    if not arrays:
+        strong = next((k for k, x in enumerate(found) if isinstance(x, np.generic)), 0)
+        found[strong] = value_of(found[strong])
+    return found
 
 
 def exports(namespace: dict[str, Any]) -> list[str]:

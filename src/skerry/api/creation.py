@@ -72,11 +72,13 @@ def astype(x: Array, dtype: DTypeLike, /, *, copy: bool = True, device: _Device 
 
 
 @operation
-def copy(x: Array, /) -> Array:
+def copy(x: Array, /, order: str = "K") -> Array:
+    """`order` only decides, as in NumPy, whether a reshape of the copy is a view of it."""
     value = value_of(x)
-    if value.permuted or not value.dense:
+    permuted = order == "F" or (value.permuted and order != "C")
+    if value.permuted != permuted or not value.dense:
         value = operations.elementwise(Cast(value.dtype), [value])
-        value.permuted = False
+        value.permuted = permuted
     return _like(x, value)
 
 
@@ -91,7 +93,7 @@ def full(
 ) -> Array:
     shape = _shape(shape)
     if isinstance(fill_value, Array) or np.ndim(fill_value):
-        filled = copy(broadcast_to(asarray(fill_value, dtype), shape))
+        filled = broadcast_to(asarray(fill_value, dtype), shape).copy()
         return asarray(filled, device=device, placements=placements)
     fill = np.full((), fill_value, dtype)
     return _generated(shape, fill.dtype, device, placements, generators.constant, fill)
@@ -159,7 +161,9 @@ def arange(
     dtype = (
         np.result_type(np.intp, *map(np.asarray, (start, stop, step))) if dtype is None else dtype
     )
-    length = max(0, math.ceil((stop - start) / step))
+    steps = (stop - start) / step
+    underflowed = steps == 0 and stop != start and math.copysign(1, steps) > 0
+    length = 1 if underflowed else max(0, math.ceil(steps))
     if np.dtype(dtype).kind == "b" and length > 2:
         raise TypeError(
             "arange() is only supported for booleans when the result has at most length 2"
@@ -220,11 +224,9 @@ def meshgrid(*arrays: Array, indexing: str = "xy") -> tuple[Array, ...]:
         places[:2] = places[1::-1]
     shape = tuple(lines[d].size for d in places)
     return tuple(
-        copy(
-            broadcast_to(
-                line.reshape([line.size if d == own else 1 for d in range(len(shape))]), shape
-            )
-        )
+        broadcast_to(
+            line.reshape([line.size if d == own else 1 for d in range(len(shape))]), shape
+        ).copy()
         for line, own in zip(lines, places, strict=True)
     )
 

@@ -99,6 +99,7 @@ class Handle:
         self._program.commit()
         self._family.fresh.add(id(self))
         self._value, self._spec = value, value.spec
+        self._family.leave(id(self))  # in case its relatives went while it was out of date
         return value
 
     def _view(self, view: View) -> Self:
@@ -119,6 +120,8 @@ class Handle:
         """Replace this array's elements, or those of one more view of it."""
         if self._read_only:
             raise ValueError("assignment destination is read-only; write to a copy() of it")
+        if self._family and len(self._family.members) == 1:
+            self._get()  # as a read would have, or reads would change the layout that it gets
         family, chain = self._family, (*self._chain, *([through] if through else []))
         wholes = [family.root if family else self._get()]
         operations.program_of([wholes[0], new])

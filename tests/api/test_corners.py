@@ -1,0 +1,30 @@
+"""Unusual arguments, which must give NumPy's answer all the same."""
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from tests.support.arrays import assert_matches
+
+EXPRESSIONS = [
+    *("xp.arange(0, 1, 0.1)", "xp.arange(0.5, 100, 3, dtype='i4')", "xp.arange(0, 1, xp.inf)"),
+    *("xp.arange(2**60, 2**60 + 7, 2)", "xp.arange(300, dtype='u1')", "xp.arange(0, -1, xp.inf)"),
+    *("xp.linspace(-10, 0, 7, dtype=int)", "xp.linspace(0, 1j, 5)", "xp.linspace(0, 1, 1)"),
+    *("xp.full((2, 3), [1, 2, 3])", "xp.full(3, x.sum())", "xp.full_like(x, 2.7)", "xp.eye(3, 0)"),
+    *("xp.asarray([x[0], x[1]])", "xp.asarray([x.sum(), 2.5])", "xp.meshgrid(x[0], x[:, 0])"),
+    *("x.sum(())", "x[:0].sum(0)", "x[:0].argmax(1)", "x.argmax(keepdims=True)"),
+    *("(x * 2**58).mean()", "(x > 3).var()", "xp.cumulative_sum(x > 3, axis=1, dtype=bool)"),
+    *("(x > 3) @ (x.T > 4)", "x[:, :0] @ x[:, :0].T", "[1, 2, 3, 4] @ x", "xp.tensordot(x, x, 0)"),
+    *("x[x[0, 1] : x[0, 3]]", "x[:: -(10**30)]", "x[:0].reshape(-1, 3)", "xp.roll(x, (1, 2), 0)"),
+    *("xp.concat([x.astype('u8'), x], axis=None)", "xp.stack(x, axis=-1)", "xp.clip(x, 1.5, 4)"),
+    *("xp.add(1, np.int8(2))", "xp.maximum(0, np.float32(1))", "xp.where(True, 1, 2.5)"),
+    *("x == None", "x != None"),
+]
+
+
+@pytest.mark.parametrize("text", EXPRESSIONS)
+def test_expression(mesh, text):
+    got, want = (
+        eval(text, {"np": np, "xp": xp, "x": xp.arange(24).reshape(4, 6) % 7}) for xp in (sk, np)
+    )
+    assert_matches(got, want)
