@@ -4,7 +4,7 @@ import inspect
 from collections import defaultdict
 from pathlib import Path
 
-import skerry as sk
+import skerry.api as sk  # unlike `skerry`, this loads every rule at once
 from skerry.rules.operation import RULES
 from skerry.rules.partials import PASSES
 

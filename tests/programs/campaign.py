@@ -1,6 +1,7 @@
 """Many random programs on several mesh shapes: `python -m tests.programs.campaign --count N`.
 
-Each is checked against NumPy, then run again with no reads on a twin mesh for the same bits.
+Each is checked against NumPy, then run again for the same bits on a twin mesh, with no reads on
+the way or with all that there can be.
 """
 
 import argparse
@@ -27,13 +28,19 @@ def twins(shape: tuple[int, ...]) -> tuple[sk.Mesh, sk.Mesh]:
 
 def examine(shape: tuple[int, ...], program: Program) -> None:
     first, second = twins(shape)
+    reads = _read_all if program.seed % 8 == 1 else None
     try:
-        assert_same_bits(check(program, first), run(program, second))
+        assert_same_bits(check(program, first), run(program, second, reads))
     except sk.MeshError:
         first.close()
         second.close()
         twins.cache_clear()
         raise
+
+
+def _read_all(arrays: dict[str, sk.Array]) -> None:
+    for x in arrays.values():
+        x.to_numpy()
 
 
 def failures_among(seeds: range) -> list[str]:

@@ -141,12 +141,16 @@ def generate(seed: int, *, big: bool | None = None, length: int = 14) -> Program
     """`big` programs have shards of several tiles. By default, one in 25 is."""
     draw = Draw(seed, seed % 25 == 0 if big is None else big)
     policy = draw.choice([POLICIES[0], Policy()] if draw.big else [*POLICIES[:2] * 2, Policy()])
+    entries = ENTRIES
+    if draw.random() < 0.6:  # a few operations meet each other far more often than all would
+        few = {ENTRIES[0], *draw.sample(ENTRIES, 7)}
+        entries = [own for own in ENTRIES if own in few]
     lines: list[Line] = []
     while len(lines) < length:
         draw.new = f"v{len(lines)}"
         start = f"{draw.new} = {draw.fresh(draw.shape(), draw.dtype())}"
         try:
-            line = draw.choice(ENTRIES)(draw) if draw.arrays else start
+            line = draw.choice(entries)(draw) if draw.arrays else start
         except NoFit:
             continue
         line = Line(line) if isinstance(line, str) else line
