@@ -24,6 +24,7 @@ SCRIPTS = [
     "y, z = xp.unstack(x[:2]); z += y",
     "y = xp.roll(x, 0, 0); z = xp.concat([x]); x[0] = -1",
     "x = x * 1j; y = x.imag; y[1] = 7; z = x.real; z += 1",
+    "x = x * 1j; y = x.imag.ravel(); y[1] = 7; z = x.real.reshape(-1); z[2] = 7",
     "x[0], x[1] = x[1], x[0]",
     "y = x[2]; xp.add(x, 1, out=x)",
     # Scalars are not views, and are never changed in place.

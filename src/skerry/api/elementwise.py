@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+from numpy.lib.stride_tricks import as_strided
 
 from skerry.api import searching
 from skerry.api.array import Array
@@ -173,7 +174,7 @@ def _part(name: str) -> View:
         name,
         lambda whole: operations.elementwise(getattr(np, name), [whole]),
         lambda whole, part: operations.elementwise(WithPart(name), [whole, part]),
-        lambda array: array,
+        lambda array: as_strided(array, strides=[2 * stride for stride in array.strides]),
     )
 
 
