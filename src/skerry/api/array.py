@@ -21,6 +21,7 @@ from skerry.layout import Placement
 from skerry.units import MiB, format_bytes
 
 _IMPLICIT_READ = 64 * MiB
+_OPERANDS = (Handle, float, int, complex, np.generic, np.ndarray, list, tuple)
 
 
 @functools.cache
@@ -47,7 +48,8 @@ def _operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
     """The forward, reflected and in-place forms of one operator."""
 
     def apply(a: Any, b: Any) -> Any:
-        return _find(name)(a, b) if _is_operand(a) and _is_operand(b) else NotImplemented
+        known = isinstance(a, _OPERANDS) and isinstance(b, _OPERANDS)
+        return _find(name)(a, b) if known else NotImplemented
 
     @operation
     def in_place(self: Array, other: Any) -> Any:
@@ -67,10 +69,6 @@ def _equality(name: str) -> _Operator:
         return compare(self, np.nan if other is None else other)
 
     return apply
-
-
-def _is_operand(x: object) -> bool:
-    return isinstance(x, (Handle, float, int, complex, np.generic, np.ndarray, list, tuple))
 
 
 class Array(Handle):
@@ -147,7 +145,7 @@ class Array(Handle):
         return importlib.import_module("skerry")
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **kwargs: Any) -> Any:
-        if not all(map(_is_operand, inputs)):
+        if not all(isinstance(x, _OPERANDS) for x in inputs):
             return NotImplemented
         return _find("protocols.array_ufunc")(ufunc, method, inputs, kwargs)
 

@@ -76,9 +76,11 @@ def operands_of(operands: Iterable[Any]) -> list[Any]:
     """Values and scalars, with at least one value. Python's scalars stay weak, as in NumPy."""
     found, arrays = [], 0
     for x in operands:
-        if isinstance(x, np.ndarray) and not x.ndim:
+        if isinstance(x, Handle):
+            x, arrays = x._value or x._get(), arrays + 1
+        elif isinstance(x, np.ndarray) and not x.ndim:
             x = x[()]
-        if not isinstance(x, SCALARS):
+        elif not isinstance(x, SCALARS):
             x, arrays = value_of(x), arrays + 1
         found.append(x)
     if not arrays:

@@ -17,7 +17,7 @@ from skerry.driver import operations, transfers
 from skerry.driver.mesh import Mesh
 from skerry.driver.value import Value
 from skerry.kernels import generators
-from skerry.kernels.elementwise import Cast
+from skerry.kernels.functions import Cast
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import scattered
 from skerry.plan.movement import redistribution

@@ -12,7 +12,7 @@ from skerry.api.calls import exports, operands_of, operation, value_of
 from skerry.api.handle import View
 from skerry.api.indexing import write_result
 from skerry.driver import operations
-from skerry.kernels.elementwise import Bound, Output, WithPart
+from skerry.kernels.functions import Bound, Output, WithPart
 
 
 @operation

@@ -74,6 +74,7 @@ class Handle:
     def __init__(self, value: Value) -> None:
         self._value: Value | None = value  # None if donated, or if a relative has been written to
         self._program, self._spec = value.program, value.spec
+        value.give_to(self)
         self._family: Family | None = None
         self._chain: tuple[View, ...] = ()
         self._read_only = False
@@ -99,6 +100,7 @@ class Handle:
         self._program.commit()
         self._family.fresh.add(id(self))
         self._value, self._spec = value, value.spec
+        value.give_to(self)
         self._family.leave(id(self))  # in case its relatives went while it was out of date
         return value
 
@@ -153,6 +155,7 @@ class Handle:
             family.fresh.clear()
         if not self._chain:
             self._value, self._spec = new, new.spec
+            new.give_to(self)
             if family:
                 family.fresh.add(id(self))
 

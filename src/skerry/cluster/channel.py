@@ -2,6 +2,7 @@
 
 import itertools
 import pickle
+import select
 import socket
 import struct
 from collections import deque
@@ -39,6 +40,11 @@ class Channel:
                 sent -= len(unsent.popleft())
             if sent:
                 unsent[0] = unsent[0][sent:]
+
+    def is_readable(self, within: float) -> bool:
+        poller = select.poll()
+        poller.register(self.sock, select.POLLIN)
+        return bool(poller.poll(1000 * within))
 
     def receive(self) -> list[Any]:
         """Read once, and return the messages that are now whole."""

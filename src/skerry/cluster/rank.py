@@ -13,12 +13,14 @@ import numpy as np
 from skerry.cluster.channel import Channel, frame
 from skerry.cluster.messages import Done, Failed, HostSettings, Start, Stop, Work
 from skerry.errors import MeshError
+from skerry.kernels.memory import spares
 from skerry.transport import direct
 from skerry.transport.sockets import SocketTransport
 from skerry.worker.context import Slot, State, Worker
 from skerry.worker.executor import Executor
 
 _PR_SET_PDEATHSIG = 1
+_SPARES_KEPT = 0.1  # seconds of idleness
 
 
 def run_rank(
@@ -55,6 +57,8 @@ def _serve(
 ) -> None:
     while True:
         board[Slot.STATE] = State.IDLE
+        if spares.pages and not channel.is_readable(_SPARES_KEPT):
+            spares.clear()
         for message in channel.receive():
             board[Slot.STATE] = State.WORKING
             if isinstance(message, Stop):

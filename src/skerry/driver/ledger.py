@@ -16,15 +16,12 @@ class Ledger:
         self.held = self.peak = self.moved = 0
         self.bounds = 0  # how many of the figures that went in were only upper bounds
 
-    def admit(self, results: Sequence[Spec], extra: int, *, for_now: bool = True) -> None:
-        """Refuse a step that needs `extra` bytes more, unless they fit."""
-        needed = self.held + extra
-        if self.limit is not None and needed > self.limit:
-            raise PlanError(self._refusal(results, extra, self.limit))
-        if for_now and needed > self.peak:
-            self.peak = needed
+    def fits(self, nbytes: int) -> bool:
+        return self.limit is None or nbytes <= self.limit
 
-    def _refusal(self, results: Sequence[Spec], extra: int, limit: int) -> str:
+    def refusal(self, results: Sequence[Spec], extra: int) -> PlanError:
+        """Why a step that needs `extra` bytes more cannot run."""
+        limit = self.limit or 1
         needed, making, advice = self.held + extra, "this operation", []
         for spec in results[:1]:
             making = f"making {spec}"
@@ -34,7 +31,7 @@ class Ledger:
         if extra <= limit:
             advice.append(f"drop or donate {format_bytes(needed - limit)} a worker of other arrays")
         advice.append(f"use {needed / limit:.2g} times the workers or the memory_limit")
-        return (
+        return PlanError(
             f"{making} needs {format_bytes(needed)} ({needed} bytes) on each worker, of which "
             f"{format_bytes(self.held)} is held already, and memory_limit is {format_bytes(limit)} "
             f"({limit} bytes). Nothing has run. To make it fit, {', or '.join(advice)}"

@@ -55,6 +55,7 @@ class Mesh:
         on_failure: "raise", or "recover" to call `recover()` by itself and carry on.
         lease: Seconds for which the mesh may be idle while others queue for its cluster. After
             that it calls `release()`. None means for ever.
+        fuse: Whether workers may run several operations in one pass. It never changes a bit.
         dry_run: Start no workers. Everything is planned and counted, and reading a value raises.
     """
 
@@ -69,6 +70,7 @@ class Mesh:
         shard_above: float = Policy().shard_above,
         on_failure: Literal["raise", "recover"] = "raise",
         lease: float | None = 900.0,
+        fuse: bool = True,
         dry_run: bool = False,
     ) -> None:
         self.shape = tuple(map(operator.index, shape if isinstance(shape, Sequence) else (shape,)))
@@ -88,7 +90,7 @@ class Mesh:
         self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
         self._supervisor: Supervisor | None = None
         ledger = Ledger(None if memory_limit is None else int(memory_limit))
-        self._program = program = Program(self.shape, Policy(int(shard_above)), ledger)
+        self._program = program = Program(self.shape, Policy(int(shard_above)), ledger, fuse)
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
         self._store = None if store is None else open_store(store, machines, idle=dry_run)
@@ -123,6 +125,7 @@ class Mesh:
         program = self._program
         with program.lock:
             program.check()
+            program.store_all()
             if self.dry_run:
                 program.flush()
                 ledger = program.ledger

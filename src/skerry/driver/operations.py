@@ -1,5 +1,6 @@
 """The primitives that the public functions are built from. They take and return values."""
 
+import itertools
 from collections.abc import Callable, Hashable, Sequence
 from functools import lru_cache
 from typing import Any
@@ -8,7 +9,7 @@ import numpy as np
 
 from skerry.driver.program import Program
 from skerry.driver.value import Value
-from skerry.kernels.elementwise import Cast, Function
+from skerry.kernels.functions import Cast, Function
 from skerry.kernels.views import Broadcast
 from skerry.layout import Dim, Layout, Spec
 from skerry.plan.engine import plan_for
@@ -45,19 +46,27 @@ def follow(planner: Callable[..., Plan], x: Value, *params: Hashable) -> Value:
 def elementwise(function: Function, operands: Sequence[Any]) -> Value:
     """Apply a function to values and scalars. NumPy itself gives the dtype, or the error."""
     values: list[Value] = []
-    scalars, samples, order = [], [], []
+    scalars: tuple[Any, ...] = ()
+    kinds: list[Any] = []
     for operand in operands:
         if type(operand) is Value:
-            order.append(len(values))
             values.append(operand)
-            samples.append(_nothing(operand.spec.dtype))
+            kinds.append(operand.spec.dtype)
         else:
-            scalars.append(operand)
-            order.append(-len(scalars))
-            samples.append(operand)
-    dtype = checked_dtype(function(*samples).dtype)
-    params = function, tuple(order), dtype
-    return apply(signatures.elementwise, values, *params, arguments=tuple(scalars[::-1]))[0]
+            scalars = (operand, *scalars)
+            # Whether an integer is accepted depends on its value, but any float will do.
+            kinds.append((type(operand), 0.0 if type(operand) is float else operand))
+    params = _typed(function, *kinds)
+    return apply(signatures.elementwise, values, *params, arguments=scalars)[0]
+
+
+@lru_cache(maxsize=4096)
+def _typed(function: Function, *kinds: Any) -> tuple[Function, tuple[int, ...], np.dtype]:
+    """The rule's parameters, from each array's dtype and each scalar's type and example."""
+    arrays, scalars = itertools.count(), itertools.count(-1, -1)
+    order = tuple(next(scalars if type(kind) is tuple else arrays) for kind in kinds)
+    samples = (kind[1] if type(kind) is tuple else np.empty(0, kind) for kind in kinds)
+    return function, order, checked_dtype(function(*samples).dtype)
 
 
 def cast(x: Value, dtype: np.dtype) -> Value:
@@ -105,11 +114,6 @@ def checked_dtype(dtype: np.dtype) -> np.dtype:
     if dtype.kind not in "biufc":
         raise TypeError(f"arrays of {dtype} are not supported; use numbers or booleans")
     return dtype if dtype.isnative else dtype.newbyteorder("=")
-
-
-@lru_cache(maxsize=64)
-def _nothing(dtype: np.dtype) -> np.ndarray:
-    return np.empty(0, dtype)
 
 
 @lru_cache(maxsize=1024)

@@ -7,25 +7,24 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
 from skerry.cluster.session import Parcel, Session
-from skerry.driver import sites
+from skerry.driver import fusion, sites
 from skerry.driver.ledger import Ledger
-from skerry.driver.outbox import Outbox
+from skerry.driver.outbox import Outbox, Pending
 from skerry.driver.value import Value
 from skerry.errors import MeshError, PlanError
-from skerry.kernels.views import Reshape, Transpose
+from skerry.layout import Spec
 from skerry.plan.instructions import Fault
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Compute, Step, Store
-from skerry.units import MiB
 
 if TYPE_CHECKING:
     from skerry.driver.recovery.keeper import Keeper
     from skerry.driver.recovery.supervisor import Supervisor
 
 _STORE = Store()
-_LONGEST_FORMULA = 48
-_BATCH_LENGTH, _BATCH_BYTES = 256, 64 * MiB  # either is worth sending
+# The more of the program a batch holds, the earlier its drops come and the less memory it needs.
+_BATCH_LENGTH = 512
 
 
 class Program:
@@ -35,7 +34,7 @@ class Program:
     one made useless, as in `x = x.redistribute(...)`, so the workers can reuse that memory.
     """
 
-    def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger) -> None:
+    def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
         self.mesh, self.policy, self.ledger = mesh, policy, ledger
         self.session: Supervisor | Session | None = None  # a dry run has none
         self.keeper: Keeper | None = None  # is told where values came from, for recovery
@@ -49,18 +48,19 @@ class Program:
         self.dropped: deque[tuple[int, int]] = deque()
         self.chores: deque[Callable[[], None]] = deque()
         self._outbox = Outbox()
-        self._next_id = self._unsent_bytes = self._idle_at = 0
+        self._fusion = fusion.Fusion(fuse)
+        self._next_id = self._idle_at = 0
         self._mark = (0, 0, 0, 0)
 
     def begin(self, site: int) -> None:
         self.site = site
-        if len(self._outbox.pending) >= _BATCH_LENGTH or self._unsent_bytes >= _BATCH_BYTES:
+        if len(self._outbox.pending) >= _BATCH_LENGTH:
             self.flush()
         self.check()
         while self.before_next:
             self.before_next.pop()()
-        while self.chores:
-            self.chores.popleft()()
+        if self.chores:
+            self._do_chores()
         self.commit()
 
     def commit(self) -> None:
@@ -70,8 +70,7 @@ class Program:
     def abandon(self) -> None:
         """Take back the unsent part of an operation that raised, so that it never runs."""
         start, first_id, self.ledger.moved, self.ledger.peak = self._mark
-        pending = self._outbox.pending
-        pending[start:] = [p for p in pending[start:] if p[0] is _STORE and p[2] < first_id]
+        self._outbox.take_back(start, lambda p: p[0] is _STORE and p[2] < first_id)
 
     def check(self) -> None:
         if self.closed:
@@ -83,6 +82,8 @@ class Program:
         self, plan: Plan, operands: Sequence[Value], arguments: tuple[Any, ...] = ()
     ) -> list[Value]:
         """Carry out a plan. `arguments` go to its kernels."""
+        if step := plan.only_step:
+            return self.emit(step, operands, arguments)
         slots: list[Any] = list(operands)
         for (step, own, spends), finished in zip(plan.calls, plan.finished_after, strict=True):
             given = arguments if type(step) is Compute else ()
@@ -99,56 +100,62 @@ class Program:
         spends: bool = False,
     ) -> list[Value]:
         """Issue one instruction. If it `spends`, its results take its last operand's memory."""
-        permuted = False
+        first, names, plain = self._next_id, [], not (step.lazy or step.view or step.permutes)
         for operand in operands:
-            if operand.lazy and not _can_stay_lazy(operand, step):
-                self.store(operand)
-            permuted = permuted or operand.permuted
-        kernel = step.kernel if type(step) is Compute else None
-        copies = type(kernel) is Reshape and kernel.may_copy and not operands[0].dense
-        holds = (step.results[0].shard_bytes,) if copies else step.holds
-        self._collect()
-        ledger, freed, taken = self.ledger, operands[-1].holds if spends else 0, sum(holds)
-        if step.lazy:
-            ledger.admit(step.results, step.results[0].shard_bytes, for_now=False)
-        ledger.admit(step.results, taken - max(0, min(taken, freed) - step.lag) + step.scratch)
-
-        first, names = self._next_id, tuple([operand.id for operand in operands])
-        self._next_id += step.outputs
-        self._outbox.pending.append((step, names, first, arguments, self.site))
-        results = [Value(self, first + i, spec, holds[i]) for i, spec in enumerate(step.results)]
+            names.append(operand.id)
+            plain = plain and not (operand.lazy or operand.permuted)
+        instruction = step, tuple(names), first, arguments, self.site
+        holds = step.holds if plain else self._prepare(instruction, operands)
+        taken, freed = sum(holds), operands[-1].holds if spends else 0
+        reused = max(0, min(taken, freed) - step.lag) if freed else 0
+        self._issue(instruction, step.results, taken - reused + step.scratch)
         if spends:
             operands[-1].holds = 0
-        ledger.held += taken - freed
-        ledger.moved += step.moved
-        self._unsent_bytes += taken
-        if step.lazy:
-            results[0].pins = tuple(operands)
-            results[0].lazy = 1 + sum([operand.lazy for operand in operands])
-        elif step.view and not copies:
-            results[0].pins = tuple(x for v in operands for x in (v.pins if not v.holds else (v,)))
-            results[0].dense = type(kernel) is Reshape and operands[0].dense
-        if permuted or type(kernel) is Transpose:
+        self.ledger.held += taken - freed
+        self.ledger.moved += step.moved
+        results = []
+        for spec, nbytes in zip(step.results, holds):
+            results.append(Value(self, self._next_id, spec, nbytes))
+            self._next_id += 1
+        if not plain:
             for result in results:
-                result.permuted = type(kernel) is Transpose or not any(
-                    x.shape == result.shape and not x.permuted for x in operands
-                )
+                result.derive(step, operands)
         return results
 
     def settle(self, value: Value) -> None:
         """`value` is about to be handed to the user."""
-        self.store(value)
+        for chosen in self._fusion.on_return(value) if value.lazy else ():
+            self.store(chosen, optional=chosen is not value)
 
-    def store(self, value: Value) -> None:
+    def store(self, value: Value, optional: bool = False) -> None:
         """Have the workers work out a lazy value, which frees whatever only it was keeping."""
-        if value.lazy:
-            self._collect()
-            nbytes = value.spec.shard_bytes
-            self.ledger.admit((value.spec,), nbytes)
-            self._outbox.pending.append((_STORE, (value.id,), value.id, (), self.site))
-            self.ledger.held += nbytes - value.holds
-            self._unsent_bytes += nbytes
-            value.holds, value.lazy, value.pins = nbytes, 0, ()
+        instruction, nbytes = (_STORE, (value.id,), value.id, (), self.site), value.spec.shard_bytes
+        self._collect()
+        if not value.lazy or (optional and not self.ledger.fits(self.ledger.held + nbytes)):
+            return
+        value.public = False
+        for part in value.pins:
+            for chosen in fusion.read_again(part, instruction):
+                self.store(chosen, optional=True)
+        # If a reader has yet to be sent, storing ahead of it saves working the value out twice.
+        place, level = self._outbox.find(value.first_reader)
+        if level is not None and self.ledger.fits(level + nbytes):
+            self._outbox.insert(place, instruction, nbytes)
+            self.ledger.peak = max(self.ledger.peak, level + nbytes)
+            self._mark = (self._mark[0] + (place <= self._mark[0]), *self._mark[1:])
+        elif optional and not self.ledger.fits(self.ledger.held + nbytes):
+            return
+        else:
+            self._issue(instruction, (value.spec,), nbytes)
+        self.ledger.held += nbytes - value.holds
+        value.holds, value.lazy, value.pins = nbytes, 0, ()
+        value.first_reader = value.last_reader = None
+
+    def store_all(self) -> None:
+        """Store every lazy value that the user holds, as far as memory allows."""
+        self._do_chores()
+        for value in self._fusion.waiting():
+            self.store(value, optional=True)
 
     def ask(
         self, step: Step, operands: Sequence[Value] = (), arguments: tuple[Any, ...] = ()
@@ -169,8 +176,10 @@ class Program:
         return self.session.wait() if self.session else {}
 
     def flush(self, parcels: Sequence[Parcel] = ()) -> None:
-        while self.chores and not self.depth:
-            self.chores.popleft()()
+        if not self.depth:
+            self._do_chores()
+        for value in self._fusion.before_sending():
+            self.store(value, optional=True)
         self._collect()
         outbox, session = self._outbox, self.session
         if session is None:
@@ -183,7 +192,6 @@ class Program:
             except BaseException as error:  # the workers may now lack part of the stream
                 session.fail(f"the driver was interrupted while sending instructions: {error!r}")
                 raise
-        self._unsent_bytes = 0
         self.commit()
 
     def forget_steps(self) -> None:
@@ -200,18 +208,48 @@ class Program:
             finally:
                 self.lock.release()
 
+    def _prepare(self, instruction: Pending, operands: Sequence[Value]) -> tuple[int, ...]:
+        """Store the operands that should be, and give the memory that each result will take."""
+        step = instruction[0]
+        for operand in operands:
+            if operand.lazy and not fusion.can_stay_lazy(operand, step):
+                self.store(operand)
+            elif operand.lazy and not step.lazy:
+                for chosen in fusion.read_again(operand, instruction):
+                    self.store(chosen, optional=True)
+        if step.lazy:  # it is refused now, on its own line, if it could never be stored
+            self._make_room(step.results, step.results[0].shard_bytes)
+        copies = step.needs_dense and not operands[0].dense
+        return (step.results[0].shard_bytes,) if copies else step.holds
+
+    def _issue(self, instruction: Pending, results: Sequence[Spec], extra: int) -> None:
+        level = self._make_room(results, extra)
+        self._outbox.pending.append(instruction)
+        self._outbox.levels.append(level)
+        if level > self.ledger.peak:
+            self.ledger.peak = level
+
+    def _make_room(self, results: Sequence[Spec], extra: int) -> int:
+        """The memory needed with `extra` bytes more. Refuses if it cannot be made to fit."""
+        self._collect()
+        ledger = self.ledger
+        if ledger.limit is not None and ledger.held + extra > ledger.limit:
+            for value in filter(fusion.hoards, self._fusion.waiting()):
+                self.store(value, optional=True)
+            self._collect()
+            if not ledger.fits(ledger.held + extra):
+                raise ledger.refusal(results, extra)
+        return ledger.held + extra
+
+    def _do_chores(self) -> None:
+        while self.chores:
+            self.chores.popleft()()
+
     def _collect(self) -> None:
         while self.dropped:
             name, nbytes = self.dropped.popleft()
             self._outbox.drops.add(name)
             self.ledger.held -= nbytes
-
-
-def _can_stay_lazy(operand: Value, step: Step) -> bool:
-    """Whether `step` will work each of its elements out just once, and by a short formula."""
-    if not step.reads_lazy or operand.lazy > _LONGEST_FORMULA:
-        return False
-    return not (step.lazy and step.results[0].layout.largest > operand.layout.largest)
 
 
 def _located(fault: Fault) -> Exception:

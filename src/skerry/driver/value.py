@@ -1,10 +1,13 @@
 """The driver's handle on one immutable distributed value."""
 
-from typing import TYPE_CHECKING
+import weakref
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from skerry.layout import Layout, Spec
+from skerry.plan.steps import Step
 
 if TYPE_CHECKING:
     from skerry.driver.program import Program
@@ -13,28 +16,55 @@ if TYPE_CHECKING:
 class Value:
     """When the last reference to it goes, the workers are told to drop their shards."""
 
-    __slots__ = (
-        "__weakref__",
-        "dense",
-        "holds",
-        "id",
-        "lazy",
-        "permuted",
-        "pins",
-        "program",
-        "spec",
-    )
+    pins: tuple["Value", ...] = ()  # values whose memory this one keeps alive
+    dense = True  # its shards are contiguous
+    permuted = False  # NumPy's array in its place might not be in C order
+    _users: tuple[weakref.ref[Any], ...] = ()  # the arrays that have been given it
+
+    # For a value that is not stored, what `fusion` goes by.
+    lazy = 0  # how many steps it takes to work out
+    computes = False  # it is a formula, and not only a patchwork of stored values
+    costly = False  # its arithmetic takes longer than reading it from memory would
+    urgent = False  # working it out may raise, and the error must name the right line
+    public = False  # it has been handed to the user
+    reads = 0
+    first_reader: object = None
+    last_reader: object = None
 
     def __init__(self, program: "Program", id: int, spec: Spec, holds: int) -> None:
         self.program, self.id, self.spec = program, id, spec
         self.holds = holds  # bytes on one worker, as the ledger has them
-        self.pins: tuple[Value, ...] = ()  # values whose memory this one keeps alive
-        self.lazy = 0  # how many steps it takes to work out, if it is not stored
-        self.dense = True  # its shards are contiguous
-        self.permuted = False  # NumPy's array in its place might not be in C order
 
     def __del__(self) -> None:
         self.program.dropped.append((self.id, self.holds))
+
+    def derive(self, step: Step, operands: Sequence["Value"]) -> None:
+        """Note what this result of `step` inherits from its operands."""
+        if step.lazy:
+            self.pins, self.lazy = tuple(operands), 1
+            self.computes, self.costly, self.urgent = step.reads_lazy, step.costly, step.urgent
+            for operand in operands:
+                if operand.lazy:
+                    self.lazy += operand.lazy
+                    self.costly |= operand.costly
+                    self.urgent |= operand.urgent
+        elif step.view and not self.holds:
+            self.pins = tuple(x for v in operands for x in (v.pins if not v.holds else (v,)))
+            self.dense = step.keeps_dense and operands[0].dense
+        # NumPy's result follows its operands' order in memory, and C order wins if they differ.
+        self.permuted = step.permutes or (
+            any(x.permuted for x in operands)
+            and not any(x.shape == self.shape and not x.permuted for x in operands)
+        )
+
+    @property
+    def in_use(self) -> bool:
+        """Whether the user still has it, rather than only values made from it."""
+        return any((x := ref()) is not None and x._value is self for ref in self._users)
+
+    def give_to(self, array: object) -> None:
+        others = [ref for ref in self._users if ref() is not None] if self._users else ()
+        self._users = (*others, weakref.ref(array))
 
     @property
     def layout(self) -> Layout:

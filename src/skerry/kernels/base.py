@@ -23,5 +23,14 @@ class Kernel(ABC):
     lazy: ClassVar[bool] = False  # its result is lazy, if that is larger than a tile
     accumulates: ClassVar[bool] = False  # it can add to an earlier result, given as a last operand
 
+    @property
+    def costly(self) -> bool:
+        """Whether it takes much longer than reading its result from memory."""
+        return True
+
+    @property
+    def may_raise(self) -> bool:
+        return True
+
     @abstractmethod
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]: ...

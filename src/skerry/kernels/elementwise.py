@@ -1,136 +1,16 @@
-"""Elementwise functions, applied at once or left as formulas for a later kernel to read."""
+"""The elementwise kernel: it works at once on a small shard, and leaves a formula for a large."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 
 from skerry.kernels.base import Kernel, Wanted
-from skerry.kernels.lazy import Lazy, Local, read
-from skerry.kernels.tiles import TILE, Box, extent
-
-Function = Callable[..., Any]
-
-# These are correctly rounded on real numbers, so no choice of loop can change their bits.
-_EXACT = {
-    *(np.add, np.subtract, np.multiply, np.divide, np.sqrt, np.square, np.negative, np.absolute),
-    *(np.equal, np.not_equal, np.less, np.less_equal, np.greater, np.greater_equal),
-    *(np.logical_and, np.logical_or, np.logical_xor, np.logical_not, np.isnan, np.isfinite),
-    *(np.bitwise_and, np.bitwise_or, np.bitwise_xor, np.invert, np.where),
-}
-
-
-@dataclass(frozen=True)
-class Cast:
-    dtype: np.dtype
-    __name__ = "astype"
-
-    def __call__(self, x: Any) -> np.ndarray:
-        x = np.asarray(x)
-        # The driver has already warned, on the user's line, of a lost imaginary part.
-        return (x.real if x.dtype.kind == "c" and self.dtype.kind in "iuf" else x).astype(
-            self.dtype
-        )
-
-
-@dataclass(frozen=True)
-class Output:
-    """One result of a ufunc that has several."""
-
-    ufunc: np.ufunc
-    index: int
-
-    @property
-    def __name__(self) -> str:
-        return self.ufunc.__name__
-
-    def __call__(self, *operands: Any) -> Any:
-        return self.ufunc(*operands)[self.index]
-
-
-@dataclass(frozen=True)
-class Bound:
-    """A NumPy function whose operands after the first are passed by these `keywords`."""
-
-    function: Function
-    keywords: tuple[str, ...]
-
-    @property
-    def __name__(self) -> str:
-        return self.function.__name__
-
-    def __call__(self, x: Any, *others: Any) -> Any:
-        return self.function(x, **dict(zip(self.keywords, others, strict=True)))
-
-
-@dataclass(frozen=True)
-class WithPart:
-    """Complex numbers with their "real" or "imag" part replaced."""
-
-    name: str
-    __name__ = "with_part"
-
-    def __call__(self, whole: np.ndarray, part: np.ndarray) -> np.ndarray:
-        whole = whole.copy()
-        setattr(whole, self.name, part)
-        return whole
-
-
-def is_exact(function: Function, dtypes: Sequence[np.dtype]) -> bool:
-    return isinstance(function, Cast) or (
-        function in _EXACT and all(dtype.kind != "c" for dtype in dtypes)
-    )
-
-
-def call(function: Function, operands: Sequence[Any], shape: tuple[int, ...], exact: bool) -> Any:
-    """Apply `function` so that each element's bits depend on nothing but its own operands."""
-    if exact:
-        return function(*operands)
-    flat = [
-        np.ascontiguousarray(x if x.shape == shape else np.broadcast_to(x, shape)).reshape(-1)
-        if isinstance(x, np.ndarray)
-        else x
-        for x in operands
-    ]
-    return np.reshape(function(*flat), shape)
-
-
-class Formula(Lazy):
-    """`function` of shards and scalars, which broadcast to `shape`."""
-
-    def __init__(
-        self,
-        function: Function,
-        operands: Sequence[Any],
-        shape: tuple[int, ...],
-        dtype: np.dtype,
-        exact: bool,
-    ) -> None:
-        self.function, self.operands, self.exact = function, operands, exact
-        self.shape, self.dtype = shape, dtype
-
-    def read(self, box: Box) -> np.ndarray:
-        return self._read(box, {})
-
-    def _read(self, box: Box, known: dict[int, Any]) -> np.ndarray:
-        values = []
-        for operand in self.operands:
-            if isinstance(operand, Local) and id(operand) not in known:
-                own = narrow(box, operand.shape)
-                if isinstance(operand, Formula):
-                    known[id(operand)] = operand._read(own, known)
-                else:
-                    known[id(operand)] = read(operand, own)
-            values.append(known.get(id(operand), operand))
-        return np.asarray(call(self.function, values, extent(box), self.exact))
-
-
-def narrow(box: Box, shape: tuple[int, ...]) -> Box:
-    """The part of an operand of `shape` that broadcasts to `box`."""
-    sides = box[len(box) - len(shape) :]
-    return tuple([slice(0, 1) if size == 1 else side for side, size in zip(sides, shape)])
+from skerry.kernels.functions import Bound, Function, Output, call
+from skerry.kernels.fused.formula import Formula
+from skerry.kernels.lazy import Lazy, Local
+from skerry.kernels.tiles import TILE
 
 
 @dataclass(frozen=True)
@@ -139,8 +19,21 @@ class Elementwise(Kernel):
 
     function: Function
     order: tuple[int, ...]
+    dtype: np.dtype
     exact: bool
     lazy = True
+
+    @property
+    def costly(self) -> bool:
+        return not self.exact
+
+    @property
+    def may_raise(self) -> bool:
+        """Of NumPy's own functions, only an integer's negative power does."""
+        own = self.function.function if isinstance(self.function, Bound) else self.function
+        own = own.ufunc if isinstance(own, Output) else own
+        known = self.exact or getattr(np, getattr(own, "__name__", ""), None) is own
+        return not known or (own is np.power and self.dtype.kind in "iu")
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         shape, dtype = wanted[0]

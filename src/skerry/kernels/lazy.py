@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from skerry.kernels import memory
-from skerry.kernels.tiles import Box, extent, inside, intersect, relative, tiles
+from skerry.kernels.tiles import Box, extent, inside, intersect, relative, tiles, whole
 
 
 class Lazy(ABC):
@@ -26,6 +26,10 @@ class Lazy(ABC):
 
 
 Local = np.ndarray | Lazy
+
+# What lazy shards prepare in order to be read tile after tile. It keeps their operands alive, so
+# the worker clears it after each instruction.
+readers: dict[Lazy, Callable[[Box], np.ndarray]] = {}
 
 
 def read(shard: Local, box: Box) -> np.ndarray:
@@ -61,6 +65,7 @@ class Patchwork(Lazy):
         out = memory.empty(self.shape, self.dtype)
         for place, patch in self.patches:
             out[place] = patch
+        self.patches = [(whole(self.shape), out)]  # for formulas that were built on this
         return out
 
 

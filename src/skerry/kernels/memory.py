@@ -1,6 +1,8 @@
 """A worker's array memory: allocating it, counting it and handing it back early."""
 
+import contextlib
 import ctypes
+import math
 import mmap
 import sys
 import weakref
@@ -10,14 +12,48 @@ from typing import Any
 import numpy as np
 
 PAGE = mmap.PAGESIZE
+_LARGE = 2**20
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
 
+class _Pages(mmap.mmap):
+    """Memory of our own for one large array at a time."""
+
+
 class _Block(weakref.ref[np.ndarray]):
-    __slots__ = ("key", "nbytes")
+    __slots__ = ("key", "nbytes", "pages")
     key: int
     nbytes: int
+    pages: object
+
+
+class Spares:
+    """Freed shards, kept while the worker is busy: the system would zero fresh ones first.
+
+    They are let go before they could raise the peak, and whenever the worker is idle or asked.
+    """
+
+    def __init__(self) -> None:
+        self.pages: list[_Pages] = []
+        self._high = 0
+
+    def take(self, nbytes: int) -> _Pages:
+        self._high = max(self._high, meter.held + nbytes)
+        for pages in reversed(self.pages):
+            if len(pages) == nbytes:
+                self.pages.remove(pages)
+                return pages
+        while meter.held + nbytes + sum(map(len, self.pages)) > self._high:
+            del self.pages[0]
+        pages = _Pages(-1, nbytes, flags=mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):
+            pages.madvise(mmap.MADV_HUGEPAGE)
+        return pages
+
+    def clear(self) -> None:
+        self.pages.clear()
+        self._high = 0
 
 
 class Meter:
@@ -31,7 +67,7 @@ class Meter:
         buffer = owner(array)
         if id(buffer) not in self._blocks:
             block = self._blocks[id(buffer)] = _Block(buffer, self._freed)
-            block.key, block.nbytes = id(buffer), 0
+            block.key, block.nbytes, block.pages = id(buffer), 0, buffer.base
             self.adjust(buffer, buffer.nbytes)
         return array
 
@@ -45,9 +81,11 @@ class Meter:
 
     def _freed(self, block: _Block) -> None:
         self.held -= self._blocks.pop(block.key).nbytes
+        if type(block.pages) is _Pages:
+            spares.pages.append(block.pages)
 
 
-meter = Meter()
+meter, spares = Meter(), Spares()
 
 
 def owner(array: np.ndarray) -> np.ndarray:
@@ -59,11 +97,18 @@ def address(array: np.ndarray) -> int:
 
 
 def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
-    return meter.count(np.empty(shape, dtype))
+    nbytes = math.prod(shape) * dtype.itemsize
+    if nbytes < _LARGE:
+        return meter.count(np.empty(shape, dtype))
+    try:
+        return meter.count(np.ndarray(shape, dtype, spares.take(nbytes)))
+    except OSError as error:
+        raise MemoryError(f"could not allocate {nbytes} bytes: {error}") from None
 
 
 def untouched(shape: Sequence[int], dtype: np.dtype, *, huge_pages: bool) -> np.ndarray:
     """An array that costs memory only as it is written. The caller tells `meter` as it goes."""
+    spares.clear()
     array, peak = np.empty(shape, dtype), meter.peak
     if not huge_pages:
         _advise(address(array), array.nbytes, mmap.MADV_NOHUGEPAGE)
@@ -83,11 +128,10 @@ def is_last_reference(holder: list[object], index: int) -> bool:
     # Three references: the holder's, the name above, and getrefcount's own argument.
     if not isinstance(array, np.ndarray) or sys.getrefcount(array) > 3:
         return False
-    if array.base is None:
-        return True
-    return isinstance(array.base, np.ndarray) and (
-        sys.getrefcount(array.base) == 2 and array.base.flags.owndata
-    )
+    if isinstance(array.base, np.ndarray) and sys.getrefcount(array.base) > 2:
+        return False
+    backing: object = owner(array).base
+    return backing is None or type(backing) is _Pages
 
 
 def reused(

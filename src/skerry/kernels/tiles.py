@@ -44,3 +44,9 @@ def relative(box: Box, origin: Box) -> Box:
 def inside(array: np.ndarray, box: Box) -> np.ndarray:
     """`array[box]`, but a view even if the array has no dimensions."""
     return array[box] if box else array
+
+
+def narrow(box: Box, shape: tuple[int, ...]) -> Box:
+    """The part of an operand of `shape` that broadcasts to `box`."""
+    sides = box[len(box) - len(shape) :]
+    return tuple([slice(0, 1) if size == 1 else side for side, size in zip(sides, shape)])

@@ -5,7 +5,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 from skerry.layout import Spec
-from skerry.plan.steps import Step
+from skerry.plan.steps import Compute, Step
 
 
 class Call(NamedTuple):
@@ -50,6 +50,15 @@ class Plan:
     def returning(self, *slots: int) -> "Plan":
         self.results = slots
         return self
+
+    @cached_property
+    def only_step(self) -> Step | None:
+        """Most plans are one kernel on the operands as they lie, which needs no slots."""
+        if len(self.calls) != 1 or type(self.calls[0].step) is not Compute:
+            return None
+        step, operands, spends = self.calls[0]
+        slots = (*operands, *self.results)
+        return step if not spends and slots == tuple(range(len(self.specs))) else None
 
     @cached_property
     def finished_after(self) -> list[list[int]]:

@@ -7,6 +7,7 @@ from typing import Any
 
 from skerry.kernels.base import Kernel
 from skerry.kernels.tiles import TILE
+from skerry.kernels.views import Reshape, Transpose
 from skerry.layout import Spec
 
 
@@ -19,6 +20,11 @@ class Step:
     lag = 0  # how far its results may run ahead of the release of an operand that it spends
     lazy = False  # the result is not stored, and keeps the operands alive
     view = False  # the result shares the operands' memory
+    keeps_dense = False  # that view is contiguous if the operand is
+    needs_dense = False  # and is a copy after all if the operand is not
+    permutes = False  # it reorders dimensions, as NumPy's transposes do
+    costly = False  # working the lazy result out takes longer than reading it would
+    urgent = False  # working it out may raise, so it must be stored on its own line
     reads_lazy = False  # operands need not be stored first
     may_fault = False  # it is local, so an error in it can be carried by its results
     replies = False  # it is the last of its batch, and the driver waits for its answer
@@ -47,8 +53,15 @@ class Compute(Step):
 
     def __post_init__(self) -> None:
         self.lazy = self.kernel.lazy and self.results[0].layout.largest > TILE
-        self.view = self.kernel.view
+        self.view, self.costly, self.urgent = (
+            self.kernel.view,
+            self.kernel.costly,
+            self.kernel.may_raise,
+        )
         self.reads_lazy = not self.view
+        self.permutes = isinstance(self.kernel, Transpose)
+        if isinstance(self.kernel, Reshape):
+            self.keeps_dense, self.needs_dense = True, self.kernel.may_copy
 
 
 @dataclass(eq=False)
@@ -60,7 +73,7 @@ class Generate(Step):
 
     function: Callable[..., Any]
     results: tuple[Spec, ...]
-    lazy = True
+    lazy = urgent = True
 
 
 @dataclass(eq=False)

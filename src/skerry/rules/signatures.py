@@ -8,7 +8,8 @@ import numpy as np
 from skerry.kernels import views
 from skerry.kernels.base import Wanted
 from skerry.kernels.blockwise import Blockwise
-from skerry.kernels.elementwise import Elementwise, Function, is_exact
+from skerry.kernels.elementwise import Elementwise
+from skerry.kernels.functions import Function, is_exact
 from skerry.kernels.products import Product
 from skerry.kernels.reductions import Reduce, Scan
 from skerry.layout import Spec
@@ -24,7 +25,9 @@ def elementwise(
     """Every elementwise function, operator and cast."""
     shape = _broadcast(function.__name__, *(x.shape for x in operands))
     inputs = tuple(broadcast_labels(x.shape, shape) for x in operands)
-    kernel = Elementwise(function, order, is_exact(function, [dtype, *(x.dtype for x in operands)]))
+    kernel = Elementwise(
+        function, order, dtype, is_exact(function, [dtype, *(x.dtype for x in operands)])
+    )
     # Only NumPy's own functions may match an entry in the table of partials.
     name = function.__name__
     name = name if getattr(np, name, None) is function else f"{name}()"

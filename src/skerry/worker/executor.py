@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.errors import MeshError
-from skerry.kernels.lazy import Local
+from skerry.kernels.lazy import Local, readers
 from skerry.kernels.memory import meter
 from skerry.plan.instructions import Batch, Fault
 from skerry.plan.steps import Step, Store
@@ -64,6 +64,7 @@ class Executor:
                 values[name] = meter.count(result) if type(result) is np.ndarray else result
                 if fault:
                     faults[name] = fault
+            readers.clear()
             shards = results = result = None  # type: ignore[assignment]
         if fault and step.replies:
             worker.reply = fault

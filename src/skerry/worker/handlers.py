@@ -98,6 +98,7 @@ def _task(step: steps.Task, worker: Worker) -> Handler:
 @prepare.register
 def _report(step: steps.Report, worker: Worker) -> Handler:
     def run(*_: object) -> Sequence[np.ndarray]:
+        memory.spares.clear()
         worker.reply = Counters(worker.bytes_moved, memory.meter.peak, memory.meter.held)
         return ()
 

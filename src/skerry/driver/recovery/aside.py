@@ -17,13 +17,14 @@ class Aside(Program):
     """A second program on the same workers. The first sends nothing while this one is in use."""
 
     def __init__(self, main: Program, session: Session) -> None:
-        super().__init__(main.mesh, main.policy, Ledger(None))
+        super().__init__(main.mesh, main.policy, Ledger(None), fuse=False)
         self.session, self.owner, self.site = session, main.owner, main.site
         self._outbox, self._next_id = Outbox(first_key=_APART), _APART
         self._borrowed: list[Value] = []
 
     def repeat(self, instruction: Pending, last_uses: Iterable[int] = ()) -> None:
         self._outbox.pending.append(instruction)
+        self._outbox.levels.append(0)
         self._outbox.drops.update(last_uses)
 
     def borrow(self, name: int, spec: Spec) -> Value:

@@ -1,0 +1,57 @@
+"""What one tiny operation costs, execution included. Compare `peers/run.py dtensor dispatch`."""
+
+import argparse
+import json
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+import skerry as sk
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("--mesh", default="4x8")
+shape = tuple(map(int, parser.parse_args().mesh.split("x")))
+PLACEMENTS = (sk.Shard(0), sk.Shard(1))
+
+
+def microseconds(count: int, run: Callable[[int], object]) -> list[float]:
+    rounds = []
+    for _ in range(4):
+        start = time.perf_counter()
+        run(count)
+        rounds.append(round((time.perf_counter() - start) / count * 1e6, 1))
+    return rounds[1:]
+
+
+def chain(count: int) -> None:
+    total = a
+    for _ in range(count):
+        total = total + a
+    assert float(total.sum()) == (count + 1) * a.size
+
+
+def sum_and_read(count: int) -> None:
+    for _ in range(count):
+        assert float(a.sum()) == a.size
+
+
+def new_shape(side: int) -> int:
+    b = sk.asarray(np.ones((side, side)), placements=PLACEMENTS)
+    mesh.wait()
+    start = time.perf_counter()
+    total = b + b
+    mesh.wait()
+    elapsed = time.perf_counter() - start
+    assert float(total.sum()) == 2 * b.size
+    return round(elapsed * 1e6)
+
+
+with sk.Mesh(shape) as mesh:
+    a = sk.asarray(np.ones((32, 32)), placements=PLACEMENTS)
+    figures = {
+        "add_us": microseconds(5000, chain),
+        "new_shape_add_us": [new_shape(side) for side in (64, 96, 128)],
+        "sum_and_read_us": microseconds(50, sum_and_read),
+    }
+print(json.dumps(figures))

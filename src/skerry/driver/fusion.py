@@ -1,0 +1,91 @@
+"""When to store a lazy value. This is all the driver's part in fusion: workers just obey.
+
+No choice made here changes a placement, a byte moved or a bit of any result. The aim is never to
+be slower or hungrier than storing everything at once.
+"""
+
+import weakref
+from collections.abc import Iterator
+
+from skerry.driver.value import Value
+from skerry.plan.steps import Step
+
+_LONGEST = 48  # steps in one formula
+_MOST_WAITING = 64  # lazy arrays in the user's hands, which bounds the cost of looking them over
+_CHEAP_READS = 3  # how often a formula as cheap as reading its result is worked out again
+
+
+class Fusion:
+    def __init__(self, enabled: bool) -> None:
+        self._enabled = enabled
+        self._waiting: dict[int, weakref.ref[Value]] = {}
+
+    def on_return(self, value: Value) -> Iterator[Value]:
+        """What to store as the lazy `value` is handed to the user."""
+        if not self._enabled or value.urgent:
+            yield value
+            return
+        value.public = True
+        self._waiting[value.id] = weakref.ref(value)
+        if len(self._waiting) > 2 * _MOST_WAITING:
+            yield from self.waiting()[:-_MOST_WAITING]
+
+    def waiting(self) -> list[Value]:
+        """The lazy values that the user still holds, oldest first."""
+        alive = (ref() for ref in self._waiting.values())
+        found = [x for x in alive if x is not None and x.lazy and x.in_use]
+        self._waiting = {x.id: weakref.ref(x) for x in found}
+        return found
+
+    def before_sending(self) -> Iterator[Value]:
+        """What to store while its first reader is still unsent, or to free memory."""
+        for value in self.waiting():
+            if value.lazy and (hoards(value) or (value.reads and not _is_cheap(value))):
+                yield value
+
+
+def can_stay_lazy(operand: Value, step: Step) -> bool:
+    """Whether `step` will work out each element of `operand` just once, by a short formula."""
+    if not step.reads_lazy or operand.lazy > _LONGEST:
+        return False
+    if not step.lazy:
+        return True
+    broadcast = step.results[0].layout.largest > operand.layout.largest
+    return not broadcast and not (operand.public and operand.computes and hoards(operand))
+
+
+def read_again(value: Value, reader: object) -> Iterator[Value]:
+    """Note that `reader` works out the lazy `value`. Gives the parts that are better stored."""
+    if not value.lazy or value.last_reader is reader:
+        return
+    if value.public and value.computes:
+        if value.reads >= (_CHEAP_READS if _is_cheap(value) else 1):
+            yield value
+        value.reads += 1
+        value.first_reader = value.first_reader or reader
+    value.last_reader = reader
+    for part in value.pins if value.lazy else ():
+        yield from read_again(part, reader)
+
+
+def hoards(value: Value) -> bool:
+    """Whether a lazy value keeps much more dropped memory alive than storing it would take."""
+    kept = _memory(value)
+    wanted = {id(x) for part in kept if part.in_use and not part.lazy for x in _memory(part)}
+    return 2 * sum([x.holds for x in kept if id(x) not in wanted]) > 3 * value.spec.shard_bytes
+
+
+def _is_cheap(value: Value) -> bool:
+    """Arithmetic is nearly free beside memory traffic, so only the bytes read count."""
+    read = sum([min(x.holds, value.spec.shard_bytes) for x in _memory(value)])
+    return not value.costly and 4 * read <= 5 * value.spec.shard_bytes
+
+
+def _memory(value: Value) -> set[Value]:
+    found, left = {value}, [value]
+    while left:
+        for part in left.pop().pins:
+            if part not in found:
+                found.add(part)
+                left.append(part)
+    return found

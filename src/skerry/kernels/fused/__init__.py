@@ -1,0 +1,1 @@
+"""Working out a formula of many elementwise steps in one pass over memory."""
