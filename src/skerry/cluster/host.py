@@ -22,6 +22,7 @@ from skerry.cluster.rank import run_rank
 from skerry.cluster.relay import Child, Relay
 from skerry.cluster.watch import Watched
 from skerry.errors import MeshError
+from skerry.kernels.fused import loops
 from skerry.transport import direct, health
 from skerry.transport.auth import Door
 from skerry.transport.sockets import Endpoint
@@ -39,6 +40,7 @@ class Host:
         self._unanswered = 0.0
         self._failed_for: float | None = None
         can_copy, endpoints = direct.is_allowed(), {}
+        self._compiler = loops.start_compiler()
         gc.freeze()  # so that collecting garbage does not copy the pages that workers share
         for rank in settings.ranks:
             endpoints[rank] = self._fork(rank, can_copy)
@@ -157,6 +159,7 @@ class Host:
     def stop(self, stop: Stop) -> None:
         self._relay.broadcast(stop)
         left = {watched.pid for watched in self._watched.values()}
+        left |= {self._compiler} if self._compiler else set()
         for pid in left:
             os.kill(pid, signal.SIGTERM if stop.reason else signal.SIGKILL)
         give_up = time.monotonic() + _GRACE

@@ -1,10 +1,16 @@
 """One listing, bound to its leaves for the length of an instruction."""
 
+import itertools
+from collections.abc import Iterator
+
 import numpy as np
 
+from skerry.kernels.fused.binding import Binding
 from skerry.kernels.fused.listing import Line, interpret
 from skerry.kernels.lazy import Local, read
-from skerry.kernels.tiles import Box, extent, narrow, tiles
+from skerry.kernels.tiles import TILE, Box, extent, narrow, tiles
+
+_SIDE = 128
 
 
 class Evaluator:
@@ -12,11 +18,34 @@ class Evaluator:
         self, lines: tuple[Line, ...], leaves: list[Local], shape: tuple[int, ...]
     ) -> None:
         self._lines, self._leaves, self._shape = lines, leaves, shape
+        self._binding = Binding(lines, leaves, shape, join_rows=True)
 
     def __call__(self, box: Box) -> np.ndarray:
-        found = interpret(self._lines, [read(x, narrow(box, x.shape)) for x in self._leaves])
-        return np.broadcast_to(found, extent(box))
+        out = np.empty(extent(box), self._lines[-1].dtype)
+        if not self._binding.suits(out.shape):
+            self._binding = Binding(self._lines, self._leaves, self._shape, join_rows=False)
+        self._into(box, out)
+        return out
 
     def fill(self, out: np.ndarray) -> None:
-        for box in tiles(self._shape):
-            out[box] = self(box)
+        for box in self._order():
+            self._into(box, out[box])
+
+    def _order(self) -> Iterator[Box]:
+        """Any tiles will do here, since no element's bits depend on its neighbours."""
+        binding, shape = self._binding, self._shape
+        across = binding.across
+        if across is not None and min(shape[across], shape[-1]) >= _SIDE:
+            # A transposed leaf is read in squares, which use all of each cache line they touch.
+            steps = [2 * _SIDE if d in (across, len(shape) - 1) else 1 for d in range(len(shape))]
+            sides = [
+                [slice(a, min(a + k, n)) for a in range(0, n, k)] for n, k in zip(shape, steps)
+            ]
+            return itertools.product(*sides)
+        return tiles(shape, 4 * TILE if binding.loop() and not binding.by_tile else TILE)
+
+    def _into(self, box: Box, out: np.ndarray) -> None:
+        if loop := self._binding.loop():
+            self._binding.run(loop, box, out)
+        else:
+            out[...] = interpret(self._lines, [read(x, narrow(box, x.shape)) for x in self._leaves])
