@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple, Self
 
 from skerry.cluster.local import LocalLauncher
 from skerry.cluster.session import Session
-from skerry.driver import sites
+from skerry.driver import saving, sites
 from skerry.driver.ledger import Ledger
 from skerry.driver.program import Program
 from skerry.driver.recovery.keeper import Keeper
@@ -98,7 +98,8 @@ class Mesh:
             self._launcher = launcher = LocalLauncher(self.size, machines)
             start = partial(Session, self.shape, launcher, deadline, sites.describe)
             program.session = self._supervisor = Supervisor(program, start, on_failure == "recover")
-            program.keeper = Keeper(program, self._supervisor, None)
+            shelve = saving.shelve if self._store else None
+            program.keeper = Keeper(program, self._supervisor, shelve)
             ledger.limit = ledger.limit or launcher.memory_per_worker
             threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
             atexit.register(self.close)
@@ -172,6 +173,8 @@ class Mesh:
         atexit.unregister(self.close)
         if self._program.session:
             self._program.session.close()
+        if self._program.keeper:
+            self._program.keeper.close()
         if self._store:
             self._store.close()
 

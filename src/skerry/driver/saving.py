@@ -1,15 +1,18 @@
 """Saves and loads, as instructions. The driver handles manifests, and the workers all the data."""
 
 import math
+import secrets
 import warnings
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import date
 from functools import partial
 
 import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.program import Program
+from skerry.driver.recovery.record import Fetch, Source
 from skerry.driver.value import Value
 from skerry.errors import StoreError
 from skerry.layout import Layout, Spec
@@ -22,6 +25,9 @@ from skerry.store.disks.keys import key_of
 from skerry.store.format.grids import Grid, grid_for, reading_layout
 from skerry.store.format.manifest import Saved
 from skerry.store.places import Store
+from skerry.worker.shards import CHECK
+
+CHECKPOINTS = "skerry-checkpoints"
 
 
 @dataclass(eq=False)
@@ -36,19 +42,18 @@ class Load(Task):
     """It names one immutable version, so it gives the same bits whenever it is run, or fails."""
 
 
-def save(program: Program, name: str, values: Mapping[str | None, Value]) -> Version | None:
-    """The version that was written. There is none in a dry run."""
+def save(program: Program, name: str, values: Mapping[str | None, Value]) -> None:
     from skerry.store.format import zarr3
 
     key_of(name)
-    members = {label: zarr3.member_name(label) for label in values}
-    for value in values.values():
+    for label, value in values.items():
+        zarr3.member_name(label)
         if value.dtype.char in "gG":
             raise TypeError(f"Zarr has no {value.dtype}; cast the array to save it")
-    if program.session is None:
+    if program.keeper is None:
         for value in values.values():
             _write(program, value, None)
-        return None
+        return
     store = store_of(program)
     if store.has_one_disk:
         store.has_one_disk = False
@@ -58,23 +63,61 @@ def save(program: Program, name: str, values: Mapping[str | None, Value]) -> Ver
             "a file system that keeps its own copies, pass store='file:///path'",
             stacklevel=4,
         )
+
+    def attempt() -> list[Fetch]:
+        version, current = _commit(program, name, values)
+        store.publish(name, current)
+        return [_fetcher(version.arrays[label], x.layout) for label, x in values.items()]
+
+    program.keeper.saving(name, list(values.values()), attempt)
+
+
+def shelve(value: Value) -> Source:
+    """Save a checkpoint, under a name of its own."""
+    name, store = f"{CHECKPOINTS}/{date.today()}-{secrets.token_hex(8)}", store_of(value.program)
+
+    def discard() -> None:
+        with store.catalog() as catalog:
+            catalog.remove(name)
+
+    version, _ = _commit(value.program, name, {None: value})
+    return Source(_fetcher(version.arrays[None], value.layout), discard=discard)
+
+
+def _commit(
+    program: Program, name: str, values: Mapping[str | None, Value]
+) -> tuple[Version, str | None]:
+    """The version that was written, and the folder of the one that is now current."""
+    from skerry.store.format import zarr3
+
+    store = store_of(program)
     with store.catalog() as catalog:
         with catalog.saving(name) as draft:
             version, disks = draft.version, _disks(program, store)
             homes = _homes(program, draft.disks, disks.own, store.copies)
             for label, value in values.items():
-                folder = f"{version.folder}/{members[label]}"
+                folder = f"{version.folder}/{zarr3.member_name(label)}"
                 version.arrays[label] = _describe(folder, _reduced(value), homes)
             draft.begin(zarr3.metadata_files(name, version.folder, version.arrays.values()))
             for label, value in values.items():
                 _write(program, value, (draft, version.arrays[label], disks))
-        store.publish(name, catalog.current.get(name))
-    return version
+        return version, catalog.current.get(name)
 
 
 def load(
     program: Program, name: str, choose: Callable[[str | None, Saved], Layout]
 ) -> dict[str | None, Value]:
+    if program.keeper is None:
+        return _load(program, name, choose)[1]
+    version, found = program.keeper.restartable(partial(_load, program, name, choose))
+    for label, value in found.items():
+        program.keeper.loaded(name, value, _fetcher(version.arrays[label], value.layout))
+    return found
+
+
+def _load(
+    program: Program, name: str, choose: Callable[[str | None, Saved], Layout]
+) -> tuple[Version, dict[str | None, Value]]:
     store = store_of(program)
     with store.catalog() as catalog:
         version = catalog.find(name)
@@ -82,8 +125,8 @@ def load(
             try:
                 found = {k: restore(program, x, choose(k, x)) for k, x in version.arrays.items()}
                 if program.session:
-                    program.ask(_CHECK, list(found.values()))
-                return found
+                    program.ask(CHECK, list(found.values()))
+                return version, found
             except StoreError:
                 found, tried, version = {}, version, catalog.find(name)
                 if version.folder == tried.folder:  # else it was replaced while we read it
@@ -101,6 +144,10 @@ def restore(program: Program, saved: Saved, layout: Layout) -> Value:
     for step in route(stage, layout, program.policy, in_place=False):
         slot = plan.add(step, slot, spends=True)
     return program.run(plan.returning(slot), [])[0]
+
+
+def _fetcher(saved: Saved, layout: Layout) -> Fetch:
+    return partial(restore, saved=saved, layout=layout)
 
 
 def store_of(program: Program) -> Store:
@@ -155,10 +202,3 @@ def _homes(
 def _disks(program: Program, store: Store) -> chunks.Disks:
     own = {w.rank: disk for w in program.owner.workers if (disk := store.disk_of(w.machine))}
     return chunks.Disks(tuple(store.addresses()), own)
-
-
-def _nothing(*_: object) -> None:
-    """Asking with this raises any fault that the operands carry."""
-
-
-_CHECK = Task(_nothing, replies=True)

@@ -12,7 +12,7 @@ from functools import lru_cache, partial
 from skerry.driver import transfers
 from skerry.driver.program import Program
 from skerry.driver.recovery.aside import Aside
-from skerry.driver.recovery.record import MOST_BYTES, Record, Source
+from skerry.driver.recovery.record import MOST_BYTES, Fetch, Record, Source
 from skerry.driver.value import Value
 from skerry.errors import MeshError
 from skerry.layout import Dim, Layout, Spec
@@ -30,14 +30,14 @@ _ROOM = MOST_BYTES // 4
 def checkpoint(
     program: Aside, record: Record, names: Iterable[int], shelve: Shelve | None, budget: float
 ) -> dict[int, Exception]:
-    """Copy what can be, smallest first, up to `budget` bytes in the store. Returns what failed."""
+    """Copy what can be, smallest first, up to `budget` bytes in all. Returns what failed."""
     specs = {name: _flat(record.live[name]) for name in names}
     others = (own for name, own in record.sources.items() if name not in specs)
     room = _ROOM - sum(source.nbytes for own in others for source in own)
     errors: dict[int, Exception] = {}
     for name, flat in sorted(specs.items(), key=lambda item: item[1].nbytes):
         keep = _on_driver if flat.nbytes <= min(_SMALL, room) else shelve
-        if keep is None or (keep is shelve and (budget := budget - flat.nbytes) < 0):
+        if keep is None or (budget := budget - flat.nbytes) < 0:
             break
         spec = record.live[name]
         try:
@@ -58,7 +58,7 @@ def _on_driver(value: Value) -> Source:
     return Source(partial(transfers.upload, data=data, layout=value.layout), data.nbytes)
 
 
-def _restore(fetch: Callable[[Program], Value], spec: Spec, program: Program) -> Value:
+def _restore(fetch: Fetch, spec: Spec, program: Program) -> Value:
     return program.emit(Task(shards.unflattened, (spec,)), [fetch(program)], (spec.layout,))[0]
 
 

@@ -1,8 +1,9 @@
 """When to checkpoint: to bound the record, beside a save, and before the workers are released."""
 
+import contextlib
 import logging
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from functools import partial
 
 import numpy as np
@@ -10,10 +11,13 @@ import numpy as np
 from skerry.driver.program import Program
 from skerry.driver.recovery.aside import aside
 from skerry.driver.recovery.checkpoints import Shelve, checkpoint
-from skerry.driver.recovery.record import MOST_BYTES, Source
+from skerry.driver.recovery.record import MOST_BYTES, Fetch, Source
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.driver.value import Value
+from skerry.errors import NotSavedError, StoreError
+from skerry.units import MiB
 
+_LEAST_BESIDE_A_SAVE = 2 * MiB
 _log = logging.getLogger("skerry")
 
 
@@ -40,12 +44,53 @@ class Keeper:
 
         return self.restartable(attempt)
 
+    def loaded(self, name: str, value: Value, fetch: Fetch) -> None:
+        """Its instructions name disks that may have gone, so a replay must plan the load anew."""
+        self._record.cut(value.id, Source(fetch, name=name))
+
+    def saving(self, name: str, values: list[Value], save: Callable[[], list[Fetch]]) -> None:
+        """Do a save, and make it the point from which the job is redone.
+
+        That takes more than the saved arrays: a diagnostic of a few numbers from each earlier step
+        would bring back all those steps. So small arrays are copied to the driver now.
+        """
+        program, record = self._program, self._record
+
+        def attempt() -> list[tuple[int, Fetch]]:
+            for value in values:
+                program.store(value)  # or it would keep its operands live, and they are not saved
+            program.flush()
+            stored = set(record.stored())
+            # A partial is saved reduced, which is another value.
+            saved = stored & {value.id for value in values if not value.layout.partial}
+            # This save removes what they came from. Large copies are a cost that users must choose.
+            orphans = stored & record.relying_on(name, besides=saved)
+            self._checkpoint(orphans, large=self._supervisor.automatic)
+            budget = max(_LEAST_BESIDE_A_SAVE, sum(value.spec.nbytes for value in values) // 4)
+            self._checkpoint(stored - saved - record.sources.keys(), large=False, budget=budget)
+            fetches = zip(values, save(), strict=True)
+            return [(value.id, fetch) for value, fetch in fetches if value.id in saved]
+
+        fetches = self.restartable(attempt)
+        record.withdraw(name)
+        for saved, fetch in fetches:
+            record.offer(saved, Source(fetch, name=name))
+        self._supervisor.note_growth()
+        if any(source.discard for sources in record.sources.values() for source in sources):
+            self._program.before_next.append(partial(self.restartable, self._tidy))
+
+    def close(self) -> None:
+        record = self._record
+        for name in list(record.sources):
+            record.cut(name, None)
+        self._discard()
+
     def release(self) -> bool:
         """End the workers, if every live value can then be had again whatever others do."""
         record = self._record
 
         def is_safe(name: int) -> bool:
-            return any(source.key is None for source in record.sources.get(name, ()))
+            return any(source.name is None for source in record.sources.get(name, ()))
 
         def prepare() -> bool:
             self._program.wait()
@@ -53,16 +98,19 @@ class Keeper:
             self._compact()
             # A value that carries an error has no copy, and is worked out again.
             faulty = {name for name, error in errors.items() if not isinstance(error, OSError)}
-            return all(map(is_safe, record.script(set(), []).given | {*record.stored()} - faulty))
+            return all(map(is_safe, record.script(set()).given | {*record.stored()} - faulty))
 
         if ready := self.restartable(prepare):
             self._supervisor.release()
         return ready
 
-    def _bound(self) -> None:
-        record = self._record
+    def _tidy(self) -> None:
         self._program.wait()
         self._compact()
+
+    def _bound(self) -> None:
+        record = self._record
+        self._tidy()
         if record.fullness <= 1:
             return
         # Small sources on the driver are checkpoints already, but there may be too many of them.
@@ -88,17 +136,30 @@ class Keeper:
     def _is_elsewhere(self, name: int) -> bool:
         return name in self._record.sources and not self._size(name)
 
-    def _checkpoint(self, names: Iterable[int], budget: float = math.inf) -> dict[int, Exception]:
+    def _checkpoint(
+        self, names: Collection[int], large: bool = True, budget: float = math.inf
+    ) -> dict[int, Exception]:
+        if not names:
+            return {}
         with aside(self._program, self._supervisor.current) as program:
-            errors = checkpoint(program, self._record, names, self._shelve, budget)
+            errors = checkpoint(
+                program, self._record, names, self._shelve if large else None, budget
+            )
         for error in errors.values():
-            _log.info("skerry: an array could not be checkpointed: %r", error)
+            level = logging.WARNING if isinstance(error, OSError) else logging.INFO
+            _log.log(level, "skerry: an array could not be checkpointed: %s", error)
         return errors
 
     def _compact(self) -> None:
         self._record.compact()
-        with aside(self._program, self._supervisor.current) as program:
-            while self._record.unused:
-                source = self._record.unused.pop()
-                assert source.discard
-                source.discard(program)
+        self._discard()
+
+    def _discard(self) -> None:
+        unused = self._record.unused
+        try:
+            while unused:
+                with contextlib.suppress(NotSavedError):
+                    unused[-1]()
+                unused.pop()
+        except StoreError as error:
+            _log.warning("skerry: an old checkpoint is still in the store: %s", error)

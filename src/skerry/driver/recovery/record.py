@@ -1,7 +1,7 @@
 """What has been sent to the workers, and which part of it the live values need."""
 
 import pickle
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -20,15 +20,17 @@ MOST_INSTRUCTIONS = 100_000
 _PICKLED_INSTRUCTION = 32  # bytes, about
 _DEEPEST_VIEW = 200
 
+Fetch = Callable[["Program"], Value]  # it raises if what it reads has gone or changed
+
 
 @dataclass(eq=False)
 class Source:
     """A way to get one value's shards, bit for bit, without working them out."""
 
-    fetch: Callable[["Program"], Value]  # it raises if what it reads has gone or changed
+    fetch: Fetch
     nbytes: int = 0  # that it keeps on the driver
-    key: Hashable = None  # what it reads, if others can change that
-    discard: Callable[["Program"], None] | None = None  # frees what only it uses
+    name: str | None = None  # of the saved array that it reads, which anyone may replace
+    discard: Callable[[], None] | None = None  # frees what only it uses
 
 
 @dataclass
@@ -49,7 +51,7 @@ class Record:
         self.live: dict[int, Spec] = {}  # as far as batches have been unpacked
         self.sites: dict[int, int] = {}  # of the live and the cut
         self.sources: dict[int, list[Source]] = {}  # the best first
-        self.unused: list[Source] = []  # waiting to be discarded
+        self.unused: list[Callable[[], None]] = []  # the `discard` of each forgotten source
         self.nbytes = self.length = 0
         self._cut: set[int] = set()
         self._batches: list[bytes] = []
@@ -79,9 +81,18 @@ class Record:
         if source:
             self.offer(name, source)
 
-    def withdraw(self, is_gone: Callable[[Source], bool]) -> None:
+    def relying_on(self, saved: str, besides: set[int]) -> set[int]:
+        """The values that a replay would get from one saved array, were `besides` at hand."""
+        found = {x for x, own in self.sources.items() if all(s.name == saved for s in own)}
+        if found := found - besides:
+            for step, operands, first, _, _ in self.script(besides | {*self.sources}).instructions:
+                if not found.isdisjoint(operands):
+                    found.update(range(first, first + step.outputs))
+        return found
+
+    def withdraw(self, saved: str) -> None:
         for name, sources in list(self.sources.items()):
-            sources[:] = [source for source in sources if not is_gone(source)]
+            sources[:] = [source for source in sources if source.name != saved]
             if not sources:
                 del self.sources[name]
 
@@ -121,7 +132,7 @@ class Record:
         count = sum(len(pickle.loads(batch).instructions) for batch in batches)
         return self._instructions[len(self._instructions) - count :]
 
-    def script(self, given: set[int], also: list[Pending]) -> Script:
+    def script(self, given: set[int], also: Sequence[Pending] = ()) -> Script:
         """What makes the live values and lets `also` run, if the `given` values are at hand."""
         self.unpack()
         given, forced = given | self._cut, set(map(id, also))
@@ -141,7 +152,7 @@ class Record:
 
     def compact(self) -> None:
         """Forget what no live value can need."""
-        script = self.script(set(), [])
+        script = self.script(set())
         kept = self._instructions = script.instructions
         needed = script.given.union(self.live, *(operands for _, operands, *_ in kept))
         for name in self.sources.keys() - needed:
@@ -179,4 +190,4 @@ class Record:
         for source in self.sources.pop(name, ()):
             self.nbytes -= source.nbytes
             if source.discard:
-                self.unused.append(source)
+                self.unused.append(source.discard)

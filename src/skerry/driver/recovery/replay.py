@@ -6,6 +6,7 @@ from skerry.driver import sites
 from skerry.driver.outbox import Pending
 from skerry.driver.recovery.aside import Aside
 from skerry.driver.recovery.record import Record, Script, Source
+from skerry.driver.value import Value
 from skerry.errors import MeshError, misuse
 from skerry.plan.steps import Task
 from skerry.worker import shards
@@ -86,4 +87,19 @@ def replay(
             program.flush()
     for name in sorted(missing):
         fetch(name)
-    return program.wait()
+    replies = program.wait()
+    _check_files(program, [program.borrow(name, spec) for name, spec in record.live.items()])
+    return replies
+
+
+def _check_files(program: Aside, values: list[Value]) -> None:
+    """Refuse if a file that the instructions read has changed. Other faults were there before."""
+    try:
+        program.ask(shards.CHECK, values)
+    except MeshError:
+        raise
+    except OSError as error:
+        raise misuse(f"the mesh cannot be recovered, as a source has gone: {error}") from error
+    except Exception:
+        for half in (values[::2], values[1::2]) if len(values) > 1 else ():
+            _check_files(program, half)

@@ -13,7 +13,7 @@ from skerry.driver.program import Program
 from skerry.driver.recovery.aside import Aside
 from skerry.driver.recovery.record import Record, Source
 from skerry.driver.recovery.replay import SourceGone, replay, write_script
-from skerry.errors import MeshError, misuse
+from skerry.errors import MeshError, StoreError, misuse
 from skerry.plan.steps import Task
 from skerry.worker import shards
 
@@ -31,7 +31,7 @@ class Supervisor:
     """
 
     def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
-        self._program, self._start, self._automatic = program, start, automatic
+        self._program, self._start, self.automatic = program, start, automatic
         self.record = Record()
         self.current = start()
         self.recoveries = self.last_site = 0
@@ -112,9 +112,10 @@ class Supervisor:
             self._restartable, attempts = True, attempts + 1
             try:
                 return work()
-            except MeshError as error:
+            except (MeshError, StoreError) as error:
                 self._given_up |= attempts > ATTEMPTS
-                if self.failure is None or not self._may_revive():
+                # A lost machine's disk may be missed before its workers are.
+                if (self.automatic and self._answers()) or not self._may_revive():
                     raise
                 traceback.clear_frames(error.__traceback__)  # half-made values need no replay
             finally:
@@ -132,10 +133,15 @@ class Supervisor:
 
     def recover(self) -> None:
         self._program.flush()
-        with contextlib.suppress(MeshError):
+        if not self._answers():
+            self._revive(resume=False)
+
+    def _answers(self) -> bool:
+        try:
             Aside(self._program, self.current).ask(shards.CHECK)
-            return  # every worker answered
-        self._revive(resume=False)
+        except MeshError:
+            return False
+        return True
 
     def _may_revive(self) -> bool:
         if self._program.closed:
@@ -143,7 +149,7 @@ class Supervisor:
         if self.current.lasting and not self._reported:
             self._reported = True  # the user must hear of it, as only they can mend it
             return False
-        return self.released or (self._automatic and not self._given_up)
+        return self.released or (self.automatic and not self._given_up)
 
     def _revive_if_down(self) -> None:
         if self.failure is not None:
@@ -159,7 +165,7 @@ class Supervisor:
             raise MeshError(f"the mesh cannot be recovered: {self.failure}")
         in_flight = record.last(self._unconfirmed) if resume else []
         asking = bool(in_flight) and in_flight[-1][0].replies
-        also = [p for p in in_flight if type(p[0]) is Task and not p[0].results]
+        also = [p for p in in_flight if isinstance(p[0], Task) and not p[0].results]
         also += in_flight[-1:] if asking else []
         began, failed, attempts = time.monotonic(), not self.released, 0
         if failed:
@@ -173,7 +179,7 @@ class Supervisor:
                 replies = replay(Aside(program, session), record, script, gone, asking)
                 break
             except BaseException as error:
-                lasting = session.lasting if session else getattr(error, "lasting", False)
+                lasting = getattr(error, "lasting", False) or (session and session.lasting)
                 if session:
                     session.close()
                 if isinstance(error, SourceGone):

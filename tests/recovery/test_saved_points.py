@@ -1,0 +1,143 @@
+"""Recovery and the store: loads and saves are where a replay starts, and checkpoints cut it."""
+
+import os
+import shutil
+import signal
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.driver import saving
+from skerry.driver.recovery import checkpoints, record
+
+pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
+
+
+def lose(mesh, machine=0, store=None):
+    for worker in mesh.workers:
+        if worker.machine == machine:
+            os.kill(worker.pid, signal.SIGKILL)
+    if store:
+        shutil.rmtree(store / f"machine-{machine}", ignore_errors=True)
+
+
+def names(mesh):
+    with mesh._store.catalog() as catalog:
+        return [version.name for version in catalog.versions()]
+
+
+def step(x, log):
+    def counted(comm, shard):
+        if not comm.rank:
+            with log.open("a") as file:
+                file.write(".")
+        return shard * 1.5
+
+    return sk.local_map(counted, x, placements=x.placements) + sk.roll(x, 1, axis=0)
+
+
+@pytest.mark.parametrize("on_failure", ["raise", "recover"])
+def test_a_job_that_saves_as_it_goes_redoes_only_the_work_since(tmp_path, on_failure):
+    data, log, store = np.random.default_rng(0).random((900, 700)), tmp_path / "log", tmp_path / "s"
+    with sk.Mesh((3,), machines=3, store=store, on_failure=on_failure) as mesh:
+        sk.save(sk.asarray(data), "state")
+        x, history = sk.load("state"), []
+        for cycle in range(6):
+            x = step(x, log)
+            history.append(sk.sum(x, axis=0))  # partials, which are never saved
+            if cycle in (1, 3):
+                sk.save(x, "state")
+        expected = [y.to_numpy() for y in (x, sk.exp(-sk.stack(history)))]
+        lose(mesh, 1, store)
+        if on_failure == "raise":
+            mesh.recover()
+        for y, want in zip((x, sk.exp(-sk.stack(history))), expected, strict=True):
+            assert y.to_numpy().tobytes() == want.tobytes()
+        assert len(log.read_text()) == 6 + 2
+
+
+def test_a_source_that_was_replaced_is_refused_unless_there_is_another_way(tmp_path):
+    with sk.Mesh((2,), store=tmp_path) as mesh:
+        computed = sk.sqrt(sk.arange(1e5))
+        sk.save(computed, "computed")
+        sk.save(sk.ones(10**5), "input")
+        x = sk.load("input") * 2
+        with sk.Mesh((1,), store=tmp_path):
+            sk.save(sk.zeros(10**5), "input")
+            sk.save(sk.zeros(10**5), "computed")
+        lose(mesh)
+        with pytest.raises(sk.MeshError, match=r"(?s)sk.load\(\"input\"\).*cannot be read again"):
+            mesh.recover()
+        with pytest.raises(sk.MeshError):
+            x.to_numpy()
+        del x
+        mesh.recover()
+        assert np.array_equal(computed.to_numpy(), np.sqrt(np.arange(1e5)))
+
+
+def test_a_machine_lost_within_a_save_over_the_jobs_own_source(tmp_path, monkeypatch):
+    def losing(*args):
+        monkeypatch.undo()
+        lose(mesh, 2, tmp_path)
+        return write(*args)
+
+    data = np.arange(7e5)
+    with sk.Mesh((3,), machines=3, store=tmp_path, on_failure="recover") as mesh:
+        sk.save(sk.asarray(data), "a")
+        sk.save(sk.asarray(-data), "b")
+        a, b = sk.load("a"), sk.load("b")
+        a, b = a + 2 * b, b - a
+        sk.save(a, "a")  # b came from the old "a", so it must be kept some other way
+        write = saving._write
+        monkeypatch.setattr(saving, "_write", losing)
+        sk.save(b, "b")
+        assert mesh.recoveries == 1
+        assert np.array_equal(sk.load("b").to_numpy(), -2 * data)
+        assert np.array_equal(a.to_numpy(), -data)
+
+
+def test_a_full_record_is_cut_by_a_checkpoint(tmp_path, monkeypatch):
+    def job(mesh):
+        x = sk.reshape(sk.sin(sk.arange(21.0 * 10, device=mesh)), (21, 10))[2:]
+        gram, flat = x.mT @ x, sk.reshape(x.redistribute((sk.Shard(0), sk.Shard(1))), (-1,))
+        bad = sk.linalg.inv(sk.zeros((2, 2), device=mesh))
+        for _ in range(1200):
+            x = sk.cos(x)
+        return [x, gram, flat, sk.broadcast_to(flat, (3, 190))], bad
+
+    monkeypatch.setattr(record, "MOST_INSTRUCTIONS", 400)
+    monkeypatch.setattr(checkpoints, "_SMALL", 0)
+    with sk.Mesh((2, 2), store=tmp_path, shard_above=0) as mesh:
+        (arrays, bad), kept = job(mesh), mesh._program.session.record
+        expected = [(x * x).to_numpy() for x in arrays]
+        assert kept.length < 1000 and 0 < len(names(mesh)) < 8
+        lose(mesh)
+        mesh.recover()
+        for x, want in zip(arrays, expected, strict=True):
+            assert (x * x).to_numpy().tobytes() == want.tobytes()
+        with pytest.raises(np.linalg.LinAlgError):
+            bad.to_numpy()
+    assert not names(mesh), "checkpoints go with their mesh"
+
+
+def test_an_upload_too_large_for_the_record_is_checkpointed(tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.driver.recovery.keeper.MOST_BYTES", 2**20)
+    data = np.arange(1e6)
+    with sk.Mesh((2,), store=tmp_path) as mesh:
+        x = sk.asarray(data)
+        assert mesh._program.session.record.nbytes < 2**20
+        lose(mesh)
+        mesh.recover()
+        assert np.array_equal(x.to_numpy(), data)
+
+
+def test_a_released_mesh_depends_on_nothing_that_others_can_change(tmp_path):
+    with sk.Mesh((2,), store=tmp_path) as mesh:
+        sk.save(sk.arange(1e6), "input")
+        x = sk.load("input")
+        y = x * x
+        assert mesh.release()
+        with sk.Mesh((1,), store=tmp_path):
+            sk.save(sk.zeros(3), "input")
+        assert np.array_equal((y + x).to_numpy(), np.arange(1e6) ** 2 + np.arange(1e6))
