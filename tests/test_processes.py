@@ -102,3 +102,23 @@ print(int(x.sum()), x.mesh.size)
     with script(tmp_path, text) as driver:
         assert driver.stdout.read() == f"started\n499999500000 {len(cores)}\n"
         assert driver.wait() == 0
+
+
+def test_a_forked_child_cannot_disturb_the_mesh(tmp_path):
+    text = """
+import signal
+with sk.Mesh(2, shard_above=0):
+    x = sk.arange(10)
+    if not os.fork():
+        signal.alarm(30)
+        try:
+            int((x * 2).sum())
+        except sk.MeshError as error:
+            print(error)
+        os._exit(0)
+    os.wait()
+    print(int(x.sum()))
+"""
+    with script(tmp_path, text) as driver:
+        refusal, total = driver.stdout.read().splitlines()
+    assert "forked" in refusal and total == "45"

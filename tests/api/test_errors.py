@@ -37,6 +37,7 @@ BAD = [
     ("x & 1", TypeError, "not supported for the input types"),
     ("bool(x)", ValueError, r"use any\(\) or all\(\)"),
     ("sk.asarray(['a'])", TypeError, "use numbers or booleans"),
+    ("x + np.ma.masked_less(np.arange(6), 2)", TypeError, r"mask would be lost.*filled"),
     ("sk.linalg.inv(x)", np.linalg.LinAlgError, "must be square; got 4 by 6"),
     ("x.redistribute([Shard(0)])", ValueError, "needs 2 placements, one for each axis"),
     ("x.redistribute([Shard(2), Replicate()])", ValueError, r"Shard\(2\) on an array of shape"),

@@ -67,9 +67,15 @@ def value_of(x: Any) -> Value:
     """The value of one of our arrays, or of anything that NumPy can make an array from."""
     if isinstance(x, Handle):
         return x._value or x._get()
-    program, data = running(), np.asarray(x)
+    program, data = running(), np.asarray(unmasked(x))
     layout = default_layout(program.mesh, data.shape, data.itemsize, program.policy.shard_above)
     return transfers.upload(program, data, layout)
+
+
+def unmasked(x: Any) -> Any:
+    if np.ma.is_masked(x):
+        raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
+    return x
 
 
 def operands_of(operands: Iterable[Any]) -> list[Any]:

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, running, value_of
+from skerry.api.calls import exports, operation, running, unmasked, value_of
 from skerry.api.elementwise import where
 from skerry.api.manipulation import broadcast_to, stack
 from skerry.api.placing import Placements, layout_for
@@ -44,9 +44,7 @@ def asarray(
     if not isinstance(obj, Array):
         if copy is False:
             raise ValueError("data cannot be put on a mesh without a copy; leave out copy=False")
-        if np.ma.is_masked(obj):
-            raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
-        data = np.asarray(obj, dtype)
+        data = np.asarray(unmasked(obj), dtype)
         layout = layout_for(data.shape, operations.checked_dtype(data.dtype), placements)
         return Array(transfers.upload(running(), data, layout))._as_scalar(False)
     if obj._is_scalar:
@@ -250,7 +248,8 @@ def _generated(
     *arguments: Any,
 ) -> Array:
     _check_device(device)
-    layout = layout_for(shape, operations.checked_dtype(dtype), placements)
+    dtype = operations.checked_dtype(dtype)
+    layout = layout_for(shape, dtype, placements)
     first: Layout = scattered(layout, layout.partial)
     value = operations.generate(running(), Spec(first, dtype), function, *arguments)
     return Array(operations.follow(redistribution, value, layout))._as_scalar(False)

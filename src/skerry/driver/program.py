@@ -1,7 +1,9 @@
 """One mesh's instruction stream. Everything that the library does is a call to `emit`."""
 
 import copy
+import os
 import threading
+import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
@@ -51,6 +53,8 @@ class Program:
         self._fusion = fusion.Fusion(fuse)
         self._next_id = self._idle_at = 0
         self._mark = (0, 0, 0, 0)
+        self._pid = os.getpid()
+        _programs.add(self)
 
     def begin(self, site: int) -> None:
         self.site = site
@@ -73,6 +77,11 @@ class Program:
         self._outbox.take_back(start, lambda p: p[0] is _STORE and p[2] < first_id)
 
     def check(self) -> None:
+        if self.closed and self._pid != os.getpid():
+            raise MeshError(
+                "this mesh belongs to the process that this one was forked from; use threads, or "
+                "open a new sk.Mesh here"
+            )
         if self.closed:
             raise MeshError("this mesh is closed, and its arrays are gone; open a new sk.Mesh")
         if self.session is not None and self.session.failure is not None:
@@ -260,3 +269,15 @@ def _located(fault: Fault) -> Exception:
     else:
         error.add_note(where)
     return error
+
+
+_programs: weakref.WeakSet[Program] = weakref.WeakSet()
+
+
+def _disown_all() -> None:
+    """A forked child shares the driver's sockets, and would write into its parent's stream."""
+    for program in _programs:
+        program.closed, program.lock = True, threading.RLock()
+
+
+os.register_at_fork(after_in_child=_disown_all)
