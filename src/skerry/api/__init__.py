@@ -5,6 +5,7 @@ from skerry.api.array import Array
 from skerry.api.creation import *
 from skerry.api.dtypes import *
 from skerry.api.elementwise import *
+from skerry.api.files import *
 from skerry.api.manipulation import *
 from skerry.api.products import *
 from skerry.api.repeating import *

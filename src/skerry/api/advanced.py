@@ -9,6 +9,7 @@ from skerry.api.array import Array
 from skerry.api.calls import operation, value_of
 from skerry.api.selection import Selection, fitted, rearranged, select
 from skerry.driver import operations
+from skerry.driver.repeated import repeated
 from skerry.driver.routed import counts, indices
 from skerry.driver.routed.indices import Index
 from skerry.driver.value import Value
@@ -20,6 +21,7 @@ _UNORDERED = {
     *(np.add, np.subtract, np.multiply, np.maximum, np.minimum, np.fmax, np.fmin),
     *(np.logical_and, np.logical_or, np.logical_xor, np.bitwise_and, np.bitwise_or, np.bitwise_xor),
 }
+_MOST_KNOWN = 2**18  # indices that the driver will sort
 _ARRAYS = (Array, np.ndarray, list, tuple, range, bool, np.bool_)
 
 
@@ -108,7 +110,7 @@ def get_item(x: Array, items: Any) -> Array:
         counted = counts.count(part, key.dims, _at_least_1d(key.mask))
         found = counts.select(part, counted, key.place)
     else:
-        found = indices.take(part, key.dims, key.integers()[0], key.place)
+        found = _take(part, key.dims, key.integers()[0], key.place)
     found.permuted = key.place > 0 or (part.permuted and len(found.shape) > 1)
     return Array(found)
 
@@ -169,6 +171,23 @@ def in_bounds(index: Index, axis: int, size: int) -> Index:
     index = index.astype(np.intp)
     index[index < 0] += size
     return index
+
+
+def _take(x: Value, dims: tuple[int, ...], chosen: list[Index], place: int) -> Value:
+    """Indices that the driver can see may spare reading a file, or storing many repeats."""
+    known = [index for index in chosen if isinstance(index, np.ndarray)]
+    simple = [index.ndim for index in known] == [1] and dims == (place,)
+    if x.deferred and len(known) == len(chosen) and 0 < max(i.size for i in known) <= _MOST_KNOWN:
+        key: list[Any] = list(map(range, x.shape))
+        distinct = [np.unique(index, return_inverse=True) for index in known]
+        for d, (positions, _) in zip(dims, distinct, strict=True):
+            key[d] = tuple(positions.tolist())
+        if fewer := x.deferred.selected(key):
+            x, known = fewer, [inverse for _, inverse in distinct]
+            chosen = list(known)
+            if simple and np.array_equal(known[0], np.arange(len(known[0]))):
+                return x
+    return (simple and repeated(x, place, known[0])) or indices.take(x, dims, chosen, place)
 
 
 def _as_index(item: Any) -> Any:

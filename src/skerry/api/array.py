@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import importlib
 import operator
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from types import ModuleType
 from typing import Any
@@ -71,6 +72,10 @@ def _equality(name: str) -> _Operator:
     return apply
 
 
+class Unchunked(tuple[tuple[int, ...], ...]):
+    """The chunks of one of our arrays, which put no limit on how it may be written."""
+
+
 class Array(Handle):
     """An array that lies on a mesh. Its shape, dtype and placements are known at once; its
     elements are computed in the background, and waited for only when they are read."""
@@ -101,6 +106,14 @@ class Array(Handle):
     @property
     def nbytes(self) -> int:
         return self._spec.nbytes
+
+    @property
+    def chunks(self) -> tuple[tuple[int, ...], ...]:
+        """For xarray, which hands an array that has this to its chunk manager. No operation needs
+        rechunking, so each dimension is one chunk. `placements` tells where the elements lie."""
+        if "xarray" in sys.modules:
+            importlib.import_module("skerry.interop.xarray_adjustments")
+        return Unchunked((size,) for size in self.shape)
 
     @property
     def mesh(self) -> Mesh:

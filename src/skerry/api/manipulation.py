@@ -198,11 +198,10 @@ def _array(x: Any) -> Array:
 
 
 def _transposed(x: Value, order: tuple[int, ...]) -> Value:
-    return (
-        x
-        if order == tuple(sorted(order))
-        else operations.apply(signatures.transpose, [x], order)[0]
-    )
+    if order == tuple(sorted(order)):
+        return x
+    unread = x.deferred and x.deferred.arranged(order)
+    return unread or operations.apply(signatures.transpose, [x], order)[0]
 
 
 def _is_viewable(x: Array, shape: tuple[int, ...]) -> bool:

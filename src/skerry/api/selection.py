@@ -26,7 +26,8 @@ class Selection(NamedTuple):
 
     def take(self, x: Value) -> Value:
         if any(chosen != range(size) for chosen, size in zip(self.ranges, x.shape, strict=True)):
-            x = operations.remap(index_maps.slicing, [x], self.ranges)
+            unread = x.deferred and x.deferred.selected(self.ranges)
+            x = unread or operations.remap(index_maps.slicing, [x], self.ranges)
         return rearranged(x, self.kept)
 
     def put(self, whole: Value, part: Value) -> Value:
@@ -100,8 +101,10 @@ def fitted(new: Any, x: Array, shape: tuple[int, ...], dtype: np.dtype | None = 
 
 
 def rearranged(x: Value, kept: tuple[int | None, ...]) -> Value:
-    same = kept == tuple(range(len(x.shape)))
-    return x if same else operations.apply(signatures.rearrange, [x], kept)[0]
+    if kept == tuple(range(len(x.shape))):
+        return x
+    unread = x.deferred and x.deferred.arranged(kept)
+    return unread or operations.apply(signatures.rearrange, [x], kept)[0]
 
 
 def _position(item: Any, axis: int, size: int) -> int:

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from skerry.driver.deferred import side_by_side
 from skerry.driver.program import Program
 from skerry.driver.value import Value
 from skerry.kernels.functions import Cast, Function
@@ -57,6 +58,8 @@ def elementwise(function: Function, operands: Sequence[Any]) -> Value:
             # Whether an integer is accepted depends on its value, but any float will do.
             kinds.append((type(operand), 0.0 if type(operand) is float else operand))
     params = _typed(function, *kinds)
+    if values[0].program.has_deferred:
+        values = side_by_side(values)
     return apply(signatures.elementwise, values, *params, arguments=scalars)[0]
 
 

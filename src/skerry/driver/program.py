@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
 from skerry.cluster.session import Parcel, Session
-from skerry.driver import fusion, sites
+from skerry.driver import deferred, fusion, sites
 from skerry.driver.ledger import Ledger
 from skerry.driver.outbox import Outbox, Pending
 from skerry.driver.value import Value
@@ -46,6 +46,7 @@ class Program:
         self.depth = 0  # of operations within operations
         self.site = 0
         self.closed = False
+        self.has_deferred = False  # some value has been, so operands need a second look
         # Filled by finalisers, from any thread at any moment, and emptied under the lock.
         self.dropped: deque[tuple[int, int]] = deque()
         self.chores: deque[Callable[[], None]] = deque()
@@ -109,6 +110,8 @@ class Program:
         spends: bool = False,
     ) -> list[Value]:
         """Issue one instruction. If it `spends`, its results take its last operand's memory."""
+        if self.has_deferred:
+            operands = deferred.ready(operands, step)
         first, names, plain = self._next_id, [], not (step.lazy or step.view or step.permutes)
         for operand in operands:
             names.append(operand.id)
@@ -226,7 +229,8 @@ class Program:
             elif operand.lazy and not step.lazy:
                 for chosen in fusion.read_again(operand, instruction):
                     self.store(chosen, optional=True)
-        if step.lazy:  # it is refused now, on its own line, if it could never be stored
+        # It is refused now, on its own line, if it could never be stored and is not a stream.
+        if step.lazy and not (self.has_deferred and deferred.flows(step, operands)):
             self._make_room(step.results, step.results[0].shard_bytes)
         copies = step.needs_dense and not operands[0].dense
         return (step.results[0].shard_bytes,) if copies else step.holds

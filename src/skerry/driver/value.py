@@ -10,6 +10,7 @@ from skerry.layout import Layout, Spec
 from skerry.plan.steps import Step
 
 if TYPE_CHECKING:
+    from skerry.driver.deferred import Deferred
     from skerry.driver.program import Program
 
 
@@ -19,6 +20,7 @@ class Value:
     pins: tuple["Value", ...] = ()  # values whose memory this one keeps alive
     dense = True  # its shards are contiguous
     permuted = False  # NumPy's array in its place might not be in C order
+    deferred: "Deferred | None" = None  # set if it exists only on the driver
     _users: tuple[weakref.ref[Any], ...] = ()  # the arrays that have been given it
 
     # For a value that is not stored, what `fusion` goes by.
@@ -26,6 +28,7 @@ class Value:
     computes = False  # it is a formula, and not only a patchwork of stored values
     costly = False  # its arithmetic takes longer than reading it from memory would
     urgent = False  # working it out may raise, and the error must name the right line
+    flows = False  # it is cheap to read only in C order
     public = False  # it has been handed to the user
     reads = 0
     first_reader: object = None
@@ -43,11 +46,13 @@ class Value:
         if step.lazy:
             self.pins, self.lazy = tuple(operands), 1
             self.computes, self.costly, self.urgent = step.reads_lazy, step.costly, step.urgent
+            self.flows = step.flows
             for operand in operands:
                 if operand.lazy:
                     self.lazy += operand.lazy
                     self.costly |= operand.costly
                     self.urgent |= operand.urgent
+                    self.flows |= operand.flows
         elif step.view and not self.holds:
             self.pins = tuple(x for v in operands for x in (v.pins if not v.holds else (v,)))
             self.dense = step.keeps_dense and operands[0].dense

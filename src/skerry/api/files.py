@@ -1,0 +1,105 @@
+"""Other people's data in, and plain Zarr out. For the library's own saves, see `save`."""
+
+import os
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from skerry.api.array import Array
+from skerry.api.calls import operation, running, value_of
+from skerry.api.placing import Placements, layout_for
+from skerry.driver import operations, sinks, sources
+from skerry.driver.mesh import Mesh
+from skerry.formats import netcdf, zarrs
+from skerry.formats.base import File
+
+
+@operation
+def open_zarr(
+    store: Any,
+    /,
+    variable: str | None = None,
+    *,
+    decode: bool = True,
+    storage_options: Mapping[str, Any] | None = None,
+    placements: Placements = None,
+    device: Mesh | None = None,
+) -> Any:
+    """Open a Zarr array, or a group as a dict of its numeric arrays. No chunk is read yet.
+
+    Args:
+        store: A path that every worker can see, a URL, or a store, group or array of zarr's.
+        variable: The path of an array or a group inside `store`.
+        decode: Apply the attributes `scale_factor` and `add_offset`, and turn `_FillValue` and
+            `missing_value` into NaN, as xarray does.
+        storage_options: For a URL: obstore's options for an object store, and otherwise fsspec's.
+        placements: By default, each worker gets whole chunks.
+    """
+    return from_file(zarrs.open_zarr(store, variable, decode, storage_options), placements)
+
+
+@operation
+def open_netcdf(
+    path: str | os.PathLike[str],
+    /,
+    variable: str | None = None,
+    *,
+    decode: bool = True,
+    placements: Placements = None,
+    device: Mesh | None = None,
+) -> Any:
+    """Open a variable of a NetCDF file, or a dict of its numeric ones. See `open_zarr`."""
+    return from_file(netcdf.open_netcdf(os.fspath(path), variable, decode), placements)
+
+
+@operation
+def to_zarr(
+    x: Array,
+    store: Any,
+    /,
+    variable: str | None = None,
+    *,
+    chunks: Sequence[int] | None = None,
+    overwrite: bool = False,
+    storage_options: Mapping[str, Any] | None = None,
+    **options: Any,
+) -> None:
+    """Write a plain Zarr array, and wait. Its metadata comes last, so half of one cannot be opened.
+
+    Args:
+        store: A path that every worker can see, a URL, or a store of zarr's.
+        variable: Where to put it inside `store`, which is then a group.
+        chunks: By default they are a few MiB each, and suit where `x` lies.
+        options: For `zarr.create_array`, such as `shards`, `compressors` or `dimension_names`.
+    """
+    import zarr
+
+    value = operations.resolve(value_of(x))
+    store = zarrs.store_at(store, storage_options, read_only=False)
+    if not zarrs.is_shared(store):
+        raise TypeError(f"workers cannot write to {store!r}; use a path or a URL")
+    chunks = chunks or options.get("shards") or sinks.default_chunks(value.spec)
+    # Looking for chunks that hold only the fill value takes longer than writing them.
+    options = {"config": {"write_empty_chunks": True}, **options}
+    options.update(name=variable, shape=value.shape, dtype=value.dtype, chunks=tuple(chunks))
+    draft = zarr.create_array({}, **options)
+    place = zarr.storage.StorePath(store, draft.path)
+    if running().session and not zarrs.is_vacant(place):
+        if not overwrite:
+            raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
+        sinks.confirm(value)  # it may have yet to be read from what it replaces
+        zarrs.clear(place)
+    sinks.write(value, zarrs.placed_at(draft, place), tuple(map(range, value.shape)))
+    if running().session:
+        zarr.create_array(store, **options)
+
+
+@operation
+def from_file(found: File | dict[str, File], placements: Placements, device: Any = None) -> Any:
+    if isinstance(found, dict):
+        numeric = {name: file for name, file in found.items() if file.dtype.kind in "biufc"}
+        return {name: from_file(file, placements) for name, file in numeric.items()}
+    layout_for(found.shape, operations.checked_dtype(found.dtype), placements)  # for its errors
+    return Array(sources.open_file(running(), found, placements))
+
+
+__all__ = ["open_netcdf", "open_zarr", "to_zarr"]

@@ -1,0 +1,83 @@
+"""A small table's rows, repeated to make a large array: a climatology for every day, say.
+
+The result is deferred, so it is never stored just to be subtracted, and it can take the layout of
+whatever it meets. Only the table moves.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from skerry.driver import operations
+from skerry.driver.deferred import Deferred
+from skerry.driver.value import Value
+from skerry.kernels.lazy import Generated, Local
+from skerry.kernels.tiles import Box
+from skerry.layout import Dim, Layout, Spec
+from skerry.layout.defaults import spread_dims
+from skerry.plan.steps import Step, Task
+from skerry.worker.context import Worker
+
+_LONGEST_INDEX = 2**18  # it travels inside the instruction
+
+
+@dataclass(eq=False)
+class Repeat(Task):
+    lazy = flows = True
+
+
+class Repeated(Deferred):
+    def __init__(self, table: Value, dim: int, index: np.ndarray, layout: Layout) -> None:
+        self.table, self.dim, self.index, self.spec = table, dim, index, Spec(layout, table.dtype)
+        self.needs = Spec(layout.with_dim(dim, Dim.whole(table.shape[dim])), table.dtype)
+        self._value: Value | None = None
+
+    def if_bounded(self) -> Value | None:
+        """Its stand-in, unless each worker would need too much of the table."""
+        program, needs = self.table.program, self.needs
+        gathers = needs.layout.largest == needs.layout.size and needs.nbytes > program.policy.large
+        fits = 2 * needs.shard_bytes <= max(self.spec.shard_bytes, 8 * program.policy.floor)
+        return self.value(program, self.spec) if fits and not gathers else None
+
+    def placed(self, layout: Layout) -> Value | None:
+        if not layout.plain or layout.partial:
+            return None
+        return Repeated(self.table, self.dim, self.index, layout).if_bounded()
+
+    def get(self, reader: Step) -> Value:
+        if self._value is None:
+            program, table = self.table.program, operations.align(self.table, self.needs.layout)
+            arguments = self.spec.layout, self.dim, self.index
+            (self._value,) = program.emit(Repeat(_repeat, (self.spec,)), [table], arguments)
+            program.commit()
+        return self._value
+
+
+def repeated(table: Value, dim: int, index: np.ndarray) -> Value | None:
+    """`table.take(index, dim)`, if that is large and mostly repeats. `index` has been checked."""
+    mesh, shape = table.layout.mesh, (*table.shape[:dim], len(index), *table.shape[dim + 1 :])
+    nbytes = Spec(Layout.replicated(mesh, shape), table.dtype).nbytes
+    if nbytes <= max(table.program.policy.large, 4 * table.spec.nbytes):
+        return None
+    if len(index) > _LONGEST_INDEX:
+        return None
+    others = spread_dims(mesh, range(len(mesh)), (*shape[:dim], 0, *shape[dim + 1 :]))
+    if others[dim].axes:
+        return None
+    layout = Layout(mesh, others).with_dim(dim, Dim.whole(len(index)))
+    even = Layout(mesh, spread_dims(mesh, range(len(mesh)), shape))
+    layout = layout if layout.largest <= 1.2 * even.largest else even
+    return Repeated(table, dim, index, layout).if_bounded()
+
+
+def _repeat(
+    worker: Worker, shards: list[np.ndarray], layout: Layout, dim: int, index: np.ndarray
+) -> list[Local]:
+    (table,), own = shards, index[layout.box(worker.rank)[dim]]
+
+    def make(box: Box) -> np.ndarray:
+        rows = own[box[dim]]
+        chosen = slice(rows[0], rows[0] + 1) if len(rows) == 1 else rows
+        return table[(*box[:dim], chosen, *box[dim + 1 :])]
+
+    return [Generated(layout.local_shape(worker.rank), table.dtype, make)]

@@ -1,0 +1,61 @@
+"""Writing a value into a Zarr array, with exactly one writer for each chunk file."""
+
+import math
+from dataclasses import dataclass
+from typing import Any
+
+import cloudpickle
+
+from skerry.driver import operations
+from skerry.driver.value import Value
+from skerry.formats import blocks, zarrs
+from skerry.layout import Dim, Spec, chunks
+from skerry.plan.steps import Task
+from skerry.units import MiB
+
+_CHUNK = 8 * MiB
+
+
+@dataclass(eq=False)
+class Write(Task):
+    in_order: bool = False
+    reads_lazy = True
+
+
+def default_chunks(spec: Spec) -> tuple[int, ...]:
+    """Chunks that workers can mostly write from where the elements already lie."""
+    layout = spec.layout.with_partial(())
+    if spec.nbytes <= MiB:
+        return tuple(max(1, size) for size in spec.shape)
+    return chunks.fitting_chunks(layout, _CHUNK // spec.dtype.itemsize)
+
+
+def write(value: Value, target: Any, region: tuple[range, ...]) -> None:
+    """`target[region] = value`. It returns once all is written. In a dry run it only plans."""
+    program, grain = value.program, target.shards or target.chunks
+    value = operations.resolve(value)
+    layout = value.layout
+    if not layout.plain or chunks.visits(layout, region, grain) > 1:
+        layout = chunks.aligned(layout.rebalanced(), region, grain)
+        if layout.replicas:  # there is only one chunk, and only its writer needs it
+            cuts = (0, *[layout.shape[0]] * math.prod(layout.mesh))
+            layout = layout.with_dim(0, Dim.cut(range(len(layout.mesh)), cuts))
+        value = operations.align(value, layout)
+    block = max(math.prod(grain) * value.dtype.itemsize, min(blocks.BLOCK, value.spec.shard_bytes))
+    rows = all(side >= dim.longest for side, dim in zip(grain[1:], layout.dims[1:]))
+    in_order = rows or grain[0] == 1
+    step = Write(blocks.write_shard, (), 0, 3 * block, True, bool(program.session), in_order)
+    arguments = value.spec, cloudpickle.dumps(zarrs.portable(target)), region
+    (program.ask if program.session else program.emit)(step, [value], arguments)
+
+
+def confirm(value: Value) -> None:
+    """Work `value` out, and raise any error that it carries."""
+    program = value.program
+    program.store(value)
+    if program.session:
+        program.ask(Task(_nothing, replies=True), [value])
+
+
+def _nothing(*_: object) -> None:
+    pass

@@ -1,0 +1,65 @@
+"""What every readable array looks like."""
+
+import math
+import os
+import zlib
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+Key = tuple[slice, ...]  # every step is positive
+Decoder = Callable[[np.ndarray], np.ndarray]
+
+_RUN = 2**13  # elements that are worth one read of a file that has no chunks
+
+
+class File(ABC):
+    """One array in storage. It is pickled to the workers, so it holds nothing open until read.
+
+    It is kept in *parts*, such as Zarr's chunk files. Each has a *stamp*, a number that changes
+    when the part does, and is 0 if the part is absent.
+    """
+
+    name: str
+    shape: tuple[int, ...]
+    dtype: np.dtype  # once decoded
+    grain: tuple[int, ...]  # the shape of the least that can be decoded
+    decoders: Sequence[Decoder] = ()
+
+    @property
+    def part_shape(self) -> tuple[int, ...]:
+        return tuple(max(1, size) for size in self.shape)
+
+    @abstractmethod
+    def read(self, key: Key) -> np.ndarray:
+        """The stored elements, in an array that the caller may write to."""
+
+    @abstractmethod
+    def stamp(self, part: tuple[int, ...]) -> int: ...
+
+    def survey(self) -> np.ndarray:
+        """Every part's stamp."""
+        return np.full((1,) * len(self.shape), self.stamp((0,) * len(self.shape)), np.uint32)
+
+    def close(self) -> None:  # noqa: B027
+        """Let go of whatever reading has opened."""
+
+
+def stamp_of(*facts: object) -> int:
+    return zlib.crc32(repr(facts).encode()) or 1
+
+
+def stamp_of_path(path: str) -> int:
+    try:
+        status = os.stat(path)
+    except FileNotFoundError:
+        return 0
+    return stamp_of(status.st_size, status.st_mtime_ns)
+
+
+def contiguous_grain(shape: Sequence[int]) -> tuple[int, ...]:
+    """For an array stored in C order, where only the length of each read matters."""
+    return tuple(
+        max(1, min(size, _RUN // max(1, math.prod(shape[d + 1 :])))) for d, size in enumerate(shape)
+    )

@@ -1,0 +1,67 @@
+"""NetCDF 3 and 4, through the netCDF4 package."""
+
+import os
+from typing import Any
+
+import numpy as np
+
+from skerry.formats.base import File, Key, contiguous_grain, stamp_of_path
+from skerry.formats.packing import unpacking
+
+
+class NetcdfFile(File):
+    """One variable. `variable` is its path, which may lead through groups."""
+
+    def __init__(
+        self, path: str, variable: str, shape: tuple[int, ...], dtype: np.dtype, chunks: Any
+    ) -> None:
+        self.path, self.variable, self.name = os.path.abspath(path), variable, f"{path}:{variable}"
+        self.shape, self.dtype = shape, dtype
+        self.grain = tuple(chunks) if isinstance(chunks, (list, tuple)) else contiguous_grain(shape)
+        self._dataset: Any = None
+
+    def read(self, key: Key) -> np.ndarray:
+        if self._dataset is None:
+            self._dataset = _open(self.path)
+            # Every chunk is asked for once, so the library's cache would only take memory.
+            if self._dataset.data_model.startswith("NETCDF4"):
+                self._dataset[self.variable].set_var_chunk_cache(0)
+        return np.asarray(self._dataset[self.variable][key or ...])
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        return stamp_of_path(self.path)
+
+    def close(self) -> None:
+        if self._dataset is not None:
+            self._dataset.close()
+            self._dataset = None
+
+
+def open_netcdf(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:
+    import netCDF4
+
+    def describe(found: Any) -> File:
+        place = f"{found.group().path}/{found.name}".lstrip("/")
+        file = NetcdfFile(path, place, found.shape, np.dtype(found.dtype), found.chunking())
+        if decode:
+            file.dtype, file.decoders = unpacking(file.dtype, found.__dict__)
+        return file
+
+    with _open(path) as dataset:
+        try:
+            node = dataset if variable is None else dataset[variable]
+        except (IndexError, KeyError):
+            names = ", ".join([*dataset.variables, *dataset.groups])
+            raise KeyError(f"{path} has no {variable!r}; it has {names}") from None
+        if isinstance(node, netCDF4.Variable):
+            return describe(node)
+        plain = {n: v for n, v in node.variables.items() if isinstance(v.datatype, np.dtype)}
+        return {name: describe(found) for name, found in plain.items()}
+
+
+def _open(path: str) -> Any:
+    import netCDF4
+
+    dataset = netCDF4.Dataset(path)
+    dataset.set_auto_maskandscale(False)
+    return dataset

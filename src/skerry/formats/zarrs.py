@@ -1,0 +1,233 @@
+"""Zarr 2 and 3, through zarr-python, which is imported only once it is needed."""
+
+import base64
+import os
+import re
+import struct
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from skerry.formats.base import File, Key, stamp_of, stamp_of_path
+from skerry.formats.packing import unpacking
+
+Options = Mapping[str, Any] | None
+_OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
+
+
+class ZarrFile(File):
+    """It keeps the metadata that it was opened with, so only the chunks can change under it."""
+
+    def __init__(self, array: Any) -> None:
+        self.array = portable(array)
+        self.name = str(array.store_path).removeprefix("file://")
+        self.shape, self.dtype, self.grain = array.shape, array.dtype, array.chunks
+
+    @property
+    def part_shape(self) -> tuple[int, ...]:
+        return tuple(self.array.shards or self.array.chunks)
+
+    def read(self, key: Key) -> np.ndarray:
+        return np.asarray(self.array[key])
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
+        try:
+            return _Stamps(place.store).of(place.path)
+        except FileNotFoundError:
+            return 0
+
+    def survey(self) -> np.ndarray:
+        """One listing, which reads no chunk."""
+        grid = [-(-size // part) for size, part in zip(self.shape, self.part_shape, strict=True)]
+        stamps = np.zeros(grid, np.uint32)
+        if not grid:
+            return super().survey()
+        for key, stamp in _Stamps(self.array.store).under(self.array.path):
+            part = tuple(map(int, re.findall(r"\d+", key)))
+            inside = len(part) == len(grid) and all(k < n for k, n in zip(part, grid))
+            if inside and self.array.metadata.encode_chunk_key(part) == key:
+                stamps[part] = stamp
+        return stamps
+
+
+class _Stamps:
+    """Zarr's own interface tells nothing of when a key was written, so each store is asked in
+    its own way. One in memory has no stamps and needs none: workers get a copy of it."""
+
+    def __init__(self, store: Any) -> None:
+        self.store, self.kind = _unwrapped(store), _kind(store)
+
+    def of(self, key: str) -> int:
+        store = self.store
+        if self.kind == "LocalStore":
+            return stamp_of_path(os.path.join(store.root, key))
+        if self.kind == "ObjectStore":
+            return _object_stamp(store.store.head(key))
+        if self.kind == "FsspecStore":
+            return _fsspec_stamp(_sync(store.fs._info(f"{store.path}/{key}", refresh=True)))
+        if self.kind == "ZipStore":
+            return stamp_of_path(store.path) if _sync(store.exists(key)) else 0
+        return 0
+
+    def under(self, prefix: str) -> Iterator[tuple[str, int]]:
+        store, skip = self.store, len(prefix) + bool(prefix)
+        if self.kind == "LocalStore":
+            top = os.path.join(store.root, prefix, "")
+            for folder, _, names in os.walk(top, followlinks=True):
+                paths = (os.path.join(folder, name) for name in names)
+                yield from ((path[len(top) :], stamp_of_path(path)) for path in paths)
+        elif self.kind == "ObjectStore":
+            for page in store.store.list(prefix or None, chunk_size=1000):
+                yield from ((entry["path"][skip:], _object_stamp(entry)) for entry in page)
+        elif self.kind == "FsspecStore":
+            top = store.fs._strip_protocol(f"{store.path}/{prefix}").rstrip("/")
+            for path, entry in _sync(store.fs._find(top, detail=True)).items():
+                yield path[len(top) + 1 :], _fsspec_stamp(entry)
+        elif self.kind == "ZipStore":
+            keys = (key for key in store._zf.namelist() if key.startswith(prefix))
+            yield from ((key[skip:], stamp_of_path(store.path)) for key in keys)
+
+
+def open_zarr(
+    where: Any, variable: str | None, decode: bool, options: Options
+) -> File | dict[str, File]:
+    import zarr
+
+    def describe(array: Any) -> File:
+        file = ZarrFile(array)
+        if decode:
+            file.dtype, file.decoders = unpacking(file.dtype, _attributes(array))
+        return file
+
+    node: Any = where
+    if not isinstance(where, (zarr.Array, zarr.Group)):
+        node = zarr.open(store_at(where, options, read_only=True), mode="r")
+    if variable is not None:
+        names = isinstance(node, zarr.Group)
+        if not names or variable not in node:
+            has = ", ".join(sorted(node.keys())) if names else "one array and no variables"
+            raise KeyError(f"{where} has no {variable!r}; it has {has}")
+        node = node[variable]
+    if isinstance(node, zarr.Array):
+        return describe(node)
+    return {name: describe(array) for name, array in sorted(node.arrays())}
+
+
+def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
+    """A path or a URL as a Zarr store. A URL's credentials are found once, by the driver."""
+    from zarr.storage import FsspecStore, LocalStore, ObjectStore, ZipStore
+
+    if not isinstance(where, (str, os.PathLike)):
+        return where
+    where = os.fspath(where).removeprefix("file://")
+    if where.startswith(_OBJECT_STORES):
+        from obstore.store import from_url
+
+        return ObjectStore(
+            from_url(where, **_with_environment(where, options)), read_only=read_only
+        )
+    if "://" in where:
+        return FsspecStore.from_url(where, dict(options or {}), read_only)
+    if read_only and os.path.isfile(where):
+        return ZipStore(os.path.abspath(where))
+    return LocalStore(os.path.abspath(os.path.expanduser(where)), read_only=read_only)
+
+
+def portable(array: Any) -> Any:
+    """The same array, at a path that does not depend on the working directory."""
+    from zarr.storage import LocalStore, StorePath
+
+    store = array.store
+    if type(store) is LocalStore:
+        store = LocalStore(store.root.absolute(), read_only=store.read_only)
+    return placed_at(array, StorePath(store, array.path))
+
+
+def placed_at(array: Any, place: Any) -> Any:
+    """An array with the metadata of `array` and its chunks at `place`. Nothing is written."""
+    import zarr
+
+    return zarr.Array(zarr.AsyncArray(array.metadata, place, array.config))
+
+
+def is_vacant(place: Any) -> bool:
+    return bool(_sync(place.is_empty()))
+
+
+def clear(place: Any) -> None:
+    """Delete the array at `place`, metadata first. Anything else there is not ours to delete."""
+    import zarr
+
+    try:
+        zarr.open_array(place, mode="r")
+    except (FileNotFoundError, ValueError):
+        keys = _Stamps(place.store).under(place.path)
+        # An interrupted write leaves chunks and no metadata.
+        if not all(re.fullmatch(r"c?[\d./]*([0-9a-f]+\.partial)?", key) for key, _ in keys):
+            raise FileExistsError(f"{place} holds something other than one Zarr array") from None
+    for name in ("zarr.json", ".zarray"):
+        _sync((place / name).delete())
+    _sync(place.delete_dir())
+
+
+def is_shared(store: Any) -> bool:
+    """Whether what a worker writes to its copy of `store` is seen by everyone."""
+    kind = _kind(store)
+    if kind == "ObjectStore":
+        return type(_unwrapped(store).store).__name__ != "MemoryStore"
+    if kind == "FsspecStore":
+        return not {"memory", "zip"} & set(np.ravel(_unwrapped(store).fs.protocol))
+    return kind == "LocalStore"
+
+
+def _with_environment(url: str, options: Options) -> dict[str, Any]:
+    """Workers on other machines do not have the analyst's environment."""
+    names = ("access_key_id", "secret_access_key", "session_token", "region", "endpoint_url")
+    given = dict(options or {})
+    if not url.startswith("s3://") or "config" in given:
+        return given
+    found = {name: os.environ.get(f"AWS_{name.upper()}") for name in names}
+    found["endpoint"] = found.pop("endpoint_url") or os.environ.get("AWS_ENDPOINT")
+    given = {name: value for name, value in found.items() if value} | given
+    if given.get("endpoint", "").startswith("http://"):
+        given["client_options"] = {"allow_http": True, **given.get("client_options", {})}
+    return given
+
+
+def _attributes(array: Any) -> dict[str, Any]:
+    """xarray keeps the fill value in the array's metadata in Zarr 2, and in base 64 in Zarr 3."""
+    found = dict(array.attrs)
+    if "_ARRAY_DIMENSIONS" in found and array.metadata.zarr_format == 2:
+        found.setdefault("_FillValue", array.fill_value)
+    if isinstance(fill := found.get("_FillValue"), str) and array.dtype.kind == "f":
+        packed = len(fill) == 12 and fill.endswith("=")
+        found["_FillValue"] = struct.unpack("<d", base64.b64decode(fill)) if packed else float(fill)
+    return found
+
+
+def _unwrapped(store: Any) -> Any:
+    from zarr.storage import WrapperStore
+
+    return _unwrapped(store._store) if isinstance(store, WrapperStore) else store
+
+
+def _kind(store: Any) -> str:
+    classes = type(_unwrapped(store)).__mro__
+    return next((c.__name__ for c in classes if c.__module__.startswith("zarr.storage")), "")
+
+
+def _object_stamp(entry: Mapping[str, Any]) -> int:
+    return stamp_of(entry["size"], str(entry["e_tag"] or entry["last_modified"]).strip('"'))
+
+
+def _fsspec_stamp(entry: Mapping[str, Any]) -> int:
+    marks = (entry.get(name) for name in ("ETag", "etag", "mtime"))
+    return stamp_of(entry["size"], next(filter(None, marks), None))
+
+
+def _sync(coroutine: Any) -> Any:
+    from zarr.core.sync import sync
+
+    return sync(coroutine)

@@ -1,0 +1,130 @@
+"""The places where xarray assumes that a chunked array is Dask's, and has no hook to say otherwise.
+
+Importing this module wraps them. Each wrapper acts only on objects that hold our arrays, so other
+data in the same program, and xarray's options, are left alone. `Array.chunks` imports it, as
+xarray reads that before it reaches any of them.
+"""
+
+import functools
+import importlib
+import pkgutil
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+import skerry
+from skerry.api.array import Array, Unchunked
+from skerry.driver import sinks
+
+sk: Any = skerry  # its names are found at run time
+_Wrapper = Callable[..., Any]
+
+
+def _wraps(*places: str) -> Callable[[_Wrapper], _Wrapper]:
+    """Put `wrapper(original, ...)` in each place. One that xarray no longer has is passed over."""
+
+    def install(wrapper: _Wrapper, place: str) -> None:
+        path, _, name = place.rpartition(".")
+        try:
+            owner = pkgutil.resolve_name(f"xarray.{path}")
+            original = getattr(owner, name)
+        except (ImportError, AttributeError):
+            return
+
+        @functools.wraps(original)
+        def wrapped(*args: Any, **kwargs: Any) -> Any:
+            return wrapper(original, *args, **kwargs)
+
+        setattr(owner, name, wrapped)
+
+    def decorate(wrapper: _Wrapper) -> _Wrapper:
+        for place in places:
+            install(wrapper, place)
+        return wrapper
+
+    return decorate
+
+
+def _mesh_of(obj: Any) -> Any:
+    """The mesh of a Dataset, DataArray or Variable, or None if it holds none of our arrays."""
+    variables = obj.variables.values() if hasattr(obj, "data_vars") else [_variable(obj)]
+    return next((v._data.mesh for v in variables if isinstance(v._data, Array)), None)
+
+
+def _variable(obj: Any) -> Any:
+    return obj.variable if isinstance(obj, importlib.import_module("xarray").DataArray) else obj
+
+
+def _on(mesh: Any) -> dict[str, Any]:
+    return {"chunked_array_type": "skerry", "from_array_kwargs": {"mesh": mesh}}
+
+
+@_wraps(
+    "core._aggregations.contains_only_chunked_or_numpy",
+    "core.groupby.contains_only_chunked_or_numpy",
+)
+def _suits_flox(original: _Wrapper, obj: Any) -> Any:
+    """flox would take our arrays for NumPy's, and flatten and gather them."""
+    return _mesh_of(obj) is None and original(obj)
+
+
+@_wraps("core.dataset.Dataset.chunk", "core.variable.Variable.chunk")
+def _chunk(original: _Wrapper, obj: Any, *args: Any, **kwargs: Any) -> Any:
+    """`x.chunk(time=-1)` would wrap our array in one of Dask's."""
+    if (mesh := _mesh_of(obj)) and kwargs.get("chunked_array_type") is None:
+        kwargs |= _on(mesh)
+    return original(obj, *args, **kwargs)
+
+
+@_wraps("core.groupby.GroupBy._binary_op")
+def _grouped_arithmetic(original: _Wrapper, groups: Any, other: Any, *args: Any, **kw: Any) -> Any:
+    """A climatology held in NumPy would be given to Dask to expand."""
+    if (mesh := _mesh_of(groups._original_obj)) and getattr(other, "chunks", True) in (None, {}):
+        other = other.chunk(**_on(mesh))
+    return original(groups, other, *args, **kw)
+
+
+@_wraps("backends.zarr.extract_zarr_variable_encoding")
+def _zarr_encoding(original: _Wrapper, variable: Any, *args: Any, **kwargs: Any) -> Any:
+    """Unless its encoding says otherwise, an array would be written as one chunk."""
+    found, x = original(variable, *args, **kwargs), variable._data
+    given = variable.encoding.get("chunks")
+    if isinstance(x, Array) and x.ndim and (given is None or np.size(given) not in (1, x.ndim)):
+        found["chunks"] = found.get("shards") or sinks.default_chunks(x._spec)
+    return found
+
+
+@_wraps("backends.zarr.validate_grid_chunks_alignment")
+def _check_alignment(original: _Wrapper, nd_v_chunks: Any, *args: Any, **kwargs: Any) -> None:
+    """Our writers never share a chunk. Two jobs still may, so a region's edges are checked."""
+    if not isinstance(nd_v_chunks, Unchunked) or not kwargs.get("allow_partial_chunks"):
+        original(nd_v_chunks, *args, **kwargs)
+
+
+@_wraps("core.indexing.ArrayApiIndexingAdapter._vindex_get")
+def _pointwise(original: _Wrapper, adapter: Any, indexer: Any) -> Any:
+    """Selection along a ship's track, which the Array API's adapter refuses."""
+    if not isinstance(adapter.array, Array):
+        return original(adapter, indexer)
+    key = indexer.tuple
+    arrays = [d for d, side in enumerate(key) if not isinstance(side, slice)]
+    slices = [d for d in range(len(key)) if d not in arrays]
+    x = sk.permute_dims(adapter.array, arrays + slices)  # xarray wants the arrays' dimensions first
+    return x[tuple(key[d] for d in arrays + slices)]
+
+
+@_wraps("core.duck_array_ops.push")
+def _fill_forward(original: _Wrapper, x: Any, n: int | None, axis: int, **kwargs: Any) -> Any:
+    """`ffill` and `bfill` would gather the array for bottleneck."""
+    if not isinstance(x, Array):
+        return original(x, n, axis, **kwargs)
+
+    def fill(lines: np.ndarray) -> np.ndarray:
+        steps = np.arange(lines.shape[-1])
+        last = np.maximum.accumulate(np.where(lines == lines, steps, 0), axis=-1)
+        found = np.take_along_axis(lines, last, -1)
+        return found if n is None else np.where(steps - last <= n, found, lines)
+
+    filled: Array = sk.apply_gufunc(fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype)
+    return filled

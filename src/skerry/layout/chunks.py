@@ -1,0 +1,128 @@
+"""Layouts that suit a file's chunks, so that each chunk belongs to one worker."""
+
+import itertools
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from skerry.layout.dims import Dim
+from skerry.layout.layout import Layout
+
+Positions = range | tuple[int, ...]  # of one of a file's dimensions: strictly rising, or a range
+Window = tuple[Positions, ...]
+
+_MOST_ASSIGNMENTS = 1024
+_NEARLY = 1.2  # a largest shard within this factor of the best is as good
+
+
+def composed(outer: Positions, chosen: Positions) -> Positions:
+    """`outer[chosen]`: a range wherever it can be."""
+    if not len(chosen):
+        return range(0)
+    if isinstance(chosen, range) and isinstance(outer, range):
+        return _run(outer[chosen[0]], outer.step * chosen.step, len(chosen))
+    found = tuple(outer[index] for index in chosen)
+    regular = _run(found[0], found[1] - found[0] if len(found) > 1 else 1, len(found))
+    return regular if found == tuple(regular) else found
+
+
+def within(inner: Positions, outer: Positions) -> Positions | None:
+    """The indices into `outer` that give `inner`, if it has them all and they are easily found."""
+    if inner == outer:
+        return range(len(outer))
+    if not isinstance(outer, range) or not inner:
+        return None
+    regular = isinstance(inner, range)
+    if not all(p in outer for p in ((*inner[:2], inner[-1]) if regular else inner)):
+        return None
+    if isinstance(inner, range):
+        return _run(outer.index(inner[0]), inner.step // outer.step, len(inner))
+    return tuple(map(outer.index, inner))
+
+
+def edges(positions: Positions, grain: int) -> np.ndarray:
+    """The indices into `positions` at which a new chunk starts, and then its length."""
+    count = len(positions)
+    if not count:
+        return np.zeros(1, np.int64)
+    if not isinstance(positions, range):
+        inner = np.flatnonzero(np.diff(np.asarray(positions) // grain)) + 1
+    elif positions.step < 0:
+        return count - edges(positions[::-1], grain)[::-1]
+    elif positions.step >= grain:
+        inner = np.arange(1, count)
+    else:
+        starts = np.arange(positions[0] // grain + 1, positions[-1] // grain + 1) * grain
+        inner = -((positions[0] - starts) // positions.step)
+    return np.concatenate([[0], inner, [count]])
+
+
+def touched(positions: Positions, grain: int) -> np.ndarray:
+    """The numbers of the chunks that hold `positions`, in rising order."""
+    firsts = edges(positions, grain)[:-1]
+    if isinstance(positions, range):
+        return np.sort((positions.start + firsts * positions.step) // grain)
+    return np.asarray(positions, np.int64)[firsts] // grain
+
+
+def aligned(like: Layout, window: Window, grain: Sequence[int]) -> Layout:
+    """The evenest layout of `window` that cuts no chunk, split as `like` is if that is as good."""
+    mesh, bounds = like.mesh, [edges(*side) for side in zip(window, grain, strict=True)]
+    splittable = [d for d, own in enumerate(bounds) if len(own) > 2]
+    if not splittable:
+        return Layout.replicated(mesh, like.shape)
+    preferred = {axis: d for d, dim in enumerate(like.dims) for axis in dim.axes}
+    every = itertools.product(splittable, repeat=len(mesh))
+    assignments = [
+        tuple(preferred.get(axis, splittable[0]) for axis in range(len(mesh))),
+        *((d,) * len(mesh) for d in splittable),
+        *itertools.islice(every, _MOST_ASSIGNMENTS),
+    ]
+    layouts = [
+        Layout(
+            mesh,
+            (
+                _snapped(own, [axis for axis, split in enumerate(jobs) if split == d], mesh)
+                for d, own in enumerate(bounds)
+            ),
+        )
+        for jobs in dict.fromkeys(assignments)
+    ]
+    best = min(layout.largest for layout in layouts)
+    return next(layout for layout in layouts if layout.largest <= _NEARLY * best)
+
+
+def visits(layout: Layout, window: Window, grain: Sequence[int]) -> float:
+    """How many different shards a chunk lies in, on average. Copies of a shard count as one."""
+    found = 1.0
+    for dim, positions, size in zip(layout.dims, window, grain, strict=True):
+        own = edges(positions, size)
+        found *= max(1, len(np.union1d(own, dim.cuts)) - 1) / max(1, len(own) - 1)
+    return found
+
+
+def fitting_chunks(layout: Layout, most: int) -> tuple[int, ...]:
+    """A chunk shape of up to `most` elements. If it can, it divides every shard of `layout`."""
+    dims = layout.dims if layout.plain else layout.rebalanced().dims
+    sides = [math.gcd(*dim.cuts[1:-1]) or dim.size for dim in dims]
+    if 8 * math.prod(sides) < min(most, layout.largest):
+        sides = [dim.longest for dim in dims]
+    sides = [max(1, side) for side in sides]
+    for d, side in enumerate(sides):
+        room = max(1, most // math.prod(sides[d + 1 :]))
+        if side > room:
+            divisors = (n for n in range(room, room // 4, -1) if side % n == 0)
+            sides[d] = next(divisors, room)
+    return tuple(sides)
+
+
+def _run(first: int, step: int, count: int) -> range:
+    return range(first, first + step * count, step) if count > 1 else range(first, first + 1)
+
+
+def _snapped(bounds: np.ndarray, axes: Sequence[int], mesh: tuple[int, ...]) -> Dim:
+    """Even cuts, each moved to the nearest of `bounds`."""
+    even = np.array(Dim.balanced(int(bounds[-1]), axes, mesh).cuts)
+    nearest = np.searchsorted((bounds[:-1] + bounds[1:]) / 2, even)
+    return Dim.cut(axes, bounds[nearest].tolist())

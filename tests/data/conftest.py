@@ -1,0 +1,16 @@
+import pytest
+
+from skerry.driver import transfers
+
+
+@pytest.fixture
+def downloads(monkeypatch: pytest.MonkeyPatch) -> list[int]:
+    """The number of elements in each array that the driver has read."""
+    sizes, download = [], transfers.download
+
+    def counted(value):
+        sizes.append(value.layout.size)
+        return download(value)
+
+    monkeypatch.setattr(transfers, "download", counted)
+    return sizes

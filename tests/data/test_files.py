@@ -1,0 +1,267 @@
+"""open_zarr, open_netcdf and to_zarr, on real files and real workers."""
+
+import os
+import shutil
+from collections import Counter
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from numpy.testing import assert_array_equal
+from zarr.codecs import BloscCodec, BytesCodec, GzipCodec
+
+import skerry as sk
+from tests.support.logged_store import LoggedStore
+
+DATA = np.random.default_rng(5).normal(size=(24, 10, 14)) * 100
+
+
+def stored(path, data=DATA, **options):
+    options.setdefault("chunks", (2, 10, 14))
+    array = zarr.create_array(path, shape=data.shape, dtype=data.dtype, overwrite=True, **options)
+    array[...] = data
+    return path
+
+
+@pytest.mark.parametrize(
+    ("dtype", "options"),
+    [
+        ("f8", {"chunks": (5, 3, 4), "compressors": GzipCodec()}),
+        ("f4", {"chunks": (24, 10, 14), "compressors": BloscCodec()}),
+        ("i2", {"chunks": (1, 5, 7), "shards": (6, 10, 14)}),
+        ("c16", {"chunks": (24, 3, 3), "serializer": BytesCodec(endian="big")}),
+        (">f4", {"chunks": (7, 7, 7), "zarr_format": 2, "order": "F"}),
+        ("?", {"zarr_format": 2, "chunk_key_encoding": {"name": "v2", "separator": "/"}}),
+    ],
+)
+def test_any_zarr_and_any_slice_of_it(mesh, tmp_path, dtype, options):
+    data = DATA.astype(dtype)
+    path = stored(tmp_path, data, **options)
+    for pick in [
+        lambda x: x,
+        lambda x: x[3:20:4, ::-3, 5],
+        lambda x: x.T[1:, None, 2][::-1, :, 4:],
+        lambda x: x[5:5],
+        lambda x: x[[1, 2, 9, 23]][1:, ::2],
+        lambda x: x[::-1][[20, 3, 3], :, [0, 13, 5]],
+        lambda x: x[-1, 2, 3],
+    ]:
+        x = sk.open_zarr(path)
+        assert x.dtype == data.dtype.newbyteorder("=")
+        assert_array_equal(pick(x).to_numpy(), pick(data))
+        x.to_numpy()
+        assert_array_equal(pick(x).to_numpy(), pick(data))
+
+
+def test_groups_absent_chunks_and_scalars(mesh, tmp_path):
+    group = zarr.open_group(tmp_path, mode="w")
+    group.create_array("deep/x", shape=(9, 4), chunks=(2, 2), dtype="i4", fill_value=7)[:2] = 1
+    group.create_array("one", shape=(), dtype="f8")[...] = 2.5
+    group.create_array("names", shape=(2,), dtype=str)
+    assert_array_equal(sk.open_zarr(tmp_path, "deep/x").to_numpy(), group["deep/x"][...])
+    found = sk.open_zarr(tmp_path)
+    assert list(found) == ["one"] and float(found["one"]) == 2.5
+    with pytest.raises(KeyError, match="deep, names, one"):
+        sk.open_zarr(tmp_path, "sst")
+    with pytest.raises(TypeError, match="not supported"):
+        sk.open_zarr(tmp_path, "names")
+    with pytest.raises(FileNotFoundError):
+        sk.open_zarr(tmp_path / "nowhere")
+
+
+@pytest.mark.parametrize("placements", [None, (sk.Shard(1), sk.Replicate()), (sk.Partial(),) * 2])
+@pytest.mark.parametrize("chunks", [(2, 10, 14), (5, 4, 4), (24, 10, 14)])
+def test_each_chunk_is_read_once(mesh, tmp_path, chunks, placements):
+    store = LoggedStore(stored(tmp_path / "x", chunks=chunks))
+    x = sk.open_zarr(store, placements=placements)
+    assert placements is None or x.placements == placements
+    assert_array_equal((x + x.T.T).to_numpy(), 2 * DATA)
+    assert_array_equal(x[3:].to_numpy(), DATA[3:])
+    reads = Counter(store.chunks("get"))
+    assert set(reads.values()) == {1} and len(reads) == zarr.open_array(store.root).nchunks
+
+
+def test_a_slice_reads_only_its_chunks(mesh, tmp_path):
+    store = LoggedStore(stored(tmp_path / "x", chunks=(2, 5, 14)))
+    x = sk.open_zarr(store)
+    mesh.wait()
+    assert store.chunks("get") == []
+    assert_array_equal(x.T[:, 7:, ::10].to_numpy(), DATA.T[:, 7:, ::10])
+    assert sorted(store.chunks("get")) == ["c/0/1/0", "c/10/1/0", "c/5/1/0"]
+
+
+def test_an_integer_array_reads_only_its_chunks(mesh, tmp_path):
+    store = LoggedStore(stored(tmp_path / "x"))
+    assert_array_equal(sk.open_zarr(store)[[23, 0, 1, 0, 8]].to_numpy(), DATA[[23, 0, 1, 0, 8]])
+    assert sorted(store.chunks("get")) == ["c/0/0/0", "c/11/0/0", "c/4/0/0"]
+
+
+def test_a_repeated_table_goes_to_what_it_meets_and_is_never_stored():
+    table, rows = np.arange(3 * 2**15.0).reshape(3, -1), np.arange(600) % 3
+    with sk.Mesh((2, 2)) as mesh:
+        x = sk.ones((600, 2**15), placements=(sk.Shard(0), sk.Shard(0)))
+        repeats = sk.asarray(table)[rows]
+        assert_array_equal((x - repeats).max(axis=1).to_numpy(), 1 - table[rows, 0])
+        moved, peak = mesh.stats()[:2]
+        assert moved < 5 * table.nbytes and peak < 2.2 * x.nbytes / 4
+        assert_array_equal(repeats[::-7, 5:9].to_numpy(), table[rows[::-7], 5:9])
+
+
+def test_thin_slices_of_thick_chunks_do_not_decode_them_again_and_again(mesh, tmp_path):
+    store = LoggedStore(stored(tmp_path / "x", chunks=(24, 5, 5)))
+    x = sk.open_zarr(store)
+    assert_array_equal(sk.stack([x[t] + 1 for t in range(24)]).to_numpy(), DATA + 1)
+    assert max(Counter(store.chunks("get")).values()) <= 3
+
+
+def test_bits_and_placements_do_not_depend_on_when_the_file_is_read(mesh, tmp_path):
+    path, found = stored(tmp_path, DATA.astype("f4"), chunks=(5, 4, 14)), []
+    for early in (False, True):
+        x = sk.open_zarr(path)
+        if early:
+            x.to_numpy()
+        part = x[2:9].T
+        found.append((part.placements, part.sum(axis=(1, 2)).to_numpy().tobytes()))
+    assert found[0] == found[1]
+
+
+def test_an_opened_array_can_be_written_to_like_any_other(mesh, tmp_path):
+    x, expected = sk.open_zarr(stored(tmp_path)), DATA.copy()
+    part = x[4:8]
+    part += 1
+    expected[4:8] += 1
+    assert_array_equal(x.to_numpy(), expected)
+    assert_array_equal(sk.open_zarr(tmp_path).to_numpy(), DATA)
+
+
+def test_a_file_larger_than_the_mesh(tmp_path):
+    array = zarr.create_array(tmp_path, shape=(400, 512, 512), chunks=(1, 512, 512), dtype="f4")
+    array[100:103] = 1
+    with sk.Mesh(2, memory_limit=24e6) as mesh:
+        x = sk.open_zarr(tmp_path)
+        assert_array_equal(x[99:104, 5, 5].to_numpy(), [0, 1, 1, 1, 0])
+        assert float(x.sum()) == 3 * 512 * 512
+        with pytest.raises(sk.PlanError, match="memory_limit"):
+            x.redistribute((sk.Shard(1),))
+        assert float(x[101].max()) == 1
+        assert mesh.stats().peak_bytes < 24e6
+
+
+def test_a_dry_run_plans_with_terabytes_and_writes_nothing(tmp_path):
+    zarr.create_array(tmp_path / "x", shape=(9000, 8000, 5000), chunks=(1, 8000, 500), dtype="f8")
+    with sk.Mesh((16, 32), dry_run=True) as mesh:
+        sk.to_zarr(sk.open_zarr(tmp_path / "x")[:512] * 2, tmp_path / "y")
+        assert mesh.stats().peak_bytes < 1e9
+    assert not (tmp_path / "y").exists()
+
+
+@pytest.mark.parametrize("change", ["rewrite", "delete", "add", "remove all"])
+def test_a_source_that_has_changed_is_refused(mesh, tmp_path, change):
+    chunk = stored(tmp_path / "x") / "c/3/0/0"
+    if change == "add":
+        chunk.unlink()
+    x = sk.open_zarr(tmp_path / "x")
+    if change == "delete":
+        chunk.unlink()
+    elif change == "remove all":
+        shutil.rmtree(tmp_path / "x")
+    else:
+        zarr.open_array(tmp_path / "x")[6] = 1
+    with pytest.raises(sk.StoreError, match="open it again"):
+        x.sum().to_numpy()
+    assert int(sk.arange(5).sum()) == 10
+
+
+def test_a_corrupt_chunk_is_a_fault_on_what_needs_it(mesh, tmp_path):
+    (stored(tmp_path) / "c/3/0/0").write_bytes(b"not zstd")
+    x = sk.open_zarr(tmp_path)
+    with pytest.raises(sk.StoreError, match="cannot be read"):
+        x[5:].sum(axis=0).to_numpy()
+    assert_array_equal(x[:6].to_numpy(), DATA[:6])
+
+
+@pytest.mark.parametrize("form", ["NETCDF3_CLASSIC", "NETCDF4"])
+def test_netcdf_is_decoded_as_xarray_decodes_it(mesh, tmp_path, form):
+    path, more = tmp_path / "x.nc", {"zlib": True, "chunksizes": (5, 4, 14)} if "4" in form else {}
+    variables = {
+        "plain": ("i4", None, {}),
+        "masked": ("f4", 1e20, {"missing_value": np.float32(3)}),
+        "packed": ("i2", -9, {"scale_factor": np.float32(0.1), "add_offset": np.float32(270)}),
+        "scaled": ("i2", None, {"scale_factor": 0.1}),
+        "unsigned": ("i1", -1, {"_Unsigned": "true"}),
+    }
+    with netCDF4.Dataset(path, "w", format=form) as dataset:
+        for name, size in zip("tyx", (None, 10, 14)):
+            dataset.createDimension(name, size)
+        for name, (dtype, fill, attributes) in variables.items():
+            found = dataset.createVariable(name, dtype, tuple("tyx"), fill_value=fill, **more)
+            found.set_auto_maskandscale(False)
+            found[:] = np.where(DATA > 90, fill or 0, DATA.round()).astype("f8").astype(dtype)
+            found.setncatts(attributes)
+    opened = sk.open_netcdf(path)
+    with xr.open_dataset(path) as expected:
+        for name in variables:
+            assert_array_equal(opened[name].to_numpy(), expected[name].values, strict=True)
+        part = sk.open_netcdf(path, "packed")[::5, 3]
+        assert_array_equal(part.to_numpy(), expected.packed[::5, 3])
+    assert sk.open_netcdf(path, "packed", decode=False).dtype == "i2"
+    x = sk.open_netcdf(path, "plain")
+    os.utime(path, (1, 1))
+    with pytest.raises(sk.StoreError, match="has changed"):
+        x.to_numpy()
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_zarr_from_xarray_is_decoded(mesh, tmp_path, version):
+    data = xr.DataArray(np.where(DATA > 90, np.nan, DATA), dims=("t", "y", "x"))
+    encoding = {"a": {"dtype": "i2", "scale_factor": 0.1, "_FillValue": -1}, "b": {"_FillValue": 9}}
+    xr.Dataset({"a": data, "b": data}).to_zarr(
+        tmp_path, mode="w", encoding=encoding, zarr_format=version, consolidated=False
+    )
+    for name, expected in xr.open_zarr(tmp_path, chunks=None, consolidated=False).items():
+        assert_array_equal(sk.open_zarr(tmp_path, name).to_numpy(), expected.values, strict=True)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"chunks": (5, 3, 4)}, {"chunks": (1, 5, 7), "shards": (7, 10, 14)}, {"zarr_format": 2}],
+)
+@pytest.mark.parametrize(
+    "placements", [None, (sk.Replicate(), sk.Shard(2)), (sk.Partial(), sk.Shard(0))]
+)
+def test_to_zarr_writes_each_chunk_file_once(mesh, tmp_path, options, placements):
+    store = LoggedStore(tmp_path / "x")
+    sk.to_zarr(sk.asarray(DATA, placements=placements), store, **options)
+    assert_array_equal(zarr.open_array(store.root)[...], DATA)
+    assert set(Counter(store.chunks("set")).values()) == {1}
+
+
+def test_to_zarr_of_odd_arrays_into_a_group(mesh, tmp_path):
+    for name, data in {"scalar": np.float32(3), "empty": DATA[:0], "flat": DATA.ravel()}.items():
+        x = sk.asarray(DATA).reshape(-1) if name == "flat" else sk.asarray(data)
+        sk.to_zarr(x, tmp_path, name, chunks=(100,) if name == "flat" else None)
+        assert_array_equal(zarr.open_group(tmp_path)[name][...], data, strict=True)
+
+
+def test_to_zarr_replaces_only_when_asked_and_only_an_array(mesh, tmp_path):
+    path = stored(tmp_path / "x")
+    with pytest.raises(FileExistsError, match="overwrite=True"):
+        sk.to_zarr(sk.ones(3), path)
+    sk.to_zarr(sk.open_zarr(path)[::-1], path, overwrite=True)
+    assert_array_equal(zarr.open_array(path)[...], DATA[::-1])
+    with pytest.raises(FileExistsError, match="something other"):
+        sk.to_zarr(sk.ones(3), tmp_path, overwrite=True)
+    with pytest.raises(TypeError, match="workers cannot write"):
+        sk.to_zarr(sk.ones(3), zarr.storage.MemoryStore())
+
+
+def test_a_faulty_array_is_never_a_readable_zarr(mesh, tmp_path):
+    (stored(tmp_path / "x") / "c/3/0/0").write_bytes(b"not zstd")
+    kept = stored(tmp_path / "kept")
+    for target in (tmp_path / "new", kept):
+        with pytest.raises(sk.StoreError):
+            sk.to_zarr(sk.open_zarr(tmp_path / "x"), target, overwrite=True)
+    assert not (tmp_path / "new/zarr.json").exists()
+    assert_array_equal(zarr.open_array(kept)[...], DATA)
