@@ -196,8 +196,5 @@ class Turns:
 
 def _writable(shards: list[Any], index: int) -> np.ndarray:
     """The operand itself if nothing else can see it, or else a copy."""
-    if memory.is_last_reference(shards, index):
-        flags = shards[index].flags
-        if flags.c_contiguous and flags.writeable:
-            return np.asarray(shards[index])
-    return memory.meter.count(np.array(shards[index], order="C"))
+    own = memory.reused(shards, index, shards[index].shape, shards[index].dtype)
+    return memory.meter.count(np.array(shards[index], order="C")) if own is None else own

@@ -6,10 +6,14 @@ from skerry.api.creation import *
 from skerry.api.dtypes import *
 from skerry.api.elementwise import *
 from skerry.api.files import *
+from skerry.api.histograms import *
+from skerry.api.lookups import *
 from skerry.api.manipulation import *
 from skerry.api.products import *
+from skerry.api.quantiles import *
 from skerry.api.repeating import *
 from skerry.api.searching import *
+from skerry.api.sets import *
 from skerry.api.sorting import *
 from skerry.api.spmd import *
 from skerry.api.statistics import *

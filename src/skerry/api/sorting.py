@@ -1,43 +1,52 @@
-"""Sorting. Each line is brought whole to one worker."""
+"""Sorting. It is always stable, and puts NaN last."""
 
-from collections.abc import Callable
-
-import numpy as np
-from numpy.lib.array_utils import normalize_axis_index
+from typing import Any
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, value_of
-from skerry.api.manipulation import moveaxis
-from skerry.driver import operations
-from skerry.kernels import sorting
-from skerry.kernels.base import Wanted
-from skerry.rules import signatures
+from skerry.api.calls import exports, operation
+from skerry.api.taking import along
+from skerry.driver.routed import order
 
 
 @operation
 def sort(
-    x: Array, /, axis: int | None = -1, *, descending: bool = False, stable: bool = True
+    x: Array,
+    /,
+    axis: int | None = -1,
+    kind: str | None = None,
+    *,
+    descending: bool = False,
+    stable: bool | None = True,
 ) -> Array:
-    x = Array(value_of(x))
-    return _along(sorting.Sort(descending), x, axis, x.dtype)
+    x, axis = along(x, axis)
+    found = order.sort(x._get(), axis, bool(descending), positions=False)
+    found.permuted = x._get().permuted
+    return Array(found)
 
 
 @operation
 def argsort(
-    x: Array, /, axis: int | None = -1, *, descending: bool = False, stable: bool = True
+    x: Array,
+    /,
+    axis: int | None = -1,
+    kind: str | None = None,
+    *,
+    descending: bool = False,
+    stable: bool | None = True,
 ) -> Array:
-    return _along(sorting.Argsort(descending), Array(value_of(x)), axis, np.dtype(np.intp))
+    x, axis = along(x, axis)
+    found = order.sort(x._get(), axis, bool(descending), positions=True)
+    found.permuted = False
+    return Array(found)
 
 
-def _along(
-    function: Callable[..., np.ndarray], x: Array, axis: int | None, dtype: np.dtype
-) -> Array:
-    x, axis = (x.reshape(-1), 0) if axis is None else (x, normalize_axis_index(axis, x.ndim))
-    lines, result = moveaxis(x, axis, -1)._get(), Wanted((x.shape[axis],), dtype)
-    (found,) = operations.apply(signatures.batched, [lines], "sort", function, (1,), (result,))
-    value = moveaxis(Array(found), -1, axis)._get()
-    value.permuted = x._get().permuted
-    return Array(value)
+def partition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
+    """A sorted array is partitioned at every `kth`."""
+    return sort(x, axis)
+
+
+def argpartition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
+    return argsort(x, axis)
 
 
 __all__ = exports(globals())

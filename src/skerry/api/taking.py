@@ -9,15 +9,10 @@ from skerry.api import advanced
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
 from skerry.api.creation import arange, asarray
-from skerry.api.manipulation import moveaxis
 from skerry.driver import operations
 from skerry.driver.routed import tasks
-from skerry.driver.value import Value
-from skerry.kernels.base import Wanted
 from skerry.kernels.blockwise import WithOptions
 from skerry.rules import signatures
-
-_ALONG_LAST = WithOptions(np.take_along_axis, (("axis", -1),))
 
 
 @operation
@@ -42,14 +37,12 @@ def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "rai
 def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array:
     (x, axis), indices = along(x, axis), asarray(indices)
     _check_match(x, indices, axis)
-    lines, wanted = (moveaxis(own, axis, -1)._get() for own in (x, indices))
-    if not indices.size or not (tasks.lines_fit(lines, 1) and tasks.lines_fit(wanted, 1)):
+    operands = [x._get(), indices._get()]
+    if not indices.size or not all(tasks.lines_fit(own, (axis,)) for own in operands):
         return advanced.get_item(x, _key_along(x, indices, axis))
-    checked = advanced.in_bounds(wanted, axis, x.shape[axis])
-    assert isinstance(checked, Value)
-    params = "take_along_axis", _ALONG_LAST, (1, 1), (Wanted(wanted.shape[-1:], x.dtype),)
-    (found,) = operations.apply(signatures.batched, [lines, checked], *params)
-    return Array(moveaxis(Array(found), -1, axis)._get())
+    function = WithOptions(np.take_along_axis, (("axis", axis),))
+    params = "take_along_axis", function, (axis,), axis, indices.shape[axis], x.dtype
+    return Array(operations.apply(signatures.lines, operands, *params)[0])
 
 
 @operation

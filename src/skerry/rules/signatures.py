@@ -10,6 +10,7 @@ from skerry.kernels.base import Wanted
 from skerry.kernels.blockwise import Blockwise
 from skerry.kernels.elementwise import Elementwise
 from skerry.kernels.functions import Function, is_exact
+from skerry.kernels.lookups import Tally
 from skerry.kernels.products import Product
 from skerry.kernels.reductions import Reduce, Scan
 from skerry.layout import Spec
@@ -88,7 +89,7 @@ def batched(
     cores: tuple[int, ...],
     results: tuple[Wanted, ...],
 ) -> Operation:
-    """sort and linalg: each operand's last `cores` dimensions are whole, and the rest a batch.
+    """linalg and look-ups: each operand's last `cores` dimensions are whole, and the rest a batch.
 
     `results` gives each result's own last dimensions.
     """
@@ -98,6 +99,41 @@ def batched(
     outputs = tuple((*range(len(batch)), *(None,) * len(shape)) for shape, _ in results)
     wanted = tuple(Wanted(batch + shape, dtype) for shape, dtype in results)
     return Operation(f"{name}()", inputs, outputs, wanted, Blockwise(function, inputs, outputs))
+
+
+@rule
+def lines(
+    operands: Operands,
+    name: str,
+    function: Callable[..., Any],
+    axes: tuple[int, ...],
+    place: int,
+    length: int,
+    dtype: np.dtype,
+) -> Operation:
+    """sort, quantile and take_along_axis: `axes` are whole, and become one dimension at `place`.
+
+    Unlike `batched`, it needs nothing transposed, so data moves in the order in which it lies.
+    """
+    shapes = [tuple(1 if d in axes else n for d, n in enumerate(x.shape)) for x in operands]
+    sizes = _broadcast(name, *shapes)
+    inputs = tuple(
+        tuple(None if d in axes else d for d in broadcast_labels(shape, sizes)) for shape in shapes
+    )
+    batch = [d for d in range(len(sizes)) if d not in axes]
+    outputs = ((*batch[:place], None, *batch[place:]),)
+    result = Wanted(tuple(length if d is None else sizes[d] for d in outputs[0]), dtype)
+    return Operation(f"{name}()", inputs, outputs, (result,), Blockwise(function, inputs, outputs))
+
+
+@rule
+def tally(
+    operands: Operands, function: Callable[..., None], tables: int, result: Wanted
+) -> Operation:
+    """histogram: the first operands are whole `tables`, and the rest are counted into bins."""
+    labels, samples = tuple(range(len(operands[-1].shape))), len(operands) - tables
+    inputs, outputs = ((None,),) * tables + (labels,) * samples, ((None,) * len(result.shape),)
+    return Operation("tally", inputs, outputs, (result,), Tally(function, tables, samples), "sum")
 
 
 @rule

@@ -33,11 +33,12 @@ def issue(
     most_moved: int = 0,
     scratch: int = 0,
     may_fault: bool = False,
+    spends: bool = False,
 ) -> list[Value]:
     """Run a task. How much it moves depends on the data, so the ledger gets an upper bound."""
     program = operations.program_of(operands)
     step = _task(function, tuple(results), most_moved, scratch, may_fault)
-    found = program.emit(step, operands)
+    found = program.emit(step, operands, spends=spends)
     program.ledger.bounds += bool(most_moved)
     for value in found:
         value.permuted = False
@@ -75,9 +76,9 @@ def room(policy: Policy, *specs: Spec) -> int:
     return min(policy.large, max(4 * policy.floor, share // 2))
 
 
-def lines_fit(x: Value, cores: int) -> bool:
-    """Whether the last `cores` dimensions can be brought whole, with room to work on them."""
-    line = math.prod(x.shape[len(x.shape) - cores :]) * x.dtype.itemsize
+def lines_fit(x: Value, axes: Sequence[int]) -> bool:
+    """Whether `axes` can be brought whole, with room to work on them."""
+    line = math.prod(x.shape[d] for d in axes) * x.dtype.itemsize
     return line <= max(x.program.policy.floor, x.spec.nbytes // math.prod(x.layout.mesh) // 8)
 
 

@@ -1,0 +1,144 @@
+"""Counting into bins. Each worker counts its own shard, and only the counts move."""
+
+import builtins
+import functools
+import operator
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from skerry.api.advanced import ufunc_at
+from skerry.api.array import Array
+from skerry.api.calls import exports, operation, value_of
+from skerry.api.creation import asarray, zeros
+from skerry.api.manipulation import stack, unstack
+from skerry.driver import operations
+from skerry.driver.routed import tasks
+from skerry.errors import PlanError
+from skerry.kernels import lookups
+from skerry.kernels.base import Wanted
+from skerry.rules import signatures
+
+
+@operation
+def histogram(
+    x: Array, /, bins: Any = 10, range: Any = None, density: bool | None = None, weights: Any = None
+) -> tuple[Array, Array]:
+    x, weights = Array(value_of(x)), None if weights is None else asarray(weights)
+    edges = _edges(x, bins, range)
+    counts = _counts([x], [edges], weights)
+    if weights is not None:
+        counts = counts.astype(weights.dtype, copy=False)
+    if density:
+        counts = counts / np.diff(edges).astype(float) / counts.sum()
+    return counts, asarray(edges)
+
+
+@operation
+def histogram_bin_edges(
+    x: Array, /, bins: Any = 10, range: Any = None, weights: Any = None
+) -> Array:
+    return asarray(_edges(Array(value_of(x)), bins, range))
+
+
+@operation
+def histogramdd(
+    sample: Any, /, bins: Any = 10, range: Any = None, density: Any = None, weights: Any = None
+) -> tuple[Array, list[Array]]:
+    """A sequence of coordinates may have any one shape, so fields need not be flattened."""
+    if isinstance(sample, (Array, np.ndarray)):
+        sample = unstack(asarray(sample), axis=1) if sample.ndim == 2 else [sample]
+    samples = [Array(value_of(x)) for x in sample]
+    dtype, count = np.result_type(*(x.dtype for x in samples)), len(samples)
+    bins = bins if np.iterable(bins) else [bins] * count
+    if len(bins) != count or (range is not None and len(range) != count):
+        raise ValueError(f"bins and range must each have an entry for all {count} dimensions")
+    edges = []
+    for x, own, ends in zip(samples, bins, [None] * count if range is None else range):
+        ends = _known(ends)
+        extremes = _extremes(x, own, ends).astype(dtype)
+        edges.append(np.histogramdd(extremes[:, None], [_known(own)], ends and [ends])[1][0])
+    counts = _counts(samples, edges, None if weights is None else asarray(weights)).astype(float)
+    if density:
+        counts = functools.reduce(operator.truediv, np.ix_(*map(np.diff, edges)), counts) / (
+            counts.sum()
+        )
+    return counts, [asarray(own) for own in edges]
+
+
+@operation
+def histogram2d(
+    x: Array,
+    y: Array,
+    /,
+    bins: Any = 10,
+    range: Any = None,
+    density: bool | None = None,
+    weights: Any = None,
+) -> tuple[Array, Array, Array]:
+    if np.iterable(bins) and len(list(bins)) != 2:
+        bins = [bins, bins]
+    counts, (across, down) = histogramdd([x, y], bins, range, density, weights)
+    return counts, across, down
+
+
+@operation
+def bincount(x: Array, /, weights: Any = None, minlength: int = 0) -> Array:
+    x, weights = Array(value_of(x)), None if weights is None else asarray(weights)
+    if x.ndim != 1 or (weights is not None and weights.shape != x.shape):
+        raise ValueError("bincount needs an array of one dimension, and weights of the same shape")
+    if x.size and x.dtype.kind not in "biu":
+        raise TypeError(f"Cannot cast array data from {x.dtype} to integers to count")
+    np.bincount([0], None if weights is None else np.ones(1, weights.dtype), minlength)
+    x = x if x.dtype.kind in "iu" else x.astype(np.uint8)
+    low, high = 0, -1
+    if x.size:
+        if x.mesh.dry_run and not minlength and x.itemsize > 2:
+            raise PlanError("a dry run cannot tell how long a bincount is; give it minlength=")
+        bound = 0, minlength - 1 if minlength else np.iinfo(x.dtype).max
+        low, high = map(int, tasks.read_size(stack([x.min(), x.max()])._get(), bound))
+    if low < 0:
+        raise ValueError("'list' argument must have no negative elements")
+    counts = zeros(builtins.max(high + 1, minlength), np.intp if weights is None else float)
+    ufunc_at(np.add, counts, x, 1 if weights is None else weights.astype(float, copy=False))
+    return counts
+
+
+def _edges(x: Array, bins: Any, ends: Any) -> np.ndarray:
+    if isinstance(bins, str):
+        raise TypeError(f"bins={bins!r} is not supported; give a number of bins, or their edges")
+    return np.histogram_bin_edges(_extremes(x, bins, ends), _known(bins), _known(ends))
+
+
+def _known(given: Any) -> Any:
+    """Bins or a range, with any of our arrays read."""
+    if isinstance(given, Array):
+        given = given.to_numpy()[()]
+    return [_known(x) for x in given] if np.iterable(given) and len(list(given)) == 2 else given
+
+
+def _extremes(x: Array, bins: Any, ends: Any) -> np.ndarray:
+    """A stand-in for `x`, from which NumPy makes the same edges. No shape depends on them."""
+    if x.dtype.kind == "c":
+        raise TypeError("complex numbers cannot be put into bins")
+    if np.ndim(bins) or ends is not None or not x.size:
+        return np.empty(0, x.dtype)
+    found = stack([x.min(), x.max()])
+    return np.array([0, 1], x.dtype) if x.mesh.dry_run else found.to_numpy()
+
+
+def _counts(samples: Sequence[Array], edges: Sequence[np.ndarray], weights: Array | None) -> Array:
+    dtype = np.dtype(np.intp)
+    if weights is not None:
+        samples = [*samples, weights]
+        dtype = np.promote_types(weights.dtype, float if weights.dtype.kind in "fc" else np.int8)
+    if len({x.shape for x in samples}) > 1:
+        raise ValueError(f"samples and weights differ in shape: {[x.shape for x in samples]}")
+    operands = [*map(value_of, edges), *(x._get() for x in samples)]
+    wanted = Wanted(tuple(len(own) - 1 for own in edges), dtype)
+    (found,) = operations.apply(signatures.tally, operands, lookups.histogram, len(edges), wanted)
+    return Array(operations.resolve(found))
+
+
+__all__ = exports(globals())

@@ -1,0 +1,95 @@
+"""Looking values up in a table. Either may be the large one, or both."""
+
+from typing import Any
+
+import numpy as np
+
+from skerry.api.array import Array
+from skerry.api.calls import exports, operation, value_of
+from skerry.api.creation import asarray
+from skerry.api.manipulation import concat
+from skerry.api.sorting import argsort
+from skerry.api.taking import take
+from skerry.driver import operations
+from skerry.driver.routed import order
+from skerry.driver.value import Value
+from skerry.kernels.base import Wanted
+from skerry.kernels.blockwise import WithOptions
+from skerry.kernels.lookups import Interpolated, Member, Position, Side, digitize_by
+from skerry.rules import signatures
+
+_INTP = np.dtype(np.intp)
+
+
+@operation
+def searchsorted(x1: Array, x2: Any, /, side: Side = "left", sorter: Any = None) -> Array:
+    if side not in ("left", "right"):
+        raise ValueError(f"search side must be 'left' or 'right' (got {side!r})")
+    table, values = _line(x1, "the sorted array"), value_of(x2)
+    if sorter is not None:
+        if np.shape(sorter) != table.shape:
+            raise ValueError("sorter.size must equal a.size")
+        table = take(Array(table), sorter)._get()
+    table = operations.cast(table, np.promote_types(table.dtype, values.dtype))
+    return Array(order.look_up(Position(side), [table], values, _INTP))
+
+
+@operation
+def digitize(x: Array, /, bins: Any, right: bool = False) -> Array:
+    values, table = value_of(x), _line(bins, "bins")
+    known = np.zeros(1, table.dtype) if isinstance(bins, Array) else bins
+    np.digitize(np.zeros(1, values.dtype), known)  # for NumPy's errors
+    function = WithOptions(digitize_by, (("right", bool(right)),))
+    params = "digitize", function, (1, 0), (Wanted((), _INTP),)
+    return Array(operations.apply(signatures.batched, [table, values], *params)[0])
+
+
+@operation
+def isin(
+    element: Any, test_elements: Any, /, assume_unique: bool = False, invert: bool = False
+) -> Array:
+    values = value_of(element)
+    if isinstance(test_elements, Array):
+        table = order.distinct(test_elements._get())
+    else:
+        known = np.unique(np.asarray(test_elements))
+        table = value_of(known[~np.isnan(known)])
+    if {values.dtype.kind, table.dtype.kind} == {"i", "u"}:
+        # These may have no common integer type, and a float would round them.
+        own, limits = Array(table), np.iinfo(values.dtype)
+        table = own[(own >= limits.min) & (own <= limits.max)].astype(values.dtype)._get()
+    table = operations.cast(table, np.promote_types(table.dtype, values.dtype))
+    found = Array(order.look_up(Member(), [table], values, np.dtype(bool)))
+    return (~found if invert else found)._as_scalar(False)
+
+
+@operation
+def interp(
+    x: Any, /, xp: Any, fp: Any, left: Any = None, right: Any = None, period: float | None = None
+) -> Array:
+    values, knots, heights = Array(value_of(x)), Array(_line(xp, "xp")), Array(_line(fp, "fp"))
+    samples = (np.zeros(min(own.size, 1), own.dtype) for own in (values, knots, heights))
+    left, right = (end.item() if isinstance(end, Array) else end for end in (left, right))
+    dtype = np.interp(*samples, left, right, period).dtype  # type: ignore[call-overload]
+    if knots.size != heights.size:
+        raise ValueError("fp and xp are not of the same length.")
+    knots, heights = asarray(knots, float), asarray(heights, dtype)
+    if period is not None:
+        period, left, right = abs(period), None, None
+        values, knots = asarray(values, float) % period, knots % period
+        turn = argsort(knots)
+        knots, heights = knots[turn], heights[turn]
+        knots = concat([knots[-1:] - period, knots, knots[:1] + period])
+        heights = concat([heights[-1:], heights, heights[:1]])
+    tables = [knots._get(), heights._get()]
+    left, right = (None if end is None else dtype.type(end) for end in (left, right))
+    return Array(order.look_up(Interpolated(left, right), tables, values._get(), dtype))
+
+
+def _line(x: Any, name: str) -> Value:
+    if len((found := value_of(x)).shape) != 1:
+        raise ValueError(f"{name} must have one dimension; got shape {found.shape}")
+    return found
+
+
+__all__ = exports(globals())

@@ -1,0 +1,89 @@
+"""Medians, quantiles and percentiles, and their forms that skip NaN. All are exact."""
+
+import math
+import warnings
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+
+from skerry.api.array import Array
+from skerry.api.calls import exports, operation, value_of
+from skerry.api.creation import full
+from skerry.api.selection import rearranged
+from skerry.api.statistics import Axis
+from skerry.driver import operations
+from skerry.driver.routed import order
+from skerry.kernels.quantiles import Quantiles
+
+
+def _median(reference: Callable[..., Any]) -> Callable[..., Array]:
+    def function(
+        x: Array, /, axis: Axis = None, *, overwrite_input: bool = False, keepdims: bool = False
+    ) -> Array:
+        return _reduce(reference, x, (), np.array(0.5), "median", axis, keepdims)
+
+    return _named(function, reference)
+
+
+def _quantile(reference: Callable[..., Any], whole: int) -> Callable[..., Array]:
+    def function(
+        x: Array,
+        /,
+        q: Any,
+        axis: Axis = None,
+        *,
+        overwrite_input: bool = False,
+        method: str = "linear",
+        keepdims: bool = False,
+    ) -> Array:
+        q = q.to_numpy() if isinstance(q, Array) else q
+        shares = np.asarray(q) if whole == 1 else np.true_divide(q, whole)
+        own = "lower" if method == "linear" and shares.dtype.kind != "f" else method
+        return _reduce(reference, x, (q, None, None, False, method), shares, own, axis, keepdims)
+
+    return _named(function, reference)
+
+
+def _named(function: Callable[..., Array], reference: Callable[..., Any]) -> Callable[..., Array]:
+    function.__name__ = function.__qualname__ = reference.__name__
+    function.__doc__ = f"`numpy.{reference.__name__}`. `overwrite_input` is allowed, and ignored."
+    return operation(function)
+
+
+def _reduce(
+    reference: Callable[..., Any],
+    x: Array,
+    arguments: tuple[Any, ...],
+    q: np.ndarray,
+    method: str,
+    axis: Axis,
+    keepdims: bool,
+) -> Array:
+    value = value_of(x)
+    # NumPy's own function gives the dtype, or the error.
+    dtype, ndim = reference(np.ones(2, value.dtype), *arguments).dtype, len(value.shape)
+    axes = tuple(range(ndim) if axis is None else sorted(normalize_axis_tuple(axis, ndim)))
+    rest = [d for d in range(ndim) if d not in axes]
+    shape = (*q.shape, *(value.shape[d] for d in rest))
+    if not math.prod(value.shape[d] for d in axes):
+        warnings.warn(f"{reference.__name__} of an empty slice", RuntimeWarning, stacklevel=4)
+        found = full(shape, np.nan, dtype if dtype.kind in "fc" else float)._get()
+    else:
+        skip_nan = reference.__name__.startswith("nan")
+        wanted = Quantiles(tuple(q.ravel().tolist()), method, skip_nan, axes, dtype)
+        found = order.quantiles(value, wanted)
+        found = operations.reshape(found, shape) if q.ndim > 1 else found
+        found = found if q.ndim else rearranged(found, tuple(range(1, len(found.shape))))
+    if keepdims:
+        kept = (q.ndim + rest.index(d) if d in rest else None for d in range(ndim))
+        found = rearranged(found, (*range(q.ndim), *kept))
+    return Array(found)
+
+
+median, nanmedian = _median(np.median), _median(np.nanmedian)
+quantile, nanquantile = _quantile(np.quantile, 1), _quantile(np.nanquantile, 1)
+percentile, nanpercentile = _quantile(np.percentile, 100), _quantile(np.nanpercentile, 100)
+
+__all__ = exports(globals())

@@ -1,0 +1,117 @@
+"""Distinct values. They come sorted, and then any NaNs, in the order in which they occur."""
+
+import math
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index
+
+from skerry.api import elementwise
+from skerry.api.advanced import ufunc_at
+from skerry.api.array import Array
+from skerry.api.calls import exports, operation, running, value_of
+from skerry.api.creation import full, zeros
+from skerry.api.lookups import searchsorted
+from skerry.api.manipulation import concat
+from skerry.api.statistics import count_nonzero, cumsum
+from skerry.driver import operations
+from skerry.driver.routed import order, tasks
+from skerry.kernels import generators, lookups
+from skerry.kernels.base import Wanted
+from skerry.kernels.tiles import TILE
+from skerry.layout import Spec
+from skerry.rules import signatures
+
+_INTP = np.dtype(np.intp)
+
+
+class _All(NamedTuple):
+    values: Array
+    indices: Array
+    inverse_indices: Array
+    counts: Array
+
+
+class _Counts(NamedTuple):
+    values: Array
+    counts: Array
+
+
+class _Inverse(NamedTuple):
+    values: Array
+    inverse_indices: Array
+
+
+def unique_values(x: Array, /) -> Array:
+    found: Array = unique(x, equal_nan=False)
+    return found
+
+
+def unique_counts(x: Array, /) -> _Counts:
+    return _Counts(*unique(x, return_counts=True, equal_nan=False))
+
+
+def unique_inverse(x: Array, /) -> _Inverse:
+    return _Inverse(*unique(x, return_inverse=True, equal_nan=False))
+
+
+def unique_all(x: Array, /) -> _All:
+    return _All(*unique(x, True, True, True, equal_nan=False))
+
+
+@operation
+def unique(
+    x: Array,
+    /,
+    return_index: bool = False,
+    return_inverse: bool = False,
+    return_counts: bool = False,
+    axis: int | None = None,
+    *,
+    equal_nan: bool = True,
+    sorted: bool = True,
+) -> Any:
+    x = Array(operations.resolve(value_of(x)))
+    if axis is not None and (normalize_axis_index(axis, x.ndim), x.ndim) != (0, 1):
+        raise TypeError("unique along an axis is not supported; combine each row into one number")
+    numbers = values = Array(order.distinct(x._get()))
+    nans = _count_nans(x)
+    if nans:
+        tail = full(1, np.nan, x.dtype) if equal_nan else x[elementwise.isnan(x)]
+        values = concat([numbers, tail])
+    found, few = [values], numbers.size <= TILE
+    if return_index or return_inverse or (return_counts and not few):
+        inverse = searchsorted(numbers, x)
+        if nans > 1 and not equal_nan:
+            earlier = cumsum(elementwise.isnan(x)).reshape(x.shape) - 1
+            inverse = elementwise.where(elementwise.isnan(x), inverse + earlier, inverse)
+    if return_index:
+        found.append(full(values.size, x.size, _INTP))
+        ufunc_at(np.minimum, found[-1], inverse, _flat_index(inverse))
+    if return_inverse:
+        found.append(inverse._as_scalar(False))
+    if return_counts and few:
+        params = lookups.occurrences, 1, Wanted(numbers.shape, _INTP)
+        (counts,) = operations.apply(signatures.tally, [numbers._get(), x._get()], *params)
+        rest = full(values.size - numbers.size, nans if equal_nan else 1, _INTP)
+        found.append(concat([Array(operations.resolve(counts)), rest]))
+    elif return_counts:
+        found.append(zeros(values.size, _INTP))
+        ufunc_at(np.add, found[-1], inverse, 1)
+    return tuple(found) if len(found) > 1 else values
+
+
+def _count_nans(x: Array) -> int:
+    if x.dtype.kind not in "fc":
+        return 0
+    # In a dry run, every element has already been taken to be a distinct number.
+    return int(tasks.read_size(count_nonzero(elementwise.isnan(x))._get(), 0))
+
+
+def _flat_index(like: Array) -> Array:
+    strides = tuple(math.prod(like.shape[d + 1 :]) for d in range(like.ndim))
+    spec = Spec(like._get().layout, _INTP)
+    return Array(operations.generate(running(), spec, generators.flat_index, strides))
+
+
+__all__ = exports(globals())
