@@ -23,7 +23,7 @@ _CHUNK = 50
 @cache
 def twins(shape: tuple[int, ...]) -> tuple[sk.Mesh, sk.Mesh]:
     """Two meshes that differ in all that must not change a bit."""
-    return sk.Mesh(shape), sk.Mesh(shape, machines=min(2, max(shape)))
+    return sk.Mesh(shape, fuse=False), sk.Mesh(shape, machines=min(2, max(shape)))
 
 
 def examine(shape: tuple[int, ...], program: Program) -> None:

@@ -32,7 +32,7 @@ def test_programs_match_numpy(meshes, thorough, big):
     matches()
 
 
-def test_delays_reads_and_machines_change_no_bit(meshes, thorough):
+def test_delays_reads_machines_and_fusion_change_no_bit(meshes, thorough):
     rng = random.Random(0)
 
     def disturb(arrays):
@@ -45,7 +45,7 @@ def test_delays_reads_and_machines_change_no_bit(meshes, thorough):
             rng.choice(list(arrays.values())).to_numpy()
 
     timers = []
-    with sk.Mesh((2, 3), machines=3) as other:
+    with sk.Mesh((2, 3), machines=3, fuse=False) as other:
         for seed in range(1000 if thorough else 26):
             program = generate(seed)
             calm = run(program, meshes((2, 3)))

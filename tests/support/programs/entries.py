@@ -237,6 +237,38 @@ def triangle(d: Draw):
     return f"{d.new} = xp.{d.choice(['tril', 'triu'])}({d.array(ndim=1)}, k={d.randint(-2, 2)})"
 
 
+def _advanced_key(d: Draw, x: str) -> str:
+    shape = d[x].shape
+    axis = d.randrange(len(shape))
+    if d.random() < 0.4:
+        sides = shape[axis : d.randint(axis + 1, len(shape))]
+        return ":, " * axis + d.fresh(sides, "?", d.choice(["new", "data"]))
+    size = d.choice([(3,), (2, 2), (7,)])
+    indices = [f"{d.fresh(size, 'i8')} % {n}" for n in shape[axis : axis + d.randint(1, 2)]]
+    if len(shape) - axis > 2 and d.random() < 0.5:  # apart, so that their dimensions go first
+        indices[1:] = ["...", f"{d.fresh(size, 'i8')} % {shape[-1]}"]
+    return ":, " * axis + ", ".join(indices)
+
+
+@entry(2)
+def advanced_subscript(d: Draw):
+    x = d.array(ndim=1, where=np.size)
+    return f"{d.new} = {x}[{_advanced_key(d, x)}]"
+
+
+@entry(2)
+def advanced_write(d: Draw):
+    x = d.array(REAL, ndim=1, where=np.size)
+    return f"{x}[{_advanced_key(d, x)}] {d.choice(['=', '+='])} {d.scalar('bi')}"
+
+
+@entry()
+def repeat(d: Draw):
+    x = d.array(ndim=1)
+    texts = [f"xp.repeat({x}, 2, axis={d.axis(x)})", f"xp.tile({x}, (2, 1))", f"xp.argwhere({x})"]
+    return f"{d.new} = {d.choice(texts)}"
+
+
 def _is_moderate(x: np.ndarray) -> bool:
     """Whether its sums overflow in no order. NumPy's long half-precision ones are too rough."""
     if x.dtype.kind not in "fc":
