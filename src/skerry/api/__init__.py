@@ -1,10 +1,11 @@
 """What analysts call: `Array`, and the Array API namespace, in files named for its sections."""
 
-from skerry.api import linalg
+from skerry.api import lib, linalg
 from skerry.api.array import Array
 from skerry.api.creation import *
 from skerry.api.dtypes import *
 from skerry.api.elementwise import *
+from skerry.api.extras import *
 from skerry.api.files import *
 from skerry.api.histograms import *
 from skerry.api.lookups import *
@@ -32,6 +33,7 @@ __all__ = [
         for name, x in dict(globals()).items()
         if name[0] != "_" and type(x) is not type(linalg)
     ),
+    "lib",
     "linalg",
     "__array_api_version__",
 ]

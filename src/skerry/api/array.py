@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api.calls import operation
+from skerry.api.calls import operation, value_of
 from skerry.api.handle import Handle
 from skerry.driver import transfers
 from skerry.driver.mesh import Mesh
@@ -162,6 +162,43 @@ class Array(Handle):
             return NotImplemented
         return _find("protocols.array_ufunc")(ufunc, method, inputs, kwargs)
 
+    def __array_function__(
+        self, func: Any, types: Sequence[type], args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> Any:
+        if not all(issubclass(kind, (Array, np.ndarray)) for kind in types):
+            return NotImplemented
+        return _find("protocols.array_function")(func, args, kwargs)
+
+    def to_device(self, device: Mesh, /, *, stream: None = None) -> Array:
+        if stream is not None:
+            raise ValueError("a mesh has no streams; leave out stream=")
+        result: Array = _find("asarray")(self, device=device)
+        return result
+
+    def __dlpack__(self, *, copy: bool | None = None, **options: Any) -> Any:
+        """A copy in the driver's memory, within the limit on implicit conversion."""
+        if copy is False:
+            raise BufferError("an array on a mesh cannot be exported without a copy")
+        return np.asarray(self).__dlpack__(**options)
+
+    def __dlpack_device__(self) -> tuple[int, int]:
+        return np.empty(0).__dlpack_device__()
+
+    def tolist(self) -> Any:
+        return np.asarray(self).tolist()
+
+    def fill(self, value: Any) -> None:
+        self[...] = value
+
+    def flatten(self) -> Array:
+        return self.reshape(-1, copy=True)
+
+    def __contains__(self, value: Any) -> bool:
+        return bool((self == value).any())
+
+    def __round__(self, ndigits: int | None = None) -> Any:
+        return round(self.item(), ndigits)
+
     def item(self) -> Any:
         if self.size != 1:
             raise ValueError("can only convert an array of size 1 to a Python scalar")
@@ -248,6 +285,8 @@ class Array(Handle):
     astype, squeeze, ravel = map(_method, ("astype", "squeeze", "ravel"))
 
     take, repeat, nonzero = map(_method, ("take", "repeat", "nonzero"))
+    conjugate, dot, swapaxes = map(_method, ("conjugate", "dot", "swapaxes"))
+    diagonal, trace = map(_method, ("diagonal", "trace"))
 
     __neg__, __pos__ = _method("negative"), _method("positive")
     __abs__, __invert__ = _method("abs"), _method("bitwise_invert")
@@ -270,3 +309,8 @@ class Array(Handle):
     __eq__ = _equality("equal")  # type: ignore[assignment]
     __ne__ = _equality("not_equal")  # type: ignore[assignment]
     del _
+
+
+def as_array(x: Any) -> Array:
+    """An operand as one of our arrays. Only inside an @operation."""
+    return x if isinstance(x, Array) else Array(value_of(x))

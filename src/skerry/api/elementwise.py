@@ -7,11 +7,12 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from skerry.api import searching
-from skerry.api.array import Array
+from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operands_of, operation, value_of
 from skerry.api.handle import View
 from skerry.api.indexing import write_result
 from skerry.driver import operations
+from skerry.kernels.captured import Unless
 from skerry.kernels.functions import Bound, Output, WithPart
 
 
@@ -138,6 +139,11 @@ def where(condition: Any, /, *choices: Any) -> Any:
     return Array(found)._as_scalar(False)
 
 
+def unless(x: Array, wrong: Array, error: type[Exception], message: str) -> Array:
+    """`x`, which carries `error` if any of `wrong` is true. Nothing is waited for."""
+    return Array(operations.elementwise(Unless(error, message), [x._get(), wrong._get()]))
+
+
 @operation
 def clip(x: Array, /, min: Any = None, max: Any = None, out: Array | None = None) -> Array:
     given = {name: bound for name, bound in (("min", min), ("max", max)) if bound is not None}
@@ -159,13 +165,13 @@ def nan_to_num(x: Array, /, *, nan: float = 0.0, posinf: Any = None, neginf: Any
 
 @operation
 def real(x: Array, /) -> Array:
-    x = x if isinstance(x, Array) else Array(value_of(x))
+    x = as_array(x)
     return x._view(_part("real")) if x.dtype.kind == "c" else x
 
 
 @operation
 def imag(x: Array, /) -> Array:
-    x = x if isinstance(x, Array) else Array(value_of(x))
+    x = as_array(x)
     return x._view(_part("imag") if x.dtype.kind == "c" else _part("imag")._replace(put=None))
 
 
@@ -187,4 +193,6 @@ def power_operator(x1: Any, x2: Any) -> Any:
     return pow(x1, x2)
 
 
-__all__ = [name for name in exports(globals()) if name not in ("apply_ufunc", "power_operator")]
+__all__ = [
+    name for name in exports(globals()) if name not in ("apply_ufunc", "power_operator", "unless")
+]

@@ -3,12 +3,11 @@
 import math
 import operator
 from collections.abc import Sequence
-from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
-from skerry.api.array import Array
+from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation, value_of
 from skerry.api.handle import View
 from skerry.driver import operations
@@ -20,7 +19,7 @@ Axes = int | Sequence[int]
 
 @operation
 def reshape(x: Array, /, shape: Axes, *, copy: bool | None = None) -> Array:
-    x = _array(x)
+    x = as_array(x)
     old, new = x.shape, _full_shape(shape, x.size)
     view = View(
         ("reshape", new),
@@ -43,7 +42,7 @@ def reshape(x: Array, /, shape: Axes, *, copy: bool | None = None) -> Array:
 
 @operation
 def ravel(x: Array, /) -> Array:
-    x = _array(x)
+    x = as_array(x)
     return reshape(
         x, -1, copy=None if x._root_is_permuted() or x._mimic().flags.c_contiguous else True
     )
@@ -51,7 +50,7 @@ def ravel(x: Array, /) -> Array:
 
 @operation
 def permute_dims(x: Array, /, axes: Sequence[int]) -> Array:
-    x = _array(x)
+    x = as_array(x)
     if len(axes) != x.ndim:
         raise ValueError(f"axes {tuple(axes)} don't match an array of shape {x.shape}")
     order = normalize_axis_tuple(axes, x.ndim)
@@ -93,7 +92,7 @@ def moveaxis(x: Array, source: Axes, destination: Axes, /) -> Array:
 
 @operation
 def expand_dims(x: Array, /, axis: Axes = 0) -> Array:
-    x = _array(x)
+    x = as_array(x)
     ndim = x.ndim + np.size(axis)
     new = normalize_axis_tuple(axis, ndim)
     return x[(*(None if d in new else slice(None) for d in range(ndim)), ...)]
@@ -101,7 +100,7 @@ def expand_dims(x: Array, /, axis: Axes = 0) -> Array:
 
 @operation
 def squeeze(x: Array, /, axis: Axes | None = None) -> Array:
-    x = _array(x)
+    x = as_array(x)
     ones = [d for d in range(x.ndim) if x.shape[d] == 1]
     gone = ones if axis is None else normalize_axis_tuple(axis, x.ndim)
     if not set(gone) <= set(ones):
@@ -111,7 +110,7 @@ def squeeze(x: Array, /, axis: Axes | None = None) -> Array:
 
 @operation
 def flip(x: Array, /, axis: Axes | None = None) -> Array:
-    x = _array(x)
+    x = as_array(x)
     axes = range(x.ndim) if axis is None else normalize_axis_tuple(axis, x.ndim)
     return x[tuple(slice(None, None, -1 if d in axes else 1) for d in range(x.ndim))]
 
@@ -127,12 +126,14 @@ def broadcast_to(x: Array, /, shape: Axes) -> Array:
         found.permuted = True  # NumPy lays a copy of it out with the repeated dimensions last
         return found
 
-    return _array(x)._view(View(("broadcast", new), take, None, lambda a: np.broadcast_to(a, new)))
+    return as_array(x)._view(
+        View(("broadcast", new), take, None, lambda a: np.broadcast_to(a, new))
+    )
 
 
 @operation
 def broadcast_arrays(*arrays: Array) -> tuple[Array, ...]:
-    found = [_array(x) for x in arrays]
+    found = [as_array(x) for x in arrays]
     shape = np.broadcast_shapes(*(x.shape for x in found))
     return tuple(x if x.shape == shape else broadcast_to(x, shape) for x in found)
 
@@ -188,13 +189,9 @@ def stack(arrays: Sequence[Array], /, axis: int = 0) -> Array:
 
 @operation
 def unstack(x: Array, /, *, axis: int = 0) -> tuple[Array, ...]:
-    if not (x := _array(x)).ndim:
+    if not (x := as_array(x)).ndim:
         raise ValueError("Input array must be at least 1-d.")
     return tuple(moveaxis(x, axis, 0))
-
-
-def _array(x: Any) -> Array:
-    return x if isinstance(x, Array) else Array(value_of(x))
 
 
 def _transposed(x: Value, order: tuple[int, ...]) -> Value:

@@ -22,7 +22,7 @@ def matmul(x1: Array, x2: Array, /) -> Array:
     left, right = ("i", "k")[-len(a.shape) :], ("k", "j")[: len(b.shape)]
     batches = [_batch(len(x.shape) - 2) for x in (a, b)]
     output = (*max(batches, key=len), *left[:-1], *right[1:])
-    return _product(a, b, batches[0] + left, batches[1] + right, output)
+    return labelled_product(a, b, batches[0] + left, batches[1] + right, output)
 
 
 @operation
@@ -38,7 +38,7 @@ def tensordot(x1: Array, x2: Array, /, axes: int | Sequence[Any] = 2) -> Array:
     right = tuple(
         left[own[theirs.index(d)]] if d in theirs else f"b{d}" for d in range(len(b.shape))
     )
-    return _product(
+    return labelled_product(
         a, b, left, right, tuple(x for x in left + right if (x in left) != (x in right))
     )
 
@@ -51,7 +51,7 @@ def vecdot(x1: Array, x2: Array, /, *, axis: int = -1) -> Array:
     batches = [_batch(len(x.shape) - 1) for x in (a, b)]
     places = [normalize_axis_index(axis, len(x.shape)) for x in (a, b)]
     left, right = ((*own[:d], "k", *own[d:]) for own, d in zip(batches, places, strict=True))
-    return _product(a, b, left, right, max(batches, key=len))
+    return labelled_product(a, b, left, right, max(batches, key=len))
 
 
 def _batch(count: int) -> Labels:
@@ -59,7 +59,7 @@ def _batch(count: int) -> Labels:
     return tuple(f"b{d}" for d in range(count, 0, -1))
 
 
-def _product(a: Value, b: Value, left: Labels, right: Labels, output: Labels) -> Array:
+def labelled_product(a: Value, b: Value, left: Labels, right: Labels, output: Labels) -> Array:
     dtype = np.result_type(a.dtype, b.dtype)
     if dtype == np.float16:  # half-precision terms would lose too much between blocks
         a = operations.cast(a, np.dtype(np.float32))
@@ -68,4 +68,4 @@ def _product(a: Value, b: Value, left: Labels, right: Labels, output: Labels) ->
     return Array(operations.cast(result, dtype))
 
 
-__all__ = exports(globals())
+__all__ = [name for name in exports(globals()) if name != "labelled_product"]

@@ -2,71 +2,110 @@
 
 import builtins
 import math
-from collections.abc import Sequence
-from functools import lru_cache
 from typing import Any
 
 import numpy as np
-from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import DTypeLike
 
 from skerry.api import elementwise
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, running, value_of
 from skerry.api.creation import full_like
-from skerry.api.manipulation import concat
+from skerry.api.manipulation import broadcast_to, concat
+from skerry.api.reducing import Axis, axes_of, prepared, reduce, squared_deviations, widened
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.kernels import generators
 from skerry.layout import MONOIDS, Spec
 from skerry.plan.scanning import scan_plan
-from skerry.rules import signatures
 
-Axis = int | Sequence[int] | None
 _DType = DTypeLike | None
 
 
 @operation
-def sum(x: Array, /, axis: Axis = None, dtype: _DType = None, *, keepdims: bool = False) -> Array:
-    return _reduce("sum", value_of(x), axis, keepdims, dtype)
+def sum(
+    x: Array,
+    /,
+    axis: Axis = None,
+    dtype: _DType = None,
+    *,
+    keepdims: bool = False,
+    initial: Any = None,
+    where: Any = True,
+) -> Array:
+    return reduce("sum", value_of(x), axis, keepdims, dtype, initial=initial, where=where)
 
 
 @operation
-def prod(x: Array, /, axis: Axis = None, dtype: _DType = None, *, keepdims: bool = False) -> Array:
-    return _reduce("prod", value_of(x), axis, keepdims, dtype)
+def prod(
+    x: Array,
+    /,
+    axis: Axis = None,
+    dtype: _DType = None,
+    *,
+    keepdims: bool = False,
+    initial: Any = None,
+    where: Any = True,
+) -> Array:
+    return reduce("prod", value_of(x), axis, keepdims, dtype, initial=initial, where=where)
 
 
 @operation
-def max(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
-    return _reduce("max", value_of(x), axis, keepdims)
+def max(
+    x: Array,
+    /,
+    axis: Axis = None,
+    *,
+    keepdims: bool = False,
+    initial: Any = None,
+    where: Any = True,
+) -> Array:
+    return reduce("max", value_of(x), axis, keepdims, initial=initial, where=where)
 
 
 @operation
-def min(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
-    return _reduce("min", value_of(x), axis, keepdims)
+def min(
+    x: Array,
+    /,
+    axis: Axis = None,
+    *,
+    keepdims: bool = False,
+    initial: Any = None,
+    where: Any = True,
+) -> Array:
+    return reduce("min", value_of(x), axis, keepdims, initial=initial, where=where)
 
 
 @operation
-def any(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
-    return _reduce("any", value_of(x), axis, keepdims)
+def any(x: Array, /, axis: Axis = None, *, keepdims: bool = False, where: Any = True) -> Array:
+    return reduce("any", value_of(x), axis, keepdims, where=where)
 
 
 @operation
-def all(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
-    return _reduce("all", value_of(x), axis, keepdims)
+def all(x: Array, /, axis: Axis = None, *, keepdims: bool = False, where: Any = True) -> Array:
+    return reduce("all", value_of(x), axis, keepdims, where=where)
 
 
 @operation
 def count_nonzero(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
-    return _reduce("sum", operations.cast(value_of(x), np.dtype(bool)), axis, keepdims)
+    return reduce("sum", value_of(x), axis, keepdims, term=lambda x: x.astype(bool, copy=False))
 
 
 @operation
-def mean(x: Array, /, axis: Axis = None, dtype: _DType = None, *, keepdims: bool = False) -> Array:
+def mean(
+    x: Array,
+    /,
+    axis: Axis = None,
+    dtype: _DType = None,
+    *,
+    keepdims: bool = False,
+    where: Any = True,
+) -> Array:
     value = value_of(x)
     final = np.dtype(dtype or (value.dtype if value.dtype.kind in "fc" else np.float64))
-    total = _reduce("sum", value, axis, keepdims, _wide(final))
-    return (total / _count(value, axis)).astype(final, copy=False)
+    total = reduce("sum", value, axis, keepdims, widened(final), where=where)
+    return (total / _number_of(value, axis, keepdims, where)).astype(final, copy=False)
 
 
 @operation
@@ -74,21 +113,29 @@ def var(
     x: Array,
     /,
     axis: Axis = None,
+    dtype: _DType = None,
     *,
     correction: float = 0,
     keepdims: bool = False,
     ddof: float = 0,
+    where: Any = True,
 ) -> Array:
     """Two passes, since the mean of the squares less the square of the mean can cancel."""
     if correction and ddof:
         raise ValueError("ddof and correction can't be provided simultaneously.")
     value = operations.resolve(value_of(x))
-    wide = Array(operations.cast(value, _wide(value.dtype)))
-    gap = wide - mean(wide, axis, keepdims=True)
-    squares = gap.real**2 + gap.imag**2 if gap.dtype.kind == "c" else gap**2
-    freedom = float(builtins.max(_count(value, axis) - (correction or ddof), 0))
-    found = sum(squares, axis, keepdims=keepdims) / freedom
-    return found.astype(np.float16) if value.dtype == np.float16 else found
+    own = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
+    final = np.finfo(own).dtype if dtype is None else np.dtype(dtype)
+    work = widened(np.result_type(own, final))
+
+    def gaps() -> Array:
+        gap = Array(value) - mean(Array(value), axis, work, keepdims=True, where=where)
+        return gap if where is True else elementwise.where(where, gap, 0)
+
+    total = squared_deviations(value if where is True else None, axis, work, gaps, keepdims)
+    freedom = _number_of(value, axis, keepdims, where) - (correction or ddof)
+    freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
+    return (total / freedom).astype(final, copy=False)
 
 
 @operation
@@ -96,13 +143,15 @@ def std(
     x: Array,
     /,
     axis: Axis = None,
+    dtype: _DType = None,
     *,
     correction: float = 0,
     keepdims: bool = False,
     ddof: float = 0,
+    where: Any = True,
 ) -> Array:
     found: Array = elementwise.sqrt(
-        var(x, axis, correction=correction, keepdims=keepdims, ddof=ddof)
+        var(x, axis, dtype, correction=correction, keepdims=keepdims, ddof=ddof, where=where)
     )
     return found
 
@@ -121,14 +170,14 @@ def argmin(x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> A
 def cumulative_sum(
     x: Array, /, *, axis: int | None = None, dtype: _DType = None, include_initial: bool = False
 ) -> Array:
-    return _scan("sum", value_of(x), axis, dtype, include_initial)
+    return scan("sum", value_of(x), axis, dtype, include_initial)
 
 
 @operation
 def cumulative_prod(
     x: Array, /, *, axis: int | None = None, dtype: _DType = None, include_initial: bool = False
 ) -> Array:
-    return _scan("prod", value_of(x), axis, dtype, include_initial)
+    return scan("prod", value_of(x), axis, dtype, include_initial)
 
 
 @operation
@@ -143,49 +192,17 @@ def cumprod(x: Array, /, axis: int | None = None, dtype: _DType = None) -> Array
     return cumulative_prod(x.reshape(-1) if axis is None else x, axis=axis, dtype=dtype)
 
 
-def _axes(x: Value, axis: Axis) -> tuple[int, ...]:
-    ndim = len(x.shape)
-    return tuple(range(ndim) if axis is None else sorted(normalize_axis_tuple(axis, ndim)))
-
-
-def _count(x: Value, axis: Axis) -> int:
-    return math.prod(x.shape[d] for d in _axes(x, axis))
-
-
-def _wide(dtype: np.dtype) -> np.dtype:
-    """Half-precision terms would lose too much between workers."""
-    return np.dtype(np.float32) if dtype == np.float16 else dtype
-
-
-@lru_cache(maxsize=256)
-def _result_dtype(monoid: str, given: np.dtype, asked: np.dtype | None) -> np.dtype:
-    return np.dtype(MONOIDS[monoid].combine.reduce(np.ones(1, given), dtype=asked).dtype)
-
-
-def _prepared(monoid: str, x: Value, dtype: _DType) -> tuple[str, Value, np.dtype]:
-    final = _result_dtype(monoid, x.dtype, None if dtype is None else np.dtype(dtype))
-    if final.kind == "b":  # `+` on booleans is `or`, and `*` is `and`
-        monoid = {"sum": "any", "prod": "all"}.get(monoid, monoid)
-    return monoid, x if np.can_cast(x.dtype, final) else operations.cast(x, final), final
-
-
-def _reduce(monoid: str, x: Value, axis: Axis, keepdims: bool, dtype: _DType = None) -> Array:
-    axes = _axes(x, axis)
-    if monoid in ("max", "min") and not _count(x, axes):
-        raise ValueError(
-            f"zero-size array to reduction operation {monoid}imum which has no identity"
-        )
-    monoid, x, final = _prepared(monoid, x, dtype)
-    work = _wide(final) if monoid in ("sum", "prod") else final
-    (result,) = operations.apply(signatures.reduction, [x], monoid, axes, bool(keepdims), work)
-    return Array(operations.cast(result, final))
+def _number_of(x: Value, axis: Axis, keepdims: bool, where: Any) -> Any:
+    if where is True:
+        return math.prod(x.shape[d] for d in axes_of(x, axis))
+    return sum(broadcast_to(where, x.shape), axis, keepdims=keepdims)
 
 
 def _position_of(monoid: str, value: Value, axis: int | None, keepdims: bool) -> Array:
     """The lowest index at which the extreme is found. A NaN counts as the extreme, as in NumPy."""
     value = operations.resolve(value)
-    x, axes = Array(value), _axes(value, None if axis is None else (axis,))
-    found = x == _reduce(monoid, value, axes, keepdims=True)
+    x, axes = Array(value), axes_of(value, None if axis is None else (axis,))
+    found = x == reduce(monoid, value, axes, keepdims=True)
     if x.dtype.kind in "fc":
         found = found | elementwise.isnan(x)
     strides = tuple(
@@ -196,14 +213,14 @@ def _position_of(monoid: str, value: Value, axis: int | None, keepdims: bool) ->
     return min(elementwise.where(found, index, x.size), axes, keepdims=keepdims)
 
 
-def _scan(monoid: str, x: Value, axis: int | None, dtype: _DType, include_initial: bool) -> Array:
+def scan(monoid: str, x: Value, axis: int | None, dtype: _DType, include_initial: bool) -> Array:
     x = operations.reshape(x, x.shape or (1,))
     if axis is None and len(x.shape) > 1:
         raise ValueError(
             "For arrays which have more than one dimension ``axis`` argument is required."
         )
     axis = normalize_axis_index(axis or 0, len(x.shape))
-    monoid, x, final = _prepared(monoid, x, dtype)
+    monoid, x, final = prepared(monoid, x, dtype)
     if include_initial:
         lines: Any = Array(x)
         edge = (
@@ -217,4 +234,4 @@ def _scan(monoid: str, x: Value, axis: int | None, dtype: _DType, include_initia
     return Array(operations.follow(scan_plan, x, monoid, axis, final))
 
 
-__all__ = exports(globals())
+__all__ = [name for name in exports(globals()) if name != "scan"]

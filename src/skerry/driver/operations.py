@@ -10,6 +10,7 @@ import numpy as np
 from skerry.driver.deferred import side_by_side
 from skerry.driver.program import Program
 from skerry.driver.value import Value
+from skerry.kernels import generators
 from skerry.kernels.functions import Cast, Function
 from skerry.kernels.views import Broadcast
 from skerry.layout import Dim, Layout, Spec
@@ -100,6 +101,12 @@ def broadcast_into(x: Value, layout: Layout) -> Value:
 def generate(program: Program, spec: Spec, function: Callable[..., Any], *arguments: Any) -> Value:
     """A value whose elements are `function(positions, *arguments)`; see `Generate`."""
     return program.emit(_generate(function, spec), (), arguments)[0]
+
+
+def indices(program: Program, layout: Layout, axis: int) -> Value:
+    """0, 1, 2, ... for one dimension of `layout`, and cut as that is."""
+    spec = Spec(Layout(layout.mesh, [layout.dims[axis]]), np.dtype(np.intp))
+    return generate(program, spec, generators.flat_index, (1,))
 
 
 def program_of(operands: Sequence[Value]) -> Program:

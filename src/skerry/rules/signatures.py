@@ -8,6 +8,7 @@ import numpy as np
 from skerry.kernels import views
 from skerry.kernels.base import Wanted
 from skerry.kernels.blockwise import Blockwise
+from skerry.kernels.diagonals import Diagonal
 from skerry.kernels.elementwise import Elementwise
 from skerry.kernels.functions import Function, is_exact
 from skerry.kernels.lookups import Tally
@@ -79,6 +80,15 @@ def product(operands: Operands, left: Labels, right: Labels, output: Labels) -> 
     result = Wanted(tuple(sizes[label] for label in output), dtype)
     monoid = "any" if dtype.kind == "b" else "sum"
     return Operation("product", (a, b), (output,), (result,), Product(a, b, output), monoid)
+
+
+@rule
+def diagonal(operands: Operands) -> Operation:
+    """diagonal and trace, of square matrices and the indices of their rows and columns."""
+    (x, dtype), _, _ = operands
+    batch, monoid = tuple(range(len(x.shape) - 2)), "any" if dtype.kind == "b" else "sum"
+    inputs, result = ((*batch, "i", "j"), ("i",), ("j",)), Wanted(x.shape[:-1], dtype)
+    return Operation("diagonal", inputs, ((*batch, "i"),), (result,), Diagonal(monoid), monoid)
 
 
 @rule

@@ -1,0 +1,130 @@
+"""Differences, derivatives and integrals along an axis."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import exports, operation
+from skerry.api.extras.padding import pad
+from skerry.api.extras.shaping import stretch
+from skerry.api.lib.stride_tricks import sliding_window_view
+from skerry.api.manipulation import broadcast_to, concat, roll
+from skerry.api.reducing import Axis
+
+
+@operation
+def diff(x: Array, /, n: int = 1, axis: int = -1, prepend: Any = None, append: Any = None) -> Array:
+    x = as_array(x)
+    if n == 0:
+        return x
+    if n < 0:
+        raise ValueError(f"order must be non-negative but got {n}")
+    if not x.ndim:
+        raise ValueError("diff requires input that is at least one dimensional")
+    axis = normalize_axis_index(axis, x.ndim)
+    if prepend is not None or append is not None:
+        edge = (*x.shape[:axis], 1, *x.shape[axis + 1 :])
+        parts = [as_array(part) for part in (prepend, x, append) if part is not None]
+        x = concat([part if part.ndim else broadcast_to(part, edge) for part in parts], axis=axis)
+    for _ in range(n):
+        later, earlier = stretch(x, axis, 1, None), stretch(x, axis, None, -1)
+        x = later != earlier if x.dtype.kind == "b" else later - earlier
+    return x
+
+
+@operation
+def gradient(f: Array, /, *varargs: Any, axis: Axis = None, edge_order: int = 1) -> Any:
+    f = as_array(f)
+    axes = tuple(range(f.ndim)) if axis is None else normalize_axis_tuple(axis, f.ndim)
+    spacings = list(varargs) or [1.0]
+    if len(spacings) == 1 and not np.ndim(spacings[0]):
+        spacings *= len(axes)
+    if len(spacings) != len(axes):
+        raise TypeError("invalid number of arguments")
+    if edge_order > 2:
+        raise ValueError("'edge_order' greater than 2 not supported")
+    if any(f.shape[d] <= edge_order for d in axes):
+        raise ValueError(
+            "Shape of array too small to calculate a numerical gradient, "
+            "at least (edge_order + 1) elements are required."
+        )
+    found = [_derivative(f, d, h, edge_order) for d, h in zip(axes, spacings, strict=True)]
+    return found[0] if len(found) == 1 else tuple(found)
+
+
+@operation
+def trapezoid(y: Array, /, x: Any = None, dx: Any = 1.0, axis: int = -1) -> Array:
+    y = as_array(y)
+    axis = normalize_axis_index(axis, y.ndim)
+    if x is not None:
+        x = as_array(x)
+        dx = _standing(diff(x), axis, y.ndim) if x.ndim == 1 else diff(x, axis=axis - y.ndim)
+    return ((stretch(y, axis, 1, None) + stretch(y, axis, None, -1)) * dx / 2.0).sum(axis)
+
+
+@operation
+def convolve(a: Array, v: Array, /, mode: str = "full") -> Array:
+    """Direct, so the shorter of the two should be short."""
+    a, v = sorted((as_array(a).reshape(-1), as_array(v).reshape(-1)), key=len, reverse=True)
+    if not len(v):
+        raise ValueError("cannot convolve an empty array")
+    reach = len(v) - 1
+    margins = {"full": (reach, reach), "same": (len(v) // 2, reach // 2), "valid": (0, 0)}
+    if mode not in margins:
+        raise ValueError("mode must be one of 'valid', 'same', or 'full'")
+    return sliding_window_view(pad(a, margins[mode]), len(v)) @ v[::-1]
+
+
+def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
+    """The inside is one formula of rolled copies, which are halos. Then the edges are written."""
+    dtype = f.dtype if f.dtype.kind in "fc" else np.dtype(float)
+
+    def terms(*arrays: Array) -> list[Array]:
+        return [x if x.dtype.kind == "b" else x.astype(dtype, copy=False) for x in arrays]
+
+    steps = _steps(spacing, f.shape[axis])
+    before, here, after = terms(roll(f, 1, axis), f, roll(f, -1, axis))
+    if np.ndim(steps):
+        h1, h2 = pad(steps, (1, 0), "edge"), pad(steps, (0, 1), "edge")
+        weights = -h2 / (h1 * (h1 + h2)), (h2 - h1) / (h1 * h2), h1 / (h2 * (h1 + h2))
+        found = _weighted([_standing(w, axis, f.ndim) for w in weights], (before, here, after))
+    else:
+        found = (after - before) / (2.0 * steps)
+    found = found.astype(dtype, copy=False)
+    for end, inward in ((0, 1), (-1, -1)):
+        at = [(slice(None),) * axis + (end + k * inward, ...) for k in range(edge_order + 1)]
+        near = terms(*(f[key] for key in at))
+        h = [steps[end + k * inward] if np.ndim(steps) else steps for k in range(edge_order)]
+        if edge_order == 1:
+            found[at[0]] = (near[1] - near[0] if inward > 0 else near[0] - near[1]) / h[0]
+        else:
+            span = h[0] + h[1]
+            own = -(h[0] + span) / (h[0] * span), span / (h[0] * h[1]), -h[0] / (h[1] * span)
+            found[at[0]] = _weighted([inward * w for w in own][::inward], near[::inward])
+    return found
+
+
+def _steps(spacing: Any, length: int) -> Any:
+    """A scalar if the points are evenly spaced, and otherwise the distances between them."""
+    if not np.ndim(spacing):
+        return spacing
+    if np.shape(spacing) != (length,):
+        raise ValueError("distances must be scalars, or 1d and as long as their dimension")
+    points = spacing if isinstance(spacing, Array) else np.asarray(spacing)
+    steps = np.diff(points.astype(float) if points.dtype.kind in "iu" else points)
+    known = not isinstance(steps, Array) or not steps.mesh.dry_run
+    return steps[0] if known and (steps == steps[0]).all() else as_array(steps)
+
+
+def _weighted(weights: Sequence[Any], terms: Sequence[Array]) -> Array:
+    return terms[0] * weights[0] + terms[1] * weights[1] + terms[2] * weights[2]
+
+
+def _standing(line: Array, axis: int, ndim: int) -> Array:
+    return line[(slice(None), *(None,) * (ndim - 1 - axis))]
+
+
+__all__ = exports(globals())

@@ -1,0 +1,184 @@
+"""`einsum`, and the products that NumPy has besides the standard's."""
+
+import itertools
+import math
+import string
+from collections import Counter
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import exports, operation
+from skerry.api.elementwise import conj
+from skerry.api.extras.diagonals import diagonal
+from skerry.api.manipulation import moveaxis, permute_dims, stack
+from skerry.api.products import labelled_product, tensordot
+
+Labels = tuple[str, ...]
+_LETTERS = string.ascii_uppercase + string.ascii_lowercase
+
+
+class _Factor(NamedTuple):
+    array: Array
+    labels: Labels
+
+
+@operation
+def einsum(*operands: Any, dtype: DTypeLike | None = None, optimize: Any = False) -> Array:
+    """Contracts two operands at a time, smallest result first, whatever `optimize` says."""
+    subscripts, arrays = _subscripts(operands)
+    inputs, output = _parsed(subscripts, [x.ndim for x in arrays])
+    dtype = np.dtype(np.result_type(*arrays) if dtype is None else dtype)
+    if not all(np.can_cast(x.dtype, dtype) for x in arrays):
+        raise TypeError(f"einsum cannot safely cast its operands to {dtype}")
+    factors = [_without_repeats(x, labels) for x, labels in zip(arrays, inputs, strict=True)]
+    sizes: dict[str, int] = {}
+    for x, labels in factors:
+        for label, size in zip(labels, x.shape, strict=True):
+            (sizes[label],) = np.broadcast_shapes(sizes.get(label, 1), size)
+    factors = [_without_broadcasts(factor, sizes) for factor in factors]
+
+    def needed(*skipped: int) -> set[str]:
+        return set(output).union(*(f.labels for i, f in enumerate(factors) if i not in skipped))
+
+    def cost(pair: tuple[int, int]) -> tuple[int, int]:
+        labels = {*factors[pair[0]].labels, *factors[pair[1]].labels}
+        kept = labels & needed(*pair)
+        return math.prod(sizes[x] for x in kept), math.prod(sizes[x] for x in labels)
+
+    factors = [_summed(factor, needed(i), dtype) for i, factor in enumerate(factors)]
+    while len(factors) > 1:
+        i, j = min(itertools.combinations(range(len(factors)), 2), key=cost)
+        factors[i] = _contracted(factors[i], factors[j], needed(i, j), dtype)
+        del factors[j]
+    ((found, labels),) = factors
+    found = found.astype(dtype, copy=False)
+    if labels == output:
+        return found
+    return permute_dims(found, [labels.index(label) for label in output])
+
+
+@operation
+def dot(a: Any, b: Any, /) -> Array:
+    a, b = as_array(a), as_array(b)
+    return tensordot(a, b, (-1, max(b.ndim - 2, 0))) if a.ndim and b.ndim else a * b
+
+
+@operation
+def inner(a: Any, b: Any, /) -> Array:
+    a, b = as_array(a), as_array(b)
+    return tensordot(a, b, (-1, -1)) if a.ndim and b.ndim else a * b
+
+
+@operation
+def vdot(a: Any, b: Any, /) -> Array:
+    a, b = as_array(a), as_array(b)
+    if a.shape != b.shape:
+        a, b = a.reshape(-1), b.reshape(-1)
+    return tensordot(conj(a) if a.dtype.kind == "c" else a, b, a.ndim)
+
+
+@operation
+def outer(a: Any, b: Any, /) -> Array:
+    return as_array(a).reshape(-1, 1) * as_array(b).reshape(-1)
+
+
+@operation
+def kron(a: Any, b: Any, /) -> Array:
+    a, b = as_array(a), as_array(b)
+    ndim = max(a.ndim, b.ndim)
+    a, b = (x[(*(None,) * (ndim - x.ndim), ...)] for x in (a, b))
+    found = a[(slice(None), None) * ndim] * b[(None, slice(None)) * ndim]
+    return found.reshape([m * n for m, n in zip(a.shape, b.shape, strict=True)])
+
+
+@operation
+def cross(a: Any, b: Any, /, *, axis: int = -1) -> Array:
+    u, v = (moveaxis(as_array(x), axis, 0) for x in (a, b))
+    if len(u) != 3 or len(v) != 3:
+        raise ValueError(f"cross needs vectors of length 3; got {len(u)} and {len(v)}")
+    return stack([u[i] * v[j] - u[j] * v[i] for i, j in ((1, 2), (2, 0), (0, 1))], axis=axis)
+
+
+def _subscripts(operands: Sequence[Any]) -> tuple[str, list[Array]]:
+    if operands and isinstance(operands[0], str):
+        return operands[0].replace(" ", ""), [as_array(x) for x in operands[1:]]
+
+    def spelled(labels: Sequence[Any]) -> str:
+        return "".join("..." if x is Ellipsis else _LETTERS[x] for x in labels)
+
+    output = f"->{spelled(operands[-1])}" if len(operands) % 2 else ""
+    return ",".join(map(spelled, operands[1::2])) + output, list(map(as_array, operands[:-1:2]))
+
+
+def _parsed(subscripts: str, ndims: list[int]) -> tuple[list[Labels], Labels]:
+    """Dimensions under an ellipsis are labelled by their distance from its right end."""
+
+    def labelled(term: str, spare: int) -> Labels:
+        head, dots, tail = term.partition("...")
+        if spare < 0 or (spare and not dots) or set(head + tail) - set(_LETTERS):
+            raise ValueError(f"the subscripts {term!r} do not fit operands of {ndims} dimensions")
+        return (*head, *map(str, range(spare, 0, -1)), *tail)
+
+    given, arrow, asked = subscripts.partition("->")
+    terms = given.split(",")
+    if len(terms) != len(ndims):
+        raise ValueError(f"{subscripts!r} names {len(terms)} operands, and {len(ndims)} were given")
+    spares = [ndim - len(term.replace("...", "")) for term, ndim in zip(terms, ndims)]
+    inputs = list(itertools.starmap(labelled, zip(terms, spares, strict=True)))
+    counts = Counter(itertools.chain(*inputs))
+    if not arrow:
+        asked = "..." + "".join(x for x in _LETTERS if counts[x] == 1)
+    output = labelled(asked, max(spares))
+    if len(set(output)) < len(output) or not set(output) <= set(counts):
+        raise ValueError(f"each output subscript of {subscripts!r} must be in an input, and once")
+    return inputs, output
+
+
+def _without_repeats(x: Array, labels: Labels) -> _Factor:
+    for i, j in itertools.combinations(range(len(labels)), 2):
+        if labels[i] == labels[j]:
+            if x.shape[i] != x.shape[j]:
+                raise ValueError(f"the lengths for subscript {labels[i]!r} differ: {x.shape}")
+            rest = (*labels[:i], *labels[i + 1 : j], *labels[j + 1 :], labels[i])
+            return _without_repeats(diagonal(x, 0, i, j), rest)
+    return _Factor(x, labels)
+
+
+def _without_broadcasts(factor: _Factor, sizes: dict[str, int]) -> _Factor:
+    x, labels = factor
+    gone = [d for d, label in enumerate(labels) if x.shape[d] != sizes[label]]
+    kept = tuple(label for d, label in enumerate(labels) if d not in gone)
+    return _Factor(x.squeeze(gone), kept) if gone else factor
+
+
+def _summed(factor: _Factor, needed: set[str], dtype: np.dtype) -> _Factor:
+    x, labels = factor
+    axes = [d for d, label in enumerate(labels) if label not in needed]
+    return _Factor(x.sum(axes, dtype), tuple(x for x in labels if x in needed)) if axes else factor
+
+
+def _contracted(a: _Factor, b: _Factor, needed: set[str], dtype: np.dtype) -> _Factor:
+    a, b = sorted((a, b), key=lambda factor: -factor.array.size)
+    labels = tuple(dict.fromkeys(a.labels + b.labels))
+    shared = set(a.labels) & set(b.labels)
+    x = a.array.astype(dtype, copy=False)
+    if shared - needed and (labels != a.labels or not shared & needed):
+        output = tuple(label for label in labels if label in needed)
+        return _Factor(
+            labelled_product(x._get(), b.array._get(), a.labels, b.labels, output), output
+        )
+    # These would be matrices of one row and column, for which multiplying and summing is faster.
+    y = b.array
+    if b.labels != labels[len(labels) - y.ndim :]:
+        y = permute_dims(y, [b.labels.index(label) for label in labels if label in b.labels])
+        y = y[(*(slice(None) if label in b.labels else None for label in labels), ...)]
+    if len(labels) > x.ndim:
+        x = a.array[(..., *(None,) * (len(labels) - x.ndim))].astype(dtype, copy=False)
+    return _summed(_Factor(x * y, labels), needed, dtype)
+
+
+__all__ = exports(globals())

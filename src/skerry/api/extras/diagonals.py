@@ -1,0 +1,62 @@
+"""Diagonals of matrices."""
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+from numpy.typing import DTypeLike
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import exports, operation, running
+from skerry.api.creation import eye
+from skerry.api.elementwise import where
+from skerry.api.extras.padding import pad
+from skerry.api.handle import View
+from skerry.api.manipulation import moveaxis
+from skerry.driver import operations
+from skerry.driver.value import Value
+from skerry.rules import signatures
+
+
+@operation
+def diagonal(x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1) -> Array:
+    """A read-only view, as in NumPy."""
+    x = as_array(x)
+    if x.ndim < 2:
+        raise ValueError("diag requires an array of at least two dimensions")
+    axes = normalize_axis_tuple((axis1, axis2), x.ndim)
+
+    def take(whole: Value) -> Value:
+        corner = moveaxis(Array(whole), axes, (-2, -1))[..., max(-offset, 0) :, max(offset, 0) :]
+        side = min(corner.shape[-2:])
+        square = corner[..., :side, :side]._get()
+        running().store(square)
+        indices = [operations.indices(running(), square.layout, d) for d in (-2, -1)]
+        return operations.apply(signatures.diagonal, [square, *indices])[0]
+
+    return x._view(
+        View(("diagonal", offset, axes), take, None, lambda a: a.diagonal(offset, *axes))
+    )
+
+
+@operation
+def trace(
+    x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1, dtype: DTypeLike | None = None
+) -> Array:
+    return diagonal(x, offset, axis1, axis2).sum(-1, dtype)
+
+
+@operation
+def diag(v: Array, /, k: int = 0) -> Array:
+    v = as_array(v)
+    if v.ndim not in (1, 2):
+        raise ValueError("Input must be 1- or 2-d.")
+    if v.ndim == 2:
+        return diagonal(v, k)
+    columns = pad(v, (max(k, 0), max(-k, 0)))
+    return where(eye(len(columns), k=k, dtype=bool), columns, np.zeros((), v.dtype))
+
+
+def identity(n: int, dtype: DTypeLike | None = None) -> Array:
+    return eye(n, dtype=dtype)
+
+
+__all__ = exports(globals())

@@ -1,0 +1,160 @@
+"""Reductions and cumulatives that skip NaN."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from skerry.api import statistics
+from skerry.api.array import Array
+from skerry.api.calls import exports, operation, value_of
+from skerry.api.elementwise import isnan, sqrt, unless, where
+from skerry.api.manipulation import expand_dims
+from skerry.api.reducing import Axis, Term, axes_of, reduce, squared_deviations, widened
+from skerry.driver import operations
+
+_DType = DTypeLike | None
+
+
+@operation
+def nansum(
+    x: Array, /, axis: Axis = None, dtype: _DType = None, *, keepdims: bool = False
+) -> Array:
+    return reduce("sum", _total(x)._get(), axis, keepdims, dtype, _filled(0))
+
+
+@operation
+def nanprod(
+    x: Array, /, axis: Axis = None, dtype: _DType = None, *, keepdims: bool = False
+) -> Array:
+    return reduce("prod", _total(x)._get(), axis, keepdims, dtype, _filled(1))
+
+
+@operation
+def nanmax(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
+    return _extreme("max", -np.inf, _total(x), axis, keepdims)
+
+
+@operation
+def nanmin(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
+    return _extreme("min", np.inf, _total(x), axis, keepdims)
+
+
+@operation
+def nanmean(
+    x: Array, /, axis: Axis = None, dtype: _DType = None, *, keepdims: bool = False
+) -> Array:
+    x = _total(x)
+    if x.dtype.kind not in "fc":
+        return statistics.mean(x, axis, dtype, keepdims=keepdims)
+    final = _inexact(x, dtype)
+    total = nansum(x, axis, widened(final), keepdims=keepdims)
+    return (total / _count(x, axis, keepdims)).astype(final, copy=False)
+
+
+@operation
+def nanvar(
+    x: Array,
+    /,
+    axis: Axis = None,
+    dtype: _DType = None,
+    *,
+    ddof: float = 0,
+    keepdims: bool = False,
+    correction: float = 0,
+) -> Array:
+    x = _total(x)
+    if x.dtype.kind not in "fc":
+        return statistics.var(x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction)
+    if correction and ddof:
+        raise ValueError("ddof and correction can't be provided simultaneously.")
+    final, count = _inexact(x, dtype), _total(_count(x, axis, keepdims))
+    work = widened(np.result_type(final, x.dtype))
+
+    def gaps() -> Array:
+        mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
+        return where(
+            isnan(x), 0, x - (mean if keepdims else expand_dims(mean, axes_of(x._get(), axis)))
+        )
+
+    total = squared_deviations(x._get(), axis, work, gaps, keepdims, skip_nan=True)
+    freedom = count - (correction or ddof)
+    found = where(freedom > 0, total / freedom, np.nan)
+    return found.astype(np.finfo(final).dtype if dtype is None else final, copy=False)
+
+
+@operation
+def nanstd(
+    x: Array,
+    /,
+    axis: Axis = None,
+    dtype: _DType = None,
+    *,
+    ddof: float = 0,
+    keepdims: bool = False,
+    correction: float = 0,
+) -> Array:
+    found: Array = sqrt(nanvar(x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction))
+    return found
+
+
+@operation
+def nanargmax(x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
+    """As in NumPy, a slice of nothing but NaN is an error. It is raised when the result is read."""
+    return _position(statistics.argmax, -np.inf, _total(x), axis, keepdims)
+
+
+@operation
+def nanargmin(x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
+    """As in NumPy, a slice of nothing but NaN is an error. It is raised when the result is read."""
+    return _position(statistics.argmin, np.inf, _total(x), axis, keepdims)
+
+
+@operation
+def nancumsum(x: Array, /, axis: int | None = None, dtype: _DType = None) -> Array:
+    x = _total(x)
+    return statistics.cumsum(_filled(0)(x.reshape(-1) if axis is None else x), axis, dtype)
+
+
+@operation
+def nancumprod(x: Array, /, axis: int | None = None, dtype: _DType = None) -> Array:
+    x = _total(x)
+    return statistics.cumprod(_filled(1)(x.reshape(-1) if axis is None else x), axis, dtype)
+
+
+def _total(x: Any) -> Array:
+    """`x` is read more than once here, and a partial should be reduced only once."""
+    return Array(operations.resolve(value_of(x)))
+
+
+def _filled(fill: float) -> Term:
+    return lambda x: where(isnan(x), fill, x) if x.dtype.kind in "fc" else x
+
+
+def _count(x: Array, axis: Axis, keepdims: bool) -> Array:
+    return reduce("sum", x._get(), axis, keepdims, None, lambda terms: terms == terms)
+
+
+def _inexact(x: Array, dtype: _DType) -> np.dtype:
+    if dtype is not None and np.dtype(dtype).kind not in "fc":
+        raise TypeError("If a is inexact, then dtype must be inexact")
+    return x.dtype if dtype is None else np.dtype(dtype)
+
+
+def _extreme(monoid: str, fill: Any, x: Array, axis: Axis, keepdims: bool) -> Array:
+    fill = complex(fill, fill) if x.dtype.kind == "c" else fill
+    found = reduce(monoid, x._get(), axis, keepdims, None, _filled(fill))
+    if x.dtype.kind not in "fc":
+        return found
+    return where(reduce("all", x._get(), axis, keepdims, None, isnan), np.nan, found)
+
+
+def _position(find: Any, fill: float, x: Array, axis: int | None, keepdims: bool) -> Array:
+    found: Array = find(_filled(fill)(x), axis, keepdims=keepdims)
+    if x.dtype.kind not in "fc":
+        return found
+    nothing = reduce("all", x._get(), axis, keepdims, None, isnan)
+    return unless(found, nothing, ValueError, "All-NaN slice encountered")
+
+
+__all__ = exports(globals())

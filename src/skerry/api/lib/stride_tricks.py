@@ -1,0 +1,43 @@
+"""Sliding windows."""
+
+import operator
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import exports, operation
+from skerry.api.handle import View
+from skerry.api.manipulation import Axes
+from skerry.driver.windows import sliding
+from skerry.kernels.windows import reach_of
+
+
+@operation
+def sliding_window_view(x: Array, /, window_shape: Axes, axis: Axes | None = None) -> Array:
+    """A read-only view of every window. Only halos move, and no window is ever copied out."""
+    x = as_array(x)
+    lengths = tuple(
+        map(operator.index, window_shape if np.iterable(window_shape) else [window_shape])
+    )
+    axes = normalize_axis_tuple(
+        range(x.ndim) if axis is None else axis, x.ndim, allow_duplicate=True
+    )
+    if len(lengths) != len(axes):
+        raise ValueError(f"got {len(lengths)} window lengths for {len(axes)} axes")
+    if min(lengths, default=1) < 1:
+        raise ValueError(f"window lengths must be positive; got {lengths}")
+    windows = tuple(zip(axes, lengths, strict=True))
+    if any(x.shape[d] <= reach_of(windows, x.ndim)[d] for d in axes):
+        raise ValueError("window shape cannot be larger than input array shape")
+    return x._view(
+        View(
+            ("windows", windows),
+            lambda whole: sliding(whole, windows) if windows else whole,
+            None,
+            lambda a: np.lib.stride_tricks.sliding_window_view(a, lengths, axes),
+        )
+    )
+
+
+__all__ = exports(globals())

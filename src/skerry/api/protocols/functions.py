@@ -1,0 +1,90 @@
+"""`__array_function__`: a NumPy function is ours of the same name, given NumPy's arguments."""
+
+import contextlib
+import functools
+import inspect
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from skerry import api
+from skerry.api.calls import operation
+from skerry.api.indexing import write_result
+
+Function = Callable[..., Any]
+
+_SECTIONS = {
+    "numpy": (np, api),
+    "numpy.linalg": (np.linalg, api.linalg),
+    "numpy.lib.stride_tricks": (np.lib.stride_tricks, api.lib.stride_tricks),
+}
+_OTHER_NAMES = {"amax": "max", "amin": "min"}
+_OTHER_KEYWORDS = {"a_min": "min", "a_max": "max", "newshape": "shape"}
+# Settings that cannot change what a caller sees, where our function does not take them.
+_HARMLESS: dict[str, tuple[Any, ...]] = {
+    "order": ("C",),
+    "subok": (False, True),
+    "kind": ("quicksort", "mergesort", "heapsort", "stable"),
+    "overwrite_input": (False, True),
+    "copy": (True,),
+    "device": ("cpu",),
+}
+
+
+def array_function(func: Function, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    return counterpart(func)(*args, **kwargs)
+
+
+@functools.cache
+def counterpart(func: Function) -> Function:
+    """Our function for one of NumPy's, taking its arguments."""
+    name = func.__name__
+    theirs, ours = _SECTIONS.get(func.__module__, (None, None))
+    own = _OTHER_NAMES.get(name, name)
+    if ours is None or getattr(theirs, name, None) is not func or own not in ours.__all__:
+        raise TypeError(
+            f"{func.__module__}.{name} is not available for arrays on a mesh. Run it on the "
+            f"workers with sk.apply_gufunc or sk.map_overlap, or read the array with to_numpy()"
+        )
+    function: Function = getattr(ours, own)
+    if func is np.where:  # it takes its choices by position alone
+        return function
+    with contextlib.suppress(ValueError):  # older NumPy has no signatures for its C functions
+        return _adapted(f"{func.__module__}.{name}", inspect.signature(func), function)
+    return function
+
+
+def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Function:
+    """Our positional-only parameters are NumPy's first ones, and the rest go by name."""
+    ours = inspect.signature(function).parameters
+    kinds = [parameter.kind for parameter in ours.values()]
+    leading = list(theirs.parameters)[: kinds.count(inspect.Parameter.POSITIONAL_ONLY)]
+
+    @operation
+    def adapted(*args: Any, **kwargs: Any) -> Any:
+        given = theirs.bind(*args, **kwargs).arguments
+        positional = [given.pop(key) for key in leading if key in given]
+        keywords = {}
+        for key, value in given.items():
+            parameter = theirs.parameters[key]
+            if parameter.kind is parameter.VAR_POSITIONAL:
+                positional += value
+            elif parameter.kind is parameter.VAR_KEYWORD:
+                keywords.update(value)
+            elif not _is_among(value, (parameter.default,)):
+                keywords[key if key in ours else _OTHER_KEYWORDS.get(key, key)] = value
+        out = None if "out" in ours else keywords.pop("out", None)
+        for key in [] if inspect.Parameter.VAR_KEYWORD in kinds else keywords.keys() - ours.keys():
+            if not _is_among(value := keywords.pop(key), _HARMLESS.get(key, ())):
+                raise TypeError(f"{name} does not take {key}={value!r} for arrays on a mesh")
+        result = function(*positional, **keywords)
+        if out is not None and np.shape(out) != result.shape:
+            raise ValueError(f"out has shape {np.shape(out)}, and the result {result.shape}")
+        return result if out is None else write_result(out, result)
+
+    return adapted
+
+
+def _is_among(value: Any, settings: tuple[Any, ...]) -> bool:
+    return any(value is x or (type(value) is type(x) is str and value == x) for x in settings)

@@ -1,0 +1,130 @@
+"""`__array_ufunc__`: any ufunc, NumPy's or a third party's, and its methods."""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+
+from skerry.api import advanced, elementwise, products, statistics
+from skerry.api.array import Array, as_array
+from skerry.api.calls import operands_of, operation
+from skerry.api.extras.applying import apply_gufunc
+from skerry.api.extras.nans import nanmax, nanmin
+from skerry.api.indexing import write_result
+from skerry.api.manipulation import expand_dims
+from skerry.api.reducing import reduce
+from skerry.driver import operations
+from skerry.kernels.captured import Captured
+from skerry.kernels.functions import Output
+from skerry.layout import MONOIDS
+
+_MONOIDS = {monoid.combine: name for name, monoid in MONOIDS.items()}
+_PRODUCTS: dict[str, Callable[..., Array]] = {
+    "matmul": products.matmul,
+    "vecdot": products.vecdot,
+    "matvec": lambda a, v: (as_array(a) @ as_array(v)[..., None])[..., 0],
+    "vecmat": lambda v, a: (as_array(v).conj()[..., None, :] @ as_array(a))[..., 0, :],
+}
+
+
+@operation
+def array_ufunc(
+    ufunc: np.ufunc, method: str, inputs: tuple[Any, ...], options: dict[str, Any]
+) -> Any:
+    if method == "at":
+        return advanced.ufunc_at(ufunc, *inputs)
+    if method not in _METHODS:
+        raise TypeError(f"{ufunc.__name__}.{method} is not available for arrays on a mesh")
+    if method == "__call__" and not options and not ufunc.signature and ufunc.nout == 1:
+        return Array(operations.elementwise(_portable(ufunc), operands_of(inputs)))
+    options = {key: x for key, x in options.items() if key not in ("order", "subok")}
+    targets = options.pop("out", (None,) * ufunc.nout)
+    mask = True if method == "reduce" else options.pop("where", True)
+    found = _METHODS[method](ufunc, *inputs, **options)
+    results = []
+    for result, out in zip(found if ufunc.nout > 1 else [found], targets, strict=True):
+        if isinstance(out, Array):
+            casting = options.get("casting", "same_kind" if method == "__call__" else "unsafe")
+            if not np.can_cast(result.dtype, out.dtype, casting):
+                raise TypeError(
+                    f"cannot cast the result of {ufunc.__name__} from {result.dtype} to "
+                    f"{out.dtype} with casting rule {casting!r}"
+                )
+            result = result.astype(out.dtype, copy=False)
+        if mask is not True:
+            others = np.zeros((), result.dtype) if out is None else out
+            result = elementwise.where(mask, result, others)
+        results.append(result if out is None else write_result(out, result))
+    return results[0] if ufunc.nout == 1 else tuple(results)
+
+
+def _portable(ufunc: np.ufunc) -> Any:
+    """NumPy's own ufuncs travel as they are, so that rules and kernels know them."""
+    return ufunc if getattr(np, ufunc.__name__, None) is ufunc else _captured(ufunc)
+
+
+_captured = functools.lru_cache(maxsize=256)(Captured.of)
+
+
+def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
+    if ufunc.signature:
+        if ufunc.__name__ in _PRODUCTS and _portable(ufunc) is ufunc:
+            return _PRODUCTS[ufunc.__name__](*inputs, **options)
+        return apply_gufunc(ufunc, ufunc.signature, *inputs, **options)
+    function = _portable(ufunc)
+    if options:
+        function = Captured.of(functools.partial(ufunc, **options), ufunc.__name__)
+    values = operands_of(inputs)
+    if ufunc.nout == 1:
+        return Array(operations.elementwise(function, values))
+    values = [x if np.isscalar(x) else operations.resolve(x) for x in values]
+    return [Array(operations.elementwise(Output(function, k), values)) for k in range(ufunc.nout)]
+
+
+def _outer(ufunc: np.ufunc, a: Any, b: Any, **options: Any) -> Any:
+    b = as_array(b)
+    return _call(ufunc, as_array(a)[(..., *(None,) * b.ndim)], b, **options)
+
+
+def _reduce(
+    ufunc: np.ufunc, x: Any, axis: Any = 0, dtype: Any = None, keepdims: bool = False, **more: Any
+) -> Array:
+    x = as_array(x)
+    axis = None if not x.ndim else axis
+    if ufunc in _MONOIDS:
+        return reduce(_MONOIDS[ufunc], x._get(), axis, keepdims, dtype, **more)
+    if more:
+        raise TypeError(f"{ufunc.__name__}.reduce does not take {', '.join(more)} on a mesh")
+    if ufunc in (np.fmax, np.fmin) and dtype is None:
+        return (nanmax if ufunc is np.fmax else nanmin)(x, axis, keepdims=keepdims)
+    axes = sorted(range(x.ndim) if axis is None else normalize_axis_tuple(axis, x.ndim))
+    ufunc.reduce(np.ones((1,) * x.ndim, x.dtype), tuple(axes))  # raises if the order would matter
+    for d in reversed(axes):
+        x = _lines(ufunc.reduce, "(n)->()", x, d, dtype)
+    return expand_dims(x, axes) if keepdims else x
+
+
+def _accumulate(ufunc: np.ufunc, x: Any, axis: int = 0, dtype: Any = None) -> Array:
+    x = as_array(x)
+    axis = normalize_axis_index(axis, x.ndim)
+    if ufunc in _MONOIDS:
+        return statistics.scan(_MONOIDS[ufunc], x._get(), axis, dtype, include_initial=False)
+    return _lines(ufunc.accumulate, "(n)->(n)", x, axis, dtype)
+
+
+def _lines(method: Callable[..., Any], signature: str, x: Array, axis: int, dtype: Any) -> Array:
+    """With no monoid to split the work by, each line is brought whole to one worker."""
+    function = functools.partial(method, axis=-1, dtype=dtype)
+    result = function(np.ones(1, x.dtype)).dtype
+    found: Array = apply_gufunc(function, signature, x, axis=axis, output_dtypes=result)
+    return found
+
+
+_METHODS: dict[str, Callable[..., Any]] = {
+    "__call__": _call,
+    "outer": _outer,
+    "reduce": _reduce,
+    "accumulate": _accumulate,
+}

@@ -1,0 +1,123 @@
+"""The one way in to a reduction, for the standard's functions and NumPy's alike."""
+
+import math
+from collections.abc import Callable, Sequence
+from functools import lru_cache
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+from numpy.typing import DTypeLike
+
+from skerry.api import elementwise
+from skerry.api.array import Array
+from skerry.api.manipulation import expand_dims
+from skerry.driver import operations, windows
+from skerry.driver.value import Value
+from skerry.kernels.windows import Rolling, RollingSquares
+from skerry.layout import MONOIDS
+from skerry.rules import signatures
+
+Axis = int | Sequence[int] | None
+Term = Callable[[Array], Array]
+_DType = DTypeLike | None
+
+
+def reduce(
+    monoid: str,
+    x: Value,
+    axis: Axis,
+    keepdims: bool,
+    dtype: _DType = None,
+    term: Term | None = None,
+    *,
+    initial: Any = None,
+    where: Any = True,
+) -> Array:
+    """Combine the elements of `x`, or `term(x)` for an elementwise `term`."""
+    axes = axes_of(x, axis)
+    needs_one = monoid in ("max", "min") and initial is None
+    if needs_one and (where is not True or not _count(x, axes)):
+        raise ValueError(
+            f"zero-size array to reduction operation {monoid}imum which has no identity"
+            if where is True
+            else f"{monoid} has no identity, so to use `where` give it `initial`"
+        )
+    rolled = windows.reduced_over(x, axes) if where is True else None
+    terms = rolled.source if rolled else x
+    monoid, terms, final = prepared(monoid, term(Array(terms))._get() if term else terms, dtype)
+    work = widened(final) if monoid in ("sum", "prod") else final
+    if where is not True:
+        terms = _masked(monoid, terms, where)
+    if rolled:
+        terms = rolled.reduce(Rolling(monoid, rolled.windows), terms, work)
+        result = _finished(monoid, terms, axes, keepdims)
+    else:
+        (result,) = operations.apply(
+            signatures.reduction, [terms], monoid, axes, bool(keepdims), work
+        )
+    if initial is not None:
+        result = operations.elementwise(MONOIDS[monoid].combine, [result, final.type(initial)])
+    return Array(operations.cast(result, final))
+
+
+def squared_deviations(
+    x: Value | None,
+    axis: Axis,
+    dtype: np.dtype,
+    gaps: Callable[[], Array],
+    keepdims: bool,
+    skip_nan: bool = False,
+) -> Array:
+    """The sum of the squares of `gaps()`, which are the distances of `x` from its mean."""
+    rolled = windows.reduced_over(x, axes := axes_of(x, axis)) if x else None
+    if rolled and dtype.kind == "f" and len(axes) == len(rolled.windows):
+        total = rolled.reduce(RollingSquares(rolled.windows, skip_nan), rolled.source, dtype)
+        return Array(_finished("sum", total, axes, keepdims))
+    gap = gaps()
+    squares = gap.real**2 + gap.imag**2 if gap.dtype.kind == "c" else gap**2
+    return reduce("sum", squares._get(), axis, keepdims)
+
+
+def _finished(monoid: str, x: Value, axes: tuple[int, ...], keepdims: bool) -> Value:
+    """`x` has had its windows reduced, which were the last of `axes`."""
+    ndim = len(x.shape)
+    if rest := tuple(d for d in axes if d < ndim):
+        x = reduce(monoid, x, rest, keepdims, x.dtype)._get()
+    return expand_dims(Array(x), axes[len(rest) :])._get() if keepdims else x
+
+
+def _masked(monoid: str, x: Value, mask: Any) -> Value:
+    if (mask.dtype if isinstance(mask, Array) else np.asarray(mask).dtype).kind != "b":
+        raise TypeError("`where` must be an array of booleans")
+    if np.broadcast_shapes(np.shape(mask), x.shape) != x.shape:
+        raise ValueError(f"`where` of shape {np.shape(mask)} does not broadcast to {x.shape}")
+    combine, identity, _ = MONOIDS[monoid]
+    fill = identity(x.dtype) if combine.identity is None else combine.identity
+    return elementwise.where(mask, Array(x), np.array(fill, x.dtype))._get()
+
+
+def axes_of(x: Value, axis: Axis) -> tuple[int, ...]:
+    ndim = len(x.shape)
+    return tuple(range(ndim) if axis is None else sorted(normalize_axis_tuple(axis, ndim)))
+
+
+def _count(x: Value, axis: Axis) -> int:
+    return math.prod(x.shape[d] for d in axes_of(x, axis))
+
+
+def widened(dtype: np.dtype) -> np.dtype:
+    """Half-precision terms would lose too much between workers."""
+    return np.dtype(np.float32) if dtype == np.float16 else dtype
+
+
+@lru_cache(maxsize=256)
+def _result_dtype(monoid: str, given: np.dtype, asked: np.dtype | None) -> np.dtype:
+    return np.dtype(MONOIDS[monoid].combine.reduce(np.ones(1, given), dtype=asked).dtype)
+
+
+def prepared(monoid: str, x: Value, dtype: _DType) -> tuple[str, Value, np.dtype]:
+    final = _result_dtype(monoid, x.dtype, None if dtype is None else np.dtype(dtype))
+    if final.kind == "b":  # `+` on booleans is `or`, and `*` is `and`
+        monoid = {"sum": "any", "prod": "all"}.get(monoid, monoid)
+    return monoid, x if np.can_cast(x.dtype, final) else operations.cast(x, final), final

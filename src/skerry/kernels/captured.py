@@ -1,0 +1,84 @@
+"""Users' own functions, as they were when the operation was called."""
+
+import pickle
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import lru_cache
+from typing import Any, Self
+
+import cloudpickle
+import numpy as np
+
+
+@dataclass(frozen=True)
+class Captured:
+    """A pickled function. A worker loads it inside a kernel, so that one it cannot import is a
+    fault on the result, like one that raises, and the mesh carries on."""
+
+    name: str
+    blob: bytes = field(repr=False)
+
+    @property
+    def __name__(self) -> str:
+        return self.name
+
+    @classmethod
+    def of(cls, function: Callable[..., Any], name: str | None = None) -> Self:
+        name = name or getattr(function, "__name__", type(function).__name__)
+        try:
+            return cls(name, cloudpickle.dumps(function))
+        except Exception as error:
+            raise TypeError(
+                f"{name} cannot be sent to the workers, because it cannot be pickled: {error}"
+            ) from None
+
+    def __call__(self, *operands: Any) -> Any:
+        return _loaded(self.blob)(*operands)
+
+
+@lru_cache(maxsize=16)
+def _loaded(blob: bytes) -> Callable[..., Any]:
+    function: Callable[..., Any] = pickle.loads(blob)
+    return function
+
+
+@dataclass(frozen=True)
+class Guarded:
+    """Gives a user's function copies, which it may write to, and checks its results' dtypes."""
+
+    function: Captured
+    dtypes: tuple[np.dtype, ...]
+
+    def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
+        found = self.function(*(block.copy() for block in blocks))
+        results = as_results(found, len(self.dtypes))
+        for result, dtype in zip(results, self.dtypes, strict=True):
+            if not np.can_cast(result.dtype, dtype, "same_kind"):
+                raise TypeError(
+                    f"{self.function.__name__} returned {result.dtype} where {dtype} was expected; "
+                    f"state the dtype that it returns"
+                )
+        return results
+
+
+def as_results(found: Any, count: int) -> tuple[np.ndarray, ...]:
+    results = (found,) if count == 1 else tuple(found)
+    if len(results) != count:
+        raise ValueError(f"the function returned {len(results)} results, not {count}")
+    if any(type(x) is not np.ndarray and np.ma.is_masked(x) for x in results):
+        raise TypeError("a mask would be lost on the mesh; return result.filled(np.nan) instead")
+    return tuple(map(np.asarray, results))
+
+
+@dataclass(frozen=True)
+class Unless:
+    """Passes its first operand through, unless its second is true anywhere."""
+
+    error: type[Exception]
+    message: str
+    __name__ = "unless"
+
+    def __call__(self, x: np.ndarray, wrong: np.ndarray) -> np.ndarray:
+        if np.any(wrong):
+            raise self.error(self.message)
+        return np.array(x)
