@@ -1,10 +1,12 @@
 """Pickled messages over an authenticated or inherited socket."""
 
 import itertools
+import os
 import pickle
 import select
 import socket
 import struct
+import weakref
 from collections import deque
 from typing import Any
 
@@ -24,6 +26,7 @@ class Channel:
         self.sock = sock
         self.unsent: deque[memoryview] = deque()
         self._unread = bytearray()
+        _open.add(self)
 
     def send(self, framed: bytes) -> None:
         self.unsent.append(memoryview(framed))
@@ -64,3 +67,13 @@ class Channel:
                 messages.append(pickle.loads(view[_LENGTH.size : end]))
             del unread[:end]
         return messages
+
+
+def _close_copies() -> None:
+    """A link closes when its process dies, and a forked child must not keep it open."""
+    for channel in list(_open):
+        channel.sock.close()
+
+
+_open: weakref.WeakSet[Channel] = weakref.WeakSet()
+os.register_at_fork(after_in_child=_close_copies)

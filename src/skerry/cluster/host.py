@@ -4,11 +4,9 @@ It reads `HostSettings` from its standard input, writes
 `HostInfo` to its standard output, and ends with its workers when that input closes.
 """
 
-import contextlib
 import gc
 import os
 import pickle
-import resource
 import secrets
 import select
 import signal
@@ -16,15 +14,16 @@ import socket
 import sys
 import time
 
+from skerry.cluster import numerics
 from skerry.cluster.channel import Channel, frame
-from skerry.cluster.messages import Beat, Failed, HostInfo, HostSettings, Start, Stop
+from skerry.cluster.local import allow_many_files
+from skerry.cluster.messages import DRIVER, Beat, Failed, HostInfo, HostSettings, Start, Stop
 from skerry.cluster.rank import run_rank
-from skerry.cluster.relay import Child, Relay
+from skerry.cluster.relay import Child, Relay, describe
 from skerry.cluster.watch import Watched
-from skerry.errors import MeshError
 from skerry.kernels.fused import loops
 from skerry.transport import direct, health
-from skerry.transport.auth import Door
+from skerry.transport.auth import Door, listen
 from skerry.transport.sockets import Endpoint
 from skerry.worker.context import Slot
 
@@ -37,7 +36,8 @@ class Host:
         self._settings, self._launcher = settings, os.getppid()
         self._watched: dict[Child, Watched] = {}
         self._parent: Channel | None = None
-        self._unanswered = 0.0
+        self._is_below_driver = True
+        self._out_of_touch = 0.0  # seconds
         self._failed_for: float | None = None
         can_copy, endpoints = direct.is_allowed(), {}
         self._compiler = loops.start_compiler()
@@ -47,24 +47,26 @@ class Host:
         self._relay = Relay(settings.deadline)
         for child in self._watched:
             self._relay.adopt(child)
-        listener = socket.create_server((settings.interface, 0), backlog=_BACKLOG)
+        listener = listen(settings.interface, settings.ports)
         self._door = Door([listener], settings.secret, settings.machine)
-        self.info = HostInfo(settings.machine, os.getpid(), listener.getsockname(), endpoints)
+        sample = numerics.sample() if settings.instruction_set else {}
+        self.info = HostInfo(
+            settings.machine, os.getpid(), listener.getsockname(), endpoints, settings.name, sample
+        )
 
     def _fork(self, rank: int, can_copy: bool) -> Endpoint:
         settings, host_pid = self._settings, os.getpid()
         unix = f"\0skerry-{secrets.token_hex(12)}"
         listeners = [
-            socket.create_server((settings.interface, 0), backlog=_BACKLOG),
+            listen(settings.interface, settings.ports),
             socket.create_server(unix, family=socket.AF_UNIX, backlog=_BACKLOG),
         ]
         ours, theirs = socket.socketpair()
-        watched = Watched(rank, settings.machine)
+        watched = Watched(rank, settings.label)
         watched.pid = os.fork()
         if not watched.pid:
             try:
-                for sock in (ours, *(child.channel.sock for child in self._watched)):
-                    sock.close()
+                ours.close()
                 os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
                 os.dup2(2, 1)
                 run_rank(rank, settings, host_pid, theirs, listeners, watched.board)
@@ -72,13 +74,11 @@ class Host:
             finally:
                 os._exit(0)
         endpoint = Endpoint(
-            settings.machine, watched.pid, listeners[0].getsockname(), unix, can_copy
+            settings.machine, watched.pid, listeners[0].getsockname(), unix, can_copy, settings.name
         )
         for sock in (theirs, *listeners):
             sock.close()
-        self._watched[Child(watched.name, Channel(ours), frozenset([rank]), is_host=False)] = (
-            watched
-        )
+        self._watched[Child(watched.name, Channel(ours), frozenset([rank]))] = watched
         return endpoint
 
     def serve(self) -> Stop:
@@ -91,7 +91,10 @@ class Host:
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
                 elif fd == 0:
-                    return Stop("the launcher has gone")
+                    reason = "the process that started its workers has ended"
+                    where = f"{describe(self.info)} was lost: {reason}"
+                    self._tell(Failed(where, secondhand=True, suspect=self.info.machine))
+                    return Stop(reason)
                 elif fd == self._door.fileno():
                     self._admit()
                 elif stop := self._from_above():
@@ -100,9 +103,9 @@ class Host:
                 return stop
 
     def _admit(self) -> None:
-        for _, sock in self._door.admit():
+        for identity, sock in self._door.admit():
             if self._parent is None:
-                self._parent = Channel(sock)
+                self._parent, self._is_below_driver = Channel(sock), identity == DRIVER
                 self._relay.poller.register(sock, select.EPOLLIN)
 
     def _from_above(self) -> Stop | None:
@@ -112,17 +115,24 @@ class Host:
             messages = self._parent.receive()
         except OSError:
             return Stop("the driver has gone")
+        if not self._is_below_driver:
+            self._out_of_touch = 0.0
         for message in messages:
             if isinstance(message, Stop):
                 return message
-            if isinstance(message, Start):
-                try:
-                    self._relay.connect(self.info.machine, message.hosts, self._settings.secret)
-                except MeshError as error:
-                    self._tell(Failed(str(error)))
-                    return Stop(str(error))
+            if isinstance(message, Beat):
+                continue
+            if isinstance(message, Start) and (failure := self._connect(message)):
+                self._tell(failure)
+                return Stop(failure.reason)
             self._relay.broadcast(message)
         return None
+
+    def _connect(self, start: Start) -> Failed | None:
+        settings, alive = self._settings, Beat(True, [])
+        return self._relay.connect(
+            settings.machine, start.hosts, settings.secret, lambda: self._beat(alive)
+        )
 
     def _from_below(self, child: Child) -> None:
         try:
@@ -131,24 +141,32 @@ class Host:
         except OSError:
             self._relay.forget(child)
             watched = self._watched.get(child)
-            self._tell(_obituary(watched) if watched else Failed(f"{child.name} was lost"))
+            self._tell(_obituary(watched) if watched else child.lost("was lost"))
 
     def _tick(self, elapsed: float) -> Stop | None:
         deadline = self._settings.deadline
         reports = [self._relay.tick(elapsed)]
         reports += [watched.look(elapsed, deadline) for watched in self._watched.values()]
         beats = [report for report in reports if isinstance(report, Beat)]
-        self._tell(Beat(any(b.progress for b in beats), [w for b in beats for w in b.waits][:4]))
+        self._beat(Beat(any(b.progress for b in beats), [w for b in beats for w in b.waits][:4]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)
         if self._failed_for is not None:
             self._failed_for += elapsed
-        # The driver may be idle or busy for hours, but its kernel answers our beats.
-        cut_off = self._parent is not None and health.is_unanswered(self._parent.sock)
-        self._unanswered = self._unanswered + elapsed if cut_off else 0.0
-        if self._unanswered >= deadline or os.getppid() != self._launcher:
+        # A host beats. The driver may be suspended for hours, but its kernel answers our beats.
+        silent = self._parent is not None and (
+            not self._is_below_driver or health.is_unanswered(self._parent.sock)
+        )
+        self._out_of_touch = self._out_of_touch + elapsed if silent else 0.0
+        # Two ticks late, so that the driver blames what is cut off, and not those who then stop.
+        if self._out_of_touch >= deadline + 2 * health.TICK or os.getppid() != self._launcher:
             return Stop("the driver cannot be reached")
         return Stop("the mesh has failed") if (self._failed_for or 0) > _GRACE else None
+
+    def _beat(self, beat: Beat) -> None:
+        self._tell(beat)
+        for child in self._relay.hosts:
+            self._relay.send(child.channel, frame(Beat(False, [])))
 
     def _tell(self, message: object) -> None:
         if isinstance(message, Failed) and self._failed_for is None:
@@ -194,9 +212,7 @@ def _obituary(watched: Watched) -> Failed:
 def main() -> None:
     settings: HostSettings = pickle.load(sys.stdin.buffer)
     sys.path += [entry for entry in settings.path if entry not in sys.path]
-    with contextlib.suppress(ValueError, OSError):  # a full transposition links every pair
-        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    allow_many_files()  # a full transposition links every pair
     host = Host(settings)
     stop = Stop("the host failed")
     try:

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import pickle
+import resource
 import select
 import signal
 import subprocess
@@ -11,6 +12,7 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+from skerry.cluster import numerics
 from skerry.cluster.messages import HostInfo, HostSettings
 from skerry.errors import MeshError
 from skerry.units import MiB
@@ -22,24 +24,24 @@ _ENVIRONMENT = {
     "MALLOC_MMAP_THRESHOLD_": str(1 * MiB),
     "MALLOC_TRIM_THRESHOLD_": str(4 * MiB),
 }
-_PATIENCE = 25.0  # seconds for a host to start, or to end
+_PATIENCE = 22.0  # seconds for a host to start, or to end
 
 
 class HostProcess:
     def __init__(self, settings: HostSettings) -> None:
-        self._machine = settings.machine
-        package = str(Path(__file__).parents[2])
+        self._name = f"{settings.label} (rank {settings.ranks[0]} to rank {settings.ranks[-1]})"
         # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
         self._process = subprocess.Popen(
-            [sys.executable, "-P", "-c", _BOOT, package],
+            python_command("skerry.cluster.host"),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
-            env=os.environ | _ENVIRONMENT,
+            env=os.environ | _ENVIRONMENT | numerics.environment(settings.instruction_set),
             process_group=0,
         )
         assert self._process.stdin
-        pickle.dump(settings, self._process.stdin)
-        self._process.stdin.flush()
+        with contextlib.suppress(BrokenPipeError):  # `info` reports it
+            pickle.dump(settings, self._process.stdin)
+            self._process.stdin.flush()
 
     def info(self, give_up: float) -> HostInfo:
         assert self._process.stdout
@@ -52,14 +54,18 @@ class HostProcess:
         try:
             info: HostInfo = pickle.loads(data)
         except (EOFError, pickle.UnpicklingError):
-            raise MeshError(f"machine {self._machine} did not start its workers") from None
+            raise MeshError(f"{self._name} did not start its workers") from None
         return info
+
+    def dismiss(self) -> None:
+        assert self._process.stdin
+        with contextlib.suppress(OSError):
+            self._process.stdin.close()
 
     def stop(self, grace: float) -> None:
         process = self._process
-        assert process.stdin and process.stdout
-        with contextlib.suppress(OSError):
-            process.stdin.close()
+        assert process.stdout
+        self.dismiss()
         try:
             process.wait(grace)
         except subprocess.TimeoutExpired:
@@ -69,32 +75,50 @@ class HostProcess:
         process.stdout.close()
 
 
-# The host must run the driver's own copy of the library, wherever that was found.
-_BOOT = "import sys; sys.path.insert(0, sys.argv[1]); from skerry.cluster.host import main; main()"
+def python_command(module: str, *arguments: str) -> list[str]:
+    """Run a module's `main` from this very copy of the library, wherever that was found."""
+    boot = f"import sys; sys.path.insert(0, sys.argv.pop(1)); from {module} import main; main()"
+    return [sys.executable, "-P", "-c", boot, str(Path(__file__).parents[2]), *arguments]
 
 
 class LocalLauncher:
-    def __init__(self, ranks: int, machines: int) -> None:
+    def __init__(self, ranks: int, machines: int, instruction_set: str | None = None) -> None:
         self._shares = [
             tuple(range(k * ranks // machines, (k + 1) * ranks // machines))
             for k in range(machines)
         ]
         self._processes: list[HostProcess] = []
+        self.instruction_set = instruction_set
         self.memory_per_worker = int(0.9 * machine_memory() / ranks)
 
     def start(self, secret: bytes, deadline: float) -> Sequence[HostInfo]:
         for machine, ranks in enumerate(self._shares):
             settings = HostSettings(machine, ranks, "127.0.0.1", secret, deadline, tuple(sys.path))
+            settings = settings._replace(instruction_set=self.instruction_set)
             self._processes.append(HostProcess(settings))
         return [process.info(time.monotonic() + _PATIENCE) for process in self._processes]
 
     def others_are_queueing(self) -> bool:
         return False
 
+    def trouble(self, elapsed: float) -> str | None:
+        return None
+
+    def note_failure(self, suspect: int | None) -> None:
+        """A stand-in machine is only a process, and the next start makes a new one."""
+
     def stop(self) -> None:
         give_up = time.monotonic() + 3.0
+        for process in self._processes:
+            process.dismiss()
         while self._processes:
             self._processes.pop().stop(max(0.0, give_up - time.monotonic()))
+
+
+def allow_many_files() -> None:
+    with contextlib.suppress(ValueError, OSError):
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def machine_memory() -> int:

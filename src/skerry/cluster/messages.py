@@ -16,6 +16,14 @@ class HostSettings(NamedTuple):
     secret: bytes
     deadline: float
     path: tuple[str, ...]  # where workers look for the user's modules
+    name: str = ""  # stays the same from one cluster to the next; a stand-in machine has none
+    data: str | None = None  # the machine's own disk
+    ports: range | None = None  # to listen on; by default, any
+    instruction_set: str | None = None  # if set, the host gives a sample of its arithmetic
+
+    @property
+    def label(self) -> str:
+        return f"machine {self.name or self.machine}"
 
 
 class HostInfo(NamedTuple):
@@ -25,6 +33,8 @@ class HostInfo(NamedTuple):
     pid: int
     address: tuple[str, int]
     workers: dict[int, Endpoint]
+    name: str
+    sample: dict[str, str]  # see `numerics.sample`
 
 
 class Start(NamedTuple):
@@ -46,7 +56,7 @@ class Done(NamedTuple):
 
 
 class Beat(NamedTuple):
-    """Sent by a host every tick."""
+    """Sent by a host every tick: up the tree, and to the hosts below as a sign of life."""
 
     progress: bool  # some rank below it is computing, or has got further
     waits: list[tuple[int, int, int]]  # a few ranks that are waiting: rank, peer, site
@@ -57,6 +67,7 @@ class Failed(NamedTuple):
     site: int = 0
     secondhand: bool = False  # a broken link, say, whose cause someone else may know
     lasting: bool = False  # see `MeshError.lasting`
+    suspect: int | None = None  # a machine that the next generation should do without
 
 
 class Stop(NamedTuple):

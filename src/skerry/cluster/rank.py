@@ -1,5 +1,6 @@
 """The life of one worker process, from its fork to its end."""
 
+import contextlib
 import ctypes
 import os
 import pickle
@@ -7,6 +8,7 @@ import signal
 import socket
 import traceback
 from collections.abc import Sequence
+from pathlib import Path
 
 import numpy as np
 
@@ -15,6 +17,7 @@ from skerry.cluster.messages import Done, Failed, HostSettings, Start, Stop, Wor
 from skerry.errors import MeshError
 from skerry.kernels.memory import spares
 from skerry.transport import direct
+from skerry.transport.base import LinkCut
 from skerry.transport.sockets import SocketTransport
 from skerry.worker.context import Slot, State, Worker
 from skerry.worker.executor import Executor
@@ -36,14 +39,17 @@ def run_rank(
     if os.getppid() != host_pid:
         return
     direct.allow_descendants_of(host_pid)
+    with contextlib.suppress(OSError):  # out of memory, the kernel should not pick a daemon
+        Path("/proc/self/oom_score_adj").write_text("1000")
     signal.signal(signal.SIGTERM, _interrupt)
     np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
-    channel, name = Channel(control), f"rank {rank} on machine {settings.machine}"
+    channel, name = Channel(control), f"rank {rank} on {settings.label}"
     try:
         _serve(rank, settings, channel, listeners, board)
     except MeshError as error:
         failed = Failed(f"{name}: {error}", board[Slot.SITE], not error.lasting, error.lasting)
-        channel.send(frame(failed))
+        suspect = error.machine if isinstance(error, LinkCut) else None
+        channel.send(frame(failed._replace(suspect=suspect)))
     except BaseException:
         channel.send(frame(Failed(f"{name} failed:\n{traceback.format_exc()}", board[Slot.SITE])))
 

@@ -2,15 +2,13 @@
 
 import contextlib
 import select
-import socket
-import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 from skerry.cluster.channel import Channel, frame
 from skerry.cluster.messages import DRIVER, Beat, Done, Failed, HostInfo, Work
-from skerry.errors import MeshError
+from skerry.transport import health
 from skerry.transport.auth import Dial
 
 FAN_OUT = 32
@@ -23,9 +21,12 @@ class Child:
     name: str
     channel: Channel
     ranks: frozenset[int]
-    is_host: bool
+    machine: int | None = None  # set for a host
     silent: float = 0.0  # seconds
     beat: Beat | None = None
+
+    def lost(self, how: str) -> Failed:
+        return Failed(f"{self.name} {how}", suspect=self.machine)
 
 
 def hosts_below(parent: int, hosts: Sequence[HostInfo]) -> Sequence[HostInfo]:
@@ -36,7 +37,7 @@ def hosts_below(parent: int, hosts: Sequence[HostInfo]) -> Sequence[HostInfo]:
 def describe(host: HostInfo) -> str:
     ranks = sorted(host.workers)
     which = f"rank {ranks[0]}" if len(ranks) == 1 else f"rank {ranks[0]} to rank {ranks[-1]}"
-    return f"machine {host.machine} ({host.address[0]}, {which})"
+    return f"machine {host.name or host.machine} ({host.address[0]}, {which})"
 
 
 class Relay:
@@ -52,12 +53,52 @@ class Relay:
         self.children[child.channel.sock.fileno()] = child
         self.poller.register(child.channel.sock, select.EPOLLIN)
 
-    def connect(self, identity: int, hosts: Sequence[HostInfo], secret: bytes) -> None:
-        """Adopt the hosts directly below `identity`."""
-        below = hosts_below(identity, hosts)
-        for host, sock in _dial_all(below, secret, identity, self._deadline):
-            ranks = frozenset(_ranks_from(host, hosts))
-            self.adopt(Child(describe(host), Channel(sock), ranks, is_host=True))
+    def connect(
+        self, identity: int, hosts: Sequence[HostInfo], secret: bytes, on_tick: Callable[[], None]
+    ) -> Failed | None:
+        """Adopt the hosts directly below `identity`, or name one that cannot be reached."""
+        ticker, waited, poller = health.Ticker(), 0.0, select.poll()
+        pending: dict[int, tuple[HostInfo, Dial]] = {}
+
+        def dial(host: HostInfo) -> None:
+            call = Dial(host.address, secret, identity, host.machine)
+            pending[call.sock.fileno()] = host, call
+            poller.register(call.sock, select.POLLIN)
+
+        try:
+            for host in hosts_below(identity, hosts):
+                dial(host)
+            while pending:
+                for fd, _ in poller.poll(1000 * ticker.remaining()):
+                    host, call = pending[fd]
+                    try:
+                        if call.advance():
+                            poller.unregister(fd)
+                            del pending[fd]
+                            ranks = frozenset(_ranks_from(host, hosts))
+                            self.adopt(
+                                Child(describe(host), Channel(call.sock), ranks, host.machine)
+                            )
+                    except ConnectionResetError:  # its door is being flooded
+                        poller.unregister(fd)
+                        pending.pop(fd)[1].sock.close()
+                        dial(host)
+                if elapsed := ticker.tick():
+                    on_tick()
+                    if (waited := waited + elapsed) >= self._deadline and pending:
+                        host, _ = next(iter(pending.values()))
+                        raise TimeoutError(f"no answer for {self._deadline:g} s")
+        except OSError as error:
+            reason = f"{describe(host)} could not be reached at start-up: {error}"
+            return Failed(reason, suspect=host.machine)
+        finally:
+            for _, call in pending.values():
+                call.sock.close()
+        return None
+
+    @property
+    def hosts(self) -> list[Child]:
+        return [child for child in self.children.values() if child.machine is not None]
 
     def broadcast(self, message: object) -> None:
         framed = frame(message._replace(parcels=[]) if isinstance(message, Work) else message)
@@ -103,13 +144,12 @@ class Relay:
 
     def tick(self, elapsed: float) -> Beat | Failed:
         """Sum up the hosts below, or name one that has been silent too long."""
-        hosts = [child for child in self.children.values() if child.is_host]
+        hosts = self.hosts
         for child in hosts:
             child.silent += elapsed
             if child.silent >= self._deadline:
-                return Failed(
-                    f"{child.name} has been silent for {self._deadline:g} s: "
-                    f"it is paused, cut off or lost"
+                return child.lost(
+                    f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"
                 )
         beats = [child.beat for child in hosts if child.beat]
         return Beat(any(b.progress for b in beats), [w for b in beats for w in b.waits][:4])
@@ -124,26 +164,3 @@ def _ranks_from(host: HostInfo, hosts: Sequence[HostInfo]) -> Iterator[int]:
     yield from host.workers
     for below in hosts_below(host.machine, hosts):
         yield from _ranks_from(below, hosts)
-
-
-def _dial_all(
-    hosts: Sequence[HostInfo], secret: bytes, identity: int, patience: float
-) -> Iterator[tuple[HostInfo, socket.socket]]:
-    give_up, poller, pending = time.monotonic() + patience, select.poll(), {}
-    try:
-        for host in hosts:
-            dial = Dial(host.address, secret, identity, host.machine)
-            pending[dial.sock.fileno()] = host, dial
-            poller.register(dial.sock, select.POLLIN)
-        while pending:
-            ready = poller.poll(1000 * max(0.0, give_up - time.monotonic()))
-            if not ready:
-                host, _ = next(iter(pending.values()))
-                raise TimeoutError(f"no answer for {patience:g} s")
-            for fd, _ in ready:
-                host, dial = pending[fd]
-                if dial.advance():
-                    poller.unregister(fd)
-                    yield host, pending.pop(fd)[1].sock
-    except OSError as error:
-        raise MeshError(f"{describe(host)} could not be reached at start-up: {error}") from None

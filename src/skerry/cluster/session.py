@@ -22,12 +22,19 @@ _FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
 
 class Launcher(Protocol):
     memory_per_worker: int  # known once started
+    instruction_set: str | None
 
     def start(self, secret: bytes, deadline: float) -> Sequence[HostInfo]:
         """Get every host running, or raise `MeshError`. Hosts are numbered from 0, in order."""
 
     def others_are_queueing(self) -> bool:
         """Whether another mesh is waiting for these machines. It must return at once."""
+
+    def trouble(self, elapsed: float) -> str | None:
+        """Asked every tick: why the mesh cannot go on, if whatever supervises it has been lost."""
+
+    def note_failure(self, suspect: int | None) -> None:
+        """The next start is a recovery, which should do without the machine that is suspected."""
 
     def stop(self) -> None:
         """End every host that is left. It must not hang, and may be called twice."""
@@ -57,7 +64,9 @@ class Session:
         try:
             secret = secrets.token_bytes(32)
             self.hosts = tuple(launcher.start(secret, deadline))
-            self._relay.connect(DRIVER, self.hosts, secret)
+            if failure := self._relay.connect(DRIVER, self.hosts, secret, lambda: None):
+                self._launcher.note_failure(failure.suspect)
+                raise MeshError(failure.reason)
             self._relay.broadcast(Start(mesh, self.hosts))
             self._thread.start()
             self.wait()
@@ -150,9 +159,11 @@ class Session:
                     self._report(message)
         except OSError as error:
             self._relay.forget(child)
-            self._report(Failed(f"{child.name} was lost: {error}"))
+            self._report(child.lost(f"was lost: {error}"))
 
     def _tick(self, elapsed: float) -> None:
+        if reason := self._launcher.trouble(elapsed):
+            self._report(Failed(reason))
         news = self._relay.tick(elapsed)
         if isinstance(news, Failed):
             self._report(news)
@@ -171,11 +182,15 @@ class Session:
     def _report(self, report: Failed) -> None:
         if not self._reports:
             self._first_report = time.monotonic()
+        if report.secondhand and (reason := self._launcher.trouble(0)):
+            report = Failed(reason)  # hosts end when Ray's head does
         self._reports.append(report)
 
     def _judge(self) -> None:
-        cause = min(self._reports, key=lambda report: report.secondhand)
+        # A cut or a lost machine comes before the links that broke as ranks gave up because of it.
+        cause = min(self._reports, key=lambda report: (report.secondhand, report.suspect is None))
         if not cause.secondhand or time.monotonic() - self._first_report > _FIRSTHAND_WAIT:
             site = cause.site or self.last_site
             where = f"\n  while running {self._describe_site(site)}" if site else ""
+            self._launcher.note_failure(cause.suspect)
             self.fail(cause.reason + where, cause.lasting)

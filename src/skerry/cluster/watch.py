@@ -12,9 +12,9 @@ from skerry.worker.context import Slot, State
 
 
 class Watched:
-    def __init__(self, rank: int, machine: int) -> None:
+    def __init__(self, rank: int, machine: str) -> None:
         self.rank, self.pid = rank, 0
-        self.name = f"rank {rank} on machine {machine}"
+        self.name = f"rank {rank} on {machine}"
         self.board = memoryview(mmap.mmap(-1, 8 * len(Slot))).cast("q")
         self._seen = (0, 0, 0)
         self._quiet = 0.0

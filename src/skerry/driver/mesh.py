@@ -9,10 +9,9 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextvars import ContextVar
-from functools import partial
 from typing import Literal, NamedTuple, Self
 
-from skerry.cluster.local import LocalLauncher
+from skerry.cluster.launchers import choose_launcher, choose_store
 from skerry.cluster.session import Session
 from skerry.driver import saving, sites
 from skerry.driver.ledger import Ledger
@@ -22,7 +21,6 @@ from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import MeshError
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
-from skerry.store.places import open_store
 
 _REPORT = Report()
 _IDLE = 0.05  # seconds without an operation, after which unsent ones are sent
@@ -31,7 +29,7 @@ _IDLE = 0.05  # seconds without an operation, after which unsent ones are sent
 class WorkerInfo(NamedTuple):
     rank: int
     pid: int
-    machine: int
+    machine: int | str  # its name on a cluster, and a stand-in machine's number
 
 
 class Stats(NamedTuple):
@@ -45,9 +43,17 @@ class Mesh:
     """Worker processes arranged as a grid of `shape`. In a `with` block, it is the default mesh.
 
     Args:
+        cluster: `HOST[:PORT]` of a Ray cluster's head, or the list given to `skerry node --head`.
+            By default the workers are local processes.
         machines: How many stand-in machines to spread the workers over, with TCP between them.
+            On a cluster, the fewest real ones to use.
         store: Where `save` and `load` keep arrays: a folder, or a file:// or s3:// URL. With
             several stand-in machines, each has its own disk at `<store>/machine-<k>`.
+            On a cluster, the default is the machines' own disks.
+        workers_per_core: Above 1, the mesh takes fewer of a cluster's cores than it has workers.
+        queue_timeout: Seconds to wait for a cluster's cores before raising. By default, no limit.
+        instruction_set: Pins the loops that NumPy and BLAS use, as "x86-64-v3" does, for the same
+            bits on other processors. By default, the best that all the cluster's machines have.
         memory_limit: Bytes per worker; an operation that needs more is refused. By default, a
             worker's share of its machine. A dry run has no default.
         deadline: Seconds of silence after which a worker counts as lost.
@@ -63,8 +69,12 @@ class Mesh:
         self,
         shape: int | Sequence[int],
         *,
+        cluster: str | None = None,
         machines: int = 1,
         store: str | os.PathLike[str] | None = None,
+        workers_per_core: int = 1,
+        queue_timeout: float | None = None,
+        instruction_set: str | None = None,
         memory_limit: float | None = None,
         deadline: float = 15.0,
         shard_above: float = Policy().shard_above,
@@ -93,14 +103,21 @@ class Mesh:
         self._program = program = Program(self.shape, Policy(int(shard_above)), ledger, fuse)
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
-        self._store = None if store is None else open_store(store, machines, idle=dry_run)
+        self._store = choose_store(store, cluster, machines, dry_run)
         if not dry_run:
-            self._launcher = launcher = LocalLauncher(self.size, machines)
-            start = partial(Session, self.shape, launcher, deadline, sites.describe)
+            self._launcher = launcher = choose_launcher(
+                self.size, cluster, machines, workers_per_core, queue_timeout, instruction_set
+            )
+
+            def start() -> Session:
+                session = Session(self.shape, launcher, deadline, sites.describe)
+                # After a recovery, workers may have to share fewer machines.
+                ledger.limit = int(memory_limit or launcher.memory_per_worker)
+                return session
+
             program.session = self._supervisor = Supervisor(program, start, on_failure == "recover")
             shelve = saving.shelve if self._store else None
             program.keeper = Keeper(program, self._supervisor, shelve)
-            ledger.limit = ledger.limit or launcher.memory_per_worker
             threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
             atexit.register(self.close)
             if self._store:
@@ -111,11 +128,16 @@ class Mesh:
         return self._program.ledger.limit
 
     @property
+    def instruction_set(self) -> str | None:
+        """What the workers' arithmetic was held to. Results repeat wherever this is the same."""
+        return None if self.dry_run else self._launcher.instruction_set
+
+    @property
     def workers(self) -> list[WorkerInfo]:
         """Each worker, by rank. A dry run has none."""
         hosts = self._program.session.hosts if self._program.session else ()
-        found = (WorkerInfo(r, e.pid, e.machine) for host in hosts for r, e in host.workers.items())
-        return sorted(found)
+        found = ((r, e) for host in hosts for r, e in host.workers.items())
+        return sorted(WorkerInfo(r, e.pid, e.name or e.machine) for r, e in found)
 
     def wait(self) -> None:
         """Return once everything issued has finished."""

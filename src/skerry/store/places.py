@@ -30,7 +30,7 @@ class Store:
     def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
         self.addresses = addresses
 
-    def disk_of(self, machine: int) -> str | None:
+    def disk_of(self, machine: int | str) -> str | None:
         """The disk that is on one of the mesh's machines."""
         return None
 
@@ -129,7 +129,7 @@ class StandIns(_Watched):
             server.stdin.flush()
             return DiskAddress(name, folder, listener.getsockname(), secret)
 
-    def disk_of(self, machine: int) -> str:
+    def disk_of(self, machine: int | str) -> str:
         return f"machine-{machine}"
 
     def close(self) -> None:

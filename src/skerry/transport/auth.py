@@ -3,22 +3,42 @@
     listener: nonce        dialler: identity, nonce, proof        listener: proof
 
 The secret is new for each mesh and epoch, so a process from an earlier one cannot join.
-Nothing here blocks, and a stranger can hold only a fixed, small amount of memory.
+A stranger can hold only a fixed, small amount of memory, and can make nobody wait.
 """
 
+import contextlib
 import errno
 import hmac
 import os
 import select
 import socket
 import struct
-from collections.abc import Iterator, Sequence
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+
+from skerry.transport import health
 
 Address = tuple[str, int] | str  # TCP, or a Unix socket in the abstract namespace
 
 _NONCE, _PROOF = 16, 32
 _CLAIM = struct.Struct(f"<q{_NONCE}s{_PROOF}s")
-_MOST_PENDING = 2048
+_REFUSAL = b"that is not the secret".ljust(_PROOF)
+_MOST_PENDING = 512
+_BACKLOG = 4096
+
+
+def listen(host: str, ports: range | None = None) -> socket.socket:
+    """A TCP listener on any free port of `ports`, or of the system's choice."""
+    start = int.from_bytes(os.urandom(4))
+    for step in range(len(ports or ())):
+        with contextlib.suppress(OSError):
+            assert ports
+            port = ports[(start + step) % len(ports)]
+            return socket.create_server((host, port), backlog=_BACKLOG)
+    if ports:
+        raise OSError(f"no port from {ports[0]} to {ports[-1]} is free on {host}")
+    return socket.create_server((host, 0), backlog=_BACKLOG)
 
 
 def _proof(secret: bytes, role: bytes, dialler: int, listener: int, nonces: bytes) -> bytes:
@@ -29,6 +49,7 @@ def _prepared(sock: socket.socket) -> socket.socket:
     sock.setblocking(False)
     if sock.family != socket.AF_UNIX:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        health.retry_often(sock)
     return sock
 
 
@@ -71,6 +92,21 @@ class Door:
                 except OSError:
                     self._forget(sock.fileno()).close()
 
+    def attend(self, welcome: Callable[[int, socket.socket], None]) -> None:
+        """Admit callers from a thread for the rest of this process's life.
+
+        Otherwise strangers could fill the kernel's queue while the process is busy.
+        """
+
+        def attend() -> None:
+            poller = select.poll()
+            poller.register(self, select.POLLIN)
+            while poller.poll():
+                for identity, sock in self.admit():
+                    welcome(identity, sock)
+
+        threading.Thread(target=attend, name="skerry-door", daemon=True).start()
+
     def _greet(self, listener: socket.socket) -> None:
         for _ in range(64):
             try:
@@ -89,6 +125,7 @@ class Door:
         identity, theirs, proof = _CLAIM.unpack(buffer)
         terms = identity, self._identity, nonce + theirs
         if not hmac.compare_digest(proof, _proof(self._secret, b"dial", *terms)):
+            sock.send(_REFUSAL)
             raise PermissionError
         sock.send(_proof(self._secret, b"door", *terms))
         return int(identity)
@@ -106,7 +143,9 @@ class Dial:
         self._buffer, self._expected = bytearray(), b""
         family = socket.AF_UNIX if isinstance(address, str) else socket.AF_INET
         self.sock = _prepared(socket.socket(family))
-        if (code := self.sock.connect_ex(address)) not in (0, errno.EINPROGRESS):
+        while (code := self.sock.connect_ex(address)) == errno.EAGAIN and isinstance(address, str):
+            time.sleep(0.01)  # its queue is full; if it is also stopped, its host will say so
+        if code not in (0, errno.EINPROGRESS):
             self.sock.close()
             raise OSError(code, os.strerror(code))
 
@@ -115,11 +154,34 @@ class Dial:
         if not _fill(self.sock, self._buffer, _PROOF if self._expected else _NONCE):
             return False
         if self._expected:
+            if self._buffer == _REFUSAL:
+                raise PermissionError("the listener holds another secret")
             if not hmac.compare_digest(self._buffer, self._expected):
-                raise PermissionError("the listener does not hold this mesh's secret")
+                raise ConnectionError("the listener did not prove that it holds the secret")
             return True
         own = os.urandom(_NONCE)
         terms = *self._identities, bytes(self._buffer) + own
         self.sock.send(_CLAIM.pack(terms[0], own, _proof(self._secret, b"dial", *terms)))
         self._buffer, self._expected = bytearray(), _proof(self._secret, b"door", *terms)
         return False
+
+
+def call(
+    address: Address, secret: bytes, identity: int, listener: int, patience: float
+) -> socket.socket:
+    """Dial and wait. The socket that is returned does not block."""
+    give_up = time.monotonic() + patience
+    while True:
+        dial, poller = Dial(address, secret, identity, listener), select.poll()
+        poller.register(dial.sock, select.POLLIN)
+        try:
+            while poller.poll(1000 * max(0.0, give_up - time.monotonic())):
+                if dial.advance():
+                    return dial.sock
+            raise TimeoutError(f"no answer for {patience:g} s")
+        except BaseException as error:
+            dial.sock.close()
+            # A door that is being flooded drops its oldest callers, who call again.
+            if not isinstance(error, ConnectionResetError) or time.monotonic() > give_up:
+                raise
+            time.sleep(0.05)

@@ -5,10 +5,18 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from skerry.errors import MeshError
+
 Message = tuple[int, np.ndarray]  # a peer's rank, and a contiguous buffer that is not empty
 
 # Told the rank being waited for: when a wait begins, and about once a second during it.
 OnWait = Callable[[int], None]
+
+
+class LinkCut(MeshError):
+    """The network no longer joins this worker to `machine`."""
+
+    machine: int
 
 
 class Tag(NamedTuple):

@@ -1,8 +1,10 @@
 """Telling a cut link from a busy peer, by asking the kernel: it answers for a busy process."""
 
+import contextlib
 import socket
 import time
 
+_TCP_RTO_MAX_MS = 44
 TICK = 1.0  # seconds between looks at anything that has a deadline
 
 
@@ -31,6 +33,12 @@ def probe(sock: socket.socket, on: bool) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 127)
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, on)
+
+
+def retry_often(sock: socket.socket) -> None:
+    """Stop retransmissions from backing off, so that a cut which heals is soon seen to have."""
+    with contextlib.suppress(OSError):  # before Linux 6.15
+        sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 2000)
 
 
 def is_unanswered(sock: socket.socket) -> bool:

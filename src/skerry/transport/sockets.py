@@ -1,8 +1,10 @@
 """The default transport: authenticated TCP between machines, and direct copies within one."""
 
 import contextlib
+import os
 import select
 import socket
+from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -11,7 +13,7 @@ import numpy as np
 from skerry.errors import MeshError
 from skerry.transport import health
 from skerry.transport.auth import Dial, Door
-from skerry.transport.base import Message, OnWait, Tag
+from skerry.transport.base import LinkCut, Message, OnWait, Tag
 from skerry.transport.link import Link
 
 
@@ -23,6 +25,7 @@ class Endpoint(NamedTuple):
     tcp: tuple[str, int]
     unix: str
     direct: bool  # workers of its machine may read one another's memory
+    name: str = ""  # its machine's, if that has more than a number
 
 
 class SocketTransport:
@@ -39,8 +42,9 @@ class SocketTransport:
     ) -> None:
         self._rank, self._endpoints, self._secret = rank, endpoints, secret
         self._deadline, self._on_wait = deadline, on_wait
-        self._door = Door(listeners, secret, rank)
         self._links: dict[int, Link] = {}
+        self._arrivals, self._bell = deque[tuple[int, socket.socket]](), os.eventfd(0)
+        Door(listeners, secret, rank).attend(self._ring)
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         busy: dict[int, Link] = {}
@@ -64,13 +68,15 @@ class SocketTransport:
                     poller.register(sock, link.events if link.sock else select.POLLIN)
                     waiting[sock.fileno()] = link
             if len(waiting) < len(links):
-                poller.register(self._door, select.POLLIN)
+                poller.register(self._bell, select.POLLIN)
             self._on_wait(links[0].peer)
             for fd, _ in poller.poll(1000 * ticker.remaining()):
                 if fd in waiting:
                     self._advance(waiting[fd], tag)
                 else:
-                    for peer, admitted in self._door.admit():
+                    os.eventfd_read(self._bell)
+                    while self._arrivals:
+                        peer, admitted = self._arrivals.popleft()
                         self._link(peer).sock = admitted
             links = [link for link in links if link.events]
             if elapsed := ticker.tick():
@@ -82,6 +88,10 @@ class SocketTransport:
             link.unanswered = 0
             health.probe(link.sock, on=False)
 
+    def _ring(self, peer: int, sock: socket.socket) -> None:
+        self._arrivals.append((peer, sock))
+        os.eventfd_write(self._bell, 1)
+
     def _advance(self, link: Link, tag: Tag, receive: bool = True) -> None:
         try:
             if link.sock is None and link.peer > self._rank:
@@ -91,7 +101,10 @@ class SocketTransport:
                     link.receive(tag)
                 link.send()
         except OSError as error:
-            raise MeshError(f"the link to {self._name(link.peer)} broke: {error}") from None
+            # A refusal or a reset means that the peer has ended. Anything else is the network.
+            if isinstance(error, (ConnectionError, ProcessLookupError)):
+                raise MeshError(f"the link to {self._name(link.peer)} broke: {error}") from None
+            raise self._cut(link.peer, error) from None
 
     def _connect(self, link: Link) -> None:
         if dial := link.dial:
@@ -110,9 +123,12 @@ class SocketTransport:
             health.probe(sock, on=True)
             link.unanswered = link.unanswered + elapsed if health.is_unanswered(sock) else 0
         if link.unanswered >= self._deadline:
-            raise MeshError(
-                f"the link to {self._name(link.peer)} is cut: no answer for {self._deadline:g} s"
-            )
+            raise self._cut(link.peer, f"no answer for {self._deadline:g} s")
+
+    def _cut(self, peer: int, cause: object) -> LinkCut:
+        error = LinkCut(f"the link to {self._name(peer)} is cut: {cause}")
+        error.machine = self._endpoints[peer].machine
+        return error
 
     def _link(self, peer: int) -> Link:
         if peer not in self._links:
@@ -125,4 +141,5 @@ class SocketTransport:
         return self._endpoints[peer].machine == self._endpoints[self._rank].machine
 
     def _name(self, peer: int) -> str:
-        return f"rank {peer} on machine {self._endpoints[peer].machine}"
+        theirs = self._endpoints[peer]
+        return f"rank {peer} on machine {theirs.name or theirs.machine}"

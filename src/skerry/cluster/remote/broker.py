@@ -1,0 +1,208 @@
+"""The one process that talks to Ray. It serves each driver on a thread of its own."""
+
+import contextlib
+import logging
+import select
+import socket
+import threading
+import time
+from typing import Any
+
+import ray
+
+from skerry.cluster.channel import Channel, frame
+from skerry.cluster.local import allow_many_files
+from skerry.cluster.messages import HostSettings
+from skerry.cluster.remote import actors
+from skerry.cluster.remote.protocol import (
+    BROKER,
+    Alive,
+    Granted,
+    MeshStatus,
+    Place,
+    Refused,
+    Request,
+    Share,
+    Started,
+    Status,
+    Waiting,
+    first_message,
+)
+from skerry.cluster.remote.queue import Ticket, schedule
+from skerry.cluster.remote.survey import Survey
+from skerry.transport import health
+from skerry.transport.auth import Door
+
+_log = logging.getLogger(__name__)
+
+_START = 20.0  # seconds for hosts to start, however short the mesh's deadline
+_FRESH = 3.0  # seconds for which an answer from Ray's head shows that it is there
+
+
+class Broker:
+    def __init__(self, place: Place, secret: bytes) -> None:
+        allow_many_files()
+        self._survey, self._tickets = Survey(), list[Ticket]()
+        self._lock, self._changed = threading.Lock(), threading.Event()
+        self.queueing = False
+        self._survey.refresh()
+        self._surveyed = self._used = time.monotonic()
+        listener = socket.create_server(place, backlog=1024)
+        self.place: Place = listener.getsockname()
+        Door([listener], secret, BROKER).attend(
+            lambda _, sock: threading.Thread(target=self._serve, args=(sock,), daemon=True).start()
+        )
+
+    def run(self, idle_limit: float = float("inf")) -> None:
+        """Look at the cluster and answer the queue, until nobody has called for `idle_limit` s."""
+        survey = self._survey
+        while self._tickets or time.monotonic() - self._used < idle_limit:
+            self._changed.clear()
+            began = time.monotonic()
+            try:
+                survey.refresh()
+            except Exception as error:  # Ray raises many kinds; drivers notice the silence
+                _log.warning("Ray's head did not answer: %r", error)
+                time.sleep(health.TICK)
+                continue
+            self._surveyed = time.monotonic()
+            with self._lock:
+                # A mesh is placed only on machines that have answered since it asked.
+                tickets = [ticket for ticket in self._tickets if ticket.arrived <= began]
+                if survey.settled:
+                    schedule(tickets, survey.machines, time.monotonic())
+            self.queueing = any(
+                isinstance(t.answer, Waiting) and t.answer.for_others for t in tickets
+            )
+            hurry = not survey.settled or any(not ticket.cores for ticket in tickets)
+            self._changed.wait(0.1 + len(survey.machines) / 1000 if hurry else health.TICK)
+
+    def is_fresh(self) -> bool:
+        return time.monotonic() - self._surveyed < _FRESH
+
+    def _serve(self, sock: socket.socket) -> None:
+        with sock, contextlib.suppress(OSError):
+            message = first_message(channel := Channel(sock), _START)
+            if isinstance(message, Request):
+                self._serve_mesh(_Driver(self, channel, message.deadline), message)
+            else:
+                channel.send(frame(self._status()))
+        self._used = time.monotonic()
+
+    def _serve_mesh(self, driver: "_Driver", request: Request) -> None:
+        ticket, hosts = Ticket(request, time.monotonic()), list[Any]()
+        with self._lock:
+            self._tickets.append(ticket)
+        self._changed.set()
+        try:
+            told = None
+            while not isinstance(told, (Granted, Refused)):
+                driver.wait(0.02)
+                if (answer := ticket.answer) != told:
+                    driver.tell(told := answer)
+            if isinstance(told, Granted):
+                for share in told.shares:
+                    hosts.append(
+                        actors.on(share.machine.id, actors.Host, num_cpus=share.cores).remote()
+                    )
+                driver.tell(_start(driver, request, told, hosts))
+            while True:
+                driver.wait(health.TICK)
+        finally:
+            _stop(hosts)
+            with self._lock:
+                self._tickets.remove(ticket)
+            self._changed.set()
+
+    def _status(self) -> Status:
+        with self._lock:
+            meshes = tuple(
+                MeshStatus(
+                    ticket.request.owner,
+                    ticket.request.workers,
+                    time.monotonic() - ticket.arrived,
+                    ticket.cores,
+                    getattr(ticket.answer, "reason", ""),
+                )
+                for ticket in self._tickets
+            )
+        return Status(self.place[0], tuple(self._survey.machines), meshes)
+
+
+class _Driver:
+    """The link to one driver, who may be idle or suspended for hours, but not gone or cut off."""
+
+    def __init__(self, broker: Broker, channel: Channel, deadline: float) -> None:
+        self._broker, self._channel, self._deadline = broker, channel, deadline
+        self._ticker, self._unanswered, self._poller = health.Ticker(), 0.0, select.poll()
+        channel.sock.setblocking(False)
+        self._poller.register(channel.sock, select.POLLIN)
+
+    def tell(self, message: object) -> None:
+        self._channel.send(frame(message))
+
+    def wait(self, seconds: float) -> None:
+        """Raises `OSError` once the driver has let go."""
+        channel = self._channel
+        self._poller.modify(channel.sock, select.POLLIN | select.POLLOUT * bool(channel.unsent))
+        if self._poller.poll(1000 * min(seconds, self._ticker.remaining())):
+            channel.flush()
+            channel.receive()
+        if elapsed := self._ticker.tick():
+            cut_off = health.is_unanswered(channel.sock)
+            self._unanswered = self._unanswered + elapsed if cut_off else 0.0
+            if self._unanswered >= self._deadline + 2 * health.TICK:
+                raise TimeoutError
+            if self._broker.is_fresh() and not channel.unsent:
+                self.tell(Alive(self._broker.queueing))
+
+
+def _start(driver: _Driver, request: Request, grant: Granted, hosts: list[Any]) -> object:
+    patience, ticker, waited = max(_START, request.deadline), health.Ticker(), 0.0
+    pending, infos = {}, {}
+    for number, share in enumerate(grant.shares):
+        settings = _settings(request, number, share, grant.instruction_set)
+        pending[hosts[number].start.remote(settings, 2 * patience)] = number
+    while pending and waited < patience:
+        for task in ray.wait(list(pending), num_returns=len(pending), timeout=0.1)[0]:
+            number = pending.pop(task)
+            try:
+                infos[number] = ray.get(task)
+            except ray.exceptions.RayError as error:
+                cause = str(error).strip().splitlines()[-1]
+                return Refused(f"{_name(grant.shares[number])} failed to start: {cause}", (number,))
+        driver.wait(0)
+        waited += ticker.tick()
+    if late := tuple(pending.values()):
+        names = ", ".join(_name(grant.shares[number]) for number in late[:4])
+        return Refused(f"{names} did not start in {patience:g} s: paused, cut off or lost", late)
+    return Started(tuple(infos[number] for number in sorted(infos)))
+
+
+def _settings(request: Request, number: int, share: Share, instruction_set: str) -> HostSettings:
+    machine = share.machine
+    return HostSettings(
+        number,
+        tuple(share.ranks),
+        machine.address,
+        request.secret,
+        request.deadline,
+        request.path,
+        name=machine.name,
+        data=machine.data,
+        ports=machine.ports,
+        instruction_set=instruction_set,
+    )
+
+
+def _name(share: Share) -> str:
+    machine, ranks = share.machine, share.ranks
+    return f"machine {machine.name} ({machine.address}, rank {ranks[0]} to rank {ranks[-1]})"
+
+
+def _stop(hosts: list[Any]) -> None:
+    """Give the workers a moment to free their memory, before their cores go to the next mesh."""
+    if hosts:
+        ray.wait([host.stop.remote() for host in hosts], num_returns=len(hosts), timeout=1.0)
+    for host in hosts:
+        ray.kill(host)

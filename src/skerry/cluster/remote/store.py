@@ -1,0 +1,49 @@
+"""The store that is made of the disks of a cluster's machines."""
+
+import hmac
+from collections import Counter
+
+from skerry.cluster.remote import secret
+from skerry.cluster.remote.finding import Finder
+from skerry.errors import MeshError, StoreError
+from skerry.store.disks.link import DiskAddress
+from skerry.store.places import Store
+
+_GIVEN_UP = 8.0  # seconds of silence, after which a machine's disk is not even asked
+
+
+def disk_secret(key: bytes) -> bytes:
+    """Workers are given this one, so the cluster's own never crosses our links."""
+    return hmac.digest(key, b"disks", "sha256")
+
+
+class ClusterStore(Store):
+    """Every machine's disk, not only the mesh's. The nodes repair it themselves."""
+
+    def __init__(self, address: str) -> None:
+        self._finder = Finder(address)
+        super().__init__(self._disks)
+
+    def disk_of(self, machine: int | str) -> str:
+        return str(machine)
+
+    def _disks(self) -> list[DiskAddress]:
+        try:
+            machines = self._finder.settled_status().machines
+        except (MeshError, OSError) as error:
+            raise StoreError(f"the machines' disks cannot be found: {error}") from None
+        found = [(m, m.data, m.disk_port) for m in machines if m.data and m.silent < _GIVEN_UP]
+        if not found:
+            raise StoreError(
+                "this cluster was not started by `skerry node`, so it has no disks of its own; "
+                "give the mesh a shared folder or a bucket, as store=..."
+            )
+        answering = Counter(machine.name for machine, _, _ in found if not machine.silent)
+        if twice := [name for name, count in answering.items() if count > 1]:
+            raise StoreError(f"two machines are called {twice[0]}; give each its own --name")
+        key = disk_secret(secret.read(secret.location()))
+        found.sort(key=lambda entry: -entry[0].silent)  # one that has moved replaces its old self
+        disks = {
+            m.name: DiskAddress(m.name, data, (m.address, port), key) for m, data, port in found
+        }
+        return [disks[name] for name in sorted(disks)]

@@ -1,0 +1,112 @@
+"""What a node is told on its command line, and the address and ports that follow from it."""
+
+import contextlib
+import fcntl
+import os
+import socket
+from dataclasses import dataclass
+from enum import IntEnum
+from pathlib import Path
+
+from skerry.cluster.remote.protocol import DEFAULT_PORT, Place
+
+FEWEST_PORTS = 60
+_SIOCGIFADDR = 0x8915
+
+
+class Port(IntEnum):
+    """Offsets in a node's range. A third of the rest is for Ray's workers, and the rest ours."""
+
+    RAY_HEAD = 0
+    NODE = 1
+    BROKER = 2
+    DISK = 3
+    RAYLET = 4
+    OBJECTS = 5
+    AGENTS = 6  # and the next three
+    REST = 10
+
+
+@dataclass(frozen=True)
+class Config:
+    heads: tuple[Place, ...]
+    name: str
+    address: str
+    ports: range
+    data: Path
+    cores: int
+    memory: int
+    secret_file: Path
+    patience: float
+    repair_after: float
+
+    def place(self, port: Port) -> Place:
+        return self.address, self.ports[port]
+
+    @property
+    def ray_ports(self) -> range:
+        return self.ports[Port.REST : Port.REST + len(self.ports) // 3]
+
+    @property
+    def mesh_ports(self) -> range:
+        return range(self.ray_ports.stop, self.ports.stop)
+
+    def own_entry(self) -> Place | None:
+        """The entry in the list of heads that means this node, if there is one."""
+        for host, port in self.heads:
+            with contextlib.suppress(OSError):
+                if (socket.gethostbyname(host), port) == self.place(Port.RAY_HEAD):
+                    return host, port
+        return None
+
+
+def claim(data: Path) -> None:
+    """Two nodes with one folder would pass off one disk as two. The lock lasts as long as we do."""
+    data.mkdir(parents=True, exist_ok=True)
+    try:
+        fcntl.flock(os.open(data / ".node", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise ValueError(f"another node is using {data}; each needs a folder of its own") from None
+
+
+def lasting_name(data: Path, address: str, ports: range) -> str:
+    """The store knows a disk by its machine's name, so the disk remembers the first one."""
+    if name := (data / ".node").read_text().strip():
+        return name
+    name = address
+    with contextlib.suppress(OSError):
+        # Containers and network namespaces may share a host name, but never an address.
+        if socket.gethostbyname(socket.gethostname()) == address:
+            name = socket.gethostname()
+    name += f":{ports[0]}" * (ports[0] != DEFAULT_PORT)
+    with (data / ".node").open("w") as file:
+        print(name, file=file, flush=True)
+        os.fsync(file.fileno())
+    return name
+
+
+def parse_ports(text: str) -> range:
+    first, _, last = text.partition("-")
+    ports = range(int(first), int(last) + 1) if first.isdigit() and last.isdigit() else range(0)
+    if len(ports) < FEWEST_PORTS or ports[0] < 1 or ports[-1] >= 2**16:
+        raise ValueError(f"--ports must be FIRST-LAST, with at least {FEWEST_PORTS}; got {text}")
+    return ports
+
+
+def own_address(interface: str | None, heads: tuple[Place, ...]) -> str:
+    """The interface's address. By default, a head's if it is ours, or the one facing the heads."""
+    with socket.socket(type=socket.SOCK_DGRAM) as sock:
+        if interface in [name for _, name in socket.if_nameindex()]:
+            request = str(interface).encode().ljust(64, b"\0")
+            return socket.inet_ntoa(fcntl.ioctl(sock, _SIOCGIFADDR, request)[20:24])
+        for host in [interface] if interface else [host for host, _ in heads]:
+            with contextlib.suppress(OSError):
+                sock.bind((host, 0))
+                return str(sock.getsockname()[0])
+        for head in () if interface else heads:
+            with contextlib.suppress(OSError):
+                sock.connect(head)  # this only looks up the route
+                return str(sock.getsockname()[0])
+    if interface:
+        raise ValueError(f"this machine has no interface or address called {interface}")
+    raise ValueError("no host given to --head can be found from here")
