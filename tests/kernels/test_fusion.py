@@ -115,7 +115,7 @@ def test_loops_follow_any_strides_and_halos(both_ways, shape):
                 shape, data.dtype, [(b, data[b].copy()) for b in cut if data[b].size]
             ), data
         if kind == "through numpy":
-            return formula(np.floor, data[cut[0]] if d else data), np.floor(
+            return formula(np.sign, data[cut[0]] if d else data), np.sign(
                 data[cut[0]] if d else data
             )
         found = {

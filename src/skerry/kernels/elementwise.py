@@ -25,7 +25,7 @@ class Elementwise(Kernel):
 
     @property
     def costly(self) -> bool:
-        return not self.exact
+        return not (self.exact or self.function in (np.maximum, np.minimum))
 
     @property
     def may_raise(self) -> bool:

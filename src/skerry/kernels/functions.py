@@ -14,6 +14,7 @@ _EXACT = {
     *(np.equal, np.not_equal, np.less, np.less_equal, np.greater, np.greater_equal),
     *(np.logical_and, np.logical_or, np.logical_xor, np.logical_not, np.isnan, np.isfinite),
     *(np.bitwise_and, np.bitwise_or, np.bitwise_xor, np.invert, np.where),
+    *(np.floor, np.ceil, np.trunc, np.rint, np.left_shift, np.right_shift, np.isinf),
 }
 
 

@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 
 import numpy as np
 
@@ -13,15 +14,19 @@ TILE = 2**15  # elements. It fixes the order of every sum, so changing it change
 
 def tiles(shape: Sequence[int], limit: int = TILE) -> Iterator[Box]:
     """Boxes of at most `limit` elements that cover `shape`, each contiguous, in C order."""
-    if not math.prod(shape):
-        return iter(())
-    choices, inner = [], 1
+    return itertools.product(*sides(tuple(shape), limit)) if math.prod(shape) else iter(())
+
+
+@lru_cache(maxsize=64)
+def sides(shape: tuple[int, ...], limit: int = TILE) -> list[list[slice]]:
+    """How `tiles` cuts each dimension."""
+    found, inner = [], 1
     for size in reversed(shape):
-        count = -(-size // max(1, limit // inner))
+        count = max(1, -(-size // max(1, limit // inner)))
         cuts = [k * size // count for k in range(count + 1)]
-        choices.append(list(itertools.starmap(slice, itertools.pairwise(cuts))))
-        inner *= size
-    return itertools.product(*reversed(choices))
+        found.append(list(itertools.starmap(slice, itertools.pairwise(cuts))))
+        inner *= max(1, size)
+    return found[::-1]
 
 
 def whole(shape: Sequence[int]) -> Box:
@@ -48,5 +53,5 @@ def inside(array: np.ndarray, box: Box) -> np.ndarray:
 
 def narrow(box: Box, shape: tuple[int, ...]) -> Box:
     """The part of an operand of `shape` that broadcasts to `box`."""
-    sides = box[len(box) - len(shape) :]
-    return tuple([slice(0, 1) if size == 1 else side for side, size in zip(sides, shape)])
+    own = box[len(box) - len(shape) :]
+    return tuple([slice(0, 1) if size == 1 else side for side, size in zip(own, shape)])

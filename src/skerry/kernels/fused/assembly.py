@@ -163,8 +163,15 @@ class _Writer:
                 return let(f"{'fcmp une' if real else 'icmp ne'} {kind} {a}, {b}")
             case "square":
                 return self._step("multiply", given, result, a, a)
-            case "sqrt":
-                return intrinsic("sqrt")
+            case "sqrt" | "floor" | "ceil" | "trunc" | "rint":
+                return intrinsic(name)
+            case "left_shift" | "right_shift":  # NumPy defines shifts past the width, and LLVM not
+                widest = f"splat ({_element(given)} {8 * np.dtype(given).itemsize - 1})"
+                within = let(f"icmp ule {kind} {b}, {widest}")
+                if name == "right_shift" and signed:
+                    return let(f"ashr {kind} {a}, {choose(within, b, widest)}")
+                shifted = let(f"{'shl' if name == 'left_shift' else 'lshr'} {kind} {a}, {b}")
+                return choose(within, shifted, "zeroinitializer")
             case "negative":
                 return let(f"fneg {kind} {a}" if real else f"sub {kind} zeroinitializer, {a}")
             case "absolute" if real:

@@ -16,6 +16,8 @@ _SIMPLE: dict[Any, str] = {
     **dict.fromkeys((np.add, np.subtract, np.multiply, np.square), _NUMBERS),
     **dict.fromkeys((np.negative, np.absolute, np.maximum, np.minimum), _NUMBERS),
     **dict.fromkeys((np.divide, np.sqrt, np.isnan, np.isinf, np.isfinite), _FLOATS),
+    **dict.fromkeys((np.floor, np.ceil, np.trunc, np.rint), _FLOATS),
+    **dict.fromkeys((np.left_shift, np.right_shift), _INTEGERS),
     **dict.fromkeys((np.equal, np.not_equal), _ALL),
     **dict.fromkeys((np.less, np.less_equal, np.greater, np.greater_equal), _NUMBERS),
     **dict.fromkeys((np.bitwise_and, np.bitwise_or, np.bitwise_xor, np.invert), _INTEGERS + "?"),
