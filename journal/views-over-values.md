@@ -21,6 +21,8 @@ test's own. These, and reading the code with them in mind, showed:
 - *We took transposes for the only source of other orders.* NumPy lays out `astype` or `roll` of a broadcast
   array with the repeated dimension last, so a reshape of that is a copy, and we showed writes through it.
   `np.copy` keeps the order too, unlike the method. Some 8,000 programs later, `z.imag.ravel()` proved to be a copy.
+- *We thought that C order wins when operands differ.* It does below 256 KiB. From there on NumPy writes the
+  result over a temporary operand, so `(x.T + 1) * x` is C-ordered at 30x30 and not at 300x300.
 - *A read could change later bits.* The last survivor of a family leaves it, to free the root, but did so only
   if it was up to date, as it is after a read. In a family, `y += z` keeps the layout; outside, it may take
   that of `z`, and so another order of adding. A stale survivor now leaves at its next use.

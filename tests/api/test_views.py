@@ -44,6 +44,10 @@ SCRIPTS = [
 # Whether these reshapes are views depends on how NumPy happened to lay out a result.
 DOUBTFUL = [
     "x = xp.copy(x.T); y = x.reshape(-1); y[3] = -1",
+    "x = xp.tril(x.T); y = x.reshape(-1); y[3] = -1",
+    "x = xp.tile(x.T, 1); y = x.reshape(-1); y[3] = -1",
+    "x = xp.argwhere(x); y = x.reshape(-1); y[3] = -1",
+    "x = xp.ones((300, 300)); x = (x.T + 1) * x; y = x.reshape(-1); y[3] = -1",
     "x = x.T + 1; y = x.reshape(-1); y[3] = -1",
     "x = xp.roll(xp.broadcast_to(x, (2, 4, 6)), 1, 2); y = x.reshape(-1); x += 1",
 ]

@@ -236,6 +236,7 @@ def _banded(x: Array, low: float, high: float) -> Array:
     mask = operations.generate(
         running(), Spec(value.layout, np.dtype(bool)), generators.band, low, high
     )
+    mask.permuted = value.permuted
     return where(Array(mask), Array(value), np.zeros((), x.dtype))
 
 

@@ -58,7 +58,7 @@ def _stretched(x: Value, times: Sequence[Any], inner: bool) -> Value:
     wide = rearranged(x, tuple(d for d, _ in sides))
     (wide,) = operations.apply(signatures.broadcast, [wide], tuple(size for _, size in sides))
     found = operations.reshape(wide, tuple(a * b for a, b in zip(x.shape, times, strict=True)))
-    found.permuted = False
+    found.permuted = x.permuted and found.shape == x.shape
     return found
 
 

@@ -29,6 +29,7 @@ def flatnonzero(x: Array, /) -> Array:
 def argwhere(x: Array, /) -> Array:
     mask = _truth(x)
     found = counts.positions(operations.reshape(mask, mask.shape or (1,)), flat=False)
+    found.permuted = True  # NumPy's is a transpose
     return Array(select(np.s_[:, : len(mask.shape)], found.shape).take(found))
 
 

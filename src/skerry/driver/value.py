@@ -8,6 +8,7 @@ import numpy as np
 
 from skerry.layout import Layout, Spec
 from skerry.plan.steps import Step
+from skerry.units import KiB
 
 if TYPE_CHECKING:
     from skerry.driver.deferred import Deferred
@@ -56,11 +57,14 @@ class Value:
         elif step.view and not self.holds:
             self.pins = tuple(x for v in operands for x in (v.pins if not v.holds else (v,)))
             self.dense = step.keeps_dense and operands[0].dense
-        # NumPy's result follows its operands' order in memory, and C order wins if they differ.
         self.permuted = step.permutes or (
-            any(x.permuted for x in operands)
-            and not any(x.shape == self.shape and not x.permuted for x in operands)
+            any(x.permuted for x in operands) and not self._c_order_wins(operands)
         )
+
+    def _c_order_wins(self, operands: Sequence["Value"]) -> bool:
+        """It does in NumPy if operands differ, unless the result overwrites a large temporary."""
+        orders = {x.permuted for x in operands if x.shape == self.shape}
+        return False in orders and (True not in orders or self.spec.nbytes < 256 * KiB)
 
     @property
     def in_use(self) -> bool:
