@@ -46,7 +46,10 @@ class Catalog:
 
     def view(self) -> View:
         if self._view is None:
-            self._view = self.fleet.run(membership.survey(list(self.fleet.addresses)))
+            view = self.fleet.run(membership.survey(list(self.fleet.addresses)))
+            if not view.roster.epoch and any(self.fleet.ask(list(view.seats), "versions").values()):
+                raise NoQuorum("its disks hold chunks, but none has a sound roster")
+            self._view = view
         return self._view
 
     def persist(self, doing: str, attempt: Callable[[], _T]) -> _T:
@@ -128,9 +131,6 @@ class Catalog:
             view = self.view()
             if view.roster.epoch:
                 return self.fleet.run(procedure(view.roster))
-            held = self.fleet.ask(list(view.seats), "versions")
-            if len(held) < max(1, len(self.fleet.addresses)) or any(held.values()):
-                raise NoQuorum("no disk that answers has the store's records")
             return None
 
         return self.persist(doing, attempt)

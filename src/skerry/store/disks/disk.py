@@ -32,12 +32,12 @@ class Disk:
         if method in self._METHODS:
             return getattr(self, method)(*arguments)
         if method in Voter.READS:
-            return getattr(self._voter, method)(*arguments)
+            return self._voter.answer(method, *arguments)
         if method not in Voter.WRITES:
             raise PermissionError(f"a disk has no method {method!r}")
         for _ in range(_MOST_CONFLICTS):
             with contextlib.suppress(Conflict), self._volume.locked():
-                return getattr(self._voter, method)(*arguments)
+                return self._voter.answer(method, *arguments)
         raise Conflict("too many others are saving under this name")
 
     def close(self) -> None:

@@ -4,7 +4,6 @@ Accepting a next roster freezes a disk's records, so the new members start from 
 ones committed. An empty disk may help to choose its own refilling, but nothing is read from it.
 """
 
-from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -13,7 +12,7 @@ from skerry.store.protocol.terms import (
     NoQuorum,
     Procedure,
     Roster,
-    Round,
+    ask,
     counter_of,
     stamp,
 )
@@ -46,14 +45,14 @@ class View(NamedTuple):
 
 
 def survey(disks: Sequence[str]) -> Procedure[View]:
-    seats = yield Round(disks, "seat")
-    rosters = {disk: Roster.of(seat["roster"]) for disk, seat in seats.items()}
-    stores = Counter(roster.store for roster in rosters.values() if roster.epoch).most_common()
-    if len(stores) > 1 and stores[0][1] == stores[1][1]:
-        raise NoQuorum("these disks belong to different stores")
-    ours = {d: r for d, r in rosters.items() if not r.epoch or r.store == stores[0][0]}
-    newest = max(ours.values(), key=lambda roster: roster.epoch, default=Roster())
-    return View(newest, {disk: seats[disk] for disk in ours})
+    seats = yield from ask(disks, "seat")
+    rosters = [Roster.of(seat["roster"]) for seat in seats.values()]
+    if len({roster.store for roster in rosters if roster.epoch}) > 1:
+        raise NoQuorum("these disks belong to different stores; take the strangers away")
+    newest = max(rosters, key=lambda roster: roster.epoch, default=Roster())
+    if not newest.epoch and len(seats) < len(disks):
+        raise NoQuorum("no disk that answers has the store's records")
+    return View(newest, seats)
 
 
 def change(
@@ -71,20 +70,22 @@ def change(
 
     highest = max((seat["promised"] for seat in view.seats.values()), default="")
     ballot = stamp(counter_of(highest) + 1, nonce)
-    seats = yield Round(present, "prepare", (old, ballot))
-    promises = [s for disk, s in seats.items() if disk in voters and s["promised"] == ballot]
+    seats = yield from ask(sorted({*present, *voters}), "prepare", old, ballot)
+    promises = [seat for disk, seat in seats.items() if disk in voters]
+    if any(seat["promised"] > ballot for seat in promises):
+        raise NoQuorum("the roster is being changed")
     _need(len(promises), max(1, to_write), voters)
     _need(sum(seat["caught_up"] for seat in promises), to_read, voters)
     earlier = max(promises, key=lambda seat: seat["ballot"])["next"]
     new = Roster.of(earlier or (old.store or nonce, old.epoch + 1, members))
 
-    replies = yield Round(voters, "propose", (old, ballot, new))
+    replies = yield from ask(voters, "propose", old, ballot, new)
     tables = [reply["entries"] for reply in replies.values() if reply["caught_up"]]
     _need(len(replies), to_write, voters)
     _need(len(tables), to_read, voters)
-    installed = yield Round(new.members, "install", (new, merged_by_key(tables)))
+    installed = yield from ask(new.members, "install", new, merged_by_key(tables))
     if installed and (others := [disk for disk in present if disk not in new.members]):
-        yield Round(others, "install", (new, {}))  # so that no old roster outlives this one
+        yield from ask(others, "install", new, {})  # so that no old roster outlives this one
 
 
 def _catch_up(view: View) -> Procedure[None]:
@@ -92,11 +93,11 @@ def _catch_up(view: View) -> Procedure[None]:
     roster, seats = view
     behind = [m for m in roster.members if m in seats and is_behind(seats[m], roster)]
     if behind:
-        replies = yield Round(roster.members, "entries", (roster,))
+        replies = yield from ask(roster.members, "entries", roster)
         current = any(reply["current"] for reply in replies.values())
         _need(len(replies) if current else 0, roster.to_read, roster.members)
         entries = merged_by_key(reply["entries"] for reply in replies.values())
-        yield Round(behind, "install", (roster, entries))
+        yield from ask(behind, "install", roster, entries)
 
 
 def _need(count: int, least: int, voters: Sequence[str]) -> None:

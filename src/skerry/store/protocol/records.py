@@ -4,6 +4,7 @@ A record's `version` is the stamp that its save took before writing any chunk. S
 is *settled*, on a majority, no version with a lower stamp can ever be current, save its own.
 """
 
+import contextlib
 from typing import NamedTuple
 
 from skerry.store.protocol.terms import (
@@ -11,7 +12,7 @@ from skerry.store.protocol.terms import (
     NoQuorum,
     Procedure,
     Roster,
-    Round,
+    ask,
     counter_of,
     just_above,
     stamp,
@@ -36,12 +37,15 @@ class Overtaken(Exception):
 
 
 def reserve(roster: Roster, key: str, clock: int, nonce: str) -> Procedure[str]:
-    """A stamp above that of every earlier save, finished or not. The clock only adds slack."""
-    known = merged((yield from _read(roster, key)).values())
-    highest = max(known["reserved"], known["promised"], known["stamp"])
-    taken = stamp(max(clock, counter_of(highest) + 1), nonce)
-    replies = yield Round(roster.members, "reserve", (roster, key, taken))
-    _need(len(replies), roster.to_write, roster)
+    """A stamp above that of every earlier save, finished or not. The clock only saves a round."""
+    taken = stamp(clock, nonce)
+    replies = yield from ask(roster.members, "reserve", roster, key, taken)
+    _need(len(replies), max(roster.to_read, roster.to_write), roster)
+    known = merged(replies.values())
+    if (highest := max(known["reserved"], known["promised"], known["stamp"])) > taken:
+        taken = stamp(counter_of(highest) + 1, nonce)
+        replies = yield from ask(roster.members, "reserve", roster, key, taken)
+        _need(len(replies), roster.to_write, roster)
     return taken
 
 
@@ -59,14 +63,15 @@ def look_up(roster: Roster, key: str) -> Procedure[Found]:
     """The current record. One that a crash left on few disks is spread, so that it stays."""
     entries = yield from _read(roster, key)
     newest = merged(entries.values())
-    if all(entry["stamp"] == newest["stamp"] for entry in entries.values()):
-        return Found(newest["stamp"], newest["record"] or NOTHING, settled=False)
-    return (yield from settle(roster, key, newest["stamp"], newest["record"]))
+    if any(entry["stamp"] < newest["stamp"] for entry in entries.values()):
+        with contextlib.suppress(NoQuorum):  # a load needs no disk to be writable
+            return (yield from settle(roster, key, newest["stamp"], newest["record"]))
+    return Found(newest["stamp"], newest["record"] or NOTHING, settled=False)
 
 
 def look_up_all(roster: Roster) -> Procedure[tuple[dict[str, Document], set[str]]]:
     """Every name's entry, and the names whose record some disk that answered lacks."""
-    replies = yield Round(roster.members, "entries", (roster,))
+    replies = yield from ask(roster.members, "entries", roster)
     _check_read(roster, replies)
     tables = [reply["entries"] for reply in replies.values()]
     entries = merged_by_key(tables)
@@ -80,7 +85,7 @@ def look_up_all(roster: Roster) -> Procedure[tuple[dict[str, Document], set[str]
 def settle(roster: Roster, key: str, at: str, record: Document) -> Procedure[Found]:
     """Offer a record to every member, and then any higher one that turns up."""
     while True:
-        replies = yield Round(roster.members, "accept", (roster, key, at, record))
+        replies = yield from ask(roster.members, "accept", roster, key, at, record)
         stamps = [entry["stamp"] for entry in replies.values()]
         if (settled := stamps.count(at) >= roster.to_write) or max(stamps, default="") <= at:
             return Found(at, record, settled)
@@ -95,7 +100,7 @@ def abandon(roster: Roster, key: str, version: str, nonce: str) -> Procedure[Fou
     """
     known = merged((yield from _read(roster, key)).values())
     ballot = just_above(max(version, known["promised"]), nonce)
-    replies = yield Round(roster.members, "promise", (roster, key, ballot))
+    replies = yield from ask(roster.members, "promise", roster, key, ballot)
     _need(len(replies), len(roster.members), roster)
     newest = merged(replies.values())
     return (
@@ -104,7 +109,7 @@ def abandon(roster: Roster, key: str, version: str, nonce: str) -> Procedure[Fou
 
 
 def _read(roster: Roster, key: str) -> Procedure[dict[str, Document]]:
-    replies = yield Round(roster.members, "read", (roster, key))
+    replies = yield from ask(roster.members, "read", roster, key)
     _check_read(roster, replies)
     return {disk: reply["entry"] for disk, reply in replies.items()}
 

@@ -22,6 +22,17 @@ class NoQuorum(Exception):
     """Too few disks agreed. Trying again is safe."""
 
 
+MOVED = "moved"  # a disk's answer, if it knows of a later roster than the one that it was shown
+
+
+def ask(disks: Sequence[str], method: str, *arguments: Any) -> Procedure[dict[str, Any]]:
+    """One disk's word that the roster has moved on outweighs the rest, which may be stale."""
+    replies = yield Round(disks, method, arguments)
+    if MOVED in replies.values():
+        raise NoQuorum("the roster is being changed")
+    return replies
+
+
 class Roster(NamedTuple):
     """The disks that vote. Any change to them, even an empty one's refilling, is a new epoch."""
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
-from skerry.store.protocol.terms import Document, Roster
+from skerry.store.protocol.terms import MOVED, Document, Roster
 
 SEAT = "roster"
 BLANK_SEAT: Document = {
@@ -25,6 +25,10 @@ class Refused(OSError):
     """This disk has no right to answer."""
 
 
+class _Moved(Exception):
+    pass
+
+
 class Documents(Protocol):
     def get(self, key: str) -> Document | None:
         """Raises `Refused` if it is damaged."""
@@ -41,6 +45,12 @@ class Voter:
 
     def __init__(self, documents: Documents) -> None:
         self._documents = documents
+
+    def answer(self, method: str, *arguments: Any) -> Any:
+        try:
+            return getattr(self, method)(*arguments)
+        except _Moved:
+            return MOVED
 
     def seat(self) -> Document:
         return self._intact(SEAT) or BLANK_SEAT
@@ -65,25 +75,22 @@ class Voter:
 
     def prepare(self, roster: Sequence[Any], ballot: str) -> Document:
         seat, asked = self.seat(), Roster.of(roster)
-        own = Roster.of(seat["roster"])
-        if own.epoch > asked.epoch or (own.epoch and own.store != asked.store):
-            raise Refused("this disk has a newer roster")
-        if own.epoch < asked.epoch:
+        if _epoch(seat, asked) < asked.epoch:
             seat = BLANK_SEAT | {"roster": asked}
         return self._put(SEAT, seat | {"promised": max(ballot, seat["promised"])})
 
     def propose(self, roster: Sequence[Any], ballot: str, successor: Sequence[Any]) -> Document:
-        seat = self.seat()
-        if Roster.of(seat["roster"]).epoch != Roster.of(roster).epoch or seat["promised"] > ballot:
-            raise Refused("this proposal has been overtaken")
+        seat, asked = self.seat(), Roster.of(roster)
+        if _epoch(seat, asked) < asked.epoch:
+            raise Refused("this disk has forgotten the proposal")
+        if seat["promised"] > ballot:
+            raise _Moved
         self._put(SEAT, seat | {"promised": ballot, "ballot": ballot, "next": Roster.of(successor)})
         return {"caught_up": seat["caught_up"], "entries": self._entries()}
 
     def install(self, roster: Sequence[Any], entries: Mapping[str, Document]) -> bool:
-        own, new = Roster.of(self.seat()["roster"]), Roster.of(roster)
-        if own.epoch > new.epoch or (own.epoch and own.store != new.store):
-            raise Refused("this disk has a newer roster")
-        if own.epoch < new.epoch:
+        new = Roster.of(roster)
+        if _epoch(self.seat(), new) < new.epoch:
             for key, entry in entries.items():
                 old = self._intact(key)
                 if (both := merged([old or BLANK_ENTRY, entry])) != old:
@@ -94,16 +101,17 @@ class Voter:
     def _is_current(self, roster: Sequence[Any]) -> bool:
         """False for a disk that has yet to hear of this epoch, and so has missed all of it."""
         seat, asked = self.seat(), Roster.of(roster)
-        own = Roster.of(seat["roster"])
-        if own == asked and seat["caught_up"]:
+        if _epoch(seat, asked) == asked.epoch and seat["caught_up"]:
             return True
         if is_behind(seat, asked):
             return False
-        raise Refused("this disk is empty, or has another roster")
+        raise Refused("this disk is empty, and has not caught up")
 
     def _merge(self, roster: Sequence[Any], key: str, **changes: Any) -> Document:
-        if not self._is_current(roster) or self.seat()["next"]:
-            raise Refused("the roster is being changed")
+        if not self._is_current(roster):
+            raise Refused("this disk has not caught up")
+        if self.seat()["next"]:
+            raise _Moved
         # Written even if unchanged: whoever wrote it may have died before it was synced.
         return self._put(key, merged([self._intact(key) or BLANK_ENTRY, BLANK_ENTRY | changes]))
 
@@ -124,13 +132,21 @@ class Voter:
         return document
 
 
+def _epoch(seat: Document, asked: Roster) -> int:
+    """This disk's epoch, which must be the one asked about or lead up to it."""
+    own = Roster.of(seat["roster"])
+    if own.epoch > asked.epoch or (own.epoch and own.store != asked.store):
+        raise _Moved
+    return own.epoch
+
+
 def is_blank(seat: Document) -> bool:
     return not Roster.of(seat["roster"]).epoch and not seat["promised"]
 
 
 def is_behind(seat: Document, roster: Roster) -> bool:
     own = Roster.of(seat["roster"])
-    return not is_blank(seat) and own.epoch < roster.epoch and own.store in ("", roster.store)
+    return not is_blank(seat) and own.epoch < roster.epoch
 
 
 def merged(entries: Iterable[Document]) -> Document:

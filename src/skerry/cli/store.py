@@ -1,0 +1,100 @@
+"""List, verify, repair and remove saved arrays.
+
+    skerry store ls STORE            the names, their sizes and the state of their copies
+    skerry store verify STORE        read every copy of every chunk; fails if any is bad or missing
+    skerry store repair STORE        make lost copies again, and clear away abandoned saves
+    skerry store rm STORE NAME...
+
+STORE is a folder or a URL, as given to sk.Mesh. A cluster repairs its own disks without being
+asked, and nothing here needs a mesh to stop.
+"""
+
+import argparse
+import contextlib
+import time
+from typing import TYPE_CHECKING
+
+from skerry.units import format_bytes
+
+if TYPE_CHECKING:
+    from skerry.store.catalog import Catalog, Version
+    from skerry.store.places import Store
+    from skerry.store.repair import Health
+
+_SILENCE = 5.0  # seconds, after which `repair` takes a save for abandoned
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("action", choices=("ls", "verify", "repair", "rm"))
+    add("words", nargs="*", metavar="STORE [NAME]", help="by default, every name")
+    add("--store", help="another way to give STORE")
+    add(
+        "--forget",
+        action="append",
+        default=[],
+        metavar="DISK",
+        help="with repair: this disk is gone for good, so a majority need not include it",
+    )
+
+
+def run(arguments: argparse.Namespace) -> int:
+    from skerry.store.repair import inspect
+
+    store, names = _open(arguments)
+    with contextlib.closing(store), store.catalog() as catalog:
+        if arguments.action == "rm":
+            if not names:
+                raise ValueError("say which names to remove")
+            for name in names:
+                catalog.remove(name)
+                store.publish(name, None)
+            return 0
+        if arguments.action == "repair":
+            _repair(store, catalog, arguments.forget)
+        versions = [catalog.find(name) for name in names] or catalog.versions()
+        healths = [inspect(catalog, v, deep=arguments.action == "verify") for v in versions]
+        for version, health in zip(versions, healths):
+            print(_line(version, health, store.location(version.folder)))
+        return int(arguments.action != "ls" and any(health.short for health in healths))
+
+
+def _open(arguments: argparse.Namespace) -> "tuple[Store, list[str]]":
+    import os
+
+    from skerry.store.places import open_store
+
+    where, *names = [*filter(None, [arguments.store]), *arguments.words] or [None]
+    if where is None:
+        raise ValueError("say which store: a folder or a URL")
+    if "://" not in where and not os.path.isdir(where):
+        raise FileNotFoundError(f"there is no store at {where}")
+    return open_store(where), names
+
+
+def _repair(store: "Store", catalog: "Catalog", dead: list[str]) -> None:
+    from skerry.store.repair import repair
+
+    view = catalog.persist("repair the store", catalog.view)
+    if alive := sorted(set(dead) & set(view.seats)):
+        raise ValueError(f"{alive[0]} answers, so it cannot be forgotten")
+    held = catalog.fleet.ask(list(view.seats), "versions")
+    if any(age <= _SILENCE for ages in held.values() for age in ages.values()):
+        time.sleep(_SILENCE + 1)  # to see whether those saves are alive
+    found = repair(catalog, deep=True, without=view.absent, dead=dead, abandoned_after=_SILENCE)
+    for version in catalog.versions():
+        store.publish(version.name, version.folder)
+    print(f"made {sum(health.copied for health in found.values())} copies")
+
+
+def _line(version: "Version", health: "Health", location: str | None) -> str:
+    arrays = version.arrays
+    what = f"{arrays[None].dtype}{list(arrays[None].shape)}" if None in arrays else None
+    size = format_bytes(sum(saved.nbytes for saved in arrays.values()))
+    state = "ok"
+    if health.lost:
+        state = f"LOST: {health.lost} of {health.chunks} chunks have no sound copy"
+    elif health.short:
+        state = f"AT RISK: {health.short} of {health.chunks} chunks have one sound copy"
+    columns = version.name, what or f"{len(arrays)} arrays", size, state, location
+    return "\t".join(filter(None, columns))
