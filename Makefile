@@ -47,3 +47,8 @@ movement: setup
 .PHONY: main-job
 main-job: setup
 	$(BIN)/pytest -q --thorough --timeout 1800 tests/test_main_job.py
+
+# The commit protocol's larger models, a power cut at every sync, and every harm to every disk.
+.PHONY: store
+store: setup
+	$(BIN)/pytest -q -n 4 --thorough --timeout 3600 tests/store

@@ -1,0 +1,317 @@
+"""Every interleaving of the real protocol code, on disks that are dicts.
+
+A step is one message reaching one disk. Any process may stop for ever at any step, so every state
+is a crash, and in every state a load is tried with each disk that may be missing. The faults:
+
+- each round may lose its message to any one disk, or that disk's answer;
+- once, one disk forgets everything, or goes back to how it was at any earlier moment. From then on
+  it is the only one that may fail to answer, which is promise 3's "one at a time".
+
+Clocks stand still, and later savers draw lower nonces, so neither helps.
+"""
+
+import json
+from collections.abc import Callable, Generator, Iterator
+from functools import cache
+from typing import Any, NamedTuple
+
+from skerry.store.protocol import membership, records
+from skerry.store.protocol.terms import NoQuorum, Roster, Round, stamp
+from skerry.store.protocol.voter import BLANK_ENTRY, BLANK_SEAT, SEAT, Refused, Voter
+
+KEY, FIRST = "name", stamp(1, "5")
+Actor = Callable[[], Generator[Any, Any, None]]  # yields a Round, or an event for the history
+
+
+class Violation(AssertionError):
+    pass
+
+
+class Scenario(NamedTuple):
+    disks: str  # one letter each
+    members: str
+    actors: tuple[Actor, ...]
+    in_turn: bool = False  # each actor starts at any moment, and the one before it dies then
+    snapshots: bool = False  # a disk may go back to any earlier moment, and not only to the start
+    always_loads: bool = True  # with a disk missing, too
+
+
+class History(NamedTuple):
+    chunks: frozenset[str] = frozenset([FIRST])  # the versions whose data exists
+    finished: frozenset[str] = frozenset([FIRST])  # returned, or died before another began
+    outdated: frozenset[str] = frozenset()  # finished before a save that has returned began
+
+
+class Process(NamedTuple):
+    past: tuple[str, ...] = ()  # the answers to its earlier rounds
+    answers: tuple[tuple[str, str | None], ...] = ()  # so far in this one; None if refused
+    lost: str | None = None  # the disk that this round has missed
+    earlier: frozenset[str] | None = None  # the versions that were finished when it started
+    version: str | None = None
+    dead: bool = False
+
+
+class State(NamedTuple):
+    disks: tuple[str, ...]
+    processes: tuple[Process, ...]
+    history: History = History()
+    forgot: str | None = None
+
+
+def saver(roster: Roster | str, nonce: str) -> Actor:
+    """Given disks instead of a roster, it looks for one."""
+
+    def act() -> Generator[Any, Any, None]:
+        own = (
+            roster if isinstance(roster, Roster) else (yield from membership.survey(roster)).roster
+        )
+        version = yield from records.reserve(own, KEY, 0, nonce)
+        yield "written", version
+        found = yield from records.commit(own, KEY, {"version": version, "arrays": []})
+        yield "returned", found
+
+    return act
+
+
+def cleaner(roster: Roster, version: str) -> Actor:
+    def act() -> Generator[Any, Any, None]:
+        yield "collected", (yield from records.abandon(roster, KEY, version, "c"))
+
+    return act
+
+
+def loader(roster: Roster) -> Actor:
+    def act() -> Generator[Any, Any, None]:
+        yield "collected", (yield from records.look_up(roster, KEY))
+
+    return act
+
+
+def changer(disks: str, members: str, nonce: str) -> Actor:
+    def act() -> Generator[Any, Any, None]:
+        view = yield from membership.survey(disks)
+        yield from membership.change(view, tuple(members), nonce)
+
+    return act
+
+
+def roster_of(members: str) -> Roster:
+    return Roster("s", 1, tuple(members))
+
+
+def explore(scenario: Scenario) -> int:
+    """The number of states. Raises `Violation`, with the steps that lead to it."""
+    entry = BLANK_ENTRY | {"stamp": FIRST, "record": {"version": FIRST, "arrays": []}}
+    seat = BLANK_SEAT | {"roster": roster_of(scenario.members), "caught_up": True}
+    start = State(
+        tuple(
+            _text({SEAT: seat, KEY: entry} if d in scenario.members else {}) for d in scenario.disks
+        ),
+        (Process(),) * len(scenario.actors),
+    )
+    stack = [(start, (start.disks[0],), ())]
+    seen = {(start, (start.disks[0],))}
+    while stack:
+        state, pasts, path = stack.pop()
+        if problem := _problem(scenario.disks, scenario.always_loads, *state[:1], *state[2:]):
+            raise Violation("\n".join([problem, *_unwound(path)]))
+        for label, after in _steps(scenario, state, pasts):
+            node = after, _pasts(scenario, after, pasts)
+            if node not in seen:
+                seen.add(node)
+                stack.append((*node, (path, label)))
+    return len(seen)
+
+
+def _pasts(scenario: Scenario, state: State, pasts: tuple[str, ...]) -> tuple[str, ...]:
+    """What the first disk has been. It is the one that forgets; scenarios vary its part."""
+    if state.forgot:
+        return ()
+    return (*pasts, state.disks[0]) if scenario.snapshots and state.disks[0] not in pasts else pasts
+
+
+def _steps(scenario: Scenario, state: State, pasts: tuple[str, ...]) -> Iterator[tuple[str, State]]:
+    # A disk whose message was lost counts as down until that round ends.
+    if not state.forgot and all(p.lost in (None, scenario.disks[0]) for p in state.processes):
+        for past in (*pasts, _text({})):
+            after = state._replace(disks=_with(state.disks, 0, past), forgot=scenario.disks[0])
+            yield f"{scenario.disks[0]} goes back to {past}", after
+    for who, process in enumerate(state.processes):
+        if process.earlier is None:
+            if not scenario.in_turn or not who or state.processes[who - 1].earlier is not None:
+                yield f"{who} starts", _started(scenario, state, who)
+        elif not process.dead:
+            request = _next(scenario.actors[who], process.past)
+            if isinstance(request, Round):
+                yield from _messages(scenario, state, who, request)
+            elif request is not None:
+                yield f"{who}: {request}", _noted(state, who, *request)
+
+
+def _started(scenario: Scenario, state: State, who: int) -> State:
+    processes, history = state.processes, state.history
+    if scenario.in_turn and who:
+        if version := processes[who - 1].version:
+            history = history._replace(finished=history.finished | {version})
+        processes = _with(processes, who - 1, Process(earlier=frozenset(), dead=True))
+    processes = _with(processes, who, Process(earlier=history.finished))
+    return state._replace(processes=processes, history=history)
+
+
+def _messages(
+    scenario: Scenario, state: State, who: int, request: Round
+) -> Iterator[tuple[str, State]]:
+    process = state.processes[who]
+    for disk in sorted(set(request.disks) - dict(process.answers).keys()):
+        index = scenario.disks.index(disk)
+        after, answer = _deliver(state.disks[index], request.method, _text(request.arguments))
+        outcomes = [("", after, answer, None)]
+        if answer is not None and not process.lost and state.forgot in (None, disk):
+            outcomes += [
+                (", lost", state.disks[index], None, disk),
+                (", unheard", after, None, disk),
+            ]
+        for note, content, heard, lost in outcomes:
+            answers = tuple(sorted((*process.answers, (disk, heard))))
+            moved = process._replace(answers=answers, lost=process.lost or lost)
+            if len(answers) == len(request.disks):
+                past = (*process.past, _replies(answers))
+                moved = process._replace(past=past, answers=(), lost=None)
+                if _next(scenario.actors[who], past) is None:
+                    moved = Process(earlier=frozenset(), version=process.version, dead=True)
+                else:
+                    moved = moved._replace(past=_canonical(scenario.actors[who], past))
+            yield (
+                f"{who} sends {request.method} to {disk}{note}",
+                state._replace(
+                    disks=_with(state.disks, index, content),
+                    processes=_with(state.processes, who, moved),
+                ),
+            )
+
+
+def _noted(state: State, who: int, event: str, subject: Any) -> State:
+    process, history = state.processes[who], state.history
+    process = process._replace(past=(*process.past, "null"))
+    if event == "written":
+        process = process._replace(version=subject)
+        history = history._replace(chunks=history.chunks | {subject})
+    else:
+        kept = frozenset(version for version in history.chunks if not subject.outdates(version))
+        history = history._replace(chunks=kept)
+    if event == "returned":
+        assert process.earlier is not None and process.version
+        finished, outdated = (
+            history.finished | {process.version},
+            history.outdated | process.earlier,
+        )
+        history = history._replace(finished=finished, outdated=outdated)
+    if event != "written":
+        process = Process(earlier=frozenset(), version=process.version, dead=True)
+    return state._replace(processes=_with(state.processes, who, process), history=history)
+
+
+@cache
+def _problem(
+    names: str, always_loads: bool, disks: tuple[str, ...], history: History, forgot: str | None
+) -> str | None:
+    seats = [Roster.of(json.loads(disk).get(SEAT, BLANK_SEAT)["roster"]) for disk in disks]
+    if any(a.epoch == b.epoch and a != b for a in seats for b in seats):
+        return f"two rosters have one epoch: {seats}"
+    for missing in (None, *(forgot or names)):
+        version = _load({name: disk for name, disk in zip(names, disks) if name != missing})
+        if version is None and (always_loads or not (missing or forgot)):
+            return f"a load fails without {missing}"
+        if version is not None and version in history.outdated:
+            return f"a load without {missing} gives the outdated {version}"
+        if version is not None and version not in history.chunks:
+            return f"a load without {missing} gives {version!r}, which has no chunks"
+    return None
+
+
+def _load(disks: dict[str, str]) -> str | None:
+    def load() -> Generator[Any, Any, records.Found]:
+        view = yield from membership.survey(list(disks))
+        return (yield from records.look_up(view.roster, KEY))
+
+    procedure, replies = load(), None
+    try:
+        while True:
+            request, replies = procedure.send(replies), {}
+            for name in set(request.disks) & set(disks):
+                disks[name], answer = _deliver(
+                    disks[name], request.method, _text(request.arguments)
+                )
+                replies |= {} if answer is None else {name: json.loads(answer)}
+    except StopIteration as end:
+        return end.value.record["version"]
+    except NoQuorum:
+        return None
+
+
+class _Documents(dict[str, Any]):
+    put = dict.__setitem__
+
+    def names(self) -> list[str]:
+        return [key for key in self if key != SEAT]
+
+
+@cache
+def _deliver(disk: str, method: str, arguments: str) -> tuple[str, str | None]:
+    documents = _Documents(json.loads(disk))
+    try:
+        answer = _text(Voter(documents).answer(method, *json.loads(arguments)))
+    except Refused:
+        answer = None
+    return _text(documents), answer
+
+
+@cache
+def _next(actor: Actor, past: tuple[str, ...]) -> Any:
+    """What an actor does after these answers, found by running it again. None once it has ended."""
+    procedure = actor()
+    try:
+        request = next(procedure)
+        for replies in past:
+            request = procedure.send(json.loads(replies))
+    except (StopIteration, NoQuorum, records.Overtaken):
+        return None
+    return request
+
+
+_alike: dict[tuple[Actor, str], tuple[str, ...]] = {}
+
+
+@cache
+def _canonical(actor: Actor, past: tuple[str, ...]) -> tuple[str, ...]:
+    """One past for all that led to the same requests. A procedure keeps nothing of a round's
+    answers that its later requests or its result do not show, so their futures are alike."""
+    requests = [_next(actor, past[:count]) for count in range(len(past) + 1)]
+    return _alike.setdefault((actor, _text(requests)), past)
+
+
+def _replies(answers: tuple[tuple[str, str | None], ...]) -> str:
+    return "{" + ",".join(f'"{disk}":{text}' for disk, text in answers if text is not None) + "}"
+
+
+def _text(thing: Any) -> str:
+    return json.dumps(thing, sort_keys=True)
+
+
+def _with(items: tuple[Any, ...], index: int, item: Any) -> tuple[Any, ...]:
+    return (*items[:index], item, *items[index + 1 :])
+
+
+def _unwound(path: Any) -> list[str]:
+    labels = []
+    while path:
+        path, label = path
+        labels.append(label)
+    return labels[::-1]
+
+
+def forget() -> None:
+    """Empty the caches, which a test that alters the protocol would otherwise share."""
+    for function in (_problem, _deliver, _next, _canonical):
+        function.cache_clear()
+    _alike.clear()

@@ -1,0 +1,96 @@
+"""Whatever arrives on a disk's socket, or is found in its files, does no harm."""
+
+import contextlib
+import socket
+import struct
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skerry.store.disks import wire
+from skerry.store.disks.disk import Disk
+from skerry.store.disks.documents import StoredDocuments
+from skerry.store.disks.volume import Folder
+from skerry.store.format.manifest import Saved
+from skerry.store.format.zarr3 import Codec
+from skerry.store.places import StandIns
+from skerry.store.protocol.voter import Refused, Voter
+
+KEY = "a" * 32
+VERSION = f"{KEY}-{'0' * 16}-{'0' * 8}"
+ESCAPES = ["", ".", "..", "../..", "../../../bait", f"{VERSION}/../../../bait", f"{VERSION}\n"]
+PATHS = st.sampled_from([*ESCAPES, KEY, VERSION, f"{VERSION}/x/c.0"])
+JSON = st.recursive(
+    PATHS | st.none() | st.integers() | st.text(max_size=5),
+    lambda inner: st.lists(inner, max_size=3) | st.dictionaries(PATHS, inner, max_size=2),
+    max_leaves=4,
+)
+METHODS = st.sampled_from(sorted({*Disk._METHODS, *Voter.READS, *Voter.WRITES, "fetch", "_put"}))
+
+
+@pytest.fixture(scope="module")
+def served(tmp_path_factory):
+    root = tmp_path_factory.mktemp("served")
+    (root / "bait").write_text("untouched")
+    with contextlib.closing(StandIns(str(root), 1)) as store:
+        yield root, store.addresses()[0]
+
+
+def test_a_stranger_gets_nothing(served):
+    _, address = served
+    for wrong in (address._replace(secret=b"guess"), address._replace(name="machine-1")):
+        with pytest.raises(OSError):
+            wrong.open().call("seat")
+    with socket.create_connection(address.server) as sock, pytest.raises(OSError):
+        sock.recv(64)
+        wire.send(sock, ["seat", "padded to the length of a claim" * 3])
+        wire.receive(sock)
+
+
+@settings(max_examples=300, deadline=None)
+@given(method=METHODS, arguments=st.lists(JSON, max_size=3), data=st.none() | st.binary())
+def test_no_request_reaches_outside_the_disk(served, method, arguments, data):
+    root, address = served
+    with contextlib.closing(address.open()) as link:
+        with contextlib.suppress(OSError):
+            assert link.call(method, *arguments, *filter(None, [data])) != b"untouched"
+        assert isinstance(link.call("versions"), dict)
+    assert {path.name for path in root.iterdir()} <= {"bait", "machine-0"}
+    assert (root / "bait").read_text() == "untouched"
+
+
+@settings(deadline=None)
+@given(text=st.binary(max_size=40) | st.just(b"[" * 9000), extra=st.integers(-3, 2**31 - 1))
+def test_a_message_is_a_list_or_a_broken_connection(text, extra):
+    near, far = socket.socketpair()
+    with near, far, contextlib.suppress(ConnectionError):
+        near.sendall(struct.pack("<Ii", len(text), extra) + text)
+        near.shutdown(socket.SHUT_WR)
+        assert isinstance(wire.receive(far), list)
+
+
+def damaged(sound):
+    """Every truncation, every flipped bit, and a few other accidents."""
+    yield from (sound[:length] for length in range(len(sound)))
+    for bit in range(8 * len(sound)):
+        yield (int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound))
+    yield from (sound + b"\0", sound * 2, bytes(len(sound)), b"\xff" * len(sound))
+
+
+def test_any_damage_to_a_record_is_noticed(tmp_path):
+    documents, path = StoredDocuments(Folder(tmp_path)), tmp_path / "records" / KEY
+    documents.put("b" * 32, {"stamp": "1"})
+    documents.put(KEY, {"stamp": "1"})
+    for content in [*damaged(path.read_bytes()), path.with_name("b" * 32).read_bytes()]:
+        path.write_bytes(content)
+        with pytest.raises(Refused):
+            documents.get(KEY)
+
+
+def test_any_damage_to_a_chunk_is_noticed():
+    codec = Codec(Saved(f"{VERSION}/x", (3,), "float64", 8, (3,), (1,), ()))
+    for content in damaged(bytes(codec.encode(np.zeros(3)))):
+        with pytest.raises(ValueError):
+            codec.decode(content)

@@ -1,0 +1,176 @@
+"""Disks that are gone, empty, old, damaged or full."""
+
+import contextlib
+import resource
+import shutil
+import threading
+
+import pytest
+
+import skerry as sk
+from skerry.cli import main
+from skerry.store.places import StandIns
+from tests.store.support import (
+    chunk_files,
+    eventually,
+    field,
+    is_whole,
+    same_bits,
+    version_folders,
+)
+
+
+@pytest.fixture(scope="module")
+def histories(tmp_path_factory):
+    """For 2 and 3 machines, the store before and after "x" was replaced and "gone" removed."""
+    found = {}
+    for machines in (2, 3):
+        old, new = (tmp_path_factory.mktemp(age) / "store" for age in ("old", "new"))
+        with sk.Mesh(3, machines=machines, store=new, shard_above=0):
+            sk.save(sk.asarray(field(0)), "x")
+            sk.save(sk.ones(3), "gone")
+            shutil.copytree(new, old)
+            sk.save(sk.asarray(field(1)), "x")
+        assert main(["store", "rm", str(new), "gone"]) == 0
+        found[machines] = old, new
+    return found
+
+
+@pytest.fixture(scope="module")
+def workers():
+    """One mesh that is given store after store, with no repair to hide what a load must bear."""
+    with contextlib.closing(sk.Mesh((2, 2), machines=2, shard_above=0)) as mesh:
+
+        @contextlib.contextmanager
+        def using(root):
+            with contextlib.closing(StandIns(str(root), 0)) as mesh._store, mesh.as_default():
+                mesh._store.disk_of = lambda machine: None
+                yield
+
+        yield using
+
+
+def harm(disk, old, how):
+    if how in ("gone", "empty", "old"):
+        shutil.rmtree(disk)
+    if how == "empty":
+        disk.mkdir()
+    if how == "old":
+        shutil.copytree(old / disk.name, disk)
+    files = chunk_files(disk) if "chunks" in how else [x for x in disk.rglob("*") if x.is_file()]
+    for path in files if how.startswith(("flipped", "cut")) else ():
+        data = bytearray(path.read_bytes() or b"0")
+        data[len(data) // 2] ^= 4
+        path.write_bytes(data if "flipped" in how else data[: len(data) // 2])
+
+
+HARMS = ["gone", "empty", "old", "flipped", "cut", "flipped chunks", "cut chunks"]
+
+
+@pytest.mark.parametrize("how", HARMS)
+@pytest.mark.parametrize("machines", [2, 3])
+def test_any_one_disk_can_fail_and_after_a_repair_another(
+    histories, workers, tmp_path, machines, how, thorough
+):
+    old, new = histories[machines]
+    for k in range(machines) if thorough else [HARMS.index(how) % machines]:
+        root = shutil.copytree(new, tmp_path / str(k))
+        harm(root / f"machine-{k}", old, how)
+        for _ in range(1 if (machines, how) == (2, "gone") else 2):
+            with workers(root):
+                assert same_bits(sk.load("x"), field(1))
+                with pytest.raises(sk.StoreError, match="nothing is saved"):
+                    sk.load("gone")
+            if len(list(root.iterdir())) == 1 or (root / "repaired").exists():
+                break
+            assert main(["store", "repair", str(root)]) == 0
+            assert len(version_folders(root)) == 1 and is_whole(root)
+            (root / "repaired").touch()
+            harm(root / f"machine-{(k + 1) % machines}", old, "gone")
+
+
+@pytest.mark.parametrize(
+    ("machines", "harms"),
+    [
+        (2, ("empty", "gone")),
+        (2, ("empty", "empty")),
+        (2, ("flipped chunks", "cut chunks")),
+        (2, ("flipped", "flipped")),
+        (3, ("old", "gone", "gone")),
+        (3, ("old", "empty", "empty")),
+        (3, ("old", "gone", "")),
+    ],
+)
+def test_beyond_one_failure_it_refuses(histories, workers, tmp_path, machines, harms):
+    old, new = histories[machines]
+    root = shutil.copytree(new, tmp_path / "store")
+    for k, how in enumerate(harms):
+        harm(root / f"machine-{k}", old, how)
+    with workers(root), pytest.raises(sk.StoreError):
+        sk.load("x")
+
+
+@pytest.mark.parametrize("machines", [2, 3, 4])
+def test_lost_copies_are_made_again_without_asking(histories, tmp_path, machines):
+    root = shutil.copytree(histories[3][1], tmp_path / "store")
+    shutil.rmtree(root / "machine-2")
+    with sk.Mesh(machines, machines=machines, store=root):
+        eventually(lambda: is_whole(root))
+    shutil.rmtree(root / "machine-0")
+    with sk.Mesh(1, store=root):
+        assert same_bits(sk.load("x"), field(1))
+
+
+def test_too_few_disks_refuse_to_save_until_the_lost_one_is_forgotten(
+    histories, workers, tmp_path, capsys
+):
+    root = shutil.copytree(histories[2][1], tmp_path / "store")
+    shutil.rmtree(root / "machine-1")
+    with workers(root), pytest.raises(sk.StoreError, match="two copies need two machines"):
+        sk.save(sk.ones(3), "x")
+    assert main(["store", "verify", str(root)]) == 1 and "AT RISK" in capsys.readouterr().out
+    (root / "machine-7").mkdir()  # a stranger: the lost disk may have met one too, beyond a cut
+    with workers(root), pytest.raises(sk.StoreError, match="must agree"):
+        sk.save(sk.ones(3), "x")
+    assert main(["store", "repair", str(root), "--forget", "machine-1"]) == 0
+    with workers(root):
+        sk.save(sk.load("x"), "y")
+
+
+def test_a_full_disk_fails_the_save_and_loses_nothing(histories, tmp_path):
+    root = shutil.copytree(histories[3][1], tmp_path / "store")
+    with sk.Mesh(3, machines=3, store=root, shard_above=0) as mesh:
+        limited = mesh._store._servers[1].pid, mesh.workers[1].pid
+        for most in (100_000, 0):  # room for records but not chunks, and then for nothing
+            for pid in limited:
+                resource.prlimit(pid, resource.RLIMIT_FSIZE, (most, resource.RLIM_INFINITY))
+            with pytest.raises(sk.StoreError, match=r"machine-1: .*too large"):
+                sk.save(sk.asarray(field(2)), "x")
+            assert same_bits(sk.load("x"), field(1)) and len(version_folders(root)) == 1
+
+
+def test_two_drivers_saving_one_name_never_mix(tmp_path):
+    def work(mesh, first):
+        try:
+            for number in range(first, first + 8):
+                x = sk.full((301, 703), number, device=mesh)
+                sk.save({"a": x, "b": -x}, "x")
+                got = {key: y.to_numpy() for key, y in sk.load("x", device=mesh).items()}
+                (value,) = {*got["a"].flat, *(-got["b"]).flat}
+                assert value == number or value // 100 != first // 100
+        except BaseException as error:
+            errors.append(error)
+
+    errors = []
+    with contextlib.ExitStack() as stack:
+        meshes = [
+            stack.enter_context(sk.Mesh(shape, machines=3, store=tmp_path, shard_above=0))
+            for shape in (3, (2, 2))
+        ]
+        threads = [threading.Thread(target=work, args=job) for job in zip(meshes, (100, 200))]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+        assert errors == []
+        eventually(lambda: len(version_folders(tmp_path)) == 1)
