@@ -1,6 +1,6 @@
 """What analysts call: `Array`, and the Array API namespace, in files named for its sections."""
 
-from skerry.api import lib, linalg
+from skerry.api import fft, lib, linalg, random
 from skerry.api.array import Array
 from skerry.api.creation import *
 from skerry.api.dtypes import *
@@ -8,6 +8,7 @@ from skerry.api.elementwise import *
 from skerry.api.extras import *
 from skerry.api.files import *
 from skerry.api.histograms import *
+from skerry.api.inspection import __array_namespace_info__
 from skerry.api.lookups import *
 from skerry.api.manipulation import *
 from skerry.api.products import *
@@ -33,7 +34,7 @@ __all__ = [
         for name, x in dict(globals()).items()
         if name[0] != "_" and type(x) is not type(linalg)
     ),
-    "lib",
-    "linalg",
+    *("fft", "lib", "linalg", "random"),
+    "__array_namespace_info__",
     "__array_api_version__",
 ]

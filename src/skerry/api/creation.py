@@ -58,6 +58,13 @@ def asarray(
 
 
 @operation
+def from_dlpack(x: Any, /, *, device: _Device = None, copy: bool | None = None) -> Array:
+    if copy is False and not isinstance(x, Array):
+        raise BufferError("data cannot be put on a mesh without a copy; leave out copy=False")
+    return asarray(x if isinstance(x, Array) else np.from_dlpack(x), device=device, copy=copy)
+
+
+@operation
 def astype(x: Array, dtype: DTypeLike, /, *, copy: bool = True, device: _Device = None) -> Array:
     _check_device(device)
     value, dtype = value_of(x), operations.checked_dtype(np.dtype(dtype))
@@ -94,7 +101,7 @@ def full(
         filled = broadcast_to(asarray(fill_value, dtype), shape).copy()
         return asarray(filled, device=device, placements=placements)
     fill = np.full((), fill_value, dtype)
-    return _generated(shape, fill.dtype, device, placements, generators.constant, fill)
+    return generated(shape, fill.dtype, device, placements, generators.constant, fill)
 
 
 @operation
@@ -167,7 +174,7 @@ def arange(
             "arange() is only supported for booleans when the result has at most length 2"
         )
     head = np.array([start, start + step][:length], dtype)
-    return _generated((length,), head.dtype, device, placements, generators.progression, head)
+    return generated((length,), head.dtype, device, placements, generators.progression, head)
 
 
 @operation
@@ -185,7 +192,7 @@ def linspace(
     ends = np.array([start, stop], np.linspace(start, stop, 0).dtype)
     dtype, shape = np.dtype(ends.dtype if dtype is None else dtype), _shape(num)
     arguments = ends, shape[0], endpoint, dtype.kind in "iu"
-    return _generated(shape, dtype, device, placements, generators.evenly_spaced, *arguments)
+    return generated(shape, dtype, device, placements, generators.evenly_spaced, *arguments)
 
 
 @operation
@@ -200,7 +207,7 @@ def eye(
     placements: Placements = None,
 ) -> Array:
     shape = _shape((n_rows, n_rows if n_cols is None else n_cols))
-    return _generated(shape, np.dtype(dtype), device, placements, generators.band, k, k)
+    return generated(shape, np.dtype(dtype), device, placements, generators.band, k, k)
 
 
 @operation
@@ -240,7 +247,7 @@ def _banded(x: Array, low: float, high: float) -> Array:
     return where(Array(mask), Array(value), np.zeros((), x.dtype))
 
 
-def _generated(
+def generated(
     shape: tuple[int, ...],
     dtype: np.dtype,
     device: _Device,
@@ -281,4 +288,4 @@ def _holds_arrays(items: Sequence[Any]) -> bool:
     )
 
 
-__all__ = exports(globals())
+__all__ = [name for name in exports(globals()) if name != "generated"]

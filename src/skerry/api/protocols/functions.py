@@ -16,6 +16,7 @@ Function = Callable[..., Any]
 
 _SECTIONS = {
     "numpy": (np, api),
+    "numpy.fft": (np.fft, api.fft),
     "numpy.linalg": (np.linalg, api.linalg),
     "numpy.lib.stride_tricks": (np.lib.stride_tricks, api.lib.stride_tricks),
 }

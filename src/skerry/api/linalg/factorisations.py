@@ -1,0 +1,158 @@
+"""Factorisations."""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import exports, operation
+from skerry.api.creation import eye, triu
+from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
+from skerry.api.manipulation import stack
+from skerry.driver.tall import TallQR
+
+
+class EigResult(NamedTuple):
+    eigenvalues: Array
+    eigenvectors: Array
+
+
+class EighResult(NamedTuple):
+    eigenvalues: Array
+    eigenvectors: Array
+
+
+class QRResult(NamedTuple):
+    Q: Array
+    R: Array
+
+
+class SlogdetResult(NamedTuple):
+    sign: Array
+    logabsdet: Array
+
+
+class SVDResult(NamedTuple):
+    U: Array
+    S: Array
+    Vh: Array
+
+
+@operation
+def cholesky(x: Array, /, *, upper: bool = False) -> Array:
+    n = side(x)
+    return each(np.linalg.cholesky, [x], [(n, n)], upper=upper)[0]
+
+
+@operation
+def det(x: Array, /) -> Array:
+    side(x)
+    return each(np.linalg.det, [x], [()])[0]
+
+
+@operation
+def slogdet(x: Array, /) -> SlogdetResult:
+    side(x)
+    return SlogdetResult(*each(np.linalg.slogdet, [x], [(), ()]))
+
+
+@operation
+def eigh(x: Array, /, UPLO: str = "L") -> EighResult:
+    n = side(x)
+    return EighResult(*each(np.linalg.eigh, [x], [(n,), (n, n)], UPLO=UPLO))
+
+
+@operation
+def eigvalsh(x: Array, /, UPLO: str = "L") -> Array:
+    return each(np.linalg.eigvalsh, [x], [(side(x),)], UPLO=UPLO)[0]
+
+
+@operation
+def eig(x: Array, /) -> EigResult:
+    """The results are always complex, because a dtype cannot wait for the data."""
+    n, x = side(x), inexact(as_array(x))
+    x = x.astype(np.result_type(x.dtype, 1j), copy=False)
+    return EigResult(*each(np.linalg.eig, [x], [(n,), (n, n)]))
+
+
+@operation
+def eigvals(x: Array, /) -> Array:
+    """The result is always complex, because a dtype cannot wait for the data."""
+    return eig(x).eigenvalues
+
+
+@operation
+def qr(x: Array, /, mode: str = "reduced") -> Any:
+    if mode not in ("reduced", "complete", "r"):
+        raise ValueError(f"Unrecognized mode {mode!r}; use 'reduced', 'complete' or 'r'")
+    x, (m, n) = as_array(x), sides(x)
+    k = m if mode == "complete" else min(m, n)
+    if _is_long(x) and k <= n:
+        found = _one_by_one(lambda matrix: _long_qr(matrix, mode != "r" or m < n), inexact(x))
+    else:
+        found = each(np.linalg.qr, [x], [(k, n)] if mode == "r" else [(m, k), (k, n)], mode=mode)
+    return found[-1] if mode == "r" else QRResult(*found)
+
+
+@operation
+def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any:
+    if not compute_uv:
+        return svdvals(x)
+    x, (m, n) = as_array(x), sides(x)
+    if _is_long(x) and not full_matrices:
+        return SVDResult(*_one_by_one(_long_svd, inexact(x)))
+    k = min(m, n)
+    shapes = [(m, m), (k,), (n, n)] if full_matrices else [(m, k), (k,), (k, n)]
+    return SVDResult(*each(np.linalg.svd, [x], shapes, full_matrices=full_matrices))
+
+
+@operation
+def svdvals(x: Array, /) -> Array:
+    x, (m, n) = as_array(x), sides(x)
+    return each(
+        np.linalg.svdvals, [qr(x if m > n else x.mT, "r") if _is_long(x) else x], [(min(m, n),)]
+    )[0]
+
+
+def _is_long(x: Array) -> bool:
+    """Whether its matrices are better factorised by all workers together than by one each."""
+    short, long = sorted(x.shape[-2:])
+    layout, policy = x._spec.layout, x._program.policy
+    count, workers = math.prod(x.shape[:-2]), math.prod(layout.mesh)
+    nbytes, square = short * long * x.itemsize, short * short * x.itemsize
+    return (
+        0 < count < workers
+        and long >= 2 * short
+        and nbytes > (policy.tiny if count == 1 else policy.large // 4)
+        and square <= max(policy.large, x.nbytes // workers // 8)
+    )
+
+
+def _one_by_one(function: Callable[[Array], Sequence[Array]], x: Array) -> Sequence[Array]:
+    if x.ndim == 2:
+        return function(x)
+    return [stack(own) for own in zip(*(_one_by_one(function, matrix) for matrix in x))]
+
+
+def _long_qr(x: Array, with_q: bool) -> list[Array]:
+    m, n = x.shape
+    if m < n:
+        q = qr(x[:, :m]).Q
+        return [q, triu(adjoint(q) @ x)]
+    tree = TallQR(x._get(), with_q=with_q)
+    q = [Array(tree.q_times(eye(n, dtype=x.dtype)._get()))] if with_q else []
+    return [*q, Array(tree.r)]
+
+
+def _long_svd(x: Array) -> list[Array]:
+    if x.shape[0] < x.shape[1]:
+        u, s, vh = _long_svd(x.T)
+        return [vh.T, s, u.T]
+    tree, n = TallQR(x._get(), with_q=True), x.shape[1]
+    u, s, vh = each(np.linalg.svd, [Array(tree.r)], [(n, n), (n,), (n, n)])
+    return [Array(tree.q_times(u._get())), s, vh]
+
+
+__all__ = exports(globals())

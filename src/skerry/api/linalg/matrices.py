@@ -1,0 +1,67 @@
+"""What the functions of `linalg` share."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.linalg import LinAlgError
+
+from skerry.api.array import Array
+from skerry.api.calls import value_of
+from skerry.driver import operations
+from skerry.errors import PlanError
+from skerry.kernels.base import Wanted
+from skerry.kernels.blockwise import WithOptions
+from skerry.rules import signatures
+
+
+def sides(x: Array) -> tuple[int, int]:
+    shape = x.shape if isinstance(x, Array) else np.shape(x)
+    if len(shape) < 2:
+        raise LinAlgError(
+            f"{len(shape)}-dimensional array given. Array must be at least two-dimensional"
+        )
+    return shape[-2], shape[-1]
+
+
+def side(x: Array) -> int:
+    m, n = sides(x)
+    if m != n:
+        raise LinAlgError(f"Last 2 dimensions of the array must be square; got {m} by {n}")
+    return n
+
+
+def inexact(x: Array) -> Array:
+    """Of a dtype that LAPACK has. It raises for any other, as NumPy does."""
+    return x.astype(np.linalg.inv(np.ones((1, 1), x.dtype)).dtype, copy=False)
+
+
+def conjugated(x: Array) -> Array:
+    return x.conj() if x.dtype.kind == "c" else x
+
+
+def adjoint(x: Array) -> Array:
+    return conjugated(x.mT)
+
+
+def each(
+    function: Callable[..., Any],
+    matrices: Sequence[Array],
+    shapes: Sequence[tuple[int, ...]],
+    **options: Any,
+) -> list[Array]:
+    """Apply a NumPy function to each matrix of a batch. `shapes` are its results' for one."""
+    values, kernel = [value_of(x) for x in matrices], WithOptions(function, tuple(options.items()))
+    sample = kernel(*(np.ones((1, 1), x.dtype) for x in values))
+    samples = sample if isinstance(sample, tuple) else (sample,)
+    results = tuple(Wanted(shape, x.dtype) for shape, x in zip(shapes, samples, strict=True))
+    params = function.__name__, kernel, (2,) * len(values), results
+    try:
+        return [Array(x) for x in operations.apply(signatures.batched, values, *params)]
+    except PlanError as error:
+        m, n = values[0].shape[-2:]
+        raise PlanError(
+            f"{function.__name__} needs each {m} by {n} matrix, and its results, whole on one "
+            f"worker. Only qr, svd(full_matrices=False), svdvals, pinv and lstsq of a matrix much "
+            f"longer than it is wide can be spread over several. {error}"
+        ) from None

@@ -1,0 +1,70 @@
+"""Norms."""
+
+import math
+from typing import Any
+
+from numpy.lib.array_utils import normalize_axis_tuple
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import exports, operation
+from skerry.api.elementwise import sqrt
+from skerry.api.linalg.factorisations import svdvals
+from skerry.api.manipulation import expand_dims, moveaxis
+from skerry.api.reducing import Axis
+
+
+@operation
+def vector_norm(x: Array, /, *, axis: Axis = None, keepdims: bool = False, ord: float = 2) -> Array:
+    x = _floating(x)
+    if isinstance(ord, str):
+        raise ValueError(f"Invalid norm order {ord!r} for vectors")
+    if ord == 2:
+        squares = x.real**2 + x.imag**2 if x.dtype.kind == "c" else x**2
+        found: Array = sqrt(squares.sum(axis, keepdims=keepdims))
+        return found
+    size = abs(x)
+    if ord == math.inf:
+        return size.max(axis, keepdims=keepdims, initial=0)
+    if ord == -math.inf:
+        return size.min(axis, keepdims=keepdims)
+    if ord == 0:
+        return (x != 0).sum(axis, size.dtype, keepdims=keepdims)
+    if ord == 1:
+        return size.sum(axis, keepdims=keepdims)
+    return (size ** float(ord)).sum(axis, keepdims=keepdims) ** (1 / float(ord))
+
+
+@operation
+def matrix_norm(x: Array, /, *, keepdims: bool = False, ord: Any = "fro") -> Array:
+    return norm(x, ord, (-2, -1), keepdims)
+
+
+@operation
+def norm(x: Array, /, ord: Any = None, axis: Axis = None, keepdims: bool = False) -> Array:
+    x = _floating(x)
+    axes = normalize_axis_tuple(range(x.ndim) if axis is None else axis, x.ndim)
+    if len(axes) not in (1, 2) and (ord is not None or axis is not None):
+        raise ValueError("Improper number of dimensions to norm.")
+    if ord is None or (len(axes) == 2 and ord in ("fro", "f")):
+        return vector_norm(x, axis=axes, keepdims=keepdims)
+    if len(axes) == 1:
+        return vector_norm(x, axis=axes, keepdims=keepdims, ord=ord)
+    matrices = moveaxis(x, axes, (-2, -1))
+    if ord in ("nuc", 2, -2):
+        terms = svdvals(matrices)
+    elif ord in (1, -1, math.inf, -math.inf):
+        terms = abs(matrices).sum(-2 if abs(ord) == 1 else -1)
+    else:
+        raise ValueError("Invalid norm order for matrices.")
+    found = (
+        terms.sum(-1) if ord == "nuc" else terms.max(-1, initial=0) if ord > 0 else terms.min(-1)
+    )
+    return expand_dims(found, axes) if keepdims else found
+
+
+def _floating(x: Any) -> Array:
+    found = as_array(x)
+    return found if found.dtype.kind in "fc" else found.astype(float)
+
+
+__all__ = exports(globals())

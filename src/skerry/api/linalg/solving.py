@@ -1,0 +1,105 @@
+"""Inverses, linear systems and least squares."""
+
+from typing import Any
+
+import numpy as np
+from numpy.linalg import LinAlgError
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import exports, operation
+from skerry.api.creation import empty, zeros
+from skerry.api.elementwise import where
+from skerry.api.extras.applying import apply_gufunc
+from skerry.api.linalg.factorisations import svd, svdvals
+from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
+
+
+@operation
+def inv(x: Array, /) -> Array:
+    n = side(x)
+    return each(np.linalg.inv, [x], [(n, n)])[0]
+
+
+@operation
+def solve(x1: Array, x2: Array, /) -> Array:
+    n, b = side(x1), as_array(x2)
+    columns = b[:, None] if b.ndim == 1 else b
+    if sides(columns)[0] != n:
+        raise ValueError(f"solve: a matrix of side {n} does not match shape {b.shape}")
+    if np.ndim(x1) == 2 and columns.shape[-1] > n and b.nbytes > b._program.policy.large // 64:
+        return _each_column(x1, columns)
+    (found,) = each(np.linalg.solve, [x1, columns], [columns.shape[-2:]])
+    return found[..., 0] if b.ndim == 1 else found
+
+
+@operation
+def pinv(x: Array, /, rcond: Any = None, *, rtol: Any = None) -> Array:
+    """Singular values up to `rtol` times the largest count as zero: by default, 1e-15."""
+    x, (m, n) = inexact(as_array(x)), sides(x)
+    if rcond is not None and rtol is not None:
+        raise ValueError("`rtol` and `rcond` can't be both set.")
+    if not x.size:
+        return zeros((*x.shape[:-2], n, m), x.dtype)
+    u, s, vh = svd(x, full_matrices=False)
+    rtol = next(own for own in (rcond, rtol, 1e-15) if own is not None)
+    return (adjoint(vh) * _inverted(s, rtol)[..., None, :]) @ adjoint(u)
+
+
+@operation
+def matrix_rank(x: Array, /, tol: Any = None, *, rtol: Any = None) -> Array:
+    x = as_array(x)
+    if tol is not None and rtol is not None:
+        raise ValueError("`tol` and `rtol` can't be both set.")
+    if x.ndim < 2:
+        return x.any().astype(np.intp)
+    s = svdvals(x)
+    if tol is not None:
+        return (s > as_array(tol)[..., None]).sum(-1)
+    return _significant(s, max(sides(x)) * np.finfo(s.dtype).eps if rtol is None else rtol).sum(-1)
+
+
+@operation
+def lstsq(a: Array, b: Array, /, rcond: float | None = None) -> tuple[Array, Array, Array, Array]:
+    """The solution, residuals, rank and singular values. The residuals' shape depends on the rank,
+    as in NumPy, so this waits for it; a dry run takes the rank to be full."""
+    a, b = inexact(as_array(a)), inexact(as_array(b))
+    if a.ndim != 2 or b.ndim not in (1, 2) or len(a) != len(b):
+        raise LinAlgError(f"Incompatible dimensions {a.shape} and {b.shape}")
+    (m, n), columns = a.shape, b[:, None] if b.ndim == 1 else b
+    a = a.astype(np.result_type(a.dtype, b.dtype), copy=False)
+    u, s, vh = svd(a, full_matrices=False)
+    eps = np.finfo(a.dtype).eps
+    rcond = max(m, n) * eps if rcond is None else eps if rcond < 0 else rcond
+    x = (adjoint(vh) * _inverted(s, rcond)) @ (adjoint(u) @ columns)
+    del u
+    rank = _significant(s, rcond).sum(dtype=np.int32)
+    residuals = empty(0, s.dtype)
+    if m > n and (a.mesh.dry_run or int(rank) == n):
+        residuals = (abs(columns - a @ x) ** 2).sum(0)
+    return x[:, 0] if b.ndim == 1 else x, residuals, rank, s
+
+
+def _significant(s: Array, rtol: Any) -> Array:
+    return s > as_array(rtol)[..., None] * s[..., :1]
+
+
+def _inverted(s: Array, rtol: Any) -> Array:
+    return where(_significant(s, rtol), 1 / s, 0)
+
+
+def _each_column(a: Array, b: Array) -> Array:
+    """Many right-hand sides for one matrix: they are the batch."""
+    dtype = np.result_type(inexact(as_array(a)), inexact(b))
+    signature, axes = "(n,n),(n)->(n)", [(0, 1), -2, -2]
+    found: Array = apply_gufunc(
+        lambda matrix, rows: np.linalg.solve(matrix, rows.mT).mT,
+        signature,
+        a,
+        b,
+        axes=axes,
+        output_dtypes=dtype,
+    )
+    return found
+
+
+__all__ = exports(globals())

@@ -1,0 +1,67 @@
+"""The QR of a tall matrix by a tree (TSQR): only triangles of its width ever meet on a worker."""
+
+import itertools
+from functools import lru_cache
+
+from skerry.driver import operations
+from skerry.driver.value import Value
+from skerry.kernels.base import Kernel
+from skerry.kernels.tall import Reflect, Triangulate, triangle_rows
+from skerry.layout import Dim, Layout, Spec
+from skerry.plan.movement import redistribution
+from skerry.plan.steps import Compute
+
+_FAN_IN = 4
+
+
+class TallQR:
+    """`r` is known at once, on every worker. Q is kept as reflections, to be applied just once."""
+
+    def __init__(self, x: Value, *, with_q: bool) -> None:
+        self._levels: list[tuple[Layout, Value]] = []  # where the triangles lay, and the vectors
+        columns, layout = x.shape[1], _by_rows(x.layout)
+        while True:
+            x = operations.align(x, layout)
+            rows = layout.dims[0]
+            lengths = (triangle_rows(length, columns) for length in rows.lengths)
+            above = layout.with_dim(0, Dim.cut(rows.axes, itertools.accumulate(lengths, initial=0)))
+            specs = (Spec(above, x.dtype), x.spec)[: 1 + with_q]
+            x, *vectors = x.program.emit(_step(Triangulate(), specs), [x])
+            self._levels += [(above, own) for own in vectors]
+            if above.size == above.largest == columns**2:
+                break
+            layout = above if above.dims[0].longest > columns else _merged(above)
+        self.r = operations.follow(redistribution, x, Layout.replicated(layout.mesh, x.shape))
+
+    def q_times(self, x: Value) -> Value:
+        """Q @ x for a square `x`. The result takes the place of the reflections."""
+        while self._levels:
+            above, vectors = self._levels.pop()
+            step = _step(Reflect(), (vectors.spec,))
+            (x,) = x.program.emit(step, [operations.align(x, above), vectors], spends=True)
+        x.permuted = False
+        return x
+
+
+def _by_rows(layout: Layout) -> Layout:
+    """Whole rows on every worker, keeping the present cuts as far as they are even."""
+    rows, columns = layout.dims
+    axes = (*rows.axes, *(a for a in range(len(layout.mesh)) if a not in rows.axes))
+    even = Dim.balanced(rows.size, axes, layout.mesh)
+    fits = rows.plain and rows.axes == axes and rows.longest <= 1.5 * even.longest
+    return Layout(layout.mesh, [rows if fits else even, Dim.whole(columns.size)])
+
+
+def _merged(layout: Layout) -> Layout:
+    """Each few of the workers that still have rows pass them to the first."""
+    rows = layout.dims[0]
+    holders = [part for part, length in enumerate(rows.lengths) if length]
+    lengths = [0] * rows.parts
+    for index, part in enumerate(holders):
+        lengths[holders[index - index % _FAN_IN]] += rows.lengths[part]
+    return layout.with_dim(0, Dim.cut(rows.axes, itertools.accumulate(lengths, initial=0)))
+
+
+@lru_cache(maxsize=256)
+def _step(kernel: Kernel, results: tuple[Spec, ...]) -> Compute:
+    return Compute(kernel, results)

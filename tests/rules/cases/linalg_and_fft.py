@@ -1,0 +1,51 @@
+"""Under the checker's tight thresholds, these matrices are tall and these lines are long."""
+
+import numpy as np
+
+from tests.support.checker import Case
+
+
+def finite(name, function, shapes, dtypes=("f8", "c16")):
+    return Case(name, function, shapes, dtypes, edges=False)
+
+
+def adjoint(x):
+    return x.mT.conj()
+
+
+def qr(xp, x):
+    q, r = np.linalg.qr(x)
+    return q @ r, adjoint(q) @ q, np.tril(r, -1)
+
+
+def svd(xp, x):
+    u, s, vh = np.linalg.svd(x, full_matrices=False)
+    return (u * s[..., None, :]) @ vh, s, adjoint(u) @ u, vh @ adjoint(vh)
+
+
+def scaled(name, **options):
+    return lambda xp, x: getattr(np.fft, name)(x, **options) / 16
+
+
+CASES = [
+    finite("tall qr", qr, [(23, 2)], ["f8", "c16", "i1"]),
+    finite("wide qr", qr, [(2, 9)]),
+    finite("tall svd", svd, [(19, 2)]),
+    finite("wide svd", svd, [(2, 3, 8)], ["f8"]),
+    finite("lstsq", lambda xp, a, b: np.linalg.lstsq(a + np.eye(12, 2), b), [(12, 2), (12,)]),
+    finite(
+        "pinv",
+        lambda xp, x: (np.linalg.pinv(x + 9 * np.eye(2, 8)), np.linalg.matrix_rank(x)),
+        [(2, 8)],
+    ),
+    finite("many solves", lambda xp, a, b: np.linalg.solve(a + 9 * np.eye(2), b), [(2, 2), (2, 9)]),
+    finite(
+        "norms", lambda xp, x: [np.linalg.norm(x, p, (2, 0)) for p in (None, 1, "nuc")], [(2, 3, 4)]
+    ),
+    finite("fft", scaled("fft", axis=0), [(6, 4)]),
+    finite("rfftn", scaled("rfftn", s=(5, 4), axes=(1, 0)), [(6, 4)], ["f4"]),
+    finite("long fft", scaled("ifft", norm="ortho"), [(2, 20)]),
+    finite("long rfft", scaled("rfft", n=24), [(21,)], ["f8", "f4", "i1"]),
+    finite("long irfft", scaled("irfft"), [(10,)]),
+    finite("prime fft", scaled("fft"), [(17,)]),
+]
