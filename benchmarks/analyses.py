@@ -1,0 +1,157 @@
+"""The three examples against xarray with Dask and flox, from opening a Zarr to the saved result.
+
+    python benchmarks/analyses.py --gib 8          # Dask with the settings that were fastest
+    python benchmarks/analyses.py --gib 8 --tune   # try them all
+
+Each run is a fresh process on the same cores. Starting workers is not timed, on either side.
+Memory is the peak of the anonymous and shared memory of the run's processes, summed.
+"""
+
+import argparse
+import contextlib
+import importlib
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+import xarray as xr
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "examples"))
+import seas
+
+CORES = len(os.sched_getaffinity(0))
+
+# Threads in each of Dask's worker processes (0: its threaded scheduler), days in a chunk, and how.
+SETTINGS = {
+    "climatology": list(itertools.product((0, 1, 4), (4, 16), ("one graph", "two passes"))),
+    "eofs": list(itertools.product((0, 1, 4), (16, 64), ("persist",))),
+    "percentiles": list(itertools.product((0, 1, 4), (16, 64), ("tasks",)))
+    + list(itertools.product((1, 4), (16,), ("p2p",))),
+}
+FASTEST = {name: settings[:1] for name, settings in SETTINGS.items()}
+
+
+def with_skerry(name, source, target):
+    import skerry as sk
+
+    analyse = importlib.import_module(name).analyse
+    sk.zeros(()).mesh.wait()
+    start = time.perf_counter()
+    analyse(xr.open_zarr(source, **seas.OPEN).sst).to_zarr(target)
+    return time.perf_counter() - start
+
+
+def with_dask(name, source, target, threads, days, how):
+    import dask
+    import dask.array
+    import distributed
+    import flox.xarray  # noqa: F401
+
+    analyse = importlib.import_module(name).analyse
+    with contextlib.ExitStack() as stack:
+        if threads:
+            options = {"threads_per_worker": threads, "memory_limit": 0, "dashboard_address": None}
+            stack.enter_context(distributed.Client(n_workers=max(1, CORES // threads), **options))
+        start = time.perf_counter()
+        sst = xr.open_zarr(source, chunks={"time": days}).sst
+        if name == "climatology":
+            result = analyse(sst)
+            if how == "two passes":
+                months = sst.groupby("time.month")
+                result["climatology"] = months.mean().persist()
+                result["anomaly"] = months - result.climatology
+            result = result.chunk(time=days, month=1)
+        elif name == "eofs":
+            result = analyse(sst, keep=lambda x: x.persist())
+        else:
+            # Land is missing at all times, so the faster path gives the same answer.
+            with dask.config.set({"array.rechunk.method": how}):
+                sst = sst.chunk(time=-1, lat=max(1, sst.lat.size // (4 * CORES)))
+                result = analyse(sst, skipna=False)
+        result.to_zarr(target)
+        return time.perf_counter() - start
+
+
+def measured(*arguments):
+    """Seconds and GiB."""
+    shutil.rmtree(arguments[2], ignore_errors=True)
+    os.sync()
+    command = [sys.executable, __file__, "--child", json.dumps(arguments)]
+    one_thread = os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+    with tempfile.TemporaryFile("w+") as log:
+        child, peak = psutil.Popen(command, stdout=log, stderr=log, env=one_thread), 0
+        while child.poll() is None:
+            with contextlib.suppress(psutil.Error):
+                peak = max(peak, sum(map(_memory, [child, *child.children(recursive=True)])))
+            time.sleep(0.05)
+        log.seek(0)
+        output = log.read()
+    if child.returncode:
+        raise RuntimeError(f"{arguments} failed:\n{output}")
+    return float(output.partition("seconds=")[2].split()[0]), peak / 2**30
+
+
+def _memory(process):
+    with contextlib.suppress(OSError):
+        lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+        return sum(int(x.split()[1]) << 10 for x in lines if x.startswith(("RssAnon", "RssShmem")))
+    return 0
+
+
+def check(ours, theirs):
+    """Every element. An EOF and its time series may both change sign."""
+    ours, theirs = (xr.open_zarr(path, chunks={}) for path in (ours, theirs))
+    if "pc" in ours:
+        sign = np.sign((ours.pc * theirs.pc).sum("time")).compute()
+        ours = ours.assign(pc=ours.pc * sign, eof=ours.eof * sign)
+    for name, expected in theirs.items():
+        found = ours[name].chunk(expected.chunksizes)
+        close = (abs(found - expected) < 2e-3) | (found.isnull() & expected.isnull())
+        if found.shape != expected.shape or not close.all():
+            raise AssertionError(f"{name} differs by {float(abs(found - expected).max())}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", default=list(SETTINGS))
+    parser.add_argument("--gib", type=float, default=8)
+    parser.add_argument("--seed", type=int, default=int(time.time()))
+    parser.add_argument("--input", type=Path, help="keep the generated data here, for later runs")
+    parser.add_argument("--tune", action="store_true")
+    parser.add_argument("--child", type=json.loads, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.child:
+        print(f"seconds={(with_dask if options.child[3:] else with_skerry)(*options.child)}")
+        return
+    with tempfile.TemporaryDirectory() as folder:
+        source, ours, theirs = str(options.input or f"{folder}/in"), f"{folder}/a", f"{folder}/b"
+        if not os.path.exists(source):
+            import skerry as sk
+
+            with sk.Mesh(CORES):
+                seas.generated(source, options.gib, options.seed)
+        for name in options.names:
+            tried = {}
+            for setting in (SETTINGS if options.tune else FASTEST)[name]:
+                tried[setting] = seconds, gib = measured(name, source, theirs, *setting)
+                if options.tune:
+                    print(f"  {setting}: {seconds:.1f} s, {gib:.1f} GiB", flush=True)
+            (slow, much), (seconds, gib) = min(tried.values()), measured(name, source, ours)
+            check(ours, theirs)
+            print(
+                f"{name}: Skerry {seconds:.2f} s, {gib:.1f} GiB; Dask {slow:.2f} s, {much:.1f} GiB; "
+                f"{slow / seconds:.2f} times as fast",
+                flush=True,
+            )
+
+
+if __name__ == "__main__":
+    main()
