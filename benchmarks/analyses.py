@@ -134,10 +134,7 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         source, ours, theirs = str(options.input or f"{folder}/in"), f"{folder}/a", f"{folder}/b"
         if not os.path.exists(source):
-            import skerry as sk
-
-            with sk.Mesh(CORES):
-                seas.generated(source, options.gib, options.seed)
+            seas.generated(source, options.gib, options.seed)
         for name in options.names:
             tried = {}
             for setting in (SETTINGS if options.tune else FASTEST)[name]:

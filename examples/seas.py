@@ -1,13 +1,16 @@
 """Sea-surface temperatures for the examples, and the command line that they share."""
 
 import argparse
+import math
 import tempfile
 import warnings
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import xarray as xr
+import zarr
 
 warnings.filterwarnings("ignore", "Consolidated metadata")
 OPEN = {"chunks": {}, "chunked_array_type": "skerry"}
@@ -19,13 +22,12 @@ def observed(path):
 
     with xr.open_dataset(Path(iris_sample_data.path, "ostia_monthly.nc"), **OPEN) as ds:
         sst = ds.surface_temperature.reset_coords(drop=True) - 273.15
-        _save(sst.rename(latitude="lat", longitude="lon"), path)
+        sst = sst.rename(latitude="lat", longitude="lon").to_dataset(name="sst")
+        sst.to_zarr(path, encoding={"sst": {"chunks": (1, *sst.sst.shape[1:])}})
 
 
 def generated(path, gib, seed=0, grid=(720, 1440)):
     """Daily maps with land, seasons, an El Nino, two weaker modes and weather."""
-    import skerry as sk
-
     shape = (int(np.ceil(gib * 2**30 / 4 / np.prod(grid))), *grid)
     time = pd.date_range("2001-01-01", periods=shape[0])
     lat, lon = np.linspace(-89.875, 89.875, grid[0]), np.arange(grid[1]) * 360 / grid[1]
@@ -37,18 +39,23 @@ def generated(path, gib, seed=0, grid=(720, 1440)):
         500: 0.7 * np.cos(y) * np.sin(3 * x),
         170: 0.4 * np.sin(4 * y) * np.cos(x),
     }
-    by_time = [sk.Shard(0)] * sk.zeros(()).mesh.ndim
-    sst = sk.random.default_rng(seed).random(shape, dtype=sk.float32, placements=by_time) - 0.5
-    sst += np.where(land, np.nan, 28 * np.cos(y) ** 2).astype("f4")
-    for period, pattern in modes.items():
-        wave = np.cos(2 * np.pi * np.arange(shape[0]) / period).astype("f4")
-        sst += sk.full_like(sst, 1) * wave[:, None, None] * pattern.astype("f4")
-    _save(xr.DataArray(sk.round(sst, 2), {"time": time, "lat": lat, "lon": lon}), path)
+    still = np.where(land, np.nan, 28 * np.cos(y) ** 2 - 0.5).astype("f4")
+    patterns = np.array(list(modes.values()), "f4")
+    xr.Dataset(coords={"time": time, "lat": lat, "lon": lon}).to_zarr(path, mode="w")
+    names = ("time", "lat", "lon")
+    sst = zarr.create_array(
+        path, name="sst", shape=shape, chunks=(1, *grid), dtype="f4", dimension_names=names
+    )
 
+    def write(day):
+        field = still + np.random.default_rng([seed, day]).random(grid, "f4")
+        for period, pattern in zip(modes, patterns):
+            field += math.cos(2 * math.pi * day / period) * pattern
+        sst[day] = field.round(2)
 
-def _save(sst, path):
-    by_time_step = {"sst": {"chunks": (1, *sst.shape[1:])}}
-    sst.to_dataset(name="sst").to_zarr(path, mode="w", encoding=by_time_step)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(write, range(shape[0])))
+    zarr.consolidate_metadata(path)
 
 
 def main(analyse, plot, picture):
