@@ -110,7 +110,7 @@ OPERATIONS = {
     "calculus": lambda ds: ds.wind.differentiate("lon").integrate("lat"),
     "dot and corr": lambda ds: xr.dot(ds.wind, ds.wind, dim="time") + xr.corr(ds.sst, ds.wind, "time"),
     "ffill": lambda ds: (ds.sst.ffill("time", 1) if ds.chunks else _filled(ds.sst)),
-    "interp": lambda ds: ds.wind.interp(lat=[-5.0, 12.0], lon=[45.0]),
+    "interp": lambda ds: ds.wind.astype(float).interp(lat=[-5.0, 12.0], lon=[45.0]),
     "apply_ufunc": lambda ds: on_lines(detrended, ds.sst, output_core_dims=[["time"]]),
     "apply_ufunc, vectorized": lambda ds: on_lines(np.ptp, ds.wind, vectorize=True),
     "apply_ufunc, allowed": lambda ds: xr.apply_ufunc(np.hypot, ds.sst, ds.wind, dask="allowed"),
@@ -163,7 +163,10 @@ def test_printing_reads_nothing_and_selecting_reads_little(mesh, plain, path, do
         assert "Shard" in repr(shown) + shown._repr_html_()
     assert not downloads
     xr.testing.assert_equal(ds.sst.isel(time=[0, 9, 10]).compute(), plain.sst[[0, 9, 10]])
-    assert sorted(key for key in store.keys("get") if "sst/c" in key) == ["sst/c/0/0/0", "sst/c/2/0/0"]
+    assert sorted(key for key in store.keys("get") if "sst/c" in key) == [
+        "sst/c/0/0/0",
+        "sst/c/2/0/0",
+    ]
 
 
 @pytest.mark.parametrize("engine", ["netcdf4", "scipy"])
@@ -172,6 +175,7 @@ def test_real_netcdf(mesh, tmp_path, engine):
     expected = xr.load_dataset(path)
     if engine == "scipy":
         expected.to_netcdf(path := tmp_path / "classic.nc", engine=engine)
+        expected = xr.load_dataset(path, engine=engine)
     with xr.open_dataset(path, engine=engine, **SKERRY, from_array_kwargs={"mesh": mesh}) as ds:
         assert isinstance(ds.surface_temperature.data, sk.Array)
         xr.testing.assert_identical(ds.compute(), expected)

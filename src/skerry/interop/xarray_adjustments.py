@@ -69,6 +69,16 @@ def _suits_flox(original: _Wrapper, obj: Any) -> Any:
     return _mesh_of(obj) is None and original(obj)
 
 
+@_wraps("core.groupby.GroupBy._flox_reduce", "core.resample.Resample._flox_reduce")
+def _start_again(original: _Wrapper, groups: Any, *args: Any, **kwargs: Any) -> Any:
+    """For when asking whether flox suits is what imported this module, too late for the answer."""
+    if _mesh_of(groups._original_obj) is None:
+        return original(groups, *args, **kwargs)
+    name = kwargs.pop("func")
+    for_flox = ("numeric_only", "fill_value", "dim" if name in ("first", "last") else None)
+    return getattr(groups, name)(**{key: x for key, x in kwargs.items() if key not in for_flox})
+
+
 @_wraps("core.dataset.Dataset.chunk", "core.variable.Variable.chunk")
 def _chunk(original: _Wrapper, obj: Any, *args: Any, **kwargs: Any) -> Any:
     """`x.chunk(time=-1)` would wrap our array in one of Dask's."""
