@@ -143,8 +143,8 @@ def main():
             (slow, much), (seconds, gib) = min(tried.values()), measured(name, source, ours)
             check(ours, theirs)
             print(
-                f"{name}: Skerry {seconds:.2f} s, {gib:.1f} GiB; Dask {slow:.2f} s, {much:.1f} GiB; "
-                f"{slow / seconds:.2f} times as fast",
+                f"{name}: Skerry {seconds:.2f} s, {gib:.1f} GiB; "
+                f"Dask {slow:.2f} s, {much:.1f} GiB; {slow / seconds:.2f} times as fast",
                 flush=True,
             )
 

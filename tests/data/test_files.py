@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from numcodecs import Zstd
 from numpy.testing import assert_array_equal
 from zarr.codecs import BloscCodec, BytesCodec, GzipCodec
 
@@ -33,6 +34,9 @@ def stored(path, data=DATA, **options):
         ("i2", {"chunks": (1, 5, 7), "shards": (6, 10, 14)}),
         ("c16", {"chunks": (24, 3, 3), "serializer": BytesCodec(endian="big")}),
         (">f4", {"chunks": (7, 7, 7), "zarr_format": 2, "order": "F"}),
+        ("f8", {"zarr_format": 2}),
+        (">i4", {"zarr_format": 2}),
+        ("f8", {"serializer": BytesCodec(endian="big")}),
         ("?", {"zarr_format": 2, "chunk_key_encoding": {"name": "v2", "separator": "/"}}),
     ],
 )
@@ -174,8 +178,11 @@ def test_a_source_that_has_changed_is_refused(mesh, tmp_path, change):
     assert int(sk.arange(5).sum()) == 10
 
 
-def test_a_corrupt_chunk_is_a_fault_on_what_needs_it(mesh, tmp_path):
-    (stored(tmp_path) / "c/3/0/0").write_bytes(b"not zstd")
+@pytest.mark.parametrize(
+    "junk", [b"not zstd", Zstd().encode(DATA[0]), Zstd().encode(DATA)], ids=len
+)
+def test_a_corrupt_chunk_is_a_fault_on_what_needs_it(mesh, tmp_path, junk):
+    (stored(tmp_path) / "c/3/0/0").write_bytes(junk)
     x = sk.open_zarr(tmp_path)
     with pytest.raises(sk.StoreError, match="cannot be read"):
         x[5:].sum(axis=0).to_numpy()

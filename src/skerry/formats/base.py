@@ -35,6 +35,10 @@ class File(ABC):
     def read(self, key: Key) -> np.ndarray:
         """The stored elements, in an array that the caller may write to."""
 
+    def read_into(self, key: Key, out: np.ndarray) -> bool:
+        """Whether it could decode them straight into `out`, which is contiguous."""
+        return False
+
     @abstractmethod
     def stamp(self, part: tuple[int, ...]) -> int: ...
 

@@ -44,10 +44,11 @@ class Unread(Lazy):
         self._pickled, self._window, self._whole, self._stamps = file, window, parts, stamps
         self._file: File | None = None
         self._slabs: list[tuple[int, np.ndarray]] = []
+        self._spare: list[Any] = []  # a slab that has been passed
         self._result: np.ndarray | None = None
 
     def store(self) -> np.ndarray:
-        self._slabs = []
+        self._slabs, self._spare = [], []
         self._result = self._load(self._window, memory.empty(self.shape, self.dtype))
         return self._result
 
@@ -55,14 +56,15 @@ class Unread(Lazy):
         if self._result is not None:
             return inside(self._result, box)
         rows, pieces = box[0], []
-        self._slabs = [(at, slab) for at, slab in self._slabs if at + len(slab) > rows.start]
+        while self._slabs and self._slabs[0][0] + len(self._slabs[0][1]) <= rows.start:
+            self._spare = [self._slabs.pop(0)[1]]
         row = rows.start
         while row < rows.stop:
             at, slab = self._slab_at(row)
             pieces.append(slab[(slice(row - at, rows.stop - at), *box[1:])])
             row = at + len(slab)
         if tuple(side.stop for side in box) == self.shape:
-            self._slabs = []
+            self._slabs, self._spare = [], []
         return pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
 
     def _slab_at(self, row: int) -> tuple[int, np.ndarray]:
@@ -73,9 +75,18 @@ class Unread(Lazy):
         start = int(bounds[np.searchsorted(bounds, row, "right") - 1])
         least = max(1, BLOCK // (math.prod(self.shape[1:]) * self.dtype.itemsize))
         stop = int(bounds[min(int(np.searchsorted(bounds, start + least)), len(bounds) - 1)])
-        slab = memory.meter.count(self._load((self._window[0][start:stop], *self._window[1:])))
+        slab = self._room_for((stop - start, *self.shape[1:]))
+        self._load((self._window[0][start:stop], *self._window[1:]), slab)
         self._slabs = [*(own for own in self._slabs if own[0] < start), (start, slab)]
         return start, slab
+
+    def _room_for(self, shape: tuple[int, ...]) -> np.ndarray:
+        """Fresh pages cost about as much as decoding does."""
+        spare, self._spare = self._spare, []
+        if spare and spare[0].shape == shape and memory.is_last_reference(spare, 0):
+            return np.asarray(spare[0])
+        spare.clear()
+        return memory.empty(shape, self.dtype)
 
     def _open(self) -> File:
         # Not before now, so that a missing package is a fault and not the end of the mesh.
@@ -84,33 +95,28 @@ class Unread(Lazy):
             self._parts = list(map(touched, self._whole, self._file.part_shape))
         return self._file
 
-    def _load(self, window: Window, out: np.ndarray | None = None) -> np.ndarray:
-        shape = tuple(map(len, window))
-        if 0 in shape:
-            return np.empty(shape, self.dtype)
-        file = self._open()
-        try:
-            for box in blocks(window, file.grain, self.dtype.itemsize):
-                block = self._block(file, tuple(p[side] for p, side in zip(window, box)))
-                if out is None and block.shape == shape:
-                    return np.asarray(block, self.dtype, order="C")
-                out = np.empty(shape, self.dtype) if out is None else out
-                out[box] = block
-        finally:
-            file.close()
-        assert out is not None
+    def _load(self, window: Window, out: np.ndarray) -> np.ndarray:
+        if out.size:
+            file = self._open()
+            try:
+                for box in blocks(window, file.grain, self.dtype.itemsize):
+                    self._block(file, tuple(p[s] for p, s in zip(window, box)), inside(out, box))
+            finally:
+                file.close()
         return out
 
-    def _block(self, file: File, window: Window) -> np.ndarray:
+    def _block(self, file: File, window: Window, out: np.ndarray) -> None:
+        key = tuple(map(_span, window))
+        plain = out.flags.c_contiguous and all(type(p) is range and p.step == 1 for p in window)
         try:
-            block = file.read(tuple(map(_span, window)))
+            block = out if plain and file.read_into(key, out) else file.read(key)
             for decoder in file.decoders:
                 block = decoder(block)
         except MemoryError:
             raise
         except Exception as error:
             self._check(file, window)
-            where = ", ".join(f"{_span(p).start}:{_span(p).stop}" for p in window)
+            where = ", ".join(f"{side.start}:{side.stop}" for side in key)
             raise StoreError(f"{file.name}[{where}] cannot be read: {error!r}") from None
         self._check(file, window)  # afterwards, so that a change during the read is seen too
         for d, positions in enumerate(window):
@@ -118,7 +124,8 @@ class Unread(Lazy):
                 block = block.take(np.subtract(positions, positions[0]), d)
             elif positions.step < 0:
                 block = np.flip(block, d)
-        return block
+        if block is not out:
+            out[...] = block
 
     def _check(self, file: File, window: Window) -> None:
         own = [touched(*side).tolist() for side in zip(window, file.part_shape, strict=True)]

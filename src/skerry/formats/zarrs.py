@@ -4,6 +4,7 @@ import base64
 import os
 import re
 import struct
+import sys
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -13,6 +14,7 @@ from skerry.formats.base import File, Key, stamp_of, stamp_of_path
 from skerry.formats.packing import unpacking
 
 Options = Mapping[str, Any] | None
+_MARK = np.frombuffer(b"not yet decoded.", np.uint8)
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
 
 
@@ -30,6 +32,24 @@ class ZarrFile(File):
 
     def read(self, key: Key) -> np.ndarray:
         return np.asarray(self.array[key])
+
+    def read_into(self, key: Key, out: np.ndarray) -> bool:
+        """One whole chunk of a plain kind. zarr would copy it twice, which doubles the time."""
+        array = self.array
+        whole = out.shape == self.grain and all(
+            side.step == 1 and side.start % size == 0 for side, size in zip(key, self.grain)
+        )
+        if not whole or out.dtype != array.dtype or not (codec := _only_codec(array)):
+            return False
+        part = tuple(side.start // size for side, size in zip(key, self.grain, strict=True))
+        found = _sync((array.store_path / array.metadata.encode_chunk_key(part)).get())
+        if found is None:
+            return False
+        # A chunk that decodes to too little would leave this in place, and goes to zarr instead.
+        tail, mark = out.reshape(-1).view(np.uint8)[-len(_MARK) :], _MARK[-out.nbytes :]
+        tail[...] = mark
+        codec.decode(found.as_numpy_array(), out)
+        return not np.array_equal(tail, mark)
 
     def stamp(self, part: tuple[int, ...]) -> int:
         place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
@@ -194,6 +214,22 @@ def _with_environment(url: str, options: Options) -> dict[str, Any]:
     if given.get("endpoint", "").startswith("http://"):
         given["client_options"] = {"allow_http": True, **given.get("client_options", {})}
     return given
+
+
+def _only_codec(array: Any) -> Any:
+    """The decompressor, if a chunk is only its elements, in C order, compressed in a usual way."""
+    import numcodecs
+
+    metadata = array.metadata
+    if metadata.zarr_format == 2:
+        plain = metadata.compressor and not metadata.filters and metadata.order == "C"
+        name = metadata.compressor.codec_id if plain else None
+    else:
+        first, *rest = (codec.to_dict() for codec in metadata.codecs)
+        order = first.get("configuration", {}).get("endian", sys.byteorder)
+        plain = first["name"] == "bytes" and order == sys.byteorder and len(rest) == 1
+        name = rest[0]["name"] if plain else None
+    return numcodecs.get_codec({"id": name}) if name in ("zstd", "blosc") else None
 
 
 def _attributes(array: Any) -> dict[str, Any]:

@@ -1,5 +1,6 @@
 """Reductions and cumulatives that skip NaN."""
 
+import math
 from typing import Any
 
 import numpy as np
@@ -132,7 +133,11 @@ def _filled(fill: float) -> Term:
 
 
 def _count(x: Array, axis: Axis, keepdims: bool) -> Array:
-    return reduce("sum", x._get(), axis, keepdims, None, lambda terms: terms == terms)
+    """Narrow counts are quicker to add up and to send."""
+    few = math.prod(x.shape[d] for d in axes_of(x._get(), axis)) < 2**31
+    return reduce(
+        "sum", x._get(), axis, keepdims, np.int32 if few else None, lambda terms: terms == terms
+    )
 
 
 def _inexact(x: Array, dtype: _DType) -> np.dtype:
