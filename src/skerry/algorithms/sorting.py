@@ -39,7 +39,7 @@ class SortLines:
         group = Group(worker, dim.axes, backwards=self.descending)
         lengths = self.result.dims[self.axis].lengths[::way]
         dtype = np.dtype(np.intp) if self.positions else shards[0].dtype
-        out = memory.untouched(self.result.local_shape(worker.rank), dtype, huge_pages=True)
+        out = memory.untouched(self.result.local_shape(worker.rank), dtype)
         spare = way == 1 and memory.reused(shards, 0, (shards[0].size,), dtype) is not None
         lines, into = (np.moveaxis(x, self.axis, -1)[..., ::way] for x in (shards[0], out))
         for index in np.ndindex(lines.shape[:-1]):
@@ -73,7 +73,7 @@ class Distinct:
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         (x,), group, count = shards, Group(worker, self.axes), 0
-        run = memory.untouched((x.size,), x.dtype, huge_pages=True)
+        run = memory.untouched((x.size,), x.dtype)
         for box in tiles(x.shape, 2 * TILE):  # few distinct values then cost little memory
             tile = np.sort(x[box], None, stable=x.itemsize == 1)
             tile = _drop_repeats(tile[~np.isnan(tile)] if np.isnan(tile[-1]) else tile)
@@ -84,7 +84,7 @@ class Distinct:
 
         total = group.all_reduce(np.array([len(run)]), np.add)[0]
         lengths = np.diff(np.arange(group.size + 1) * total // group.size)
-        out = memory.untouched((self.capacity,), x.dtype, huge_pages=True)
+        out = memory.untouched((self.capacity,), x.dtype)
         share = out[: lengths[group.own]]
         rounds = min(self.rounds, 1 + int(total) // group.size // TILE)
         _send_values(Buckets(group, run, lengths.tolist(), rounds), run, share)

@@ -13,6 +13,7 @@ import numpy as np
 
 PAGE = mmap.PAGESIZE
 _LARGE = 2**20
+_MADV_POPULATE_WRITE = 23  # before Linux 5.14 it fails, harmlessly
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
@@ -41,7 +42,7 @@ class Spares:
     def take(self, nbytes: int) -> _Pages:
         self._high = max(self._high, meter.held + nbytes)
         for pages in reversed(self.pages):
-            if len(pages) == nbytes:
+            if nbytes <= len(pages) <= nbytes + nbytes // 64:  # a stream's panels vary a little
                 self.pages.remove(pages)
                 return pages
         while meter.held + nbytes + sum(map(len, self.pages)) > self._high:
@@ -106,15 +107,22 @@ def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
         raise MemoryError(f"could not allocate {nbytes} bytes: {error}") from None
 
 
-def untouched(shape: Sequence[int], dtype: np.dtype, *, huge_pages: bool) -> np.ndarray:
+def untouched(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     """An array that costs memory only as it is written. The caller tells `meter` as it goes."""
     spares.clear()
     array, peak = np.empty(shape, dtype), meter.peak
-    if not huge_pages:
-        _advise(address(array), array.nbytes, mmap.MADV_NOHUGEPAGE)
     meter.adjust(meter.count(array), -array.nbytes)
     meter.peak = peak
     return array
+
+
+def use_small_pages(array: np.ndarray) -> None:
+    _advise(address(array), array.nbytes, mmap.MADV_NOHUGEPAGE)
+
+
+def populate(array: np.ndarray) -> None:
+    """Take a contiguous array's pages in one call, which is cheaper than a fault for each."""
+    _advise(address(array), array.nbytes, _MADV_POPULATE_WRITE)
 
 
 def give_back(array: np.ndarray, start: int, stop: int) -> None:

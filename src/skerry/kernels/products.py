@@ -7,12 +7,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from skerry.kernels import memory
+from skerry.kernels import blas, memory
 from skerry.kernels.base import Kernel, Wanted
 from skerry.kernels.lazy import Local, read
 from skerry.kernels.tiles import TILE, Box, extent, tiles
 
 Labels = tuple[Hashable, ...]
+
+_THICK = 128  # BLAS repacks blocks this large, so their strides cannot change its bits
 
 
 @dataclass(frozen=True)
@@ -37,28 +39,42 @@ class Product(Kernel):
         shapes = [[sizes[label] for label in group] for group in groups]
         if not earlier and 0 in shapes[3]:
             out[...] = 0
-        limits = _block_sizes(*(max(1, math.prod(shape)) for shape in shapes))
+        lengths = [max(1, math.prod(shape)) for shape in shapes]
+        thick = (
+            len(rows) == len(columns) == len(inner) == 1
+            and min(lengths[1:]) >= _THICK
+            and blas.has_gemm(out.dtype)
+        )
+        limits = _block_sizes(*lengths, thick=thick)
         for boxes in itertools.product(*map(tiles, shapes, limits)):
             sides = dict(zip(itertools.chain(*groups), itertools.chain(*boxes), strict=True))
-            x = _matrices(a, self.left, sides, (batch, rows, inner), out.dtype)
-            y = _matrices(b, self.right, sides, (batch, inner, columns), out.dtype)
-            if np.may_share_memory(x, y):
-                y = y.copy(order="K")  # or NumPy may pick a symmetric routine with other bits
+            x = _matrices(a, self.left, sides, (batch, rows, inner))
+            y = _matrices(b, self.right, sides, (batch, inner, columns))
             into = read(out, tuple(sides[label] for label in self.result))
             into = into.transpose([self.result.index(x) for x in batch + rows + columns])
+            add = bool(earlier) or any(side.start for side in boxes[3])
+            if thick:
+                blas.gemm(x[0], y[0], into[(0,) * len(batch)], add=add)
+                continue
+            x, y = _dense(x, out.dtype), _dense(y, out.dtype)
+            if np.may_share_memory(x, y):
+                y = y.copy(order="K")  # or NumPy may pick a symmetric routine with other bits
             block = np.matmul(x, y).reshape(into.shape)
-            if earlier or any(side.start for side in boxes[3]):
+            if add:
                 into += block
             else:
                 into[...] = block
         return [out]
 
 
-def _block_sizes(batch: int, *lengths: int) -> tuple[int, ...]:
+def _block_sizes(batch: int, *lengths: int, thick: bool) -> tuple[int, ...]:
     """Limits for the batch, rows, columns and inner length of one call to BLAS."""
     largest = batch * max(a * b for a, b in itertools.combinations(lengths, 2))
     side = min(1024, max(256, math.isqrt(largest // 8)))
     sizes = [min(length, side) for length in lengths]
+    if thick:  # no block of the result is made, so a shallow panel can be taken in long strips
+        stretch = 2 if lengths[2] <= side else 1
+        return 1, stretch * side, stretch * side, side
     for d, length in enumerate(lengths):  # a thin product's long side takes up the slack
         sizes[d] = min(length, max(sizes[d], 2 * TILE // max(sizes[:d] + sizes[d + 1 :])))
     area = max(a * b for a, b in itertools.combinations(sizes, 2))
@@ -70,14 +86,17 @@ def _matrices(
     labels: Labels,
     sides: dict[Hashable, slice],
     groups: tuple[list[Hashable], ...],
-    dtype: np.dtype,
 ) -> np.ndarray:
-    """One block as a stack of dense matrices, each transposed if its memory already is."""
+    """One block as a stack of matrices."""
     box: Box = tuple(sides.get(label, slice(0, 1)) for label in labels)
     order = [labels.index(label) for label in itertools.chain(*groups)]
     order += [d for d, label in enumerate(labels) if label is None]
     shape = [math.prod(extent(tuple(sides[label] for label in group))) for group in groups]
-    block = read(shard, box).transpose(order).reshape(shape)
-    if min(shape[1:]) > 1 and 0 < block.strides[1] < block.strides[2]:
+    return read(shard, box).transpose(order).reshape(shape)
+
+
+def _dense(block: np.ndarray, dtype: np.dtype) -> np.ndarray:
+    """Each matrix is left transposed if its memory already is."""
+    if min(block.shape[1:]) > 1 and 0 < block.strides[1] < block.strides[2]:
         return np.ascontiguousarray(block.mT, dtype).mT
     return np.ascontiguousarray(block, dtype)

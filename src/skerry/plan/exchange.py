@@ -14,7 +14,7 @@ from skerry.plan.steps import Step
 from skerry.rules.index_maps import Maps
 from skerry.units import MiB
 
-_BUFFERS_PER_SHARD = 24
+_BUFFERS_PER_SHARD = 16
 _LARGEST_BUFFER = 64 * MiB
 _MOST_PATCHES = 8
 
@@ -53,6 +53,7 @@ class Exchange(Step):
     floor: int
     onto: bool = False  # the pieces are written over one more operand, the last
     in_place: bool = False  # pieces that stay on their worker need not be copied
+    panel: bool = False  # its source outlives it, so rounds need only bound the buffers
 
     def __post_init__(self) -> None:
         ((target, dtype),) = self.results
@@ -70,11 +71,21 @@ class Exchange(Step):
         if self.lazy:
             self.holds = (self.most_received,)
         volume = int((received + sent + (0 if self.lazy or self.view else kept)).max())
-        buffer = max(self.floor, min(shard // _BUFFERS_PER_SHARD, _LARGEST_BUFFER))
+        if self.panel and self._lands_in_place():
+            volume = int(sent.max())
+        buffer = max(2 * self.floor, min(shard // _BUFFERS_PER_SHARD, _LARGEST_BUFFER))
         self.rounds = max(1, -(-volume // buffer))
         self.scratch = -(-volume // self.rounds)
         if not self.onto:
             self.lag = self.results[0].shard_bytes // min(self.rounds, 4) + 2 * self.floor
+
+    def _lands_in_place(self) -> bool:
+        """Whether every piece is whole rows of the result, and so needs no buffer on arrival."""
+        target = self.results[0].layout
+        return all(
+            layout.dims[1:] == target.dims[1:] and not any(maps[1:]) and not layout.partial
+            for layout, maps in self.sources
+        )
 
     def _is_boxes(self) -> bool:
         """Whether the result is simply boxes of the sources, side by side."""

@@ -10,6 +10,7 @@ from bisect import bisect_left
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from skerry.kernels.views import Transpose
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.defaults import scattered
 from skerry.layout.overlap import can_overlap
@@ -19,6 +20,7 @@ from skerry.plan.movement import route
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Allocate, Compute
+from skerry.rules.index_maps import Maps
 from skerry.rules.operation import Label, Labels, Operation
 
 
@@ -37,7 +39,8 @@ def find_stream(
     results = choice.gives
     if fold:
         results = tuple(x._replace(layout=scattered(x.layout, x.layout.partial)) for x in results)
-    room = max(0.4 * max(x.shard_bytes for x in (*operands, *results)), 4 * policy.floor)
+    share = 0.5 if operation.kernel.accumulates and not fold else 0.4
+    room = max(share * max(x.shard_bytes for x in (*operands, *results)), 4 * policy.floor)
     arrays = list(zip((*operation.inputs, *operation.outputs), (*choice.needs, *choice.gives)))
     labels = operation.mapped
     if operation.kernel.accumulates and not fold:
@@ -78,10 +81,10 @@ def streamed(
         panel = list(slots)
         for index, (labels, need) in enumerate(zip(operation.inputs, choice.needs, strict=True)):
             if label in labels:
-                source = _source(plan.specs[slots[index]].layout, labels, label, gather)
-                wanted = (_narrowed(need, labels, label, dim),)
-                step = Exchange((source,), wanted, policy.floor, in_place=True)
-                panel[index] = plan.add(step, slots[index])
+                wanted = _narrowed(need, labels, label, dim)
+                turn = not mapped and labels[1:] == (label,)
+                maps = _maps(labels, label, gather)
+                panel[index] = _add_panel(plan, slots[index], maps, wanted, turn, policy)
         if not mapped:
             step_on = Compute(operation.kernel, choice.gives)
             results = [plan.add(step_on, *panel, *results, spends=bool(results))]
@@ -90,10 +93,29 @@ def streamed(
         first = plan.add(Compute(operation.kernel, tuple(gives)), *panel)
         scatter = DimMap((segment.target, segment.source) for segment in gather.segments)
         for index, (x, labels) in enumerate(zip(gives, operation.outputs, strict=True)):
-            source = _source(x.layout, labels, label, scatter)
+            source = Source(x.layout, _maps(labels, label, scatter))
             step = Exchange((source,), (stream.results[index],), policy.floor, onto=True)
             results[index] = plan.add(step, first + index, results[index], spends=True)
     return plan.returning(*results)
+
+
+def _add_panel(plan: Plan, slot: int, maps: Maps, wanted: Spec, turn: bool, policy: Policy) -> int:
+    """With `turn`, a panel of columns is gathered as rows, so that its pieces arrive in place."""
+
+    def gather(x: Spec, maps: Maps, wanted: Spec) -> Exchange:
+        source = Source(x.layout, maps)
+        return Exchange((source,), (wanted,), policy.floor, in_place=True, panel=True)
+
+    def turned(x: Spec) -> Spec:
+        return x._replace(layout=x.layout.with_dims(x.layout.dims[::-1]))
+
+    x = plan.specs[slot]
+    step = gather(x, maps, wanted)
+    if not turn or step.view or step.lazy:
+        return plan.add(step, slot)
+    slot = plan.add(Compute(Transpose((1, 0)), (turned(x),)), slot)
+    slot = plan.add(gather(turned(x), maps[::-1], turned(wanted)), slot)
+    return plan.add(Compute(Transpose((1, 0)), (wanted,)), slot)
 
 
 def _is_direct(x: Spec, need: Spec, policy: Policy) -> bool:
@@ -130,5 +152,5 @@ def _narrowed(x: Spec, labels: Labels, label: Label, dim: Dim) -> Spec:
     return Spec(x.layout.with_dim(labels.index(label), dim), x.dtype)
 
 
-def _source(layout: Layout, labels: Labels, label: Label, mapping: DimMap) -> Source:
-    return Source(layout, tuple(mapping if own == label else None for own in labels))
+def _maps(labels: Labels, label: Label, mapping: DimMap) -> Maps:
+    return tuple(mapping if own == label else None for own in labels)

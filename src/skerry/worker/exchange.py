@@ -11,13 +11,10 @@ from skerry.kernels.tiles import extent, inside
 from skerry.layout import MONOIDS
 from skerry.layout.layout import parts_by_rank
 from skerry.plan.exchange import Exchange
-from skerry.units import MiB
 from skerry.worker import pieces
 from skerry.worker.context import Worker
 from skerry.worker.pieces import Incoming
-from skerry.worker.release import Release, in_c_order, is_permuted
-
-_HUGE_PAGE = 2 * MiB
+from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
 
 
 class Exchanger:
@@ -42,8 +39,11 @@ class Exchanger:
         growing = bool(releases) and not step.onto
         out = self._result(shards, growing)
         targets = [(piece, piece.target.of(out)) for piece in self._incoming]
+        small_pages = growing and self._needs_small_pages(targets)
+        if small_pages:
+            memory.use_small_pages(out)
         for index in range(step.rounds):
-            written = self._round(index, shards, targets)
+            written = self._round(index, shards, targets, small_pages)
             for part in self._chunk(out, index) if self._is_identity else ():
                 part[...] = MONOIDS[str(step.results[0].layout.monoid)].identity(self._dtype)
                 written += part.nbytes
@@ -70,13 +70,15 @@ class Exchanger:
                 out = memory.empty(self._shape, self._dtype)
                 out[...] = shards[-1]
         elif growing:
-            # Each piece grows from its own front, and a huge page at each would add up.
-            spare = self._step.results[0].shard_bytes // 8
-            huge_pages = 2 * len(self._incoming) * _HUGE_PAGE <= spare
-            out = memory.untouched(self._shape, self._dtype, huge_pages=huge_pages)
+            out = memory.untouched(self._shape, self._dtype)
         else:
             out = memory.empty(self._shape, self._dtype)
         return out
+
+    def _needs_small_pages(self, targets: list[tuple[Incoming, np.ndarray]]) -> bool:
+        """Pieces that lie apart grow from their own fronts, and a huge page at each adds up."""
+        first = [part for piece, view in targets if piece.first for part in self._chunk(view, 0)]
+        return huge_page_overshoot(first) > self._step.results[0].shard_bytes // 5
 
     def _in_place(self, shards: list[Any]) -> Local:
         """Leave what is already here where it is, and receive the rest beside it."""
@@ -99,7 +101,11 @@ class Exchanger:
         )
 
     def _round(
-        self, index: int, shards: list[Any], targets: list[tuple[Incoming, np.ndarray]]
+        self,
+        index: int,
+        shards: list[Any],
+        targets: list[tuple[Incoming, np.ndarray]],
+        populate: bool = False,
     ) -> int:
         """Send and receive one chunk of every piece. Returns the bytes newly written."""
         sends, receives, copies, written = [], [], [], 0
@@ -110,6 +116,9 @@ class Exchanger:
                 sends += [(peer, view) for peer in peers]
         for piece, target in targets:
             intos = self._chunk(target, index)
+            for into in intos if populate and piece.first else ():
+                if into.flags.c_contiguous:
+                    memory.populate(into)
             if piece.peer == self._rank:
                 data = self._chunk(piece.source.of(shards[piece.operand]), index)
             else:

@@ -3,11 +3,14 @@
 from collections.abc import Iterable, Sequence
 
 import numpy as np
+from numpy.lib.array_utils import byte_bounds
 
 from skerry.kernels import memory
+from skerry.units import MiB
 
 _MOST_GRAINS = 2**16
 _SLABS = 16
+_HUGE_PAGE = 2 * MiB
 
 
 class Release:
@@ -56,6 +59,14 @@ class Release:
         self._last_read[np.minimum(grains, last[:, None])] = index
 
 
+def huge_page_overshoot(views: Sequence[np.ndarray]) -> int:
+    """At most how far huge pages would run ahead of writes that advance like these."""
+    pages: set[int] = set()
+    for start, stop in map(byte_bounds, views):
+        pages.update(range(start // _HUGE_PAGE, stop // _HUGE_PAGE + 1))
+    return 2 * (len(pages) * _HUGE_PAGE - sum(view.nbytes for view in views))
+
+
 def is_permuted(shard: np.ndarray) -> bool:
     steps = [abs(step) for step, length in zip(shard.strides, shard.shape) if length > 1]
     return all(steps) and steps != sorted(steps, reverse=True)
@@ -66,7 +77,8 @@ def in_c_order(shard: np.ndarray) -> np.ndarray:
 
     Rounds go in C order, so in transposed data every round may read a little of every page.
     """
-    out = memory.untouched(shard.shape, shard.dtype, huge_pages=False)
+    out = memory.untouched(shard.shape, shard.dtype)
+    memory.use_small_pages(out)
 
     def overlap(d: int) -> float:  # the share held twice: a slab, and the pages that it splits
         run = min(abs(shard.strides[d]), out.strides[d]) * shard.shape[d]
