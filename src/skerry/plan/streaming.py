@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from skerry.kernels.views import Transpose
-from skerry.layout import Dim, DimMap, Layout, Spec
+from skerry.layout import Dim, DimMap, Spec
 from skerry.layout.defaults import scattered
 from skerry.layout.overlap import can_overlap
 from skerry.plan.choices import Choice
