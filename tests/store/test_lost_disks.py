@@ -9,6 +9,7 @@ import pytest
 
 import skerry as sk
 from skerry.cli import main
+from skerry.store.catalog import Draft
 from skerry.store.places import StandIns
 from tests.store.support import (
     chunk_files,
@@ -140,7 +141,7 @@ def test_too_few_disks_refuse_to_save_until_the_lost_one_is_forgotten(
 def test_a_full_disk_fails_the_save_and_loses_nothing(histories, tmp_path):
     root = shutil.copytree(histories[3][1], tmp_path / "store")
     with sk.Mesh(3, machines=3, store=root, shard_above=0) as mesh:
-        limited = mesh._store._servers[1].pid, mesh.workers[1].pid
+        limited = mesh._store._servers["machine-1"].pid, mesh.workers[1].pid
         for most in (100_000, 0):  # room for records but not chunks, and then for nothing
             for pid in limited:
                 resource.prlimit(pid, resource.RLIMIT_FSIZE, (most, resource.RLIM_INFINITY))
@@ -174,3 +175,19 @@ def test_two_drivers_saving_one_name_never_mix(tmp_path):
             thread.join()
         assert errors == []
         eventually(lambda: len(version_folders(tmp_path)) == 1)
+
+
+@pytest.mark.parametrize("stage", ["begin", "finish"])
+def test_a_disk_that_fails_during_a_save_only_costs_time(histories, tmp_path, monkeypatch, stage):
+    def once(*arguments):
+        monkeypatch.undo()
+        server = mesh._store._servers["machine-1"]
+        server.kill()
+        server.wait()
+        getattr(Draft, stage)(*arguments)
+
+    root = shutil.copytree(histories[3][1], tmp_path / "store")
+    with sk.Mesh(3, machines=3, store=root, shard_above=0) as mesh:
+        monkeypatch.setattr(Draft, stage, once)
+        sk.save(sk.asarray(field(2)), "x")
+        assert same_bits(sk.load("x"), field(2)) and is_whole(root)

@@ -5,15 +5,17 @@
     skerry store repair STORE        make lost copies again, and clear away abandoned saves
     skerry store rm STORE NAME...
 
-STORE is a folder or a URL, as given to sk.Mesh. A cluster repairs its own disks without being
-asked, and nothing here needs a mesh to stop.
+STORE is a folder or a URL, as given to sk.Mesh, or --cluster ADDRESS for the machines' own disks.
+A cluster repairs those without being asked, and nothing here needs a mesh to stop.
 """
 
 import argparse
 import contextlib
+import os
 import time
 from typing import TYPE_CHECKING
 
+from skerry.cli import _options
 from skerry.units import format_bytes
 
 if TYPE_CHECKING:
@@ -29,6 +31,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("action", choices=("ls", "verify", "repair", "rm"))
     add("words", nargs="*", metavar="STORE [NAME]", help="by default, every name")
     add("--store", help="another way to give STORE")
+    add("--cluster", metavar="ADDRESS", help="in place of STORE: the disks of this cluster")
+    _options.add_secret_file(parser)
     add(
         "--forget",
         action="append",
@@ -60,13 +64,16 @@ def run(arguments: argparse.Namespace) -> int:
 
 
 def _open(arguments: argparse.Namespace) -> "tuple[Store, list[str]]":
-    import os
-
+    from skerry.cluster.remote import secret
+    from skerry.cluster.remote.store import ClusterStore
     from skerry.store.places import open_store
 
+    if arguments.cluster:
+        os.environ[secret.VARIABLE] = str(arguments.secret_file)
+        return ClusterStore(arguments.cluster), arguments.words
     where, *names = [*filter(None, [arguments.store]), *arguments.words] or [None]
     if where is None:
-        raise ValueError("say which store: a folder or a URL")
+        raise ValueError("say which store: a folder, a URL or --cluster")
     if "://" not in where and not os.path.isdir(where):
         raise FileNotFoundError(f"there is no store at {where}")
     return open_store(where), names

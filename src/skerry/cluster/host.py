@@ -13,6 +13,7 @@ import signal
 import socket
 import sys
 import time
+from importlib import import_module
 
 from skerry.cluster import numerics
 from skerry.cluster.channel import Channel, frame
@@ -212,6 +213,8 @@ def _obituary(watched: Watched) -> Failed:
 def main() -> None:
     settings: HostSettings = pickle.load(sys.stdin.buffer)
     sys.path += [entry for entry in settings.path if entry not in sys.path]
+    for module in settings.preload:
+        import_module(module)
     allow_many_files()  # a full transposition links every pair
     host = Host(settings)
     stop = Stop("the host failed")

@@ -82,6 +82,8 @@ def python_command(module: str, *arguments: str) -> list[str]:
 
 
 class LocalLauncher:
+    preload: tuple[str, ...] = ()
+
     def __init__(self, ranks: int, machines: int, instruction_set: str | None = None) -> None:
         self._shares = [
             tuple(range(k * ranks // machines, (k + 1) * ranks // machines))
@@ -94,7 +96,7 @@ class LocalLauncher:
     def start(self, secret: bytes, deadline: float) -> Sequence[HostInfo]:
         for machine, ranks in enumerate(self._shares):
             settings = HostSettings(machine, ranks, "127.0.0.1", secret, deadline, tuple(sys.path))
-            settings = settings._replace(instruction_set=self.instruction_set)
+            settings = settings._replace(preload=self.preload, instruction_set=self.instruction_set)
             self._processes.append(HostProcess(settings))
         return [process.info(time.monotonic() + _PATIENCE) for process in self._processes]
 

@@ -20,6 +20,7 @@ class HostSettings(NamedTuple):
     data: str | None = None  # the machine's own disk
     ports: range | None = None  # to listen on; by default, any
     instruction_set: str | None = None  # if set, the host gives a sample of its arithmetic
+    preload: tuple[str, ...] = ()  # modules to import once, before the workers are forked
 
     @property
     def label(self) -> str:

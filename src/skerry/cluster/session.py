@@ -21,6 +21,7 @@ _FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
 
 
 class Launcher(Protocol):
+    preload: tuple[str, ...]  # see `HostSettings`
     memory_per_worker: int  # known once started
     instruction_set: str | None
 

@@ -8,7 +8,9 @@ import os
 import threading
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
+from importlib import import_module
 from typing import Literal, NamedTuple, Self
 
 from skerry.cluster.launchers import choose_launcher, choose_store
@@ -115,7 +117,12 @@ class Mesh:
                 ledger.limit = int(memory_limit or launcher.memory_per_worker)
                 return session
 
-            program.session = self._supervisor = Supervisor(program, start, on_failure == "recover")
+            launcher.preload += saving.MODULES if self._store else ()
+            with ThreadPoolExecutor(1) as meanwhile:  # the driver needs them too
+                meanwhile.map(import_module, saving.MODULES if self._store else ())
+                program.session = self._supervisor = Supervisor(
+                    program, start, on_failure == "recover"
+                )
             shelve = saving.shelve if self._store else None
             program.keeper = Keeper(program, self._supervisor, shelve)
             threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()

@@ -1,9 +1,10 @@
 """Saves and loads, as instructions. The driver handles manifests, and the workers all the data."""
 
+import contextlib
 import math
 import secrets
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
 from functools import partial
@@ -20,14 +21,18 @@ from skerry.plan.movement import resolved, route
 from skerry.plan.plans import Plan
 from skerry.plan.steps import Task
 from skerry.store import chunks
-from skerry.store.catalog import Draft, Version
+from skerry.store.catalog import Catalog, Interrupted, Version
 from skerry.store.disks.keys import key_of
 from skerry.store.format.grids import Grid, grid_for, reading_layout
 from skerry.store.format.manifest import Saved
 from skerry.store.places import Store
+from skerry.units import MiB
 from skerry.worker.shards import CHECK
 
 CHECKPOINTS = "skerry-checkpoints"
+MODULES = ("skerry.store.chunks", "skerry.store.format.zarr3")  # too slow to import in each worker
+_ATTEMPTS = 3
+_BATCH = 8 * MiB  # on one worker
 
 
 @dataclass(eq=False)
@@ -51,8 +56,8 @@ def save(program: Program, name: str, values: Mapping[str | None, Value]) -> Non
         if value.dtype.char in "gG":
             raise TypeError(f"Zarr has no {value.dtype}; cast the array to save it")
     if program.keeper is None:
-        for value in values.values():
-            _write(program, value, None)
+        for labels in _batches(values):
+            program.emit(*_aligned([values[label] for label in labels]))
         return
     store = store_of(program)
     if store.has_one_disk:
@@ -88,19 +93,32 @@ def _commit(
     program: Program, name: str, values: Mapping[str | None, Value]
 ) -> tuple[Version, str | None]:
     """The version that was written, and the folder of the one that is now current."""
+    for _ in range(_ATTEMPTS - 1):
+        with contextlib.suppress(Interrupted):
+            return _attempt(program, name, values)
+    return _attempt(program, name, values)
+
+
+def _attempt(
+    program: Program, name: str, values: Mapping[str | None, Value]
+) -> tuple[Version, str | None]:
     from skerry.store.format import zarr3
 
     store = store_of(program)
     with store.catalog() as catalog:
         with catalog.saving(name) as draft:
-            version, disks = draft.version, _disks(program, store)
+            version, disks = draft.version, _disks(program, catalog)
             homes = _homes(program, draft.disks, disks.own, store.copies)
             for label, value in values.items():
                 folder = f"{version.folder}/{zarr3.member_name(label)}"
                 version.arrays[label] = _describe(folder, _reduced(value), homes)
             draft.begin(zarr3.metadata_files(name, version.folder, version.arrays.values()))
-            for label, value in values.items():
-                _write(program, value, (draft, version.arrays[label], disks))
+            for labels in _batches(values):
+                step, blocks = _aligned([values[label] for label in labels])
+                arrays = [(version.arrays[label], x.layout) for label, x in zip(labels, blocks)]
+                if failures := program.ask(step, blocks, (disks, arrays)):
+                    raise draft.failure(list(failures.values()))
+                del blocks
         return version, catalog.current.get(name)
 
 
@@ -123,7 +141,8 @@ def _load(
         version = catalog.find(name)
         while True:
             try:
-                found = {k: restore(program, x, choose(k, x)) for k, x in version.arrays.items()}
+                read = partial(restore, program, disks=_disks(program, catalog))
+                found = {label: read(x, choose(label, x)) for label, x in version.arrays.items()}
                 if program.session:
                     program.ask(CHECK, list(found.values()))
                 return version, found
@@ -133,10 +152,14 @@ def _load(
                     raise
 
 
-def restore(program: Program, saved: Saved, layout: Layout) -> Value:
+def restore(
+    program: Program, saved: Saved, layout: Layout, disks: chunks.Disks | None = None
+) -> Value:
     """One saved array in exactly this layout. If it has gone, the value carries a `StoreError`."""
     stage = Spec(reading_layout(layout, saved.chunk), np.dtype(saved.dtype))
-    disks = _disks(program, store_of(program))
+    if disks is None:
+        with store_of(program).catalog() as catalog:
+            disks = _disks(program, catalog)
     read = partial(chunks.read, saved=saved, layout=stage.layout, disks=disks)
     scratch = chunks.THREADS * saved.file_size
     plan = Plan("load", [])
@@ -162,18 +185,29 @@ def _reduced(value: Value) -> Spec:
     return Spec(layout, value.dtype)
 
 
-def _write(program: Program, value: Value, to: tuple[Draft, Saved, chunks.Disks] | None) -> None:
-    """Reduce `value` as a read would, move what crosses the grid's lines, and write it."""
-    grid = grid_for(_reduced(value))
-    value = operations.align(operations.resolve(value), grid.layout)
-    scratch = chunks.BUFFERS * math.prod(grid.chunk) * value.dtype.itemsize
-    step = Save(chunks.write, scratch=scratch, replies=True)
-    if to is None:
-        program.emit(step, [value])
-        return
-    draft, saved, disks = to
-    if failures := program.ask(step, [value], (disks, [(saved, grid.layout)])):
-        raise draft.failure("".join(f"\n  {why}" for why in sorted(set(failures.values()))[:8]))
+def _batches(values: Mapping[str | None, Value]) -> Iterator[list[str | None]]:
+    """Small arrays are written together, so that their syncs overlap. Large ones go alone."""
+    batch: list[str | None] = []
+    total = 0
+    for label, value in values.items():
+        nbytes = Spec(grid_for(_reduced(value)).layout, value.dtype).shard_bytes
+        if batch and total + nbytes > _BATCH:
+            yield batch
+            batch, total = [], 0
+        batch.append(label)
+        total += nbytes
+    if batch:
+        yield batch
+
+
+def _aligned(values: Sequence[Value]) -> tuple[Save, list[Value]]:
+    """Reduce each value as a read would, and move what crosses its grid's lines."""
+    grids = [grid_for(_reduced(value)) for value in values]
+    blocks = [
+        operations.align(operations.resolve(x), grid.layout) for x, grid in zip(values, grids)
+    ]
+    chunk = max(math.prod(grid.chunk) * x.dtype.itemsize for x, grid in zip(values, grids))
+    return Save(chunks.write, scratch=chunks.BUFFERS * chunk, replies=True), blocks
 
 
 def _describe(folder: str, spec: Spec, homes: Sequence[tuple[str, ...]]) -> Saved:
@@ -199,6 +233,8 @@ def _homes(
     return found
 
 
-def _disks(program: Program, store: Store) -> chunks.Disks:
+def _disks(program: Program, catalog: Catalog) -> chunks.Disks:
+    """Those that answer, so that no worker waits for one that is known to be away."""
+    store, seats = store_of(program), catalog.persist("reach the store", catalog.view).seats
     own = {w.rank: disk for w in program.owner.workers if (disk := store.disk_of(w.machine))}
-    return chunks.Disks(tuple(store.addresses()), own)
+    return chunks.Disks(tuple(catalog.fleet.addresses[disk] for disk in seats), own)

@@ -1,6 +1,7 @@
 """A store's names and versions: all that surrounds the writing and reading of chunks."""
 
 import contextlib
+import errno
 import random
 import secrets
 import threading
@@ -16,11 +17,16 @@ from skerry.store.format.manifest import Saved
 from skerry.store.protocol import membership, records
 from skerry.store.protocol.membership import View
 from skerry.store.protocol.records import Found
-from skerry.store.protocol.terms import Document, NoQuorum, Procedure, Roster
+from skerry.store.protocol.terms import Busy, Document, NoQuorum, Procedure, Roster
 
 _T = TypeVar("_T")
-_ATTEMPTS = 8
+_PATIENCE, _WHILE_BUSY = 0.5, 20.0  # seconds
+_LASTING = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, errno.EACCES}
 RENEWAL = 1.0  # seconds between a running save's signs of life
+
+
+class Interrupted(StoreError):
+    """A disk went away, or lost chunks, during a save. Another attempt may do without it."""
 
 
 class Version(NamedTuple):
@@ -54,13 +60,15 @@ class Catalog:
 
     def persist(self, doing: str, attempt: Callable[[], _T]) -> _T:
         """Try a few times, since a refusal may only mean that the roster is being changed."""
-        for number in range(_ATTEMPTS):
+        start, pause = time.monotonic(), 0.01
+        while True:
             try:
                 return attempt()
             except NoQuorum as error:
-                reason, self._view = error, None
-                time.sleep(random.uniform(0, 0.01 * 2**number))
-        raise StoreError(f"cannot {doing}: {reason}{self.fleet.troubles()}")
+                self._view, patience = None, _WHILE_BUSY if isinstance(error, Busy) else _PATIENCE
+                if time.monotonic() - start > patience and pause > 0.04:
+                    raise StoreError(f"cannot {doing}: {error}{self.fleet.troubles()}") from None
+            time.sleep(random.uniform(0, pause := min(2 * pause, 2.0)))
 
     def ready(self, without: Sequence[str] = (), dead: Sequence[str] = ()) -> Roster:
         """The roster, once it has been founded, joined by new disks and put right if need be."""
@@ -195,9 +203,9 @@ class Draft:
     def begin(self, metadata: dict[str, str]) -> None:
         """Make the folders, once `version` has its arrays."""
         homes = {home for x in self.version.arrays.values() for pair in x.homes for home in pair}
-        used = sorted(homes) or self.disks[:1]
-        if len(self._fleet.ask(used, "begin", metadata)) < len(used):
-            raise self.failure(self._fleet.troubles())
+        used = homes or {self.disks[0]}
+        if len(begun := self._fleet.ask(list(used), "begin", metadata)) < len(used):
+            raise self.failure([(disk, self._fleet.errors[disk]) for disk in used - begun.keys()])
 
     def finish(self) -> None:
         """Sync the folders, and see that no disk has lost chunks meanwhile."""
@@ -209,12 +217,16 @@ class Draft:
         )
         for (call, count), found in zip(expected.items(), self._fleet.each(list(expected))):
             if found != count:
-                what = found if isinstance(found, OSError) else f"{found} of {count} chunks came"
-                raise self.failure(f"\n  {call[0]}: {what}")
+                short = OSError(f"only {found} of {count} chunks are there")
+                raise self.failure([(call[0], found if isinstance(found, OSError) else short)])
 
-    def failure(self, reasons: str) -> StoreError:
-        name = self.version.name
-        return StoreError(f"cannot save {name!r}; any earlier version is unharmed{reasons}")
+    def failure(self, causes: Sequence[tuple[str, OSError]]) -> StoreError:
+        """The error to raise, given some disks' own."""
+        lines = sorted({f"\n  {disk}: {error}" for disk, error in causes})[:8]
+        kind = StoreError if any(error.errno in _LASTING for _, error in causes) else Interrupted
+        return kind(
+            f"cannot save {self.version.name!r}; any earlier version is unharmed{''.join(lines)}"
+        )
 
 
 def nonce() -> str:

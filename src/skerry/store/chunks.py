@@ -30,7 +30,7 @@ class Disks(NamedTuple):
 def write(
     worker: Worker, shards: list[Any], disks: Disks, arrays: Sequence[tuple[Saved, Layout]]
 ) -> None:
-    """Write and sync this rank's block of each array, and reply with what went wrong, if any."""
+    """Write and sync this rank's block of each array, or reply with a disk and its error."""
     from skerry.store.format.zarr3 import Codec
 
     def put(task: tuple[Saved, Codec, lazy.Local, tuple[slice, ...], Index]) -> None:
@@ -46,7 +46,8 @@ def write(
             try:
                 fleet.call(home, "put", saved.key(index), data)
             except OSError as error:
-                raise StoreError(f"{home}: {error}") from None
+                worker.reply = home, error
+                raise
 
     tasks, computing = [], threading.Lock()
     for shard, (saved, layout) in zip(shards, arrays, strict=True):
@@ -56,8 +57,9 @@ def write(
     with contextlib.closing(Fleet(disks.addresses, disks.own.get(worker.rank))) as fleet:
         try:
             _for_each(worker, put, tasks)
-        except StoreError as error:
-            worker.reply = str(error)
+        except OSError:
+            if worker.reply is None:
+                raise
 
 
 def read(

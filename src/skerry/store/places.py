@@ -8,8 +8,9 @@ import secrets
 import socket
 import subprocess
 import sys
+import threading
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from skerry.store.catalog import Catalog
@@ -109,13 +110,22 @@ class StandIns(_Watched):
 
     def __init__(self, root: str, machines: int) -> None:
         names = {*(f"machine-{k}" for k in range(machines)), *_stand_ins(root)}
-        secret = secrets.token_bytes(32)
-        self._servers: list[subprocess.Popen[bytes]] = []
-        found = [self._serve(name, f"{root}/{name}", secret) for name in sorted(names)]
-        super().__init__(lambda: found)
+        self._root, self._secret, self._lock = root, secrets.token_bytes(32), threading.Lock()
+        self._servers: dict[str, subprocess.Popen[bytes]] = {}
+        self._found = {name: self._serve(name) for name in sorted(names)}
+        super().__init__(self._running)
         self._end = weakref.finalize(self, _end, self._servers, os.getpid())
 
-    def _serve(self, name: str, folder: str, secret: bytes) -> DiskAddress:
+    def _running(self) -> list[DiskAddress]:
+        with self._lock:
+            for name, server in self._servers.items():
+                if server.poll() is not None and self._end.alive:
+                    _end({name: server}, os.getpid())
+                    self._found[name] = self._serve(name)
+            return list(self._found.values())
+
+    def _serve(self, name: str) -> DiskAddress:
+        folder, secret = f"{self._root}/{name}", self._secret
         with socket.create_server(("127.0.0.1", 0), backlog=4096) as listener:
             server = subprocess.Popen(
                 [sys.executable, "-P", "-c", _BOOT, str(Path(__file__).parents[2])],
@@ -123,7 +133,7 @@ class StandIns(_Watched):
                 pass_fds=[listener.fileno()],
                 process_group=0,
             )
-            self._servers.append(server)
+            self._servers[name] = server
             assert server.stdin
             pickle.dump((name, folder, secret, listener.fileno()), server.stdin)
             server.stdin.flush()
@@ -134,11 +144,12 @@ class StandIns(_Watched):
 
     def close(self) -> None:
         super().close()
-        self._end()
+        with self._lock:
+            self._end()
 
 
-def _end(servers: Sequence[subprocess.Popen[bytes]], parent: int) -> None:
-    for server in servers if os.getpid() == parent else ():
+def _end(servers: Mapping[str, subprocess.Popen[bytes]], parent: int) -> None:
+    for server in servers.values() if os.getpid() == parent else ():
         with server:
             server.kill()
 

@@ -21,7 +21,8 @@ _log = logging.getLogger("skerry")
 
 ABANDONED_AFTER = 60 * RENEWAL  # seconds of silence. Being wrong fails that save, and no more
 _INTERVAL = 2.0  # seconds between looks, at least
-_SCRUB_INTERVAL = 24 * 3600.0  # and between readings of every chunk
+_LOOKS_A_SECOND = 30  # by all of a large cluster's machines together
+_SCRUB_INTERVAL = 24 * 3600.0  # seconds between readings of every chunk
 _LAST_WORDS = 10.0  # seconds that a closing mesh gives to a repair
 
 
@@ -157,15 +158,16 @@ class Caretaker:
 
     def _run(self) -> None:
         while True:
-            start = time.thread_time()
+            start, pause = time.thread_time(), _INTERVAL
             try:
                 with self._open_catalog() as catalog:
                     self._look(catalog)
+                    pause += len(catalog.fleet.addresses) / _LOOKS_A_SECOND
             except (OSError, NoQuorum) as error:
                 _log.info("the store cannot be repaired for now: %s", error)
             except Exception:
                 _log.exception("repairing the store failed")
-            if self._stopping.wait(max(_INTERVAL, 100 * (time.thread_time() - start))):
+            if self._stopping.wait(max(pause, 100 * (time.thread_time() - start))):
                 return
 
     def _look(self, catalog: Catalog) -> None:

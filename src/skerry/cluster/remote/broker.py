@@ -188,6 +188,7 @@ def _settings(request: Request, number: int, share: Share, instruction_set: str)
         request.secret,
         request.deadline,
         request.path,
+        preload=request.preload,
         name=machine.name,
         data=machine.data,
         ports=machine.ports,

@@ -30,6 +30,8 @@ class RemoteLauncher:
     machines that were blamed, and makes do with fewer cores if there are none to spare.
     """
 
+    preload: tuple[str, ...] = ()
+
     def __init__(
         self,
         address: str,
@@ -61,6 +63,7 @@ class RemoteLauncher:
             age=0.0 if self._request.least is None else began - self._born,
             secret=secret,
             deadline=deadline,
+            preload=self.preload,
             path=tuple(map(os.path.abspath, sys.path)),
         )
         try:

@@ -54,6 +54,7 @@ class Request(NamedTuple):
     secret: bytes = b""
     deadline: float = 15.0
     path: tuple[str, ...] = ()
+    preload: tuple[str, ...] = ()
 
 
 class Share(NamedTuple):

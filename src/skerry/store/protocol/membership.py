@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from skerry.store.protocol.terms import (
+    Busy,
     Document,
     NoQuorum,
     Procedure,
@@ -73,7 +74,7 @@ def change(
     seats = yield from ask(sorted({*present, *voters}), "prepare", old, ballot)
     promises = [seat for disk, seat in seats.items() if disk in voters]
     if any(seat["promised"] > ballot for seat in promises):
-        raise NoQuorum("the roster is being changed")
+        raise Busy("the roster is being changed")
     _need(len(promises), max(1, to_write), voters)
     _need(sum(seat["caught_up"] for seat in promises), to_read, voters)
     earlier = max(promises, key=lambda seat: seat["ballot"])["next"]

@@ -22,6 +22,10 @@ class NoQuorum(Exception):
     """Too few disks agreed. Trying again is safe."""
 
 
+class Busy(NoQuorum):
+    """Someone is changing the roster, so it is worth waiting."""
+
+
 MOVED = "moved"  # a disk's answer, if it knows of a later roster than the one that it was shown
 
 
@@ -29,7 +33,7 @@ def ask(disks: Sequence[str], method: str, *arguments: Any) -> Procedure[dict[st
     """One disk's word that the roster has moved on outweighs the rest, which may be stale."""
     replies = yield Round(disks, method, arguments)
     if MOVED in replies.values():
-        raise NoQuorum("the roster is being changed")
+        raise Busy("the roster is being changed")
     return replies
 
 
