@@ -18,6 +18,7 @@ EXPRESSIONS = [
     *("x[x[0, 1] : x[0, 3]]", "x[:: -(10**30)]", "x[:0].reshape(-1, 3)", "xp.roll(x, (1, 2), 0)"),
     *("xp.concat([x.astype('u8'), x], axis=None)", "xp.stack(x, axis=-1)", "xp.clip(x, 1.5, 4)"),
     *("xp.add(1, np.int8(2))", "xp.maximum(0, np.float32(1))", "xp.where(True, 1, 2.5)"),
+    *("xp.argwhere(xp.ones((2, 0, 0)))", "xp.flatnonzero(x[:0])"),
     *("xp.arange(3, dtype='>i4') + 1", "x == None", "x != None"),
 ]
 

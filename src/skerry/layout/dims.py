@@ -114,7 +114,7 @@ class Dim(Interned):
 
 def _join(outer: Factor, inner: Factor) -> Factor | None:
     """The two as one factor, if each part of their product is an interval."""
-    if inner.parts > 1 and outer.size != 1 and inner.size != 1:
+    if inner.parts > 1 and outer.size > 1 and inner.size > 1:
         return None
     counts = (
         (b - a) * (d - c)
