@@ -89,8 +89,8 @@ def test_a_machine_lost_within_a_save_over_the_jobs_own_source(tmp_path, monkeyp
         a, b = sk.load("a"), sk.load("b")
         a, b = a + 2 * b, b - a
         sk.save(a, "a")  # b came from the old "a", so it must be kept some other way
-        write = saving._write
-        monkeypatch.setattr(saving, "_write", losing)
+        write = saving._aligned
+        monkeypatch.setattr(saving, "_aligned", losing)
         sk.save(b, "b")
         assert mesh.recoveries == 1
         assert np.array_equal(sk.load("b").to_numpy(), -2 * data)
