@@ -20,6 +20,7 @@ SCRIPTS = [
     "y = x.T.copy(); z = y.reshape(-1); z[3] = -1",
     "y = xp.asarray(x); y[0] = -1",
     "y = xp.broadcast_to(x[0], (3, 6)); x[0, 2] = -1",
+    "y = xp.broadcast_to(x, (2, 4, 6)); del x; z = y.reshape(-1); z[0] = -1",
     "y = x[1]; z = x[:, 1]; del x; y[1] = -1",
     "y, z = xp.unstack(x[:2]); z += y",
     "y = xp.roll(x, 0, 0); z = xp.concat([x]); x[0] = -1",

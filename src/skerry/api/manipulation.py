@@ -28,6 +28,8 @@ def reshape(x: Array, /, shape: Axes, *, copy: bool | None = None) -> Array:
         lambda array: array.reshape(new, copy=False),
     )
     only_ones = [n for n in old if n != 1] == [n for n in new if n != 1]
+    if copy is None and x._read_only and x._family is None and not only_ones:
+        copy = True  # a broadcast whose base has gone can never change, so a copy is safe
     if not copy and (only_ones or x._root_is_permuted()):
         return x._view(view._replace(doubtful=not only_ones))
     if not copy and _is_viewable(x, new):
