@@ -29,3 +29,7 @@ simulation, so it also checks that replicas are byte-equal and that the bytes se
 
 **What it cannot see** is anything that spans operations. Random programs cover that, and the bugs that
 they found first were all in [views](views-over-values.md) and assignment, and none in a rule.
+
+Once arrays and masks could index, 12,000 more programs, fused against unfused, gave 10 failures. Eight were one crash:
+a dimension of length 0 could keep its factors, and a stride of 0 followed. The other two were in views. None was a
+difference between two runs' bits.
