@@ -6,6 +6,7 @@ import signal
 
 import numpy as np
 import pytest
+import zarr
 
 import skerry as sk
 from skerry.driver import saving
@@ -141,3 +142,18 @@ def test_a_released_mesh_depends_on_nothing_that_others_can_change(tmp_path):
         with sk.Mesh((1,), store=tmp_path):
             sk.save(sk.zeros(3), "input")
         assert np.array_equal((y + x).to_numpy(), np.arange(1e6) ** 2 + np.arange(1e6))
+
+
+def test_other_peoples_files_are_read_again_unless_they_have_changed(tmp_path):
+    data = np.arange(6e4).reshape(300, 200)
+    file = zarr.create_array(tmp_path / "in.zarr", data=data, chunks=(100, 200))
+    with sk.Mesh((2,)) as mesh:
+        x = sk.cumulative_sum(sk.open_zarr(tmp_path / "in.zarr"), axis=1)
+        mesh.wait()
+        lose(mesh)
+        mesh.recover()
+        assert np.array_equal(x.to_numpy(), data.cumsum(1))
+        file[250] = -1
+        lose(mesh)
+        with pytest.raises(sk.MeshError, match="has changed since it was opened"):
+            mesh.recover()

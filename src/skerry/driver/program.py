@@ -59,7 +59,7 @@ class Program:
 
     def begin(self, site: int) -> None:
         self.site = site
-        if len(self._outbox.pending) >= _BATCH_LENGTH:
+        if len(self._outbox.pending) >= _BATCH_LENGTH and not self.closed:
             self.flush()
         self.check()
         while self.before_next:

@@ -58,7 +58,8 @@ class Keeper:
 
         def attempt() -> list[tuple[int, Fetch]]:
             for value in values:
-                program.store(value)  # or it would keep its operands live, and they are not saved
+                if value.pins and not value.flows:  # a formula keeps unsaved operands live
+                    program.store(value, optional=True)
             program.flush()
             stored = set(record.stored())
             # A partial is saved reduced, which is another value.
