@@ -21,7 +21,7 @@ from skerry.cluster.local import allow_many_files
 from skerry.cluster.messages import DRIVER, Beat, Failed, HostInfo, HostSettings, Start, Stop
 from skerry.cluster.rank import run_rank
 from skerry.cluster.relay import Child, Relay, describe
-from skerry.cluster.watch import Watched
+from skerry.cluster.watch import Watched, is_stopped
 from skerry.kernels.fused import loops
 from skerry.transport import direct, health
 from skerry.transport.auth import Door, listen
@@ -180,7 +180,7 @@ class Host:
         left = {watched.pid for watched in self._watched.values()}
         left |= {self._compiler} if self._compiler else set()
         for pid in left:
-            os.kill(pid, signal.SIGTERM if stop.reason else signal.SIGKILL)
+            os.kill(pid, signal.SIGTERM if stop.reason and not is_stopped(pid) else signal.SIGKILL)
         give_up = time.monotonic() + _GRACE
         while left and time.monotonic() < give_up:
             left = {pid for pid in left if not os.waitpid(pid, os.WNOHANG)[0]}

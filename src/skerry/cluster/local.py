@@ -14,6 +14,7 @@ from pathlib import Path
 
 from skerry.cluster import numerics
 from skerry.cluster.messages import HostInfo, HostSettings
+from skerry.cluster.watch import is_stopped
 from skerry.errors import MeshError
 from skerry.units import MiB
 
@@ -67,7 +68,7 @@ class HostProcess:
         assert process.stdout
         self.dismiss()
         try:
-            process.wait(grace)
+            process.wait(0 if is_stopped(process.pid) else grace)
         except subprocess.TimeoutExpired:
             os.killpg(process.pid, signal.SIGKILL)
             with contextlib.suppress(subprocess.TimeoutExpired):

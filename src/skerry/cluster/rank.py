@@ -6,6 +6,7 @@ import os
 import pickle
 import signal
 import socket
+import sys
 import traceback
 from collections.abc import Sequence
 from pathlib import Path
@@ -42,6 +43,7 @@ def run_rank(
     with contextlib.suppress(OSError):  # out of memory, the kernel should not pick a daemon
         Path("/proc/self/oom_score_adj").write_text("1000")
     signal.signal(signal.SIGTERM, _interrupt)
+    sys.unraisablehook = _unraisable
     np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
     channel, name = Channel(control), f"rank {rank} on {settings.label}"
     try:
@@ -90,3 +92,9 @@ def _serve(
 def _interrupt(*_: object) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     raise MeshError("the mesh has failed, and this rank was told to stop")
+
+
+def _unraisable(details: "sys.UnraisableHookArgs") -> None:
+    if isinstance(details.exc_value, MeshError):  # the signal came within a finaliser
+        os._exit(0)
+    sys.__unraisablehook__(details)

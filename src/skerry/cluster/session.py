@@ -108,13 +108,13 @@ class Session:
                 self._changed.notify_all()
                 os.eventfd_write(self._wake, 1)
 
-    def close(self) -> None:
+    def close(self, reason: str = "the mesh is closed") -> None:
         with self._changed:
             if self._closing:
                 return
             self._closing = True
             if self.failure is None:
-                self.failure = "the mesh is closed"
+                self.failure = reason
                 self._relay.broadcast(Stop())
             self._changed.notify_all()
             os.eventfd_write(self._wake, 1)

@@ -35,6 +35,11 @@ class Watched:
         return Beat(advanced or (running and (state != State.WAITING or run_state == "R")), waits)
 
 
+def is_stopped(pid: int) -> bool:
+    """A stopped process cannot end by itself, so waiting for it would only delay a recovery."""
+    return _from_kernel(pid)[0] in "Tt"
+
+
 def _from_kernel(pid: int) -> tuple[str, int]:
     """A process's run state, and a number that rises as it uses a processor or a file."""
     try:

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from skerry.errors import PlanError
+from skerry.errors import PlanError, misuse
 from skerry.layout import Spec
 from skerry.units import format_bytes
 
@@ -18,6 +18,14 @@ class Ledger:
 
     def fits(self, nbytes: int) -> bool:
         return self.limit is None or nbytes <= self.limit
+
+    def require(self, nbytes: int) -> None:
+        """After a recovery, workers may have less memory than they had."""
+        if not self.fits(nbytes):
+            raise misuse(
+                f"the machines that are left give each worker {format_bytes(self.limit or 0)}, and "
+                f"this job has needed {format_bytes(nbytes)}; add a machine, then call recover()"
+            )
 
     def refusal(self, results: Sequence[Spec], extra: int) -> PlanError:
         """Why a step that needs `extra` bytes more cannot run."""

@@ -141,7 +141,7 @@ class Mesh:
 
     @property
     def workers(self) -> list[WorkerInfo]:
-        """Each worker, by rank. A dry run has none."""
+        """Each worker, by rank. A dry run has none, nor has a mesh while it is released."""
         hosts = self._program.session.hosts if self._program.session else ()
         found = ((r, e) for host in hosts for r, e in host.workers.items())
         return sorted(WorkerInfo(r, e.pid, e.name or e.machine) for r, e in found)

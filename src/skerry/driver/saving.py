@@ -236,5 +236,8 @@ def _homes(
 def _disks(program: Program, catalog: Catalog) -> chunks.Disks:
     """Those that answer, so that no worker waits for one that is known to be away."""
     store, seats = store_of(program), catalog.persist("reach the store", catalog.view).seats
-    own = {w.rank: disk for w in program.owner.workers if (disk := store.disk_of(w.machine))}
+    # The program's own workers, which during a recovery are not yet the mesh's.
+    hosts = program.session.hosts if program.session else ()
+    places = ((rank, e.name or e.machine) for host in hosts for rank, e in host.workers.items())
+    own = {rank: disk for rank, machine in places if (disk := store.disk_of(machine))}
     return chunks.Disks(tuple(catalog.fleet.addresses[disk] for disk in seats), own)

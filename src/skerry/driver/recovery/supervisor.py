@@ -45,7 +45,7 @@ class Supervisor:
 
     @property
     def hosts(self) -> Sequence[HostInfo]:
-        return self.current.hosts
+        return () if self.released else self.current.hosts
 
     @property
     def failure(self) -> str | None:
@@ -128,8 +128,7 @@ class Supervisor:
 
     def release(self) -> None:
         """End the workers. They come back when next needed."""
-        self.current.fail(_RELEASED)
-        self.current.close()
+        self.current.close(_RELEASED)
 
     def recover(self) -> None:
         self._program.flush()
@@ -176,6 +175,7 @@ class Supervisor:
             try:
                 script = write_script(record, gone, also)
                 session = self._start()
+                program.ledger.require(program.ledger.peak if failed else program.ledger.held)
                 replies = replay(Aside(program, session), record, script, gone, asking)
                 break
             except BaseException as error:
