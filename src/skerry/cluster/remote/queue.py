@@ -15,6 +15,7 @@ from skerry.cluster.remote.protocol import Granted, Machine, Refused, Request, S
 HANDICAP = 60.0  # seconds, for a mesh that needs the whole cluster
 # A recovering mesh first waits for its old cores to be freed, then for machines to rejoin.
 _SHRINK_AFTER, _SHRINK_FURTHER_AFTER = 1.0, 15.0
+_SPARE_AFTER = 6.0  # if the cluster could hold it whole: crowded cores would slow all the rest
 
 
 @dataclass(eq=False)
@@ -72,7 +73,8 @@ def schedule(tickets: Sequence[Ticket], machines: Sequence[Machine], now: float)
 
 
 def _need(request: Request, capacity: int, waited: float) -> int:
-    if request.least is None or waited < _SHRINK_AFTER:
+    patience = _SPARE_AFTER if capacity >= request.cores else _SHRINK_AFTER
+    if request.least is None or waited < patience:
         return request.cores
     return max(1, request.least if waited < _SHRINK_FURTHER_AFTER else min(request.least, capacity))
 
