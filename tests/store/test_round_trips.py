@@ -95,14 +95,12 @@ def test_a_version_restores_into_any_layout_until_it_is_replaced(pair):
     program, data = pair[0]._program, field(6, (6, 40, 900)).reshape(6, -1)
     x = sk.asarray(data.reshape(6, 40, 900), device=pair[0]).reshape(6, -1)
     with program.lock:
-        saved = saving._commit(program, "exact", {None: x._get()})[0].arrays[None]
-        again = sk.Array(saving.restore(program, saved, x._get().layout))
+        version, _ = saving._commit(program, "exact", {None: x._get()})
+        again = sk.Array(saving._fetch(version, None, x._get().layout, program))
     assert again._get().layout is x._get().layout and same_bits(again, data)
     sk.save(x + 1, "exact")
-    with program.lock:
-        gone = sk.Array(saving.restore(program, saved, x._get().layout))
-    with pytest.raises(sk.StoreError, match="replaced or removed"):
-        gone.to_numpy()
+    with program.lock, pytest.raises(sk.StoreError, match="replaced or removed"):
+        saving._fetch(version, None, x._get().layout, program)
 
 
 def test_a_dry_run_loads_records_and_counts_a_save(tmp_path):

@@ -3,7 +3,9 @@
 import contextlib
 import math
 import secrets
+import time
 import warnings
+import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
@@ -33,6 +35,9 @@ CHECKPOINTS = "skerry-checkpoints"
 MODULES = ("skerry.store.chunks", "skerry.store.format.zarr3")  # too slow to import in each worker
 _ATTEMPTS = 3
 _BATCH = 8 * MiB  # on one worker
+
+# Finding the disks is slow while one is silent, so a replay does it once.
+_answering: weakref.WeakKeyDictionary[Program, chunks.Disks] = weakref.WeakKeyDictionary()
 
 
 @dataclass(eq=False)
@@ -72,7 +77,7 @@ def save(program: Program, name: str, values: Mapping[str | None, Value]) -> Non
     def attempt() -> list[Fetch]:
         version, current = _commit(program, name, values)
         store.publish(name, current)
-        return [_fetcher(version.arrays[label], x.layout) for label, x in values.items()]
+        return [partial(_fetch, version, label, x.layout) for label, x in values.items()]
 
     program.keeper.saving(name, list(values.values()), attempt)
 
@@ -86,7 +91,7 @@ def shelve(value: Value) -> Source:
             catalog.remove(name)
 
     version, _ = _commit(value.program, name, {None: value})
-    return Source(_fetcher(version.arrays[None], value.layout), discard=discard)
+    return Source(partial(_fetch, version, None, value.layout), discard=discard)
 
 
 def _commit(
@@ -129,7 +134,7 @@ def load(
         return _load(program, name, choose)[1]
     version, found = program.keeper.restartable(partial(_load, program, name, choose))
     for label, value in found.items():
-        program.keeper.loaded(name, value, _fetcher(version.arrays[label], value.layout))
+        program.keeper.loaded(name, value, partial(_fetch, version, label, value.layout))
     return found
 
 
@@ -141,7 +146,7 @@ def _load(
         version = catalog.find(name)
         while True:
             try:
-                read = partial(restore, program, disks=_disks(program, catalog))
+                read = partial(_restore, program, disks=_disks(program, catalog))
                 found = {label: read(x, choose(label, x)) for label, x in version.arrays.items()}
                 if program.session:
                     program.ask(CHECK, list(found.values()))
@@ -152,14 +157,9 @@ def _load(
                     raise
 
 
-def restore(
-    program: Program, saved: Saved, layout: Layout, disks: chunks.Disks | None = None
-) -> Value:
+def _restore(program: Program, saved: Saved, layout: Layout, disks: chunks.Disks) -> Value:
     """One saved array in exactly this layout. If it has gone, the value carries a `StoreError`."""
     stage = Spec(reading_layout(layout, saved.chunk), np.dtype(saved.dtype))
-    if disks is None:
-        with store_of(program).catalog() as catalog:
-            disks = _disks(program, catalog)
     read = partial(chunks.read, saved=saved, layout=stage.layout, disks=disks)
     scratch = chunks.THREADS * saved.file_size
     plan = Plan("load", [])
@@ -169,8 +169,25 @@ def restore(
     return program.run(plan.returning(slot), [])[0]
 
 
-def _fetcher(saved: Saved, layout: Layout) -> Fetch:
-    return partial(restore, saved=saved, layout=layout)
+def _fetch(version: Version, label: str | None, layout: Layout, program: Program) -> Value:
+    """An array of a version that was loaded or saved earlier, for a recovery."""
+    store, gone = store_of(program), False
+    give_up = time.monotonic() + store.rejoining
+    while True:
+        try:
+            if program not in _answering:
+                with store.catalog() as catalog:
+                    _answering[program] = _disks(program, catalog)
+            value = _restore(program, version.arrays[label], layout, _answering[program])
+            program.ask(CHECK, [value])
+            return value
+        except StoreError:
+            _answering.pop(program, None)
+            with contextlib.suppress(StoreError), store.catalog() as catalog:
+                gone = version.folder not in [found.folder for found in catalog.versions()]
+            if gone or time.monotonic() > give_up:
+                raise
+        time.sleep(1)
 
 
 def store_of(program: Program) -> Store:

@@ -27,6 +27,7 @@ class Store:
 
     copies = 2
     has_one_disk = False  # so the analyst is warned
+    rejoining = 0.0  # seconds that sound machines may be away for, after another has been lost
 
     def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
         self.addresses = addresses

@@ -20,6 +20,8 @@ def disk_secret(key: bytes) -> bytes:
 class ClusterStore(Store):
     """Every machine's disk, not only the mesh's. The nodes repair it themselves."""
 
+    rejoining = 30.0  # when the head is lost, every node leaves and joins the next
+
     def __init__(self, address: str) -> None:
         self._finder = Finder(address)
         super().__init__(self._disks)

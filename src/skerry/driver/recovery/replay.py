@@ -62,7 +62,6 @@ def replay(
         try:
             value = source.fetch(program)
             program.store(value)
-            program.ask(shards.CHECK, [value])
         except MeshError:
             raise
         except Exception as error:
