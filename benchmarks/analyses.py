@@ -10,7 +10,6 @@ Memory is the peak of the anonymous and shared memory of the run's processes, su
 import argparse
 import contextlib
 import importlib
-import itertools
 import json
 import os
 import shutil
@@ -30,10 +29,14 @@ CORES = len(os.sched_getaffinity(0))
 
 # Threads in each of Dask's worker processes (0: its threaded scheduler), days in a chunk, and how.
 SETTINGS = {
-    "climatology": list(itertools.product((0, 1, 4), (4, 16), ("one graph", "two passes"))),
-    "eofs": list(itertools.product((0, 1, 4), (16, 64), ("persist",))),
-    "percentiles": list(itertools.product((0, 1, 4), (16, 64), ("tasks",)))
-    + list(itertools.product((1, 4), (16,), ("p2p",))),
+    "climatology": [
+        (0, 4, "one graph"),
+        (0, 4, "two passes"),
+        (1, 8, "one graph"),
+        (4, 8, "one graph"),
+    ],
+    "eofs": [(0, 16, ""), (0, 64, ""), (1, 32, ""), (4, 32, "")],
+    "percentiles": [(0, 16, "tasks"), (0, 64, "tasks"), (4, 32, "tasks"), (1, 16, "p2p")],
 }
 FASTEST = {name: settings[:1] for name, settings in SETTINGS.items()}
 
@@ -128,6 +131,8 @@ def main():
     parser.add_argument("--child", type=json.loads, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.child:
+        # xarray imports its plug-ins on first use, and imports are not what is being compared.
+        xr.open_zarr(options.child[1], chunks={})
         print(f"seconds={(with_dask if options.child[3:] else with_skerry)(*options.child)}")
         return
     with tempfile.TemporaryDirectory() as folder:

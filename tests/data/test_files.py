@@ -153,6 +153,24 @@ def test_a_file_larger_than_the_mesh(tmp_path):
         assert mesh.stats().peak_bytes < 24e6
 
 
+def test_a_stream_decodes_each_chunk_once_and_gives_the_same_bits(tmp_path):
+    data = np.random.default_rng(0).random((40, 300, 500), "f4")
+    store = LoggedStore(stored(tmp_path / "x", data, chunks=(2, 150, 500), compressors=None))
+    passes = [
+        lambda x: x.sum(axis=0).to_numpy(),
+        lambda x: (x * x - 1).sum(axis=(0, 2)).to_numpy(),
+        lambda x: sk.to_zarr(sk.exp(x), tmp_path / "y", overwrite=True),
+    ]
+    with sk.Mesh(2) as roomy, sk.Mesh(2, memory_limit=30e6) as tight:
+        for work in passes:
+            expected = work(sk.open_zarr(store.root, device=roomy))
+            before = len(store.chunks("get"))
+            assert_array_equal(work(sk.open_zarr(store, device=tight)), expected)
+            assert len(store.chunks("get")) - before == 40
+            shutil.rmtree(tmp_path / "y", ignore_errors=True)
+        assert tight.stats().peak_bytes < data.nbytes / 4
+
+
 def test_a_dry_run_plans_with_terabytes_and_writes_nothing(tmp_path):
     zarr.create_array(tmp_path / "x", shape=(9000, 8000, 5000), chunks=(1, 8000, 500), dtype="f8")
     with sk.Mesh((16, 32), dry_run=True) as mesh:

@@ -37,6 +37,8 @@ def blocks(window: Window, grain: Sequence[int], itemsize: int) -> Iterator[Box]
 class Unread(Lazy):
     """A shard that is still in its file. Read in C order, it holds one slab of chunks at a time."""
 
+    flows = True
+
     def __init__(
         self, file: bytes, window: Window, dtype: np.dtype, parts: Window, stamps: np.ndarray
     ) -> None:

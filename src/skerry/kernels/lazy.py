@@ -13,6 +13,7 @@ from skerry.kernels.tiles import Box, extent, inside, intersect, relative, tiles
 class Lazy(ABC):
     shape: tuple[int, ...]
     dtype: np.dtype
+    flows = False  # it is cheap to read only in C order
 
     @abstractmethod
     def read(self, box: Box) -> np.ndarray:

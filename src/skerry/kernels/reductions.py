@@ -10,7 +10,7 @@ import numpy as np
 
 from skerry.kernels import memory
 from skerry.kernels.base import Kernel, Wanted
-from skerry.kernels.lazy import Local, read, read_contiguous, stored
+from skerry.kernels.lazy import Lazy, Local, read, read_contiguous, stored
 from skerry.kernels.tiles import Box, sides, tiles
 from skerry.layout import MONOIDS
 
@@ -30,11 +30,12 @@ class Reduce(Kernel):
         out = memory.empty([1 if d in self.axes else n for d, n in enumerate(x.shape)], dtype)
         if 0 in x.shape:
             out[...] = identity(dtype) if combine.identity is None else combine.identity
-        for place, boxes in _schedule(x.shape, self.axes):
+        schedule = _in_c_order if isinstance(x, Lazy) and x.flows else _schedule
+        for place, boxes in schedule(x.shape, self.axes):
             into = read(out, place)
-            for index, box in enumerate(boxes):
+            for box in boxes:
                 part = _reduced(combine, read_contiguous(x, box), self.axes, dtype)
-                if index:
+                if any([box[d].start for d in self.axes]):
                     combine(into, part, out=into, dtype=dtype, casting="unsafe")
                 else:
                     into[...] = part
@@ -76,6 +77,11 @@ def _schedule(shape: tuple[int, ...], axes: tuple[int, ...]) -> Iterator[tuple[B
             place,
             itertools.product(*[cuts[d] if d in axes else [s] for d, s in enumerate(place)]),
         )
+
+
+def _in_c_order(shape: tuple[int, ...], axes: tuple[int, ...]) -> Iterator[tuple[Box, list[Box]]]:
+    """For a stream. Each part of the result still gets its tiles in the same order."""
+    return ((_collapse(box, axes), [box]) for box in tiles(shape))
 
 
 def _reduced(combine: np.ufunc, tile: np.ndarray, axes: tuple[int, ...], dtype: np.dtype) -> Any:
