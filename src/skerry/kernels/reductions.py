@@ -35,7 +35,7 @@ class Reduce(Kernel):
             into = read(out, place)
             for box in boxes:
                 part = _reduced(combine, read_contiguous(x, box), self.axes, dtype)
-                if any([box[d].start for d in self.axes]):
+                if any(box[d].start for d in self.axes):
                     combine(into, part, out=into, dtype=dtype, casting="unsafe")
                 else:
                     into[...] = part

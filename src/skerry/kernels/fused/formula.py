@@ -26,7 +26,7 @@ class Formula(Lazy):
     ) -> None:
         self.shape, self.dtype = shape, dtype
         self._function, self._operands, self._exact = function, operands, exact
-        self.flows = any([isinstance(x, Lazy) and x.flows for x in operands])
+        self.flows = any(isinstance(x, Lazy) and x.flows for x in operands)
         self._result: np.ndarray | None = None
 
     def read(self, box: Box) -> np.ndarray:
