@@ -14,6 +14,8 @@ else:
 
     def __getattr__(name):
         api = import_module("skerry.api")
+        if "__all__" not in globals():
+            import_module("skerry.interop").adjust_xarray()
         globals().update({key: getattr(api, key) for key in api.__all__}, __all__=api.__all__)
         if name not in globals():
             raise AttributeError(f"module 'skerry' has no attribute {name!r}")

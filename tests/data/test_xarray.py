@@ -147,8 +147,11 @@ def test_a_fresh_script_needs_no_options(flox):
 import sys
 if {flox!r} == "absent":
     sys.modules["flox"] = sys.modules["dask"] = None
-import numpy as np, xarray as xr, skerry as sk
+import skerry as sk
+if {flox!r} == "absent":
+    import xarray
 with sk.Mesh(2, shard_above=0):
+    import xarray as xr
     x = xr.DataArray(sk.arange(12.0).reshape(6, 2), {{"k": ("t", [0, 1] * 3)}}, ("t", "y"))
     found = x.groupby("k").mean()
     assert isinstance(found.data, sk.Array) and found.values.tolist() == [[4, 5], [6, 7]]

@@ -5,7 +5,6 @@ from __future__ import annotations
 import functools
 import importlib
 import operator
-import sys
 from collections.abc import Callable, Iterator, Sequence
 from types import ModuleType
 from typing import Any
@@ -111,8 +110,6 @@ class Array(Handle):
     def chunks(self) -> tuple[tuple[int, ...], ...]:
         """For xarray, which hands an array that has this to its chunk manager. No operation needs
         rechunking, so each dimension is one chunk. `placements` tells where the elements lie."""
-        if "xarray" in sys.modules:
-            importlib.import_module("skerry.interop.xarray_adjustments")
         return Unchunked((size,) for size in self.shape)
 
     @property

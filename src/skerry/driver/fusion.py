@@ -40,7 +40,8 @@ class Fusion:
     def before_sending(self) -> Iterator[Value]:
         """What to store while its first reader is still unsent, or to free memory."""
         for value in self.waiting():
-            if value.lazy and (hoards(value) or (value.reads and not _is_cheap(value))):
+            dear = value.reads and not (value.flows or _is_cheap(value))
+            if value.lazy and (dear or hoards(value)):
                 yield value
 
 

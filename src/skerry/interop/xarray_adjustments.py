@@ -1,8 +1,8 @@
 """The places where xarray assumes that a chunked array is Dask's, and has no hook to say otherwise.
 
 Importing this module wraps them. Each wrapper acts only on objects that hold our arrays, so other
-data in the same program, and xarray's options, are left alone. `Array.chunks` imports it, as
-xarray reads that before it reaches any of them.
+data in the same program, and xarray's options, are left alone. It is imported once both
+libraries have been.
 """
 
 import functools
@@ -67,16 +67,6 @@ def _on(mesh: Any) -> dict[str, Any]:
 def _suits_flox(original: _Wrapper, obj: Any) -> Any:
     """flox would take our arrays for NumPy's, and flatten and gather them."""
     return _mesh_of(obj) is None and original(obj)
-
-
-@_wraps("core.groupby.GroupBy._flox_reduce", "core.resample.Resample._flox_reduce")
-def _start_again(original: _Wrapper, groups: Any, *args: Any, **kwargs: Any) -> Any:
-    """For when asking whether flox suits is what imported this module, too late for the answer."""
-    if _mesh_of(groups._original_obj) is None:
-        return original(groups, *args, **kwargs)
-    name = kwargs.pop("func")
-    for_flox = ("numeric_only", "fill_value", "dim" if name in ("first", "last") else None)
-    return getattr(groups, name)(**{key: x for key, x in kwargs.items() if key not in for_flox})
 
 
 @_wraps("core.dataset.Dataset.chunk", "core.variable.Variable.chunk")

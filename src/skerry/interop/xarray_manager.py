@@ -18,7 +18,7 @@ from skerry.api.calls import operation
 from skerry.api.files import from_file
 from skerry.driver import operations, sinks
 from skerry.formats import zarrs
-from skerry.interop import xarray_files
+from skerry.interop import adjust_xarray, xarray_files
 from skerry.kernels.tiles import tiles
 from skerry.layout.chunks import edges
 from skerry.units import MiB
@@ -50,6 +50,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
 
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
         """`from_array_kwargs` may give `mesh` and `placements`."""
+        adjust_xarray()
         lazy = type(data).__name__ == "ImplicitToExplicitIndexingAdapter"
         if getattr(data.dtype, "kind", "O") not in "biufc":
             return data.array if lazy else data  # times and names stay on the driver
