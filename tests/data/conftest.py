@@ -1,6 +1,7 @@
 import pytest
 
 from skerry.driver import transfers
+from tests.store.conftest import s3  # noqa: F401
 
 
 @pytest.fixture

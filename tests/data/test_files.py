@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 from collections import Counter
 
 import netCDF4
@@ -159,7 +160,7 @@ def test_a_stream_decodes_each_chunk_once_and_gives_the_same_bits(tmp_path):
     passes = [
         lambda x: x.sum(axis=0).to_numpy(),
         lambda x: (x * x - 1).sum(axis=(0, 2)).to_numpy(),
-        lambda x: sk.to_zarr(sk.exp(x), tmp_path / "y", overwrite=True),
+        lambda x: sk.to_zarr(sk.exp(x), tmp_path / str(x.mesh.memory_limit)),
     ]
     with sk.Mesh(2) as roomy, sk.Mesh(2, memory_limit=30e6) as tight:
         for work in passes:
@@ -167,7 +168,6 @@ def test_a_stream_decodes_each_chunk_once_and_gives_the_same_bits(tmp_path):
             before = len(store.chunks("get"))
             assert_array_equal(work(sk.open_zarr(store, device=tight)), expected)
             assert len(store.chunks("get")) - before == 40
-            shutil.rmtree(tmp_path / "y", ignore_errors=True)
         assert tight.stats().peak_bytes < data.nbytes / 4
 
 
@@ -290,3 +290,40 @@ def test_a_faulty_array_is_never_a_readable_zarr(mesh, tmp_path):
             sk.to_zarr(sk.open_zarr(tmp_path / "x"), target, overwrite=True)
     assert not (tmp_path / "new/zarr.json").exists()
     assert_array_equal(zarr.open_array(kept)[...], DATA)
+
+
+def test_s3_in_and_out(mesh, s3, monkeypatch):
+    """The workers started before these variables were set, so the driver must pass them on."""
+    for name, value in s3.items():
+        monkeypatch.setenv(name, value)
+    url = "s3://ocean/files/run.zarr"
+    sk.to_zarr(sk.asarray(DATA), url, "x", chunks=(4, 10, 14))
+    x = sk.open_zarr(url, "x")
+    assert_array_equal(x[5:9].to_numpy(), DATA[5:9])
+    sk.to_zarr(sk.asarray(DATA + 1), url, "x", chunks=(2, 5, 7), shards=(4, 10, 14), overwrite=True)
+    assert_array_equal(sk.open_zarr(url)["x"].to_numpy(), DATA + 1)
+    with pytest.raises(sk.StoreError, match="has changed"):
+        x[12:].to_numpy()
+
+
+def test_a_zip_and_a_store_in_memory(mesh, tmp_path):
+    shutil.make_archive(tmp_path / "x", "zip", stored(tmp_path / "folder"))
+    for store in (tmp_path / "x.zip", stored(zarr.storage.MemoryStore())):
+        assert_array_equal(sk.open_zarr(store)[3:].to_numpy(), DATA[3:])
+
+
+def test_recovery_reads_again_and_refuses_what_has_changed(tmp_path):
+    with sk.Mesh(2, shard_above=0) as mesh:
+        same, changed = (sk.open_zarr(stored(tmp_path / name)).sum(axis=1) for name in "ab")
+        unread, expected = sk.open_zarr(tmp_path / "a"), same.to_numpy()
+        zarr.open_array(tmp_path / "b")[0] = 1
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        with pytest.raises(sk.MeshError):
+            mesh.wait()
+        with pytest.raises(OSError, match="has changed"):
+            mesh.recover()
+            changed.to_numpy()
+        del changed
+        mesh.recover()
+        assert_array_equal(same.to_numpy(), expected)
+        assert_array_equal(unread.to_numpy(), DATA)

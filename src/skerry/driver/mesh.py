@@ -5,6 +5,7 @@ import contextlib
 import math
 import operator
 import os
+import sys
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -118,6 +119,7 @@ class Mesh:
                 return session
 
             launcher.preload += saving.MODULES if self._store else ()
+            launcher.preload += ("zarr",) if "zarr" in sys.modules else ()  # likely to be wanted
             with ThreadPoolExecutor(1) as meanwhile:  # the driver needs them too
                 meanwhile.map(import_module, saving.MODULES if self._store else ())
                 program.session = self._supervisor = Supervisor(
