@@ -320,9 +320,8 @@ def test_recovery_reads_again_and_refuses_what_has_changed(tmp_path):
         os.kill(mesh.workers[1].pid, signal.SIGKILL)
         with pytest.raises(sk.MeshError):
             mesh.wait()
-        with pytest.raises(OSError, match="has changed"):
+        with pytest.raises(sk.MeshError, match="has changed"):
             mesh.recover()
-            changed.to_numpy()
         del changed
         mesh.recover()
         assert_array_equal(same.to_numpy(), expected)
