@@ -1,0 +1,165 @@
+"""NumPy's own functions, with NumPy's own arguments, give the same on a mesh as off it."""
+
+import inspect
+import warnings
+
+import numpy as np
+import pytest
+from numpy.lib.stride_tricks import sliding_window_view
+
+import skerry as sk
+from skerry.api.protocols.functions import counterpart
+from tests.support.arrays import assert_matches
+
+_rng = np.random.default_rng(7)
+DATA = {
+    "x": _rng.normal(size=(7, 5)),
+    "t": _rng.normal(size=(4, 7, 5)),
+    "v": _rng.normal(size=5),
+    "s": _rng.normal(size=(3, 4, 4)) + 4 * np.eye(4),
+    "i": _rng.integers(-9, 9, (7, 5)),
+    "z": _rng.normal(size=(7, 5)) + 1j * _rng.normal(size=(7, 5)),
+    "h": np.where(_rng.random((7, 5)) < 0.3, np.nan, _rng.normal(size=(7, 5))).astype("f4"),
+}
+DATA["h"][2] = np.nan
+
+LINES = """
+np.amax(x, 1, None, True), np.amin(a=x, axis=0), np.sum(i, 0, "i4", None, True, 3, i > 0)
+np.around(x, 1), np.clip(x, a_min=0, a_max=None), np.clip(x, -1, v), np.fix(x), np.sinc(x)
+np.mean(x, where=x > 0), np.std(x, 0, "f8", None, 1), np.var(z, 1), np.all(i, 0, where=i > 0)
+np.nanmean(h, 1), np.nanmax(h, 1), np.nanstd(h, 1, ddof=1), np.nanvar(i), np.nansum(h, 1, "f8")
+np.nanargmin(h, 0), np.nancumprod(h), np.nanmin(i, (0, 1), keepdims=True), np.nanmean(z, 0)
+np.nanargmax(h, 1)
+np.max(x, where=x > 0)
+np.average(i, returned=True), np.average(t, (2, 1), abs(x.T)), np.ptp(i, 0)
+np.average(x, 1, [1, -1, 0, 0, 0])
+np.cov(x, x, bias=True), np.cov(v), np.cov(z, rowvar=False), np.corrcoef(v, v**2), np.corrcoef(z)
+np.cov(x, fweights=[1, 2, 3, 1, 1], aweights=abs(v)), np.cov(x[:1], x[1:2], False, True)
+np.diff(i > 0), np.diff(x, 3, 0, append=0), np.trapezoid(x, dx=0.5, axis=0), np.trapezoid(t, x)
+np.gradient(i), np.gradient(h, 0.5, axis=1, edge_order=2), np.gradient(x, np.cumsum(abs(v)), axis=1)
+np.gradient(x[:1])
+np.convolve(v, x[:, 0]), np.convolve(v[:2], v, "valid"), np.polyval([1, 2, 3], i), np.polyval(v, x)
+np.pad(i, 2, constant_values=((1, 2), (3, 4))), np.pad(x, (0, 9), "reflect", reflect_type="odd")
+np.pad(i, 3, "maximum", stat_length=2), np.pad(i, (1, 2), "linear_ramp", end_values=(5, -3))
+np.pad(x[:1], 12, "symmetric"), np.pad(x[:1], 2, "reflect"), np.pad(x, 0), np.pad(i, 1, "mean")
+np.pad(x, -1)
+np.einsum("...ij,jk", t, x.T), np.einsum("bii->b", s), np.einsum(x, [0, 1], v, [1], [0])
+np.einsum("i,j->ji", v, v), np.einsum("ij,ij,ij", i, x, z), np.einsum("Ba", x), np.einsum(",i", 2, v)
+np.einsum("ij,ij", x, x.T)
+np.dot(t, x.T), np.dot(v, 2), np.inner(x, v), np.outer(x, v), np.vdot(z, z.T), np.kron(x, v)
+np.cross(x[:, :3], v[:3]), np.tensordot(t, x), np.matvec(x, v), np.vecmat(z[0], x.T), x.dot(v)
+np.trace(t, 1, 2, 1), np.diagonal(i, 9), np.diag(v, 2), np.diag(x, -1), np.tril(x, k=-1)
+np.vstack([x, v]), np.hstack((v, 1)), np.dstack([x, x]), np.column_stack([x.T, v]), np.append(x, v)
+np.concatenate([x, np.ones((1, 5))], 0), np.stack([x, i], axis=-1), np.atleast_3d(v, x, v[0])
+np.split(x, [2, 9]), np.array_split(x, 3, 1), np.vsplit(t, 2), np.hsplit(v, 5), np.dsplit(t, [1])
+np.split(x, 2)
+np.rot90(t, 3, (1, 2)), np.rot90(x), np.fliplr(x), np.flipud(x), np.roll(x, 2, 0), np.flip(m=x)
+np.reshape(x, -1, order="C"), np.transpose(t, (1, 0, 2)), np.moveaxis(t, 0, -1), np.ravel(x)
+np.expand_dims(x, (0, 2)), np.squeeze(x[:1]), np.broadcast_to(v, (2, 5)), np.broadcast_arrays(x, v)
+np.zeros_like(x, "i2"), np.full_like(a=i, fill_value=2.5), np.copy(x), np.meshgrid(v, x[:, 0])
+np.where(x > 0, i, 0.5), np.where(i > 3), np.select([i > 3, i < -3], [x, 1], -1), np.angle(z, True)
+np.nan_to_num(h, nan=2), np.isclose(x, x + 1e-7), np.isneginf(x / 0), np.isreal(z), np.real(z)
+np.sort(x, 0, kind="stable"), np.argsort(i, kind="stable"), np.count_nonzero(i, 0), np.argmax(x)
+np.add.reduce(x), np.fmax.reduce(h, 1), np.subtract.reduce(i), np.logaddexp.accumulate(x, 1)
+np.subtract.outer(v, x), np.modf(x), np.add(i, 1, dtype="f4"), np.divide(x, i, x * 0, where=i != 0)
+np.add(x, 0.5, out=i + 0, casting="unsafe"), np.sum(x, 0, out=v * 0), np.matmul(x, v, out=x[:, 0] + 0)
+np.add(x, 0.5, out=i + 0)
+np.subtract.reduce(x, (0, 1))
+sliding_window_view(x, 3, 0) @ v[:3], np.nanvar(sliding_window_view(h, (2, 2)), (-1, -2), ddof=1)
+sliding_window_view(i, 5, 1)[::2].copy(), np.any(sliding_window_view(i, 2, 0), (1, 2))
+sliding_window_view(x, 8, 0)
+np.apply_along_axis(np.percentile, 1, t, [10, 50]), np.apply_along_axis(np.ptp, 0, i)
+x.flatten(), x.swapaxes(0, 1), z.conjugate(), t.trace(), s.diagonal(0, 1, 2), x.mean(0, where=i > -8)
+np.linalg.norm(t), np.linalg.norm(x, -2), np.linalg.norm(i, 3, 0, True), np.linalg.matrix_norm(t)
+np.linalg.pinv(t), np.linalg.matrix_power(s / 4, -3), np.linalg.matrix_rank(x[:, [0, 0, 1]])
+np.linalg.lstsq(x, t[0]), np.linalg.lstsq(x[:, [0, 0]], x[:, 1])[:3], np.linalg.svd(x, compute_uv=False)
+np.linalg.inv(s * 0)
+np.fft.rfft2(t), np.fft.irfftn(z, axes=(0, 1)), np.fft.hfft(z, 6, 0), np.fft.fftshift(x), np.fft.ifftn(h[:1])
+""".strip().splitlines()
+
+
+def evaluated(line, data):
+    with warnings.catch_warnings(action="ignore"):
+        return eval(line, {"np": np, "sliding_window_view": sliding_window_view, **data})
+
+
+@pytest.mark.parametrize("line", LINES)
+def test_matches_numpy(mesh, line):
+    arrays = {name: sk.asarray(x) for name, x in DATA.items()}
+    try:
+        want = evaluated(line, DATA)
+    except Exception as error:
+        kind = TypeError if isinstance(error, TypeError) else type(error)
+        with pytest.raises(kind):
+            evaluated(line, arrays).to_numpy()
+    else:
+        assert_matches(evaluated(line, arrays), want)
+
+
+def flattened(found):
+    return [y for x in found for y in flattened(x)] if isinstance(found, (tuple, list)) else [found]
+
+
+@pytest.mark.filterwarnings("ignore::skerry.UpperBoundWarning")
+def test_a_dry_run_moves_what_a_real_one_does(mesh):
+    lines = [line for line in LINES if "), " in line and not ("lstsq" in line or "3)," in line)]
+    lines = [line for line in lines if "gradient" not in line and "apply_along" not in line]
+    counts = []
+    with sk.Mesh((2, 3), shard_above=0, dry_run=True) as dry:
+        for own in (dry, mesh):
+            with own.as_default():
+                arrays = {name: sk.asarray(x) for name, x in DATA.items()}
+                counts.append([])
+                for line in lines:
+                    before, found = own.stats().bytes_moved, flattened(evaluated(line, arrays))
+                    counts[-1].append((line, own.stats().bytes_moved - before, list(map(repr, found))))
+    assert counts[0] == counts[1]
+
+
+def shared_functions():
+    for theirs, ours in ((np, sk), (np.linalg, sk.linalg), (np.fft, sk.fft)):
+        for name in ours.__all__:
+            if hasattr(function := getattr(theirs, name, None), "_implementation"):
+                yield function, getattr(ours, name)
+
+
+def test_every_shared_name_has_numpys_defaults():
+    """An argument that the caller leaves out takes our default, so that must be NumPy's."""
+    different = set()
+    for theirs, ours in shared_functions():
+        counterpart(theirs)
+        own = inspect.signature(ours).parameters
+        for name, parameter in inspect.signature(theirs).parameters.items():
+            unset = parameter.default in (np._NoValue, parameter.empty)
+            if name in own and not unset and own[name].default != parameter.default:
+                different.add((theirs.__name__, name))
+    assert different == {("sort", "stable"), ("argsort", "stable")}  # ours promise more
+
+
+def test_plain_answers(mesh):
+    x = sk.asarray(DATA["h"])
+    assert (np.shape(x), np.ndim(x), np.size(x, 1), np.iscomplexobj(x)) == ((7, 5), 2, 5, False)
+    assert np.array_equal(x, DATA["h"], equal_nan=True) is True
+    assert np.array_equal(x, x) is np.array_equal(x, x[1:]) is np.allclose(x, x) is False
+    assert np.result_type(x, 1.0) == np.float32
+    np.copyto(x, 7, where=np.isnan(x))
+    assert 7 in x
+    assert x.tolist() == np.nan_to_num(DATA["h"], nan=7).tolist()
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "np.unwrap(x)",
+        "np.linalg.tensorinv(x)",
+        "np.emath.sqrt(x)",
+        "np.reshape(x, -1, order='F')",
+        "np.add.reduceat(x, [0, 2])",
+        "np.sum(x, 0, out=np.empty(5))",
+    ],
+)
+def test_what_we_lack_raises_and_never_gathers(mesh, line, monkeypatch):
+    x = sk.asarray(DATA["x"])
+    monkeypatch.delattr(sk.Array, "to_numpy")
+    with pytest.raises(TypeError, match="mesh"):
+        evaluated(line, {"x": x})
