@@ -58,7 +58,10 @@ def test_normal_tails_and_independence(mesh):
     x, y = rng.standard_normal((2000, 2000)), rng.standard_normal((2000, 2000))
     for edge in (0.05, 1, 3, 3.7, 4.2):
         expected = 2 * stats.norm.sf(edge) * x.size
-        assert abs(int((abs(x) > edge).sum()) - expected) < 4 * (expected * 2 * (stats.norm.cdf(edge) - 0.5)) ** 0.5
+        assert (
+            abs(int((abs(x) > edge).sum()) - expected)
+            < 4 * (expected * 2 * (stats.norm.cdf(edge) - 0.5)) ** 0.5
+        )
     for other in (y, sk.roll(x, 1, 0), sk.roll(x, 1, 1)):
         assert abs(float((x * other).mean())) < 4 / 2000
 

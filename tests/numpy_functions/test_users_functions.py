@@ -22,7 +22,9 @@ def test_a_third_party_ufunc_stays_distributed(mesh):
     assert mesh.stats().bytes_moved == before
     assert_matches(density, gsw.rho(salt, heat, 100), exact=True)
     assert_matches(gsw.rho_alpha_beta(*ours, depth), gsw.rho_alpha_beta(salt, heat, depth))
-    assert_matches(gsw.Nsquared(*ours, depth, 45, axis=2), gsw.Nsquared(salt, heat, depth, 45, axis=2))
+    assert_matches(
+        gsw.Nsquared(*ours, depth, 45, axis=2), gsw.Nsquared(salt, heat, depth, 45, axis=2)
+    )
 
 
 def test_a_function_is_captured_when_it_is_applied(mesh):
@@ -45,9 +47,13 @@ def test_a_function_may_write_to_its_operands(mesh):
 
 def test_gufunc_options(mesh):
     x = sk.asarray(DATA)
-    fit = sk.apply_gufunc(np.polyfit, "(t),(t)->(k)", np.arange(9.0), x, axis=0, vectorize=True, deg=2)
+    fit = sk.apply_gufunc(
+        np.polyfit, "(t),(t)->(k)", np.arange(9.0), x, axis=0, vectorize=True, deg=2
+    )
     assert_matches(fit, np.polyfit(np.arange(9.0), DATA.reshape(9, -1), 2).reshape(3, 7, 5))
-    top = sk.apply_gufunc(lambda a: a.max((-1, -2)), "(y,x)->()", x, axes=[(0, 2), (0, 2)], keepdims=True)
+    top = sk.apply_gufunc(
+        lambda a: a.max((-1, -2)), "(y,x)->()", x, axes=[(0, 2), (0, 2)], keepdims=True
+    )
     assert_matches(top, DATA.max((0, 2), keepdims=True))
 
 

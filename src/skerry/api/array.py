@@ -172,11 +172,20 @@ class Array(Handle):
         result: Array = _find("asarray")(self, device=device)
         return result
 
-    def __dlpack__(self, *, copy: bool | None = None, **options: Any) -> Any:
+    def __dlpack__(
+        self,
+        *,
+        stream: None = None,
+        max_version: Any = None,
+        dl_device: Any = None,
+        copy: bool | None = None,
+    ) -> Any:
         """A copy in the driver's memory, within the limit on implicit conversion."""
         if copy is False:
             raise BufferError("an array on a mesh cannot be exported without a copy")
-        return np.asarray(self).__dlpack__(**options)
+        return np.asarray(self).__dlpack__(
+            stream=stream, max_version=max_version, dl_device=dl_device
+        )
 
     def __dlpack_device__(self) -> tuple[int, int]:
         return np.empty(0).__dlpack_device__()

@@ -129,13 +129,13 @@ trunc = _function(np.trunc)
 
 
 @operation
-def where(condition: Any, /, *choices: Any) -> Any:
+def where(condition: Any, x1: Any = None, x2: Any = None, /) -> Any:
     """`where(condition, x1, x2)` chooses, and `where(condition)` is `nonzero`."""
-    if not choices:
+    if x1 is None and x2 is None:
         return searching.nonzero(condition)
-    if len(choices) != 2:
+    if x1 is None or x2 is None:
         raise ValueError("either both or neither of x and y should be given")
-    found = operations.elementwise(np.where, operands_of((condition, *choices)))
+    found = operations.elementwise(np.where, operands_of((condition, x1, x2)))
     return Array(found)._as_scalar(False)
 
 

@@ -14,7 +14,8 @@ from skerry.api.array import Array
 from skerry.api.manipulation import expand_dims
 from skerry.driver import operations, windows
 from skerry.driver.value import Value
-from skerry.kernels.windows import Rolling, RollingSquares
+from skerry.kernels.base import Kernel
+from skerry.kernels.windows import Rolling
 from skerry.layout import MONOIDS
 from skerry.rules import signatures
 
@@ -50,7 +51,7 @@ def reduce(
     if where is not True:
         terms = _masked(monoid, terms, where)
     if rolled:
-        terms = rolled.reduce(Rolling(monoid, rolled.windows), terms, work)
+        terms = rolled.reduce(Rolling(rolled.windows, MONOIDS[monoid].combine), terms, work)
         result = _finished(monoid, terms, axes, keepdims)
     else:
         (result,) = operations.apply(
@@ -61,22 +62,25 @@ def reduce(
     return Array(operations.cast(result, final))
 
 
-def squared_deviations(
-    x: Value | None,
+def over_windows(
+    x: Value,
     axis: Axis,
-    dtype: np.dtype,
-    gaps: Callable[[], Array],
     keepdims: bool,
-    skip_nan: bool = False,
-) -> Array:
-    """The sum of the squares of `gaps()`, which are the distances of `x` from its mean."""
-    rolled = windows.reduced_over(x, axes := axes_of(x, axis)) if x else None
-    if rolled and dtype.kind == "f" and len(axes) == len(rolled.windows):
-        total = rolled.reduce(RollingSquares(rolled.windows, skip_nan), rolled.source, dtype)
-        return Array(_finished("sum", total, axes, keepdims))
-    gap = gaps()
-    squares = gap.real**2 + gap.imag**2 if gap.dtype.kind == "c" else gap**2
-    return reduce("sum", squares._get(), axis, keepdims)
+    dtype: np.dtype,
+    kernel: Callable[..., Kernel],
+    *options: Any,
+) -> Array | None:
+    """The result of a rolling kernel, if `x` is real sliding windows and `axis` just theirs."""
+    rolled = windows.reduced_over(x, axes := axes_of(x, axis))
+    if not rolled or len(axes) > len(rolled.windows) or x.dtype.kind == "c" or dtype.kind != "f":
+        return None
+    found = rolled.reduce(kernel(rolled.windows, *options), rolled.source, widened(dtype))
+    return Array(operations.cast(_finished("sum", found, axes, keepdims), dtype))
+
+
+def squared(x: Array) -> Array:
+    """The square of the magnitude."""
+    return x.real**2 + x.imag**2 if x.dtype.kind == "c" else x**2
 
 
 def _finished(monoid: str, x: Value, axes: tuple[int, ...], keepdims: bool) -> Value:

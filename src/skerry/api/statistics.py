@@ -13,10 +13,11 @@ from skerry.api.array import Array
 from skerry.api.calls import exports, operation, running, value_of
 from skerry.api.creation import full_like
 from skerry.api.manipulation import broadcast_to, concat
-from skerry.api.reducing import Axis, axes_of, prepared, reduce, squared_deviations, widened
+from skerry.api.reducing import Axis, axes_of, over_windows, prepared, reduce, squared, widened
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.kernels import generators
+from skerry.kernels.windows import RollingMoment
 from skerry.layout import MONOIDS, Spec
 from skerry.plan.scanning import scan_plan
 
@@ -127,12 +128,11 @@ def var(
     own = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
     final = np.finfo(own).dtype if dtype is None else np.dtype(dtype)
     work = widened(np.result_type(own, final))
-
-    def gaps() -> Array:
-        gap = Array(value) - mean(Array(value), axis, work, keepdims=True, where=where)
-        return gap if where is True else elementwise.where(where, gap, 0)
-
-    total = squared_deviations(value if where is True else None, axis, work, gaps, keepdims)
+    moment = RollingMoment, False, correction or ddof
+    if where is True and (found := over_windows(value, axis, keepdims, final, *moment)) is not None:
+        return found
+    gap = Array(value) - mean(Array(value), axis, work, keepdims=True, where=where)
+    total = sum(squared(gap), axis, keepdims=keepdims, where=where)
     freedom = _number_of(value, axis, keepdims, where) - (correction or ddof)
     freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
     return (total / freedom).astype(final, copy=False)

@@ -33,7 +33,10 @@ class Captured:
             ) from None
 
     def __call__(self, *operands: Any) -> Any:
-        return _loaded(self.blob)(*operands)
+        try:
+            return _loaded(self.blob)(*operands)
+        except SystemExit as error:  # which would end the worker
+            raise RuntimeError(f"{self.name} raised {error!r}") from None
 
 
 @lru_cache(maxsize=16)

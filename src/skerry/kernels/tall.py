@@ -3,15 +3,16 @@
 import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
 from skerry.kernels import memory
 from skerry.kernels.base import Kernel, Wanted
 from skerry.kernels.lazy import Local, read, stored
-from skerry.kernels.tiles import TILE
+from skerry.kernels.tiles import TILE, tiles
 
-_NARROW = 16  # columns that LAPACK is given at once
+_NARROW = 32  # columns that LAPACK is given at once
 
 
 def blocks(rows: int, columns: int) -> Iterator[tuple[slice, slice]]:
@@ -40,16 +41,17 @@ class Triangulate(Kernel):
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         (x,), outs = shards, [memory.empty(*result) for result in wanted]
-        work = np.result_type(outs[0].dtype, np.float64)
         for rows, place in blocks(*x.shape):
-            block = np.array(read(x, (rows, slice(0, x.shape[1]))), work, order="F")
-            count = place.stop - place.start
-            outs[0][place] = 0
-            scales = np.empty(count, work)
-            _householder(block, outs[0][place], scales)
-            if len(outs) > 1:
-                np.fill_diagonal(block[:count], scales)
-                outs[1][rows] = block
+            shape = rows.stop - rows.start, x.shape[1]
+            block = outs[1][rows] if len(outs) > 1 else memory.empty(shape, x.dtype)
+            for part in _strips(block):
+                given = slice(rows.start + part.start, rows.start + part.stop), slice(0, shape[1])
+                block[part] = read(x, given)
+            triangle = outs[0][place]
+            triangle[...] = 0
+            scales = np.empty(len(triangle), x.dtype)
+            _householder(block, triangle, scales)
+            np.fill_diagonal(block[: len(scales)], scales)
         return outs
 
 
@@ -61,16 +63,15 @@ class Reflect(Kernel):
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         above, out = map(stored, shards)
-        work = np.result_type(out.dtype, np.float64)
         for rows, place in blocks(*out.shape):
-            given = np.ascontiguousarray(above[place], work)
+            block, given = out[rows], np.ascontiguousarray(above[place])
             count = len(given)
-            vectors = np.array(out[rows, :count], work)
-            scales = vectors.diagonal().copy()
+            vectors, scales = block[:, :count], block.diagonal().copy()
             np.fill_diagonal(vectors, 1)
-            found = vectors @ -(_joined(vectors, scales) @ (vectors[:count].conj().T @ given))
-            found[:count] += given
-            out[rows] = found
+            steps = -(_joined(vectors, scales) @ (vectors[:count].conj().T @ given))
+            for part in _strips(block):
+                block[part] = vectors[part] @ steps
+            block[:count] += given
         return [out]
 
 
@@ -88,16 +89,29 @@ def _householder(block: np.ndarray, triangle: np.ndarray, scales: np.ndarray) ->
     half = columns // 2
     left, right = block[:, :half], block[:, half:]
     _householder(left, triangle[:half, :half], scales[:half])
-    steps = _joined(left, scales[:half]).conj().T @ (left.conj().T @ right)
-    right -= (steps.T @ left.T).T
+    steps = _joined(left, scales[:half]).conj().T @ _inner(left, right)
+    for part in _strips(block):
+        right[part] -= left[part] @ steps
     triangle[:half, half:] = right[:half]
     right[:half] = 0
     _householder(right[half:], triangle[half:, half:], scales[half:])
 
 
+def _strips(block: np.ndarray) -> Iterator[slice]:
+    """A few rows at a time, so that temporaries stay small."""
+    return (box[0] for box in tiles(block.shape[:1], max(512, 4 * TILE // block.shape[1])))
+
+
+def _inner(a: np.ndarray, b: np.ndarray) -> Any:
+    if a.dtype.kind == "c":
+        return sum(a[part].conj().T @ b[part] for part in _strips(a))
+    return a.T @ b
+
+
 def _joined(vectors: np.ndarray, scales: np.ndarray) -> np.ndarray:
     """The T for which the product of the reflections is I - V T V*."""
-    inverse = scales[:, None] * np.triu(vectors.conj().T @ vectors, 1) + np.eye(len(scales))
+    inverse = scales[:, None] * np.triu(_inner(vectors, vectors), 1)
+    np.fill_diagonal(inverse, 1)
     if not np.isfinite(inverse).all():
         return np.full_like(inverse, np.nan)
     return np.linalg.solve(inverse, np.diag(scales))

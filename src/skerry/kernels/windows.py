@@ -12,7 +12,6 @@ from skerry.kernels import memory
 from skerry.kernels.base import Kernel, Wanted
 from skerry.kernels.lazy import Local, read, read_contiguous, stored
 from skerry.kernels.tiles import TILE, Box, tiles
-from skerry.layout import MONOIDS
 
 Windows = tuple[tuple[int, int], ...]  # each window's axis and length
 
@@ -39,23 +38,24 @@ class WindowView(Kernel):
 class Rolling(Kernel):
     """Reduces every window, in about log2(length) passes over each block."""
 
-    monoid: str
     windows: Windows
+    combine: np.ufunc
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         out = memory.empty(*wanted[0])
         for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim)):
             block = np.ascontiguousarray(read(shards[0], wider), out.dtype)
-            out[box] = _rolled(MONOIDS[self.monoid].combine, block, self.windows)
+            out[box] = _rolled(self.combine, block, self.windows)
         return [out]
 
 
 @dataclass(frozen=True)
-class RollingSquares(Kernel):
-    """Each window's sum of squared distances from its own mean, for real numbers."""
+class RollingMoment(Kernel):
+    """Each window's mean or, given `ddof`, its variance about that mean. For real numbers."""
 
     windows: Windows
     skip_nan: bool
+    ddof: float | None = None
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         out = memory.empty(*wanted[0])
@@ -64,16 +64,20 @@ class RollingSquares(Kernel):
             terms, count = block, math.prod(length for _, length in self.windows)
             if holes := self.skip_nan and (missing := np.isnan(block)).any():
                 terms = np.where(missing, 0, block)
-                count = _rolled(np.add, (~missing).astype(out.dtype), self.windows)
-            mean = _rolled(np.add, terms, self.windows) / count
-            total, gap = mean - mean, np.empty_like(mean)  # NaN where the mean is not finite
-            axes, lengths = zip(*self.windows, strict=True)
-            view = np.lib.stride_tricks.sliding_window_view(block, lengths, axes)
-            for offset in np.ndindex(*lengths):
-                np.square(np.subtract(view[(..., *offset)], mean, out=gap), out=gap)
-                total += np.fmax(gap, 0, out=gap) if holes else gap
-            out[box] = total
+                count = _rolled(np.add, (~missing).astype(np.min_scalar_type(count)), self.windows)
+            mean = np.divide(_rolled(np.add, terms, self.windows), count, dtype=out.dtype)
+            out[box] = mean if self.ddof is None else self._variance(block, mean, count, holes)
         return [out]
+
+    def _variance(self, block: np.ndarray, mean: np.ndarray, count: Any, holes: Any) -> Any:
+        total, gap = mean - mean, np.empty_like(mean)  # NaN where the mean is not finite
+        axes, lengths = zip(*self.windows, strict=True)
+        view = np.lib.stride_tricks.sliding_window_view(block, lengths, axes)
+        for offset in np.ndindex(*lengths):
+            np.square(np.subtract(view[(..., *offset)], mean, out=gap), out=gap)
+            total += np.fmax(gap, 0, out=gap) if holes else gap
+        freedom = np.asarray(count, total.dtype) - self.ddof
+        return total / np.where(freedom > 0, freedom, np.nan if self.skip_nan else 0)
 
 
 @dataclass(frozen=True)

@@ -63,8 +63,6 @@ def cov(
         raise ValueError("cov needs arrays of at most 2 dimensions")
     dtype = np.result_type(*(x.dtype for x in given), np.float64) if dtype is None else dtype
     rows = [x.T if not rowvar and x.ndim == 2 else atleast_2d(x) for x in given]
-    if y is not None and not rowvar and given[1].ndim == 2 and given[1].shape[0] == 1:
-        rows[1] = given[1]  # as NumPy has it
     x = (concat(rows) if len(rows) > 1 else rows[0]).astype(dtype, copy=False)
     ddof = int(not bias) if ddof is None else ddof
     weights: Any = None

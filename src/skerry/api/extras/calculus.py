@@ -1,5 +1,6 @@
 """Differences, derivatives and integrals along an axis."""
 
+import itertools
 from collections.abc import Sequence
 from typing import Any
 
@@ -7,12 +8,14 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import exports, operation, running
+from skerry.api.elementwise import where
 from skerry.api.extras.padding import pad
 from skerry.api.extras.shaping import stretch
 from skerry.api.lib.stride_tricks import sliding_window_view
 from skerry.api.manipulation import broadcast_to, concat, roll
 from skerry.api.reducing import Axis
+from skerry.driver import operations
 
 
 @operation
@@ -79,7 +82,7 @@ def convolve(a: Array, v: Array, /, mode: str = "full") -> Array:
 
 
 def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
-    """The inside is one formula of rolled copies, which are halos. Then the edges are written."""
+    """One formula of rolled copies, which are halos, with one-sided differences at the ends."""
     dtype = f.dtype if f.dtype.kind in "fc" else np.dtype(float)
 
     def terms(*arrays: Array) -> list[Array]:
@@ -93,18 +96,19 @@ def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
         found = _weighted([_standing(w, axis, f.ndim) for w in weights], (before, here, after))
     else:
         found = (after - before) / (2.0 * steps)
-    found = found.astype(dtype, copy=False)
-    for end, inward in ((0, 1), (-1, -1)):
-        at = [(slice(None),) * axis + (end + k * inward, ...) for k in range(edge_order + 1)]
-        near = terms(*(f[key] for key in at))
-        h = [steps[end + k * inward] if np.ndim(steps) else steps for k in range(edge_order)]
+    index = _standing(Array(operations.indices(running(), found._get().layout, axis)), axis, f.ndim)
+    for end, inward in ((0, 1), (f.shape[axis] - 1, -1)):
+        places = [end + k * inward for k in range(edge_order + 1)]
+        near = terms(*(stretch(f, axis, k, k + 1) for k in places))
+        h = [steps[min(pair)] if np.ndim(steps) else steps for pair in itertools.pairwise(places)]
         if edge_order == 1:
-            found[at[0]] = (near[1] - near[0] if inward > 0 else near[0] - near[1]) / h[0]
+            edge = (near[1] - near[0] if inward > 0 else near[0] - near[1]) / h[0]
         else:
             span = h[0] + h[1]
             own = -(h[0] + span) / (h[0] * span), span / (h[0] * h[1]), -h[0] / (h[1] * span)
-            found[at[0]] = _weighted([inward * w for w in own][::inward], near[::inward])
-    return found
+            edge = _weighted([inward * w for w in own][::inward], near[::inward])
+        found = where(index == end, edge, found)
+    return found.astype(dtype, copy=False)
 
 
 def _steps(spacing: Any, length: int) -> Any:

@@ -11,7 +11,11 @@ from skerry.api.elementwise import isnan, round, trunc, where
 from skerry.driver import operations
 from skerry.kernels.functions import Bound
 
-around, fix = round, trunc
+around = round
+
+
+def fix(x: Array, /) -> Any:
+    return trunc(x)
 
 
 @operation
@@ -113,4 +117,4 @@ def _call(function: Any, *operands: Any) -> Array:
     return Array(operations.elementwise(function, operands_of(operands)))
 
 
-__all__ = [*exports(globals()), "around", "fix"]
+__all__ = [*exports(globals()), "around"]

@@ -11,8 +11,9 @@ from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
 from skerry.api.elementwise import isnan, sqrt, unless, where
 from skerry.api.manipulation import expand_dims
-from skerry.api.reducing import Axis, Term, axes_of, reduce, squared_deviations, widened
+from skerry.api.reducing import Axis, Term, axes_of, over_windows, reduce, squared, widened
 from skerry.driver import operations
+from skerry.kernels.windows import Rolling, RollingMoment
 
 _DType = DTypeLike | None
 
@@ -49,6 +50,8 @@ def nanmean(
     if x.dtype.kind not in "fc":
         return statistics.mean(x, axis, dtype, keepdims=keepdims)
     final = _inexact(x, dtype)
+    if (found := over_windows(x._get(), axis, keepdims, final, RollingMoment, True)) is not None:
+        return found
     total = nansum(x, axis, widened(final), keepdims=keepdims)
     return (total / _count(x, axis, keepdims)).astype(final, copy=False)
 
@@ -69,19 +72,16 @@ def nanvar(
         return statistics.var(x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction)
     if correction and ddof:
         raise ValueError("ddof and correction can't be provided simultaneously.")
-    final, count = _inexact(x, dtype), _total(_count(x, axis, keepdims))
-    work = widened(np.result_type(final, x.dtype))
-
-    def gaps() -> Array:
-        mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
-        return where(
-            isnan(x), 0, x - (mean if keepdims else expand_dims(mean, axes_of(x._get(), axis)))
-        )
-
-    total = squared_deviations(x._get(), axis, work, gaps, keepdims, skip_nan=True)
+    final = np.finfo(x.dtype).dtype if dtype is None else _inexact(x, dtype)
+    moment = RollingMoment, True, correction or ddof
+    if (found := over_windows(x._get(), axis, keepdims, final, *moment)) is not None:
+        return found
+    work, count = widened(np.result_type(final, x.dtype)), _total(_count(x, axis, keepdims))
+    mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
+    gap = x - (mean if keepdims else expand_dims(mean, axes_of(x._get(), axis)))
+    total = where(isnan(x), 0, squared(gap)).sum(axis, keepdims=keepdims)
     freedom = count - (correction or ddof)
-    found = where(freedom > 0, total / freedom, np.nan)
-    return found.astype(np.finfo(final).dtype if dtype is None else final, copy=False)
+    return where(freedom > 0, total / freedom, np.nan).astype(final, copy=False)
 
 
 @operation
@@ -147,6 +147,9 @@ def _inexact(x: Array, dtype: _DType) -> np.dtype:
 
 
 def _extreme(monoid: str, fill: Any, x: Array, axis: Axis, keepdims: bool) -> Array:
+    skipping = np.fmax if monoid == "max" else np.fmin
+    if (found := over_windows(x._get(), axis, keepdims, x.dtype, Rolling, skipping)) is not None:
+        return found
     fill = complex(fill, fill) if x.dtype.kind == "c" else fill
     found = reduce(monoid, x._get(), axis, keepdims, None, _filled(fill))
     if x.dtype.kind not in "fc":

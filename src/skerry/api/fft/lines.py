@@ -35,7 +35,7 @@ def transform(name: str, x: Array, n: int, norm: str | None) -> Array:
         found = found[..., : n // 2 + 1]
     scale = math.sqrt(n) if norm == "ortho" else n if inverse != (norm == "forward") else 1
     found = found.real if dtype.kind == "f" else found
-    return found / scale if scale != 1 else found.copy()
+    return found / scale if scale != 1 else found.copy("K")
 
 
 def _is_long(x: Array, n: int) -> bool:
@@ -64,6 +64,7 @@ def _long(x: Array, sign: int, dtype: np.dtype) -> Array:
         x = x.astype(np.finfo(dtype).dtype)
     x = _whole(name, x.reshape(*batch, rows, n // rows).mT, rows, norm, dtype).mT
     x = x * _like(x, dtype, fourier.twiddles, n, sign)
+    running().store(x._get())  # now, so that its source has gone before the next result is made
     x = _whole(name, x, n // rows, norm, dtype).mT
     return Array(operations.reshape(x._get(), (*batch, n)))
 

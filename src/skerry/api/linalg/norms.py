@@ -10,7 +10,7 @@ from skerry.api.calls import exports, operation
 from skerry.api.elementwise import sqrt
 from skerry.api.linalg.factorisations import svdvals
 from skerry.api.manipulation import expand_dims, moveaxis
-from skerry.api.reducing import Axis
+from skerry.api.reducing import Axis, squared
 
 
 @operation
@@ -19,8 +19,7 @@ def vector_norm(x: Array, /, *, axis: Axis = None, keepdims: bool = False, ord: 
     if isinstance(ord, str):
         raise ValueError(f"Invalid norm order {ord!r} for vectors")
     if ord == 2:
-        squares = x.real**2 + x.imag**2 if x.dtype.kind == "c" else x**2
-        found: Array = sqrt(squares.sum(axis, keepdims=keepdims))
+        found: Array = sqrt(squared(x).sum(axis, keepdims=keepdims))
         return found
     size = abs(x)
     if ord == math.inf:

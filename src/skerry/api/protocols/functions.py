@@ -49,8 +49,6 @@ def counterpart(func: Function) -> Function:
             f"workers with sk.apply_gufunc or sk.map_overlap, or read the array with to_numpy()"
         )
     function: Function = getattr(ours, own)
-    if func is np.where:  # it takes its choices by position alone
-        return function
     with contextlib.suppress(ValueError):  # older NumPy has no signatures for its C functions
         return _adapted(f"{func.__module__}.{name}", inspect.signature(func), function)
     return function
