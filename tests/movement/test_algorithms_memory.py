@@ -1,0 +1,41 @@
+"""Promise 5 for the operations whose movement depends on the data, on real memory."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import pytest
+from footprint import Footprint, shard_bytes
+
+import skerry as sk
+
+N = 9_000_000  # 72 MB, so that it is never put whole on a worker
+
+
+def assign(x: sk.Array, index: sk.Array) -> sk.Array:
+    found = x.copy()
+    found[index] = x
+    return found
+
+
+OPERATIONS: dict[str, Callable[[sk.Array, sk.Array], Any]] = {
+    "sort": lambda x, _: sk.sort(x),
+    "sort backwards": lambda x, _: sk.sort(x, descending=True),
+    "argsort": lambda x, _: sk.argsort(x),
+    "unique": lambda x, _: sk.unique(x),
+    "quantile": lambda x, _: sk.quantile(x, np.linspace(0, 1, 11)),
+    "take from one worker": lambda x, index: x[index],
+    "assign to one worker": assign,
+    "mask": lambda x, index: x[index > 10],
+    "searchsorted": lambda x, index: sk.searchsorted(index, index),
+    "histogram": lambda x, index: sk.histogram(x, 100, weights=index)[0],
+}
+
+
+@pytest.mark.parametrize("name", OPERATIONS)
+def test_it_adds_its_result_and_under_one_shard(roomy: sk.Mesh, name: str) -> None:
+    x, index = sk.sin(sk.arange(N)), sk.arange(N) // 4
+    assert float(x.max()) < int(index.max())
+    with Footprint(roomy) as cost:
+        result = OPERATIONS[name](x, index)
+    assert cost.added < shard_bytes(result) + shard_bytes(x)
