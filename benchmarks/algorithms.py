@@ -61,7 +61,7 @@ def make(nbytes: int, seed: int) -> dict[str, np.ndarray]:
     maps[rng.random(maps.shape, np.float32) < 0.05] = np.nan  # cloud
     index = rng.integers(line.size, size=line.size)
     labels = (1000 * rng.random(line.size) ** 4).astype(np.int64)
-    table = np.linspace(-5, 5, line.size)
+    table = np.sort(rng.standard_normal(line.size))
     skewed = np.where(labels < 500, labels, index)  # five in six go to one worker
     return dict(line=line, maps=maps, index=index, labels=labels, table=table, skewed=skewed)  # noqa: C408
 

@@ -161,6 +161,17 @@ def test_large_tables(rng):
 
 
 @pytest.mark.parametrize("dtype", ["f4", "f8", "i2"])
+def test_even_tables_are_guessed_and_then_checked(rng, dtype):
+    table, data = np.linspace(-40, 40, 41).astype(dtype), 20 * awkward(rng, "edges", 60_000)
+    table[7], data[::2] = table[6], data[::2].round()
+    for side in ("left", "right"):
+        assert_matches(sk.searchsorted(table, data, side), np.searchsorted(table, data, side))
+        for bins in (table, table[::-1]):
+            right = side == "left"
+            assert_matches(sk.digitize(data, bins, right), np.digitize(data, bins, right))
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8", "i2"])
 def test_histograms_put_edges_where_numpy_does(rng, dtype):
     data, weights = (rng.integers(-500, 501, N) / 10).astype(dtype), rng.integers(4, size=N) / 2
     x, w = sk.asarray(data), sk.asarray(weights)

@@ -11,7 +11,7 @@ from skerry.transport.base import Message
 from skerry.worker.context import Worker
 
 _FAN_IN = 8
-_RADIX = 32  # no member talks to more peers than this in one hop
+_RADIX = 8  # no member talks to more peers than this in one hop
 
 
 class Group:
@@ -60,7 +60,7 @@ class Group:
         """Row k goes to member k, and row k of the result comes from it.
 
         Rows hop by one digit of their distance at a time (Bruck's method), so that a thousand
-        members need two hops of 31 messages, and no link between every pair.
+        members need 22 messages each, and no link between every pair.
         """
         size, own, stride = self.size, self.own, 1
         distances = np.arange(size)

@@ -41,13 +41,15 @@ class Route:
     width: int  # elements of each row that travel at once
     local: bool = False  # every row is known to be paired with one on the same worker
 
-    def rounds(self, worker: Worker, shards: Sequence[Any]) -> Iterator[tuple[Batch, list[Wave]]]:
+    def rounds(
+        self, worker: Worker, shards: Sequence[Any], merge: bool = False
+    ) -> Iterator[tuple[Batch, list[Wave]]]:
         dims = [self.there.layout.dims[d] for d in self.there.dims]
         batches = self.pairing(shards, dims, self.limit)
         if self.local:
             batches = (batch._replace(owner=None) for batch in batches)
         group = Group(worker, () if self.local else self.there.axes)
-        return rounds(group, batches, self.limit, np.dtype(np.intp))
+        return rounds(group, batches, self.limit, np.dtype(np.intp), merge)
 
 
 @dataclass(frozen=True)
@@ -68,12 +70,12 @@ class Pull:
             self._take(worker, source, operands[0], out)
             return [out]
         here, there = Rows(out, route.here.dims), Rows(source, route.there.dims)
-        for batch, waves in route.rounds(worker, operands):
+        for batch, waves in route.rounds(worker, operands, merge=True):
             for box in tiles(here.shape, route.width):
                 found = np.empty((len(batch.there), *extent(box)), out.dtype)
                 for wave in waves:
                     wave.back(there.get(wave.forward(batch.there), box), found)
-                here.set(batch.here, box, found)
+                here.set(batch.here, box, found if batch.copies is None else found[batch.copies])
         return [out]
 
     def _is_one_call(self, source: np.ndarray, operands: list[np.ndarray]) -> bool:

@@ -11,6 +11,8 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.algorithms.group import Group
+from skerry.algorithms.rows import numbers
+from skerry.kernels.sorting import stable_order
 
 _SLACK = 2  # a member may be sent this many batches' worth at once
 
@@ -19,6 +21,7 @@ class Batch(NamedTuple):
     here: np.ndarray | slice  # where each item is in this member's shard
     owner: np.ndarray | None  # None if all are this member's own
     there: np.ndarray  # what the owner needs to know: a place in its shard, or a key
+    copies: np.ndarray | None = None  # if repeats were merged: for each item, its entry in `there`
 
 
 class Wave:
@@ -50,28 +53,30 @@ class Wave:
 
 
 def rounds(
-    group: Group, batches: Iterator[Batch], limit: int, dtype: np.dtype
+    group: Group, batches: Iterator[Batch], limit: int, dtype: np.dtype, merge: bool = False
 ) -> Iterator[tuple[Batch, list[Wave]]]:
     """Each batch, in order of owner, and its waves. A member that runs out gets empty batches.
 
-    No batch has more than `limit` items, and `dtype` is that of their `there`.
+    No batch has more than `limit` items, and `dtype` is that of their `there`. With `merge`,
+    once anyone has been swamped, a row that a batch wants many times is asked for only once.
     """
     idle = Batch(slice(0, 0), None, np.empty(0, dtype))
-    upcoming, more = next(batches, idle), True
+    upcoming, more, swamped = next(batches, idle), True, False
     while more:
-        batch, ends = _by_owner(upcoming, group)
+        batch, ends = _by_owner(_merged(upcoming) if merge and swamped else upcoming, group)
         upcoming = next(batches, idle)
         incoming = group.transpose(np.diff(ends))
         news = np.array([upcoming is not idle, incoming.sum(), incoming.max()])
         more, busiest, longest = group.all_reduce(news, np.maximum).tolist()
         width = group.size if busiest <= _SLACK * limit else max(1, _SLACK * limit // longest)
+        swamped |= width < group.size
         distances = np.split(np.arange(group.size), range(width, group.size, width))
         yield batch, [Wave(group, own, ends, incoming) for own in distances]
 
 
 def _by_owner(batch: Batch, group: Group) -> tuple[Batch, np.ndarray]:
     """The batch, stably sorted, and where each member's items begin and end in it."""
-    here, owner, there = batch
+    here, owner, there, copies = batch
     if owner is None:
         return batch, np.where(np.arange(group.size + 1) > group.own, len(there), 0)
     owner = owner.astype(np.min_scalar_type(group.size))  # short keys get a radix sort
@@ -80,7 +85,20 @@ def _by_owner(batch: Batch, group: Group) -> tuple[Batch, np.ndarray]:
         here = order + here.start if isinstance(here, slice) else here.take(order)
         owner, there = owner.take(order), there.take(order)
     ends = np.searchsorted(owner, np.arange(group.size + 1, dtype=owner.dtype))
-    return Batch(here, owner, there), ends
+    return Batch(here, owner, there, copies), ends
+
+
+def _merged(batch: Batch) -> Batch:
+    """The batch in order of owner, with each row there named once."""
+    here, owner, there, _ = batch
+    if owner is None:
+        return batch
+    order = stable_order(keys := owner * (there.max() + 1) + there)
+    new = np.diff(keys.take(order), prepend=-1) != 0
+    firsts = order[new]
+    return Batch(
+        numbers(here).take(order), owner.take(firsts), there.take(firsts), new.cumsum() - 1
+    )
 
 
 def _stretches(

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from skerry.kernels.lookups import combine_at
 from skerry.kernels.tiles import Box, extent
 from skerry.layout import Dim, Factor
 
@@ -34,13 +35,16 @@ class Rows:
         self._array[self._key(rows, box)] = values
 
     def combine(self, ufunc: np.ufunc, rows: np.ndarray, box: Box, values: np.ndarray) -> None:
-        key = self._key(rows, box)
-        if math.prod(values.shape[1:]) < 256:
+        key, width = self._key(rows, box), math.prod(values.shape[1:])
+        if width >= 512:
+            for *place, row in zip(*key[: len(self._lead)], values):
+                into = self._array[(*place, *box)]
+                ufunc(into, row, out=into)
+        elif self._array.flags.c_contiguous and extent(box) == self.shape:
+            places = rows if width == 1 else rows[:, None] * width + np.arange(width)
+            combine_at(ufunc, self._array.reshape(-1), places.reshape(-1), values.reshape(-1))
+        else:
             ufunc.at(self._array, key, values)
-            return
-        for *place, row in zip(*key[: len(self._lead)], values):  # `at` is slow on long rows
-            into = self._array[(*place, *box)]
-            ufunc(into, row, out=into)
 
     def _key(self, rows: np.ndarray | slice, box: Box) -> tuple[Any, ...]:
         if len(self._lead) == 1:

@@ -26,9 +26,16 @@ _ARRAYS = (Array, np.ndarray, list, tuple, range, bool, np.bool_)
 
 
 def is_advanced(key: Any) -> bool:
-    if not isinstance(key, tuple):
-        return isinstance(key, _ARRAYS)
-    return any(isinstance(item, _ARRAYS) for item in key)
+    for item in key if isinstance(key, tuple) else (key,):
+        if isinstance(item, _ARRAYS) and not _is_integer(item):
+            return True
+    return False
+
+
+def _is_integer(item: Any) -> bool:
+    """Where NumPy would have a scalar, as from `argmax`, the result is a view. So it is read."""
+    scalar = isinstance(item, Array) and item._is_scalar
+    return scalar and item.dtype.kind in "iu" and not item.mesh.dry_run
 
 
 class Key:

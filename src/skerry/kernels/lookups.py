@@ -37,9 +37,23 @@ class Position(Lookup):
 
     def __call__(self, *operands: np.ndarray) -> np.ndarray:
         table, values = operands
-        if len(table) <= _FEW:
+        if values.size < 1024 or not _is_even(table):
+            return self._search(table, values)
+        # Work each position out, and search only for those that this gets wrong.
+        low, last, flat = float(table[0]), len(table) - 1, values.reshape(-1)
+        guess = np.subtract(flat, low, dtype=float)
+        guess *= last / (float(table[-1]) - low)
+        found = guess.astype(np.intp).clip(0, last - 1)
+        passed = np.less if self.side == "left" else np.less_equal
+        wrong = np.flatnonzero(passed(table[found], flat) <= passed(table[1:][found], flat))
+        found += 1
+        found[wrong] = self._search(table, flat[wrong])
+        return found.reshape(values.shape)
+
+    def _search(self, table: np.ndarray, values: np.ndarray) -> np.ndarray:
+        if len(table) <= 64:
             return np.asarray(table.searchsorted(values, self.side))
-        # In order, each search finds the last one's path still in the cache.
+        # In order, each search follows the last one's path, which is cached and predicted.
         order, found = values.argsort(None), np.empty(values.size, np.intp)
         found[order] = table.searchsorted(values.take(order), self.side)
         return found.reshape(values.shape)
@@ -54,7 +68,10 @@ class Member(Lookup):
 
     def __call__(self, *operands: np.ndarray) -> np.ndarray:
         table, values = operands
-        if len(table) <= 32:
+        dense = (
+            table.dtype.kind in "iu" and len(table) and int(table[-1]) - int(table[0]) < 4 * TILE
+        )
+        if len(table) <= 32 or dense:
             return np.isin(values, table)
         return np.asarray(table.take(Position("left")(table, values), mode="clip") == values)
 
@@ -114,20 +131,28 @@ def histogram(out: np.ndarray, edges: list[np.ndarray], samples: list[np.ndarray
     samples = samples if inside.all() else [x[inside] for x in samples]
     bins: Any = 0
     for own, values in zip(edges, samples):
-        bins = bins * (len(own) - 1) + _bin_of(own, values)
-    weights = samples[-1].astype(out.dtype) if len(samples) > len(edges) else out.dtype.type(1)
-    np.add.at(out.reshape(-1), bins, weights)
-
-
-def _bin_of(edges: np.ndarray, values: np.ndarray) -> np.ndarray:
-    """Guess as if the edges were even, and search only for the values that this gets wrong."""
-    last, low, high = len(edges) - 2, float(edges[0]), float(edges[-1])
-    scale = (last + 1) / (high - low) if high > low else 0.0
-    found = (np.subtract(values, low, dtype=float) * scale).astype(np.intp).clip(0, last)
-    wrong = np.flatnonzero((values < edges.take(found)) | (values >= edges[1:].take(found)))
-    found[wrong] = np.minimum(Position("right")(edges, values[wrong]) - 1, last)
-    return found
+        bins = bins * (len(own) - 1) + Position("right")(own, values).clip(1, len(own) - 1) - 1
+    weights = samples[-1].astype(out.dtype) if len(samples) > len(edges) else np.ones((), out.dtype)
+    combine_at(np.add, out.reshape(-1), bins, weights)
 
 
 def digitize_by(bins: np.ndarray, values: np.ndarray, right: bool) -> np.ndarray:
+    np.digitize(0, bins)  # for NumPy's error, unless they rise or fall
+    if len(bins) and bins[0] < bins[-1]:
+        return Position("left" if right else "right")(bins, values)
     return np.asarray(np.digitize(values, bins, right))
+
+
+def combine_at(ufunc: np.ufunc, out: np.ndarray, places: np.ndarray, values: np.ndarray) -> None:
+    """`ufunc.at`. Its quick loop needs one dimension and NumPy's own dtype, not a pickled copy."""
+    ufunc.at(out.view(out.dtype.char), places, values.view(values.dtype.char))
+
+
+def _is_even(table: np.ndarray) -> bool:
+    """Whether a few probes suggest equal steps, as in most coordinates and bins."""
+    if table.dtype.kind not in "iuf" or len(table) < 8 or not table[0] < table[-1]:
+        return False
+    probes = np.arange(8) * (len(table) - 1) // 7
+    heights = table[probes].astype(float)
+    places = (heights - heights[0]) / (heights[-1] - heights[0]) * (len(table) - 1)
+    return bool(np.abs(places - probes).max() < 0.1)

@@ -92,6 +92,8 @@ def _listed(counted: Counted, place: int) -> Side:
 def _stretches(layout: Layout, dims: tuple[int, ...]) -> Dim:
     """One index for each stretch of rows that lies unbroken on one worker, in the rows' order."""
     factors = [factor for d in dims for factor in layout.dims[d].factors]
+    if not math.prod(factor.size for factor in factors):
+        return Dim.balanced(0, (axis for factor in factors for axis in factor.axes), layout.mesh)
     last = max((f for f, factor in enumerate(factors) if factor.parts > 1), default=0)
     axes, parts = tuple(a for f in factors[last:] for a in f.axes), factors[last].parts
     return Dim([*factors[:last], Factor(parts, axes, tuple(range(parts + 1)))])

@@ -98,10 +98,10 @@ def look_up(lookup: Lookup, tables: Sequence[Value], x: Value, dtype: np.dtype) 
     x, layout = operations.resolve(x), operations.resolve(tables[0]).layout
     layout = layout if layout.plain else layout.rebalanced()
     tables, (dim,) = [operations.align(table, layout) for table in tables], layout.dims
-    buffer, each = tasks.buffer_size(policy, x.spec), x.dtype.itemsize + dtype.itemsize
-    task = Search(lookup, dim, dtype, max(3, buffer // (tasks.ITEM + each)))
+    nbytes, each = tasks.budget(policy, x.spec), x.dtype.itemsize + dtype.itemsize
+    task = Search(lookup, dim, dtype, tasks.batch_size(nbytes, each, dim.parts))
     moved = (dim.parts > 1) * math.prod(layout.mesh) * x.layout.largest * each
-    results, scratch = [Spec(x.layout, dtype)], tasks.BUFFERS * buffer
+    results, scratch = [Spec(x.layout, dtype)], nbytes
     return tasks.issue(task, [*tables, x], results, most_moved=moved, scratch=scratch)[0]
 
 

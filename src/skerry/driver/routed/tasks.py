@@ -20,7 +20,7 @@ from skerry.plan.steps import Task
 from skerry.units import KiB, MiB
 
 ITEM = 64  # bytes of indices, orders and owners that routing one item takes
-BUFFERS = 4  # batches' worth that a worker holds at once, when owners are skewed
+BUFFERS = 4  # copies of a batch's data that a worker holds at once, when owners are skewed
 
 _task = lru_cache(maxsize=1024)(Task)
 
@@ -64,10 +64,15 @@ def note_bound(program: Program) -> None:
     )
 
 
-def buffer_size(policy: Policy, *specs: Spec) -> int:
-    """Bytes in a batch: few enough to stay in cache, unless many workers must share them."""
-    most = max(16 * MiB, 64 * KiB * math.prod(specs[0].layout.mesh))
-    return max(policy.floor, min(max(x.shard_bytes for x in specs) // 16, most))
+def budget(policy: Policy, *specs: Spec) -> int:
+    """The bytes that routing may take. Each batch costs messages, so they should be few."""
+    most = max(32 * MiB, 128 * KiB * math.prod(specs[0].layout.mesh))
+    return max(2 * policy.floor, min(max(x.shard_bytes for x in specs) // 3, most))
+
+
+def batch_size(nbytes: int, each: int, members: int) -> int:
+    """How many items of `each` bytes to route at once, within a budget and the caches."""
+    return max(3, min(nbytes // (ITEM + BUFFERS * each), max(120_000, 1024 * members)))
 
 
 def room(policy: Policy, *specs: Spec) -> int:
@@ -87,18 +92,20 @@ def route_for(
     here: Side, there: Side, pairing: Pairing, dtype: np.dtype, policy: Policy, local: bool = False
 ) -> tuple[Route, int]:
     """A route whose batches fit the memory bound, and the scratch that it needs."""
-    buffer = buffer_size(policy, Spec(here.layout, dtype), Spec(there.layout, dtype))
+    nbytes = budget(policy, Spec(here.layout, dtype), Spec(there.layout, dtype))
     rest = {d: dim.longest for d, dim in enumerate(there.layout.dims) if d not in there.dims}
     # A row that is scattered through memory goes a little at a time, beside many others.
     together = math.prod(length for d, length in rest.items() if d > max(there.dims))
-    width = min(math.prod(rest.values()), max(together, 64), buffer // dtype.itemsize)
+    width = min(
+        math.prod(rest.values()), max(together, 64), nbytes // (3 * BUFFERS * dtype.itemsize)
+    )
     width = max(1, width)
-    limit = max(3, buffer // (ITEM + width * dtype.itemsize))
+    limit = batch_size(nbytes, width * dtype.itemsize, members := ways(here.layout, there.axes))
     count = math.prod(here.layout.dims[d].longest for d in here.dims)
     most = max(count, math.prod(there.layout.dims[d].longest for d in there.dims))
-    scratch = BUFFERS * min(limit, most * ways(here.layout, there.axes))
+    scratch = min(limit, most * members) * (ITEM + BUFFERS * width * dtype.itemsize)
     route = Route(here, there, pairing, limit, width, local or not there.axes)
-    return route, scratch * (ITEM + width * dtype.itemsize)
+    return route, scratch
 
 
 def most_moved(route: Route, paired: Side, dtype: np.dtype, label: int = 8) -> int:
