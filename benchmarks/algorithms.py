@@ -41,6 +41,8 @@ OPERATIONS: dict[str, Callable[[Any, Any], Any]] = {
     "take": lambda xp, d: d.line[d.index],
     "take skewed": lambda xp, d: d.line[d.skewed],
     "take months": by_month,
+    "take columns": lambda xp, d: d.maps[:, :, np.arange(COLUMNS) * 7 % COLUMNS],
+    "take ocean": lambda xp, d: d.maps[:, ~xp.isnan(d.maps[0])],
     "assign": assign,
     "mask": lambda xp, d: d.maps[d.maps > 0],
     "nonzero": lambda xp, d: xp.nonzero(d.maps > 1)[1],

@@ -1,6 +1,8 @@
 """What moves, what is refused, what a bad index does, and what a dry run says."""
 
 import inspect
+import os
+import signal
 
 import numpy as np
 import pytest
@@ -96,6 +98,40 @@ def test_results_are_copies_and_writes_show_through_views(mesh):
         return x, view, *copies
 
     assert_matches(program(sk), program(np))
+
+
+def test_numpy_calls_reach_these_functions(mesh):
+    def program(x):
+        labels, line = (x * 7 % 11).astype(int), x[0] % 7
+        flat = np.ravel_multi_index((labels[0], labels[1]), (11, 11))
+        ordered = labels.copy()
+        ordered.sort(axis=0)
+        return (
+            *(ordered, flat, *np.unravel_index(flat, (11, 11)), x[np.ix_(labels[2], line > 3)]),
+            *(np.lexsort((line, labels[0])), np.delete(x, [0, -1], 1), np.delete(line, labels[3])),
+            *(np.extract(labels > 8, x), x.compress([0, 1, 1], 0), np.take(x, labels, mode="clip")),
+            *(np.union1d(line, x[1]), np.intersect1d(labels, line), np.setdiff1d(labels, line)),
+            *(np.percentile(x, [[5, 50]], axis=1), np.bincount(labels[0], minlength=20)),
+            *np.histogram(x, bins=7, density=True),
+            x[labels[0].argmax()],
+        )
+
+    assert_matches(program(sk.asarray(DATA)), program(DATA))
+
+
+def test_recovery_replays_them_to_the_same_bits():
+    data = np.random.default_rng(0).standard_normal(300_000)
+    with sk.Mesh((2, 2)) as mesh:
+        x = sk.asarray(data)
+        index, sums = sk.argsort(x) // 3, sk.zeros_like(x)
+        np.add.at(sums, index, x)
+        results = [sums, sk.unique(x.round(4)), sk.sort(x[x > 0]), x[index], sk.median(x)]
+        before = [y.to_numpy().tobytes() for y in results]
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        with pytest.raises(sk.MeshError):
+            sk.sort(x).to_numpy()
+        mesh.recover()
+        assert [y.to_numpy().tobytes() for y in results] == before
 
 
 def test_a_dry_run_of_terabytes_is_bounded_and_flagged():

@@ -16,6 +16,7 @@ from skerry.layout import Layout
 from skerry.worker.context import Worker
 
 _FEW_RANGES = 8  # up to this many, comparing a tile with each beats sorting it
+_FEW_ELEMENTS = 2**12  # up to this many, sharing them beats the rounds of `select`
 
 
 def select(group: Group, run: np.ndarray, targets: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -103,9 +104,12 @@ class LongQuantiles:
             sizes = np.diff(counts, prepend=0)[slots]
             pieces = [x for tile in _tiles(line) for x in _between(tile, marks, slots // 2)]
             kept = memory.meter.count(np.concatenate([np.empty(0, line.dtype), *pieces]))
-            kept.sort()
             places = targets[~on_mark] + (np.cumsum(sizes) - counts[slots])[which]
-            found[~on_mark] = select(group, kept, places)[0]
+            if sizes.sum() <= _FEW_ELEMENTS:
+                found[~on_mark] = np.sort(group.concatenate(kept))[places]
+            else:
+                kept.sort()
+                found[~on_mark] = select(group, kept, places)[0]
         return own.between(found[: len(own.q)], found[len(own.q) :], weight)
 
 

@@ -13,7 +13,7 @@ from skerry.driver.repeated import repeated
 from skerry.driver.routed import counts, indices
 from skerry.driver.routed.indices import Index
 from skerry.driver.value import Value
-from skerry.kernels.bounds import check_bounds
+from skerry.kernels.indices import check_bounds
 from skerry.layout import Layout
 
 # Those whose result does not depend on the order of the updates, rounding aside.
@@ -23,6 +23,8 @@ _UNORDERED = {
 }
 _MOST_KNOWN = 2**18  # indices that the driver will sort
 _ARRAYS = (Array, np.ndarray, list, tuple, range, bool, np.bool_)
+_BASIC = (slice, type(None), type(Ellipsis))
+_SHORT = 2**16
 
 
 def is_advanced(key: Any) -> bool:
@@ -80,6 +82,20 @@ class Key:
         (item, _), *others = self.arrays
         return item if item.dtype == bool and not others else None
 
+    @property
+    def is_counted(self) -> bool:
+        """A short mask from NumPy does better as an index, which the driver can see to ascend."""
+        mask = self.mask
+        if isinstance(mask, np.ndarray):
+            return mask.ndim > 1 or mask.size > _SHORT
+        return mask is not None
+
+    def count(self, part: Value, total: int | None = None) -> counts.Counted:
+        mask: Any = self.mask
+        if isinstance(mask, np.ndarray):
+            mask, total = value_of(mask), int(np.count_nonzero(mask))
+        return counts.count(part, self.dims, _at_least_1d(mask), total)
+
     def integers(self) -> tuple[list[Index], tuple[int, ...]]:
         """A checked index for each of `dims`, and the shape of what they select."""
         found: list[tuple[Index, int | None]] = []
@@ -107,15 +123,11 @@ class Key:
         x._write(part, None if whole else self.selection.view())
 
 
-_BASIC = (slice, type(None), type(Ellipsis))
-
-
 def get_item(x: Array, items: Any) -> Array:
     key = Key(items, x.shape)
     part = operations.resolve(key.selection.take(x._get()))
-    if isinstance(key.mask, Value):
-        counted = counts.count(part, key.dims, _at_least_1d(key.mask))
-        found = counts.select(part, counted, key.place)
+    if key.is_counted:
+        found = counts.select(part, key.count(part), key.place)
     else:
         found = _take(part, key.dims, key.integers()[0], key.place)
     found.permuted = key.place > 0 or (part.permuted and len(found.shape) > 1)
@@ -129,8 +141,9 @@ def set_item(x: Array, items: Any, new: Any) -> None:
     same_for_all = np.shape(new)[::-1][from_right - 1 : from_right] in ((), (1,))
     if mask is not None and same_for_all:
         key.write(x, _where(key, mask, fitted(new, x, key.shape_with((1,))), part))
-    elif isinstance(mask, Value):
-        counted = counts.count(part, key.dims, _at_least_1d(mask), _dry_total(x, new, from_right))
+    elif key.is_counted:
+        # A dry run cannot count, but a program that works assigns as many rows as it selects.
+        counted = key.count(part, np.shape(new)[-from_right] if x.mesh.dry_run else None)
         values = fitted(new, x, key.shape_with((counted.total,)))
         key.write(x, counts.assign(part, counted, key.place, values))
     else:
@@ -228,8 +241,3 @@ def _where(key: Key, mask: Index, new: Value, part: Value) -> Value:
     chosen = operations.align(chosen, Layout(part.layout.mesh, (part.layout.dims[d] for d in dims)))
     chosen = rearranged(chosen, tuple(dims.index(d) if d in dims else None for d in range(ndim)))
     return operations.align(operations.elementwise(np.where, [chosen, new, part]), part.layout)
-
-
-def _dry_total(x: Array, new: Any, from_right: int) -> int | None:
-    """A dry run cannot count a mask, but a program that works assigns as many rows as it has."""
-    return np.shape(new)[-from_right] if x.mesh.dry_run else None

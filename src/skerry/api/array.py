@@ -278,6 +278,13 @@ class Array(Handle):
         result: Array = _find("transpose")(self, (axes[0] if len(axes) == 1 else axes) or None)
         return result
 
+    def sort(self, axis: int = -1, kind: str | None = None, *, stable: bool | None = None) -> None:
+        self[...] = _find("sort")(self, operator.index(axis))
+
+    def compress(self, condition: Any, axis: int | None = None) -> Array:
+        result: Array = _find("compress")(condition, self, axis)
+        return result
+
     T = property(_method("transpose"))
     mT = property(_method("matrix_transpose"))
     real = property(_method("real"))
@@ -291,6 +298,7 @@ class Array(Handle):
     astype, squeeze, ravel = map(_method, ("astype", "squeeze", "ravel"))
 
     take, repeat, nonzero = map(_method, ("take", "repeat", "nonzero"))
+    argsort, searchsorted = map(_method, ("argsort", "searchsorted"))
     conjugate, dot, swapaxes = map(_method, ("conjugate", "dot", "swapaxes"))
     diagonal, trace = map(_method, ("diagonal", "trace"))
 

@@ -11,7 +11,7 @@ from skerry.api.advanced import ufunc_at
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, running, value_of
 from skerry.api.creation import full, zeros
-from skerry.api.lookups import searchsorted
+from skerry.api.lookups import isin, searchsorted
 from skerry.api.manipulation import concat
 from skerry.api.statistics import count_nonzero, cumsum
 from skerry.driver import operations
@@ -99,6 +99,25 @@ def unique(
         found.append(zeros(values.size, _INTP))
         ufunc_at(np.add, found[-1], inverse, 1)
     return tuple(found) if len(found) > 1 else values
+
+
+@operation
+def union1d(x1: Array, x2: Array, /) -> Array:
+    found: Array = unique(concat([unique(x1), unique(x2)]))
+    return found
+
+
+@operation
+def intersect1d(x1: Array, x2: Array, /, assume_unique: bool = False) -> Array:
+    values, others = unique(x1), Array(value_of(x2))
+    found: Array = values[isin(values, others)]
+    return found.astype(np.result_type(values.dtype, others.dtype), copy=False)
+
+
+@operation
+def setdiff1d(x1: Array, x2: Array, /, assume_unique: bool = False) -> Array:
+    values: Array = Array(value_of(x1)).reshape(-1) if assume_unique else unique(x1)
+    return values[isin(values, x2, invert=True)]
 
 
 def _count_nans(x: Array) -> int:

@@ -4,7 +4,7 @@ from typing import Any
 
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation
-from skerry.api.taking import along
+from skerry.api.taking import along, take_along_axis
 from skerry.driver.routed import order
 
 
@@ -38,6 +38,16 @@ def argsort(
     found = order.sort(x._get(), axis, bool(descending), positions=True)
     found.permuted = False
     return Array(found)
+
+
+@operation
+def lexsort(keys: Any, /, axis: int = -1) -> Array:
+    """One stable sort for each key, from the first, which counts least."""
+    first, *others = keys
+    found = argsort(first, axis)
+    for key in others:
+        found = take_along_axis(found, argsort(take_along_axis(key, found, axis), axis), axis)
+    return found
 
 
 def partition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:

@@ -1,5 +1,6 @@
 """Indexing by integers, as functions."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -8,10 +9,11 @@ from numpy.lib.array_utils import normalize_axis_index
 from skerry.api import advanced
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
-from skerry.api.creation import arange, asarray
+from skerry.api.creation import arange, asarray, ones
 from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.kernels.blockwise import WithOptions
+from skerry.kernels.indices import Digit, Ravel
 from skerry.rules import signatures
 
 
@@ -60,6 +62,45 @@ def compress(condition: Any, x: Array, /, axis: int | None = None) -> Array:
         raise ValueError("condition must be a 1-d array")
     before = [slice(None)] * axis
     return x[(*before, slice(mask.size))][(*before, mask)]
+
+
+@operation
+def extract(condition: Any, x: Array, /) -> Array:
+    return compress(along(condition, None)[0], x)
+
+
+@operation
+def delete(x: Array, obj: Any, /, axis: int | None = None) -> Array:
+    """`obj` is a slice, positions or a mask."""
+    x, axis = along(x, axis)
+    kept = ones(x.shape[axis], bool) if isinstance(obj, Array) else np.ones(x.shape[axis], bool)
+    kept[obj] = False
+    return x[(*[slice(None)] * axis, kept)]
+
+
+@operation
+def unravel_index(indices: Array, /, shape: Sequence[int]) -> tuple[Array, ...]:
+    shape, flat = tuple(np.atleast_1d(shape).tolist()), operations.resolve(value_of(indices))
+    digits = (Digit(shape, d) for d in range(len(shape)))
+    return tuple(Array(operations.elementwise(digit, [flat])) for digit in digits)
+
+
+@operation
+def ravel_multi_index(multi_index: Any, /, dims: Sequence[int], mode: Any = "raise") -> Array:
+    function = Ravel(tuple(dims), mode if isinstance(mode, str) else tuple(mode))
+    return Array(operations.elementwise(function, [value_of(index) for index in multi_index]))
+
+
+def ix_(*indices: Any) -> tuple[Array, ...]:
+    lines = [asarray(index) for index in indices]
+    if any(line.ndim != 1 for line in lines):
+        raise ValueError("Cross index must be 1 dimensional")
+    return tuple(
+        (line.nonzero()[0] if line.dtype == bool else line).reshape(
+            [-1 if d == own else 1 for d in range(len(lines))]
+        )
+        for own, line in enumerate(lines)
+    )
 
 
 def along(x: Any, axis: int | None) -> tuple[Array, int]:

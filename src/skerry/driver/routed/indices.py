@@ -16,7 +16,7 @@ from skerry.driver import operations, transfers
 from skerry.driver.routed import tasks
 from skerry.driver.value import Value
 from skerry.kernels import generators
-from skerry.kernels.bounds import InBounds
+from skerry.kernels.indices import InBounds
 from skerry.layout import MONOIDS, Dim, Layout, Spec
 from skerry.layout.defaults import nested, spread
 from skerry.plan.steps import Compute

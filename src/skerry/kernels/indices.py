@@ -1,7 +1,8 @@
-"""Checking indices where they lie, so that a bad one is a fault and never reaches a peer."""
+"""Indices are checked where they lie, so that a bad one is a fault and never reaches a peer."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
@@ -26,3 +27,25 @@ class InBounds(Kernel):
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         check_bounds(index := stored(shards[0]), self.axis, self.size)
         return [index]
+
+
+@dataclass(frozen=True)
+class Digit:
+    """One of the results of `unravel_index`."""
+
+    shape: tuple[int, ...]
+    dim: int
+    __name__ = "unravel_index"
+
+    def __call__(self, flat: np.ndarray) -> Any:
+        return np.unravel_index(flat, self.shape)[self.dim]
+
+
+@dataclass(frozen=True)
+class Ravel:
+    shape: tuple[int, ...]
+    mode: Any
+    __name__ = "ravel_multi_index"
+
+    def __call__(self, *indices: np.ndarray) -> Any:
+        return np.ravel_multi_index(indices, self.shape, self.mode)
