@@ -52,3 +52,8 @@ main-job: setup
 .PHONY: store
 store: setup
 	$(BIN)/pytest -q -n 4 --thorough --timeout 3600 tests/store
+
+# Every fault at the default deadline, and Ray clusters in network namespaces.
+.PHONY: faults
+faults: setup
+	$(BIN)/pytest -q -n 4 --thorough --timeout 900 tests/cluster

@@ -132,7 +132,7 @@ class Host:
     def _connect(self, start: Start) -> Failed | None:
         settings, alive = self._settings, Beat(True, [])
         return self._relay.connect(
-            settings.machine, start.hosts, settings.secret, lambda: self._beat(alive)
+            settings.machine, start, settings.secret, lambda: self._beat(alive)
         )
 
     def _from_below(self, child: Child) -> None:
@@ -159,8 +159,9 @@ class Host:
             not self._is_below_driver or health.is_unanswered(self._parent.sock)
         )
         self._out_of_touch = self._out_of_touch + elapsed if silent else 0.0
-        # Two ticks late, so that the driver blames what is cut off, and not those who then stop.
-        if self._out_of_touch >= deadline + 2 * health.TICK or os.getppid() != self._launcher:
+        # A tick late, so that the driver blames what is cut off, and not those who then stop.
+        limit = deadline + health.SLACK + health.TICK
+        if self._out_of_touch >= limit or os.getppid() != self._launcher:
             return Stop("the driver cannot be reached")
         return Stop("the mesh has failed") if (self._failed_for or 0) > _GRACE else None
 

@@ -41,6 +41,7 @@ class HostInfo(NamedTuple):
 class Start(NamedTuple):
     mesh: tuple[int, ...]
     hosts: tuple[HostInfo, ...]
+    fan_out: int  # hosts directly below the driver, and below each host
 
 
 class Work(NamedTuple):

@@ -28,7 +28,11 @@ def instruction_sets() -> tuple[str, ...]:
     """What this machine can run, best first. The first is its own kind of processor, unpinned."""
     features = import_module("numpy._core._multiarray_umath").__cpu_features__
     own = _processor(), sorted(features.items()), os.environ.get("OPENBLAS_CORETYPE")
-    levels = [name for name, (needs, _, _) in _LEVELS.items() if all(map(features.get, needs))]
+    levels = [
+        name  # from 2.4, NumPy knows the levels by name
+        for name, (needs, _, _) in _LEVELS.items()
+        if features.get(f"X86_V{name[-1]}", all(map(features.get, needs)))
+    ]
     return f"native {platform.machine()} {_digest(repr(own).encode())}", *levels
 
 

@@ -7,11 +7,9 @@ from dataclasses import dataclass
 from typing import Any
 
 from skerry.cluster.channel import Channel, frame
-from skerry.cluster.messages import DRIVER, Beat, Done, Failed, HostInfo, Work
+from skerry.cluster.messages import DRIVER, Beat, Done, Failed, HostInfo, Start, Work
 from skerry.transport import health
 from skerry.transport.auth import Dial
-
-FAN_OUT = 32
 
 
 @dataclass(eq=False)
@@ -29,9 +27,9 @@ class Child:
         return Failed(f"{self.name} {how}", suspect=self.machine)
 
 
-def hosts_below(parent: int, hosts: Sequence[HostInfo]) -> Sequence[HostInfo]:
+def hosts_below(parent: int, start: Start) -> Sequence[HostInfo]:
     """Hosts are numbered as in a heap whose root is the driver."""
-    return hosts[(parent - DRIVER) * FAN_OUT :][:FAN_OUT]
+    return start.hosts[(parent - DRIVER) * start.fan_out :][: start.fan_out]
 
 
 def describe(host: HostInfo) -> str:
@@ -54,7 +52,7 @@ class Relay:
         self.poller.register(child.channel.sock, select.EPOLLIN)
 
     def connect(
-        self, identity: int, hosts: Sequence[HostInfo], secret: bytes, on_tick: Callable[[], None]
+        self, identity: int, start: Start, secret: bytes, on_tick: Callable[[], None]
     ) -> Failed | None:
         """Adopt the hosts directly below `identity`, or name one that cannot be reached."""
         ticker, waited, poller = health.Ticker(), 0.0, select.poll()
@@ -66,7 +64,7 @@ class Relay:
             poller.register(call.sock, select.POLLIN)
 
         try:
-            for host in hosts_below(identity, hosts):
+            for host in hosts_below(identity, start):
                 dial(host)
             while pending:
                 for fd, _ in poller.poll(1000 * ticker.remaining()):
@@ -75,7 +73,7 @@ class Relay:
                         if call.advance():
                             poller.unregister(fd)
                             del pending[fd]
-                            ranks = frozenset(_ranks_from(host, hosts))
+                            ranks = frozenset(_ranks_from(host, start))
                             self.adopt(
                                 Child(describe(host), Channel(call.sock), ranks, host.machine)
                             )
@@ -147,7 +145,7 @@ class Relay:
         hosts = self.hosts
         for child in hosts:
             child.silent += elapsed
-            if child.silent >= self._deadline:
+            if child.silent >= self._deadline + health.SLACK:
                 return child.lost(
                     f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"
                 )
@@ -160,7 +158,7 @@ class Relay:
         self.poller.close()
 
 
-def _ranks_from(host: HostInfo, hosts: Sequence[HostInfo]) -> Iterator[int]:
+def _ranks_from(host: HostInfo, start: Start) -> Iterator[int]:
     yield from host.workers
-    for below in hosts_below(host.machine, hosts):
-        yield from _ranks_from(below, hosts)
+    for below in hosts_below(host.machine, start):
+        yield from _ranks_from(below, start)

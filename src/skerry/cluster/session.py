@@ -16,6 +16,7 @@ from skerry.transport import health
 
 Parcel = tuple[Sequence[int], Any]  # some ranks, and what only they need
 
+FAN_OUT = 32
 _WINDOW = 16  # batches in flight; beyond it the driver waits, so that no queue grows
 _FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
 
@@ -65,10 +66,11 @@ class Session:
         try:
             secret = secrets.token_bytes(32)
             self.hosts = tuple(launcher.start(secret, deadline))
-            if failure := self._relay.connect(DRIVER, self.hosts, secret, lambda: None):
+            start = Start(mesh, self.hosts, FAN_OUT)
+            if failure := self._relay.connect(DRIVER, start, secret, lambda: None):
                 self._launcher.note_failure(failure.suspect)
                 raise MeshError(failure.reason)
-            self._relay.broadcast(Start(mesh, self.hosts))
+            self._relay.broadcast(start)
             self._thread.start()
             self.wait()
         except BaseException:
@@ -173,7 +175,7 @@ class Session:
             0.0 if news.progress or self._finished == self._sent else self._stalled + elapsed
         )
         # A little longer than the deadline, so that a more exact cause gets there first.
-        if self._stalled >= self._deadline + 4 * health.TICK:
+        if self._stalled >= self._deadline + 3 * health.SLACK:
             waits = "".join(f"; rank {rank} waits for rank {peer}" for rank, peer, _ in news.waits)
             site = news.waits[0][2] if news.waits else 0
             self._report(
@@ -192,6 +194,12 @@ class Session:
         cause = min(self._reports, key=lambda report: (report.secondhand, report.suspect is None))
         if not cause.secondhand or time.monotonic() - self._first_report > _FIRSTHAND_WAIT:
             site = cause.site or self.last_site
+            if cause.secondhand and (
+                quiet := [
+                    h for h in self._relay.hosts if h.silent > self._deadline / 2 + health.SLACK
+                ]
+            ):
+                cause = quiet[0].lost(f"is silent: it is paused, cut off or lost ({cause.reason})")
             where = f"\n  while running {self._describe_site(site)}" if site else ""
             self._launcher.note_failure(cause.suspect)
             self.fail(cause.reason + where, cause.lasting)

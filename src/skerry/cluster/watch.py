@@ -8,6 +8,7 @@ import mmap
 from pathlib import Path
 
 from skerry.cluster.messages import Beat, Failed
+from skerry.transport import health
 from skerry.worker.context import Slot, State
 
 
@@ -28,7 +29,7 @@ class Watched:
         running = worked or run_state == "R"  # on a crowded core, runnable is as good as running
         alive = not stopped and (state == State.IDLE or beat or advanced or running)
         self._quiet = 0.0 if alive else self._quiet + elapsed
-        if self._quiet >= deadline:
+        if self._quiet >= deadline + health.TICK:  # the first look came partway through a tick
             how = "has been stopped" if stopped else "has neither computed nor done I/O"
             return Failed(f"{self.name} {how} for {deadline:g} s", board[Slot.SITE])
         waits = [(self.rank, board[Slot.PEER], board[Slot.SITE])] if state == State.WAITING else []

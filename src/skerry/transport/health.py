@@ -6,6 +6,9 @@ import time
 
 _TCP_RTO_MAX_MS = 44
 TICK = 1.0  # seconds between looks at anything that has a deadline
+# A count of silence runs ahead of the pause that caused it: by the gap between two beats, and by
+# the part of a tick that had already gone. So a deadline is only enforced this much later.
+SLACK = 2 * TICK
 
 
 class Ticker:

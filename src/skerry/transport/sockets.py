@@ -122,7 +122,7 @@ class SocketTransport:
         if sock := link.sock or (link.dial and link.dial.sock):
             health.probe(sock, on=True)
             link.unanswered = link.unanswered + elapsed if health.is_unanswered(sock) else 0
-        if link.unanswered >= self._deadline:
+        if link.unanswered >= self._deadline + health.TICK:
             raise self._cut(link.peer, f"no answer for {self._deadline:g} s")
 
     def _cut(self, peer: int, cause: object) -> LinkCut:

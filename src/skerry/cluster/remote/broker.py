@@ -151,7 +151,7 @@ class _Driver:
         if elapsed := self._ticker.tick():
             cut_off = health.is_unanswered(channel.sock)
             self._unanswered = self._unanswered + elapsed if cut_off else 0.0
-            if self._unanswered >= self._deadline + 2 * health.TICK:
+            if self._unanswered >= self._deadline + 2 * health.SLACK:
                 raise TimeoutError
             if self._broker.is_fresh() and not channel.unsent:
                 self.tell(Alive(self._broker.queueing))

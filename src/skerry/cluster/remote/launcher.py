@@ -57,7 +57,7 @@ class RemoteLauncher:
     def start(self, secret: bytes, deadline: float) -> Sequence[HostInfo]:
         began = time.monotonic()
         self._channel = channel = self._finder.connect()
-        self._silent, self._patience = 0.0, max(deadline, _LEAST_SILENCE) + 2 * health.TICK
+        self._silent, self._patience = 0.0, max(deadline, _LEAST_SILENCE) + 2 * health.SLACK
         request = self._request._replace(
             instruction_set=self.instruction_set,
             age=0.0 if self._request.least is None else began - self._born,

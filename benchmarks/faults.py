@@ -1,0 +1,69 @@
+"""Keep a cluster busy with the main job while someone else injects faults, and log each error.
+
+    python benchmarks/faults.py --cluster alpha,beta --mesh 4x6 --machines 8 --seconds 600
+
+Each line of output is JSON with a Unix time, to set against the time of each fault. After an error
+it shows that a small mesh opens at once, then waits for a whole one. Every run of the job must give
+the same bits, and the first is checked against NumPy.
+"""
+
+import argparse
+import hashlib
+import json
+import sys
+import time
+
+import numpy as np
+import reanalysis
+from main_job import shape_of
+
+import skerry as sk
+
+
+def log(event: str, **details: object) -> None:
+    print(json.dumps({"time": round(time.time(), 2), "event": event, **details}), flush=True)
+
+
+def run_job(options: argparse.Namespace, expected: dict[str, np.ndarray]) -> str:
+    results = reanalysis.run(sk, **reanalysis.inputs(sk, shape_of(options.size), options.seed))
+    digest = hashlib.sha256()
+    for name, want in expected.items():
+        digest.update(got := results[name].to_numpy())
+        if not np.abs(got - want).max() <= reanalysis.RTOL * np.abs(want).max():
+            raise SystemExit(f"WRONG: {name} differs from NumPy")
+    return digest.hexdigest()
+
+
+def main(argv: list[str]) -> None:
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("--cluster", required=True, help="its address")
+    parser.add_argument("--mesh", default="4x6", help="RxC")
+    parser.add_argument("--machines", type=int, default=1, help="the fewest to spread over")
+    parser.add_argument("--size", default="small", help="a name, or MxDxYxX")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--seconds", type=float, default=600)
+    parser.add_argument("--on-failure", choices=("raise", "recover"), default="raise")
+    options = parser.parse_args(argv)
+    expected = reanalysis.run(np, **reanalysis.inputs(np, shape_of(options.size), options.seed))
+    settings = {key: getattr(options, key) for key in ("cluster", "machines", "on_failure")}
+    end, digests, failed = time.monotonic() + options.seconds, set(), False
+    while time.monotonic() < end:
+        try:
+            if failed:
+                with sk.Mesh((2, 2), cluster=options.cluster):
+                    log("small mesh", answer=float(sk.ones(7).sum()))
+            with sk.Mesh(shape_of(options.mesh), queue_timeout=120, **settings) as mesh:
+                log("opened", instruction_set=mesh.instruction_set)
+                while time.monotonic() < end:
+                    digests.add(digest := run_job(options, expected))
+                    log("job", bits=digest[:12], machines=len({w.machine for w in mesh.workers}))
+                    if len(digests) > 1:
+                        raise SystemExit("WRONG: two runs gave different bits")
+        except sk.MeshError as error:
+            log("error", message=str(error))
+            failed = True
+    log("finished", different_results=len(digests))
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])

@@ -1,0 +1,109 @@
+"""What is only slow, idle or interrupted must not fail a mesh."""
+
+import os
+import signal
+import time
+
+import psutil
+
+import skerry as sk
+from tests.support import faults
+from tests.support.processes import script
+
+DEADLINE = 2
+
+
+def test_one_rank_in_one_long_call(thorough):
+    """Its neighbour waits for it in a collective all the while."""
+    seconds = 150 if thorough else DEADLINE + 7
+
+    def slowly(block):
+        if block[0] == 0:
+            end = time.monotonic() + seconds
+            while time.monotonic() < end:  # a tenth of a core, so that the suite stays cheap
+                sum(range(300_000))
+                time.sleep(0.05)
+        return block
+
+    with sk.Mesh((2,), machines=2, shard_above=0, deadline=DEADLINE):
+        x = sk.arange(2.0)
+        y = sk.local_map(lambda comm, block: slowly(block), x, placements=x.placements)
+        assert float(y.sum() + 1) == 2
+
+
+def test_sixteen_workers_to_a_core(thorough):
+    size = 4000 if thorough else 2000
+    with sk.Mesh((4, 4), machines=2, shard_above=0, deadline=DEADLINE) as mesh:
+        for process in faults.processes_of(mesh):
+            process.cpu_affinity([max(os.sched_getaffinity(0))])
+        x = sk.ones((size, size))
+        for _ in range(40 if thorough else 4):
+            x = x @ x / size
+        assert float(x.sum()) == size * size
+
+
+def test_pauses_just_short_of_the_deadline_do_not_add_up(thorough):
+    deadline = 15 if thorough else 2.5
+    with sk.Mesh((2, 2), machines=2, shard_above=0, deadline=deadline) as mesh:
+        x, worker = faults.operand(), psutil.Process(mesh.workers[3].pid)
+        want = x.to_numpy().sum()
+        for victims in [worker], [worker.parent(), *worker.parent().children()], [worker]:
+            with faults.paused(victims):
+                total = x.sum() + 0
+                time.sleep(deadline - 0.5)
+            assert float(total) == want
+            time.sleep(1.1)
+
+
+def test_a_driver_that_is_idle_suspended_or_sees_the_clock_jump(tmp_path, thorough):
+    text = f"""
+with sk.Mesh((2, 2), machines=2, shard_above=0, deadline={DEADLINE}):
+    x = sk.arange(10)
+    print(int(x.sum()))
+    time.time = lambda: 4e9
+    os.kill(os.getpid(), {signal.SIGSTOP:d})
+    print(int(x.sum()))
+"""
+    with script(tmp_path, text) as driver:
+        assert driver.stdout.readline() == "45\n"
+        time.sleep(120 if thorough else DEADLINE + 4)
+        driver.send_signal(signal.SIGCONT)
+        assert driver.stdout.readline() == "45\n"
+
+
+def test_ctrl_c_leaves_the_mesh_right_or_clearly_failed(tmp_path):
+    text = """
+import signal
+from tests.support import faults
+with sk.Mesh((2, 2), machines=2, shard_above=0) as mesh:
+    x = faults.operand()
+    want = faults.everything(x)
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    for k in range(60):
+        try:
+            signal.setitimer(signal.ITIMER_REAL, 0.001 + 0.0003 * k, 0.5)
+            while True:
+                assert faults.everything(x) == want
+        except KeyboardInterrupt:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+        try:
+            assert faults.everything(x) == want
+        except sk.MeshError as error:
+            assert "interrupted" in str(error), error
+            break
+    print("right")
+with sk.Mesh((2, 2), machines=2, shard_above=0) as mesh:
+    x = sk.ones((1500, 1500))
+    for _ in range(2000):
+        x = x @ x / 1500
+        if _ == 5:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            print("busy")
+    mesh.wait()
+"""
+    with script(tmp_path, f"import sys; sys.path += {[os.getcwd()]}{text}") as driver:
+        assert driver.stdout.readline() == "right\n"
+        assert driver.stdout.readline() == "busy\n"
+        time.sleep(0.2)
+        driver.send_signal(signal.SIGINT)
+        assert driver.wait(10) == -signal.SIGINT

@@ -1,0 +1,89 @@
+"""The queue's policy, on a simulated clock."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from skerry.cluster.remote.protocol import Granted, Machine, Refused, Request, Waiting
+from skerry.cluster.remote.queue import HANDICAP, Ticket, schedule
+
+VERSIONS = {"NumPy": "2.4"}
+
+
+def cluster(count, cores=4, sets=("native a", "v4", "v3")):
+    return [Machine(f"m{k}", f"m{k}", "", cores, 1, VERSIONS, sets) for k in range(count)]
+
+
+def ticket(cores, now=0.0, **more):
+    return Ticket(Request("", more.pop("workers", cores), cores, VERSIONS, **more), now)
+
+
+def answer(asked, machines, now=0.0):
+    schedule([asked], machines, now)
+    return asked.answer
+
+
+def simulate(arrivals, machines, until):
+    """Each arrival is (time, cores, seconds). Returns the waits of those that started, by size."""
+    live, ends, waits = {}, {}, {}
+    for now in range(until):
+        live |= {ticket(cores, now): seconds for when, cores, seconds in arrivals if when == now}
+        live = {t: seconds for t, seconds in live.items() if ends.get(t, until) > now}
+        schedule(list(live), machines, now)
+        for t in live:
+            if t.cores and t not in ends:
+                ends[t] = now + live[t]
+                waits.setdefault(t.request.cores, []).append(now - t.arrived)
+                assert [r for s in t.answer.shares for r in s.ranks] == [*range(t.request.workers)]
+        assert max(sum((Counter(t.cores) for t in live), Counter()).values(), default=0) <= 4
+    return waits
+
+
+def test_a_large_mesh_is_not_starved_by_a_stream_of_small_ones():
+    small = [(now, 4, 7) for now in range(300)]
+    assert simulate([*small, (10, 32, 5)], cluster(8), 300)[32][0] <= HANDICAP + 8
+
+
+def test_small_meshes_are_not_starved_by_large_ones():
+    large = [(0, 32, 20)] * 8
+    assert max(simulate([*large, (5, 2, 1), (45, 2, 1)], cluster(8), 200)[2]) <= 20
+
+
+def test_small_meshes_use_what_a_waiting_one_will_not_need():
+    assert simulate([(0, 20, 999), (1, 24, 1), (200, 8, 1)], cluster(8), 210)[8] == [0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_forty_drivers_all_finish(seed):
+    draw = random.Random(seed)
+    sizes = [1, 2, 3, 4, 6, 17, 32]
+    arrivals = [(draw.randrange(30), draw.choice(sizes), draw.randint(1, 9)) for _ in range(40)]
+    assert sum(map(len, simulate(arrivals, cluster(8), 400).values())) == 40
+
+
+def test_a_mesh_that_can_never_fit_blocks_nobody():
+    assert simulate([(0, 99, 1), (100, 32, 1)], cluster(8), 102) == {32: [0]}
+
+
+def test_recovery_avoids_suspects_and_shrinks_only_without_a_spare():
+    machines = cluster(4)
+    machines[0] = machines[0]._replace(silent=9)
+    spare = answer(ticket(12, least=8), machines, 2)
+    assert [(s.machine.id, len(s.ranks)) for s in spare.shares] == [("m1", 4), ("m2", 4), ("m3", 4)]
+    packed = answer(ticket(12, least=8, avoid=frozenset(["m2"])), machines, 2)
+    assert [(s.machine.id, len(s.ranks)) for s in packed.shares] == [("m1", 6), ("m3", 6)]
+    assert isinstance(answer(ticket(16), machines, 99), Waiting)
+
+
+def test_numerics_are_agreed_by_the_whole_cluster_or_refused():
+    machines = cluster(3)
+    assert answer(ticket(1), machines).instruction_set == "native a"
+    machines[2] = machines[2]._replace(instruction_sets=("native b", "v3"))
+    assert answer(ticket(1), machines).instruction_set == "v3"
+    assert "m2 cannot run v4" in answer(ticket(12, instruction_set="v4"), machines).reason
+    machines[2] = machines[2]._replace(versions={"NumPy": "2.1"})
+    assert isinstance(answer(ticket(8), machines), Granted)
+    refusal = answer(ticket(12), machines)
+    assert isinstance(refusal, Refused)
+    assert "m2 has NumPy 2.1, and the driver has 2.4" in refusal.reason

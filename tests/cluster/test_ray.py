@@ -1,0 +1,198 @@
+"""Meshes on real Ray clusters. Starting one is costly, so each test tells a longer story."""
+
+import contextlib
+import hashlib
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+import skerry as sk
+from skerry import cli
+from skerry.cluster import numerics
+from skerry.cluster.remote import probes, secret
+from tests.support import faults, network
+from tests.support.clusters import command, family, free_ports, has, wait_for
+from tests.support.faults import signal_all, strike
+from tests.support.processes import assert_all_end, script
+
+
+@pytest.fixture(autouse=True)
+def own_secret(tmp_path, monkeypatch):
+    monkeypatch.setenv(secret.VARIABLE, str(tmp_path / "secret"))
+
+
+def program():
+    x = sk.reshape(sk.arange(300.0 * 201), (300, 201)) / 9999
+    return sk.exp(sk.sin(x)) @ x.T
+
+
+def bits(x):
+    return hashlib.sha256(x.to_numpy()).hexdigest()
+
+
+def test_up_queue_status_and_the_secret(tmp_path, monkeypatch, capsys, caplog):
+    words = "up", "--machines=2", "--cores=2", f"--data={tmp_path}", f"--port={free_ports(400)}"
+    with command(*words, stdout=subprocess.PIPE) as up:
+        address = re.search(r'cluster="(.*)"', up.stdout.readline())[1]
+        with sk.Mesh((2, 4), shard_above=0):
+            want = bits(program())
+        with sk.Mesh((2, 4), cluster=address, workers_per_core=2, shard_above=0) as mesh:
+            assert [w.machine for w in mesh.workers] == ["local-0"] * 4 + ["local-1"] * 4
+            assert bits(program()) == want
+            with pytest.raises(sk.MeshError, match=r"gave up .* 0 of 4 are free"):
+                sk.Mesh(1, cluster=address, queue_timeout=3)
+            assert "waiting for a mesh of 1 workers" in caplog.text
+
+            text = f"""
+import sys
+with sk.Mesh(1, cluster={address!r}) as mesh:
+    print(mesh.workers[0].pid, "ray" in sys.modules)
+    if not os.fork(): time.sleep(40); os._exit(0)
+    time.sleep(100)
+"""
+            with script(tmp_path, text) as driver:
+                wait_for(
+                    address, lambda status: len(status.meshes) == 2 and status.meshes[1].reason
+                )
+                assert cli.main(["status", address]) == 0
+                assert re.search(
+                    r"local-1 .* 2 of 2 .*Queue .* free", capsys.readouterr().out, re.S
+                )
+
+                key, ours = secret.read(secret.location()).decode(), family(up)
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    assert not any(key in " ".join(process.cmdline()) for process in ours)
+                    links = (x for process in ours for x in process.net_connections("tcp"))
+                    assert all(x.laddr.ip.endswith("127.0.0.1") for x in links)
+                mesh.close()
+                pid, has_ray = driver.stdout.readline().split()
+                worker = psutil.Process(int(pid))
+                while len(both := family(driver)) < 2:
+                    pass
+                driver.kill()
+                assert_all_end([worker])
+                signal_all(both, signal.SIGKILL)
+                assert has_ray == "False"
+
+        monkeypatch.setenv(secret.VARIABLE, str(tmp_path / "another"))
+        secret.read_or_create(secret.location())
+        with pytest.raises(sk.MeshError, match="refused the secret"):
+            sk.Mesh(1, cluster=address)
+        stranger = (
+            f"import ray._raylet as r; r.GcsClient({address.split(',')[0]!r}).get_all_job_info()"
+        )
+        tried = subprocess.run([sys.executable, "-c", stranger], capture_output=True, text=True)
+        assert "authentication" in tried.stderr.lower()
+
+
+def test_unlike_machines_agree_and_outlive_their_head(tmp_path):
+    first, levels = free_ports(300), numerics.instruction_sets()[1:]
+    heads = f"127.0.0.1:{first},127.0.0.1:{first + 100}"
+    with contextlib.ExitStack() as stack:
+        nodes = []
+        for k, name in enumerate("abc"):
+            words = f"--data={tmp_path / name}", f"--ports={first + 100 * k}-{first + 100 * k + 99}"
+            older = numerics.environment(levels[-1]) if name == "c" and levels else {}
+            words = "node", f"--head={heads}", f"--name={name}", "--cores=2", *words
+            nodes.append(stack.enter_context(command(*words, env=older)))
+        wait_for(heads, has(*"abc"))
+        with sk.Mesh((2, 3), cluster=heads.split(",")[0], shard_above=0) as mesh:
+            assert not levels or mesh.instruction_set == levels[-1]
+            want, x = bits(program()), program()
+            sk.save(x, "kept")
+            victims = family(nodes[0])
+            assert "lost" in strike(mesh, lambda: signal_all(victims, signal.SIGKILL))
+            mesh.recover()
+            assert [w.machine for w in mesh.workers] == [*"bbbccc"]
+            assert bits(x) == bits(program()) == bits(sk.load("kept")) == want
+        with sk.Mesh((2, 3), shard_above=0, instruction_set=levels[-1] if levels else None):
+            assert bits(program()) == want
+
+
+def test_a_ray_cluster_that_the_user_already_has(options, thorough):
+    port = free_ports(100)
+    ray = Path(sys.executable).with_name("ray")
+    words = ray, "start", "--head", "--block", f"--port={port}", "--num-cpus=4"
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder, pytest.MonkeyPatch.context() as patch:
+        patch.setenv("RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER", "0")  # which keeps it to loopback
+        patch.setenv("RAY_AUTH_MODE", "token")
+        patch.setenv("RAY_AUTH_TOKEN", os.urandom(16).hex())
+        words += f"--temp-dir={folder}", "--object-store-memory=90000000", "--disable-usage-stats"
+        words += f"--min-worker-port={port + 1}", f"--max-worker-port={port + 99}"
+        with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as head:
+            try:
+                next(line for line in head.stdout if "--block" in line)
+                with sk.Mesh((2, 2), cluster=f"127.0.0.1:{port}", **options) as mesh:
+                    assert np.array_equal((sk.arange(9) * 2).to_numpy(), np.arange(9) * 2)
+                    with pytest.raises(sk.StoreError, match="no disks of its own"):
+                        sk.save(sk.ones(3), "x")
+                    if not thorough:
+                        return
+                    store = [p for p in family(head) if p.name() == "gcs_server"]
+                    message = strike(
+                        mesh,
+                        lambda: signal_all(store, signal.SIGSTOP),
+                        idling,
+                        faults.processes_of(mesh),
+                    )
+                assert "the head of the Ray cluster" in message
+            finally:
+                signal_all(family(head), signal.SIGKILL)
+
+
+def idling(x):
+    threading.Event().wait(0.2)
+    return faults.computation(x)
+
+
+def test_nothing_at_the_address(capsys):
+    assert not probes.all_answer([("127.0.0.1", port := free_ports(2))], 1)
+    assert cli.main(["status", f"127.0.0.1:{port}"]) == 1
+    assert "no cluster answers" in capsys.readouterr().err
+
+
+def cuts_between_machines(folder, fault):
+    with network.machines(3) as machines, contextlib.ExitStack() as stack:
+        heads, nodes = ",".join(address for address, _ in machines[:2]), []
+        for name, (_, inside) in zip("abc", machines):
+            words = "node", f"--head={heads}", f"--data={folder}/{name}", f"--name={name}"
+            nodes.append(stack.enter_context(command(*words, "--cores=2", inside=inside)))
+        wait_for(heads, has(*"abc"))
+        victim = 0 if "head" in fault else 2
+        _, inside = machines[victim]
+        frozen = []
+
+        def inject():
+            if "paused" in fault:
+                frozen.extend(family(nodes[victim]))
+                signal_all(frozen, signal.SIGSTOP)
+            else:
+                network.drop(f"to {machines[1][0] if 'pair' in fault else '10.9.0.0/24'}", inside)
+
+        with sk.Mesh((2, 3), cluster=heads, shard_above=0) as mesh:
+            x = program()
+            want, asleep = bits(x), family(nodes[victim]) if "paused" in fault else ()
+            message = strike(mesh, inject, unreachable=asleep)
+            assert f"machine {'abc'[victim]}" in message, message
+            mesh.recover()
+            assert len({worker.machine for worker in mesh.workers}) == 2
+            assert bits(x) == want
+        network.heal(inside)
+        signal_all(frozen, signal.SIGCONT)
+        with sk.Mesh((2, 3), cluster=heads, shard_above=0, queue_timeout=120):
+            assert bits(program()) == want
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("fault", ["cut off", "paused", "pair cut", "head cut off", "head paused"])
+def test_machines_in_network_namespaces_fail_recover_and_rejoin(tmp_path, fault):
+    network.run_isolated(cuts_between_machines, str(tmp_path), fault)
