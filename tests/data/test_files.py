@@ -103,6 +103,18 @@ def test_an_integer_array_reads_only_its_chunks(mesh, tmp_path):
     assert sorted(store.chunks("get")) == ["c/0/0/0", "c/11/0/0", "c/4/0/0"]
 
 
+@pytest.mark.parametrize("axis", [0, 2])
+def test_files_joined_end_to_end_are_still_unread(mesh, tmp_path, axis):
+    pieces = np.split(DATA, [4, 10], axis)
+    stores = [
+        LoggedStore(stored(tmp_path / str(k), x, chunks=(2, 5, 2))) for k, x in enumerate(pieces)
+    ]
+    x = sk.concat([sk.open_zarr(store) for store in stores], axis=axis)
+    assert_array_equal(x[1:9, :, 3:10:2].to_numpy(), DATA[1:9, :, 3:10:2])
+    assert not stores[2].chunks("get")
+    assert_array_equal(x.to_numpy(), DATA)
+
+
 def test_a_repeated_table_goes_to_what_it_meets_and_is_never_stored():
     table, rows = np.arange(3 * 2**15.0).reshape(3, -1), np.arange(600) % 3
     with sk.Mesh((2, 2)) as mesh:

@@ -187,6 +187,17 @@ def test_real_netcdf(mesh, tmp_path, engine):
     xr.testing.assert_identical(xr.load_dataset(tmp_path / "out.nc"), expected)
 
 
+def test_many_files_are_one_lazy_array(mesh, plain, tmp_path):
+    by_step = {"sst": {"chunksizes": (1, 7, 12), "zlib": True, "_FillValue": -9}}
+    for year, part in plain[["sst"]].groupby("time.year"):
+        part.to_netcdf(tmp_path / f"{year}.nc", encoding=by_step)
+    with xr.open_mfdataset(f"{tmp_path}/*.nc", chunked_array_type="skerry") as ds:
+        (tmp_path / "2003.nc").unlink()
+        xr.testing.assert_equal(ds.sst[40:2:-3].compute(), plain.sst[40:2:-3])
+        with pytest.raises(sk.StoreError, match="is gone"):
+            ds.sst.compute()
+
+
 def test_chunking_what_is_already_open_or_in_memory(mesh, plain, path):
     lazy = xr.open_zarr(path, chunks=None)
     for pick in ({"time": slice(3, 30, 2), "lat": 1}, {"lon": [5, 1]}):

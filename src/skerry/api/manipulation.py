@@ -170,6 +170,10 @@ def concat(arrays: Sequence[Array], /, axis: int | None = 0) -> Array:
             f"arrays to concatenate must match in every dimension but {axis}; got shapes "
             f"{', '.join(dict.fromkeys(str(x.shape) for x in values))}"
         )
+    if first := values[0].deferred:
+        operations.program_of(values)
+        if unread := first.joined([x.deferred for x in values[1:]], axis):
+            return Array(unread)
     dtype = np.result_type(*{x.dtype for x in values})
     return Array(
         operations.remap(

@@ -39,6 +39,10 @@ class Deferred(ABC):
         """The dimensions reordered, and those of length 1 added or dropped, likewise."""
         return None
 
+    def joined(self, others: Sequence["Deferred | None"], axis: int) -> Value | None:
+        """It and `others`, concatenated, likewise."""
+        return None
+
     def placed(self, layout: Layout) -> Value | None:
         """The same elements in another layout, if that costs next to nothing."""
         return None

@@ -20,6 +20,7 @@ from skerry.driver.routed import indices
 from skerry.driver.value import Value
 from skerry.formats import blocks
 from skerry.formats.base import File
+from skerry.formats.joined import Joined
 from skerry.layout import Dim, Layout, Placement, Shard, Spec, chunks
 from skerry.layout.chunks import Positions, Window
 from skerry.layout.defaults import default_layout
@@ -40,10 +41,10 @@ class Read(Task):
 class Opened:
     """A file as it was when it was opened, and the windows of it that workers hold."""
 
-    def __init__(self, program: Program, file: File) -> None:
+    def __init__(self, program: Program, file: File, stamps: np.ndarray) -> None:
         self.program, self.file = program, file
         self.dtype = operations.checked_dtype(file.dtype)
-        self.stamps, self.pickled = file.survey(), cloudpickle.dumps(file)
+        self.stamps, self.pickled = stamps, cloudpickle.dumps(file)
         self.held: weakref.WeakValueDictionary[Window, Value] = weakref.WeakValueDictionary()
         self.everything: Window = tuple(map(range, file.shape))
         self.decoded = 0  # chunks, so far
@@ -117,6 +118,15 @@ class Source(Deferred):
             return None
         return self._derived(tuple(window), self.kept)
 
+    def joined(self, others: Sequence[Deferred | None], axis: int) -> Value | None:
+        sources = [x for x in (self, *others) if isinstance(x, Source) and x._is_all_of_a_file()]
+        files = [x.opened.file for x in sources]
+        if len(files) <= len(others) or not Joined.can_join(files, axis):
+            return None
+        file = Joined(files, axis)
+        stamps = file.stamps_from([x.opened.stamps for x in sources])
+        return _whole(Opened(self.opened.program, file, stamps))
+
     def get(self, reader: Step) -> Value:
         if self._value is not None:
             return self._value
@@ -135,6 +145,9 @@ class Source(Deferred):
         program.commit()  # others will find these values, even if this operation goes on to raise
         self._value = value
         return value
+
+    def _is_all_of_a_file(self) -> bool:
+        return self.window == self.opened.everything and self.kept == tuple(range(len(self.window)))
 
     def _derived(self, window: Window, kept: Kept) -> Value:
         box, gone = self.box, set(range(len(window))) - set(kept)
@@ -174,13 +187,17 @@ class Source(Deferred):
 
 
 def open_file(program: Program, file: File, placements: Sequence[Placement] | None) -> Value:
-    opened = Opened(program, file)
-    window, kept = opened.everything, tuple(range(len(file.shape)))
+    opened = Opened(program, file, file.survey())
     if placements is None:
-        return Source(opened, window, kept, _chosen(opened, window, None), False).stand_in()
+        return _whole(opened)
     layout = Layout.of(program.mesh, file.shape, placements)
-    value = Source(opened, window, kept, layout.with_partial(()), True).stand_in()
-    return operations.follow(redistribution, value, layout)
+    return operations.follow(redistribution, _whole(opened, layout.with_partial(())), layout)
+
+
+def _whole(opened: Opened, asked: Layout | None = None) -> Value:
+    window = opened.everything
+    box = asked or _chosen(opened, window, None)
+    return Source(opened, window, tuple(range(len(window))), box, bool(asked)).stand_in()
 
 
 def _chosen(opened: Opened, window: Window, like: Layout | None) -> Layout:

@@ -39,6 +39,11 @@ class File(ABC):
         """Whether it could decode them straight into `out`, which is contiguous."""
         return False
 
+    def decoded(self, block: np.ndarray) -> np.ndarray:
+        for decoder in self.decoders:
+            block = decoder(block)
+        return block
+
     @abstractmethod
     def stamp(self, part: tuple[int, ...]) -> int: ...
 

@@ -111,9 +111,7 @@ class Unread(Lazy):
         key = tuple(map(_span, window))
         plain = out.flags.c_contiguous and all(type(p) is range and p.step == 1 for p in window)
         try:
-            block = out if plain and file.read_into(key, out) else file.read(key)
-            for decoder in file.decoders:
-                block = decoder(block)
+            block = file.decoded(out if plain and file.read_into(key, out) else file.read(key))
         except MemoryError:
             raise
         except Exception as error:
@@ -155,12 +153,13 @@ def write_shard(
         return
     array: Any = pickle.loads(target)
     own = tuple(p[side] for p, side in zip(region, spec.layout.box(worker.rank), strict=True))
-    for box in blocks(own, array.shards or array.chunks, spec.dtype.itemsize):
-        block = _gathered(shard, box)
-        try:
-            array[tuple(_span(p[side]) for p, side in zip(own, box))] = block
-        except OSError as error:
-            raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None
+    with memory.recycling():
+        for box in blocks(own, array.shards or array.chunks, spec.dtype.itemsize):
+            block = _gathered(shard, box)
+            try:
+                array[tuple(_span(p[side]) for p, side in zip(own, box))] = block
+            except OSError as error:
+                raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None
 
 
 def _gathered(shard: Local, box: Box) -> np.ndarray:

@@ -6,7 +6,7 @@ import math
 import mmap
 import sys
 import weakref
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -14,6 +14,7 @@ import numpy as np
 PAGE = mmap.PAGESIZE
 _LARGE = 2**20
 _MADV_POPULATE_WRITE = 23  # before Linux 5.14 it fails, harmlessly
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
@@ -114,6 +115,19 @@ def untouched(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     meter.adjust(meter.count(array), -array.nbytes)
     meter.peak = peak
     return array
+
+
+@contextlib.contextmanager
+def recycling() -> Iterator[None]:
+    """For a library that makes and frees buffers of a few MiB: let the allocator keep them."""
+    _libc.mallopt(_M_MMAP_THRESHOLD, 16 * _LARGE)
+    _libc.mallopt(_M_TRIM_THRESHOLD, 32 * _LARGE)
+    try:
+        yield
+    finally:  # as every worker starts
+        _libc.mallopt(_M_MMAP_THRESHOLD, _LARGE)
+        _libc.mallopt(_M_TRIM_THRESHOLD, 4 * _LARGE)
+        _libc.malloc_trim(0)
 
 
 def use_small_pages(array: np.ndarray) -> None:
