@@ -102,7 +102,7 @@ def load(store: Store) -> int | None:
     with store.catalog() as catalog, contextlib.suppress(FileNotFoundError):
         disks, arrays = chunks.Disks(tuple(store.addresses()), {}), catalog.find("x").arrays
         (number,) = np.unique(
-            [chunks.read(worker(), [], x, LAYOUT, disks) for x in arrays.values()]
+            [chunks.read(worker(), [], x, LAYOUT, LAYOUT, disks) for x in arrays.values()]
         )
         return number
     return None

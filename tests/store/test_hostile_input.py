@@ -27,7 +27,9 @@ JSON = st.recursive(
     lambda inner: st.lists(inner, max_size=3) | st.dictionaries(PATHS, inner, max_size=2),
     max_leaves=4,
 )
-METHODS = st.sampled_from(sorted({*Disk._METHODS, *Voter.READS, *Voter.WRITES, "fetch", "_put"}))
+METHODS = st.sampled_from(
+    sorted({*Disk._METHODS, *Voter.READS, *Voter.WRITES, "get", "fetch", "_put"})
+)
 
 
 @pytest.fixture(scope="module")

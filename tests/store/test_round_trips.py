@@ -42,6 +42,18 @@ def test_every_placement_saves_and_loads_into_every_other(pair):
             assert loaded.placements == PLACEMENTS[wanted] and same_bits(loaded, data + turn)
 
 
+def test_a_lost_chunk_leaves_no_neighbour_waiting_for_its_edge(tmp_path):
+    with sk.Mesh((2, 2), store=f"file://{tmp_path}", shard_above=0) as mesh:
+        sk.save(sk.asarray(field(9)), "x")
+        before = mesh.stats().bytes_moved
+        assert same_bits(sk.load("x"), field(9))
+        assert 0 < mesh.stats().bytes_moved - before < field(9).nbytes / 100
+        (tmp_path / "x/data/c.0.0").unlink()
+        with pytest.raises(sk.StoreError, match="no sound copy"):
+            sk.load("x")
+        assert sk.sum(sk.ones(9)) == 9
+
+
 def test_a_partial_is_saved_as_it_would_be_read(pair):
     terms = sk.asarray(field(1, (12, 90, 90)), device=pair[0], placements=(sk.Shard(0),) * 2)
     total = sk.sum(terms, axis=0)

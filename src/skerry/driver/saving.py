@@ -25,7 +25,7 @@ from skerry.plan.steps import Task
 from skerry.store import chunks
 from skerry.store.catalog import Catalog, Interrupted, Version
 from skerry.store.disks.keys import key_of
-from skerry.store.format.grids import Grid, grid_for, reading_layout
+from skerry.store.format.grids import Grid, grid_for, reading_layout, trade
 from skerry.store.format.manifest import Saved
 from skerry.store.places import Store
 from skerry.units import MiB
@@ -159,12 +159,14 @@ def _load(
 
 def _restore(program: Program, saved: Saved, layout: Layout, disks: chunks.Disks) -> Value:
     """One saved array in exactly this layout. If it has gone, the value carries a `StoreError`."""
-    stage = Spec(reading_layout(layout, saved.chunk), np.dtype(saved.dtype))
-    read = partial(chunks.read, saved=saved, layout=stage.layout, disks=disks)
-    scratch = chunks.THREADS * saved.file_size
+    stage, dtype = reading_layout(layout, saved.chunk), np.dtype(saved.dtype)
+    edges = trade(stage, layout)  # which saves a copy of the whole shard
+    result, (buffered, moved) = Spec(layout if edges else stage, dtype), edges or (0, 0)
+    read = partial(chunks.read, saved=saved, stage=stage, layout=result.layout, disks=disks)
+    scratch = chunks.THREADS * saved.file_size + buffered * dtype.itemsize
     plan = Plan("load", [])
-    slot = plan.add(Load(read, (stage,), scratch=scratch, may_fault=True))
-    for step in route(stage, layout, program.policy, in_place=False):
+    slot = plan.add(Load(read, (result,), moved * dtype.itemsize, scratch, may_fault=True))
+    for step in route(result, layout, program.policy, in_place=False):
         slot = plan.add(step, slot, spends=True)
     return program.run(plan.returning(slot), [])[0]
 

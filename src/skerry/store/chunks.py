@@ -10,15 +10,16 @@ import numpy as np
 
 from skerry.errors import StoreError
 from skerry.kernels import lazy, memory
-from skerry.kernels.tiles import extent, inside, intersect, relative
+from skerry.kernels.tiles import extent, inside, intersect, relative, whole
 from skerry.layout import Layout
 from skerry.store.disks.fleet import Fleet, in_parallel
 from skerry.store.disks.link import DiskAddress
+from skerry.store.format.grids import edges
 from skerry.store.format.manifest import Index, Saved
 from skerry.worker.context import Slot, Worker
 
 THREADS = 2  # chunks that one worker has in hand, so that it works while a disk does
-BUFFERS = 2 * THREADS  # of a chunk's size
+BUFFERS = THREADS + 2  # of a chunk's size
 _LONGEST_WAIT = 150.0  # seconds for one chunk
 
 
@@ -38,8 +39,11 @@ def write(
         place = intersect(saved.box(index), box) or ()
         with computing:  # a lazy shard is not made for two threads
             chunk = lazy.read(shard, relative(place, box))
-            if chunk.shape != saved.chunk:
-                chunk = np.pad(chunk, [(0, n - m) for n, m in zip(saved.chunk, extent(place))])
+            if chunk.shape != saved.chunk or not chunk.flags.c_contiguous:
+                padded = np.ndarray(saved.chunk, chunk.dtype, room)
+                if chunk.shape != saved.chunk:
+                    padded[...] = 0
+                padded[whole(chunk.shape)], chunk = chunk, padded
             data = codec.encode(chunk)
             del chunk
         for home in saved.homes[saved.block_of(index)]:
@@ -50,6 +54,7 @@ def write(
                 raise
 
     tasks, computing = [], threading.Lock()
+    room = np.empty(max(saved.file_size for saved, _ in arrays), np.uint8)
     for shard, (saved, layout) in zip(shards, arrays, strict=True):
         if layout.is_first_copy(worker.rank):
             box, codec = layout.box(worker.rank), Codec(saved)
@@ -63,31 +68,61 @@ def write(
 
 
 def read(
-    worker: Worker, _: list[Any], saved: Saved, layout: Layout, disks: Disks
+    worker: Worker, _: list[Any], saved: Saved, stage: Layout, layout: Layout, disks: Disks
 ) -> list[np.ndarray]:
+    """This rank's shard in `layout`. It reads its box of `stage`, which has the same placements
+    and nearly the same cuts, and trades the thin edges with its neighbours."""
     from skerry.store.format.zarr3 import Codec
 
     def get(index: Index) -> None:
-        chunk, place = _sound_copy(fleet, saved, index, own, codec.decode), saved.box(index)
-        common = intersect(place, box) or ()
-        inside(out, relative(common, box))[...] = inside(chunk, relative(common, place))
+        room, place = rooms.room.data, saved.box(index)
+        chunk = _sound_copy(fleet, saved, index, own, codec.decode, room)
+        for box, array in targets:
+            if (common := intersect(place, box)) is not None:
+                inside(array, relative(common, box))[...] = inside(chunk, relative(common, place))
 
-    box, own, codec = layout.box(worker.rank), disks.own.get(worker.rank), Codec(saved)
-    out = memory.empty(extent(box), np.dtype(saved.dtype))
+    rank, dtype, codec = worker.rank, np.dtype(saved.dtype), Codec(saved)
+    mine, own, rooms = layout.box(rank), disks.own.get(rank), _Rooms(saved.file_size + 1)
+    out = memory.empty(extent(mine), dtype)
+    spare, lacking = (
+        {peer: (box, memory.empty(extent(box), dtype)) for peer, box in edges(a, b, rank).items()}
+        for a, b in ((stage, layout), (layout, stage))
+    )
+    targets, failure = [(mine, out), *spare.values()], None
     with contextlib.closing(Fleet(disks.addresses, own)) as fleet:
-        _for_each(worker, get, list(saved.indices(box)))
+        try:
+            _for_each(worker, get, list(saved.indices(stage.box(rank))))
+        except StoreError as error:
+            failure = str(error)  # the neighbours must not be left waiting
+    worker.transfer(*([(peer, x) for peer, (_, x) in side.items()] for side in (spare, lacking)))
+    if failure:
+        raise StoreError(failure)
+    for box, edge in lacking.values():
+        out[relative(box, mine)] = edge
     return [out]
 
 
+class _Rooms(threading.local):
+    """A buffer for each thread. A fresh one for each chunk would cost as much as the copy."""
+
+    def __init__(self, nbytes: int) -> None:
+        self.room = np.empty(nbytes, np.uint8)
+
+
 def _sound_copy(
-    fleet: Fleet, saved: Saved, index: Index, own: str | None, decode: Callable[[Any], np.ndarray]
+    fleet: Fleet,
+    saved: Saved,
+    index: Index,
+    own: str | None,
+    decode: Callable[[Any], np.ndarray],
+    room: memoryview,
 ) -> np.ndarray:
     """The first copy that passes its checksum. Damaged ones on the way are written again."""
     key, block, damaged = saved.key(index), saved.block_of(index), []
     disks = saved.preference(block, fleet.addresses)
     for disk in sorted(disks[:2], key=lambda disk: disk != own) + disks[2:]:
         try:
-            chunk = decode(data := fleet.call(disk, "get", key))
+            chunk = decode(data := fleet.call(disk, "get", key, into=room))
         except OSError:
             continue
         except ValueError:

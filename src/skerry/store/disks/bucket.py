@@ -26,7 +26,7 @@ class Bucket:
             )
         self._here = threading.local()
 
-    def read(self, key: str) -> Bytes:
+    def read(self, key: str, into: memoryview | None = None) -> Bytes:
         seen = getattr(self._here, "seen", {})
         try:
             with _as_os_errors():

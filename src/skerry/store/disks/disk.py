@@ -20,15 +20,17 @@ _MOST_CONFLICTS = 32
 
 class Disk:
     _METHODS = frozenset(
-        {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "mend", "get", "is_sound"}
+        {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "mend", "is_sound"}
     )
 
     def __init__(self, where: str) -> None:
         self._volume = _volume_at(where)
         self._voter = Voter(StoredDocuments(self._volume))
 
-    def call(self, method: str, *arguments: Any) -> Any:
-        """The one way in, for this machine and for others."""
+    def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
+        """The one way in, for this machine and for others. `into` is room for a chunk."""
+        if method == "get":
+            return self._volume.read(_path(*arguments), into)
         if method in self._METHODS:
             return getattr(self, method)(*arguments)
         if method in Voter.READS:
@@ -81,11 +83,8 @@ class Disk:
         """Put a chunk into a version that others may be reading."""
         self._volume.replace(_path(key), data)
 
-    def get(self, key: str) -> Bytes:
-        return self._volume.read(_path(key))
-
     def is_sound(self, key: str, size: int) -> bool:
-        return is_sound(self.get(key), size)
+        return is_sound(self._volume.read(_path(key)), size)
 
 
 def is_sound(chunk: Bytes, size: int) -> bool:

@@ -25,7 +25,7 @@ class Fleet:
         self._open: dict[str, Any] = {}
         self._silent: set[str] = set()
 
-    def call(self, disk: str, method: str, *arguments: Any) -> Any:
+    def call(self, disk: str, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         if disk not in self.addresses:
             raise ConnectionError("it is not among the machines")
         if disk in self._silent:
@@ -33,7 +33,7 @@ class Fleet:
         try:
             if disk not in self._open:
                 self._open.setdefault(disk, self.addresses[disk].open(own=disk == self._own))
-            return self._open[disk].call(method, *arguments)
+            return self._open[disk].call(method, *arguments, into=into)
         except OSError as error:
             self.errors[disk] = error.with_traceback(None)
             if isinstance(error, TimeoutError):

@@ -40,11 +40,11 @@ class Link:
         self._address = address
         self._idle: deque[socket.socket] = deque()
 
-    def call(self, method: str, *arguments: Any) -> Any:
+    def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         sock = self._borrow()
         try:
             wire.send(sock, [method, *arguments])
-            while not (reply := wire.receive(sock)):
+            while not (reply := wire.receive(sock, into)):
                 pass  # it is still working
         except BaseException:
             sock.close()

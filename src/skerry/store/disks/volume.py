@@ -22,7 +22,8 @@ class Conflict(OSError):
 class Volume(Protocol):
     """Keys are relative paths, which the caller has checked. Failures are `OSError`."""
 
-    def read(self, key: str) -> Bytes: ...
+    def read(self, key: str, into: memoryview | None = None) -> Bytes:
+        """It may use the start of `into`, and then reads no more than fits."""
 
     def create(self, key: str, data: Bytes) -> None:
         """Write into a folder that exists. It is safe once that folder is synced."""
@@ -50,9 +51,9 @@ class Folder:
     def __init__(self, root: str | Path) -> None:
         self._root = Path(root)
 
-    def read(self, key: str) -> Bytes:
-        with open(self._root / key, "rb", buffering=0) as file:
-            return file.readall()
+    def read(self, key: str, into: memoryview | None = None) -> Bytes:
+        with open(self._root / key, "rb") as file:
+            return file.read() if into is None else into[: file.readinto(into)]
 
     def create(self, key: str, data: Bytes) -> None:
         fd = os.open(self._root / key, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o666)

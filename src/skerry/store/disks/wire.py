@@ -20,17 +20,20 @@ def send(sock: socket.socket, items: Sequence[Any]) -> None:
         _send_all(sock, items[-1])
 
 
-def receive(sock: socket.socket) -> list[Any]:
-    text_length, data_length = _HEADER.unpack(_exactly(sock, _HEADER.size))
+def receive(sock: socket.socket, into: memoryview | None = None) -> list[Any]:
+    text_length, data_length = _HEADER.unpack(_filled(sock, bytearray(_HEADER.size)))
     if text_length > _LONGEST_TEXT or not -1 <= data_length <= _LONGEST_DATA:
         raise ConnectionError("a message was too long")
     try:
-        items = json.loads(_exactly(sock, text_length))
+        items = json.loads(_filled(sock, bytearray(text_length)))
     except (ValueError, RecursionError):
         items = None
     if not isinstance(items, list):
         raise ConnectionError("a message was malformed")
-    return items if data_length < 0 else [*items, _exactly(sock, data_length)]
+    if data_length < 0:
+        return items
+    room = into[:data_length] if into and len(into) >= data_length else bytearray(data_length)
+    return [*items, _filled(sock, room)]
 
 
 def _send_all(sock: socket.socket, data: Any) -> None:
@@ -40,8 +43,7 @@ def _send_all(sock: socket.socket, data: Any) -> None:
         rest = rest[sock.send(rest) :]
 
 
-def _exactly(sock: socket.socket, length: int) -> bytearray:
-    buffer = bytearray(length)
+def _filled(sock: socket.socket, buffer: Any) -> Any:
     rest = memoryview(buffer)
     while rest:
         if not (count := sock.recv_into(rest)):

@@ -2,11 +2,15 @@
 
 import math
 from collections.abc import Sequence
-from functools import lru_cache
+from functools import lru_cache, reduce
 from typing import NamedTuple
 
+import numpy as np
+
+from skerry.kernels.tiles import Box, intersect
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import spread
+from skerry.layout.layout import parts_by_rank
 from skerry.units import KiB, MiB
 
 _SMALLEST_BLOCK = 256 * KiB  # below this, a file's sync costs more than its bytes
@@ -62,6 +66,43 @@ def reading_layout(target: Layout, chunk: tuple[int, ...]) -> Layout:
         _on_grid(target, chunk, grid, axes) for axes in ([d.axes for d in target.dims], anywhere)
     )
     return near if near.largest <= max(_SLACK * target.largest, even.largest) else even
+
+
+def _shared(stage: Layout, target: Layout) -> list[list[int]] | None:
+    """For each part of each dimension, how much two layouts that differ only in cuts agree on."""
+    alike = all(a.axes == b.axes for a, b in zip(stage.dims, target.dims))
+    if not (alike and target.plain) or target.partial:
+        return None
+    return [
+        [max(0, min(b, d) - max(a, c)) for ((a, b),), ((c, d),) in zip(ours.spans, theirs.spans)]
+        for ours, theirs in zip(stage.dims, target.dims)
+    ]
+
+
+def trade(stage: Layout, target: Layout) -> tuple[int, int] | None:
+    """If only thin edges lie elsewhere: the most that a worker buffers, and all that moves."""
+    if (common := _shared(stage, target)) is None:
+        return None
+    kept = reduce(np.multiply.outer, common, np.array(1))
+    most = sum(
+        int((reduce(np.multiply.outer, [dim.lengths for dim in x.dims], np.array(1)) - kept).max())
+        for x in (stage, target)
+    )
+    copies = math.prod(target.mesh[axis] for axis in target.replicas)
+    return (most, copies * (target.size - int(kept.sum()))) if most <= target.largest // 8 else None
+
+
+def edges(ours: Layout, theirs: Layout, rank: int) -> dict[int, Box]:
+    """Where this rank's box in one layout meets other ranks' in the other, within one replica."""
+    if ours is theirs:
+        return {}
+    box, copy = ours.box(rank), parts_by_rank(ours.mesh, ours.replicas)
+    near = copy == copy[rank]
+    for side, dim in zip(box, theirs.dims):
+        cuts, part = np.array(dim.cuts), parts_by_rank(theirs.mesh, dim.axes)
+        near &= (cuts[part] < side.stop) & (side.start < cuts[part + 1])
+    others = (peer for peer in np.flatnonzero(near).tolist() if peer != rank)
+    return {peer: common for peer in others if (common := intersect(box, theirs.box(peer)))}
 
 
 def _side(length: int, most: int) -> int:
