@@ -26,8 +26,8 @@ PLACEMENTS = list(itertools.product([sk.Shard(0), sk.Shard(1), sk.Replicate()], 
 def pair(tmp_path_factory):
     """Two meshes of different shapes and machine counts, on one store."""
     root = tmp_path_factory.mktemp("store")
-    first = sk.Mesh((2, 2), machines=3, store=root, shard_above=0)
-    second = sk.Mesh((3, 1), machines=2, store=root, shard_above=0)
+    first = sk.Mesh((2, 2), machines=4, store=root, shard_above=0)
+    second = sk.Mesh((3, 1), machines=2, store=root, shard_above=0)  # before the disks exist
     yield first, second
     first.close()
     second.close()

@@ -13,6 +13,7 @@ import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
+from skerry.errors import StoreError
 from skerry.store.catalog import Catalog
 from skerry.store.disks.fleet import Fleet
 from skerry.store.disks.link import DiskAddress
@@ -110,20 +111,26 @@ class StandIns(_Watched):
     """
 
     def __init__(self, root: str, machines: int) -> None:
-        names = {*(f"machine-{k}" for k in range(machines)), *_stand_ins(root)}
         self._root, self._secret, self._lock = root, secrets.token_bytes(32), threading.Lock()
+        self._own = {f"machine-{k}" for k in range(machines)}
         self._servers: dict[str, subprocess.Popen[bytes]] = {}
-        self._found = {name: self._serve(name) for name in sorted(names)}
-        super().__init__(self._running)
+        self._found: dict[str, DiskAddress] = {}
         self._end = weakref.finalize(self, _end, self._servers, os.getpid())
+        super().__init__(self._running)
+        self._running()
 
     def _running(self) -> list[DiskAddress]:
+        """Folders come and go, as when a larger mesh uses the same store, and servers may die."""
+        names = sorted({*self._own, *_stand_ins(self._root)})
         with self._lock:
-            for name, server in self._servers.items():
-                if server.poll() is not None and self._end.alive:
-                    _end({name: server}, os.getpid())
+            if not self._end.alive:
+                raise StoreError("this store has been closed")
+            for name in names:
+                if name in self._servers and self._servers[name].poll() is not None:
+                    _end({name: self._servers.pop(name)}, os.getpid())
+                if name not in self._servers:
                     self._found[name] = self._serve(name)
-            return list(self._found.values())
+            return [self._found[name] for name in names]
 
     def _serve(self, name: str) -> DiskAddress:
         folder, secret = f"{self._root}/{name}", self._secret
