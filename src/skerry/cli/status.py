@@ -13,20 +13,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "cluster",
         nargs="?",
         metavar="ADDRESS",
-        help="as given to sk.Mesh (default: the node on this machine)",
+        help="as given to sk.Mesh (default: the one that this machine is in)",
     )
     parser.add_argument("--cluster", dest="named", metavar="ADDRESS", help="the same")
     _options.add_secret_file(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
-    import socket
-
     from skerry.cluster.remote import secret
     from skerry.cluster.remote.finding import Finder
 
     os.environ[secret.VARIABLE] = str(arguments.secret_file)
-    address = arguments.cluster or arguments.named or f"127.0.0.1,{socket.gethostname()}"
+    address = arguments.cluster or arguments.named or "auto"
     status = Finder(address).status(patience=3.0)
     running = [mesh for mesh in status.meshes if mesh.cores]
     waiting = [mesh for mesh in status.meshes if not mesh.cores]

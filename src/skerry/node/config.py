@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import logging
 import os
 import socket
 from dataclasses import dataclass
@@ -9,6 +10,8 @@ from enum import IntEnum
 from pathlib import Path
 
 from skerry.cluster.remote.protocol import DEFAULT_PORT, Place
+
+_log = logging.getLogger(__name__)
 
 FEWEST_PORTS = 60
 _SIOCGIFADDR = 0x8915
@@ -102,7 +105,14 @@ def own_address(interface: str | None, heads: tuple[Place, ...]) -> str:
         for host in [interface] if interface else [host for host, _ in heads]:
             with contextlib.suppress(OSError):
                 sock.bind((host, 0))
-                return str(sock.getsockname()[0])
+                address = str(sock.getsockname()[0])
+                if address.startswith("127.") and host not in (address, "localhost"):
+                    _log.warning(
+                        "%s is %s here, which no other machine can reach. For a cluster of "
+                        "several, give --head its address, or mend /etc/hosts",
+                        *(host, address),
+                    )
+                return address
         for head in () if interface else heads:
             with contextlib.suppress(OSError):
                 sock.connect(head)  # this only looks up the route

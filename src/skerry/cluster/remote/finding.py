@@ -4,6 +4,7 @@ import contextlib
 import importlib.util
 import pickle
 import secrets
+import socket
 import subprocess
 import time
 from collections.abc import Sequence
@@ -26,6 +27,7 @@ from skerry.cluster.remote.protocol import (
 )
 from skerry.errors import MeshError
 
+AUTO = "auto"  # as Ray has it: whichever cluster this machine is in
 _ANSWER = 2.0  # seconds for one node
 _NOBODY = 10.0  # seconds to keep calling an address where nothing answers
 _NO_HEAD = 60.0  # seconds to let nodes that do answer choose a head
@@ -54,11 +56,16 @@ def best_head(answers: dict[Place, NodeStatus | OSError]) -> tuple[Place, NodeSt
     return max(heads, key=lambda head: head[1].followers, default=None)
 
 
+def _this_machine() -> str:
+    return f"127.0.0.1,{socket.gethostname()}"
+
+
 class Finder:
     """It remembers the heads that nodes list, so it can follow a cluster that has re-formed."""
 
     def __init__(self, address: str) -> None:
-        self.address, self._places = address, parse_places(address)
+        self.address = address
+        self._places = parse_places(address if address != AUTO else _this_machine())
         self._broker: tuple[Place, bytes] | None = None
         self._expected = 0  # machines, counting those that are still joining
 
@@ -83,7 +90,7 @@ class Finder:
             head = best_head(answers)
             found = (head[1].broker, key) if head and head[1].broker else None
             self._expected = 1 + head[1].followers if head else 0
-            if not nodes and len(self._places) == 1 and self._is_plain_ray(answers):
+            if not nodes and self._is_plain_ray(answers):
                 found = self._attach()
             with contextlib.suppress(OSError):
                 if found:
@@ -110,6 +117,8 @@ class Finder:
         return status
 
     def _is_plain_ray(self, answers: dict[Place, NodeStatus | OSError]) -> bool:
+        if self.address == AUTO or len(self._places) > 1:
+            return self.address == AUTO
         # A node of ours that was only slow to answer is asked once more.
         again = [place for place, answer in answers.items() if isinstance(answer, TimeoutError)]
         return probes.all_answer(self._places, _ANSWER) and not (
@@ -119,7 +128,8 @@ class Finder:
     def _attach(self) -> tuple[Place, bytes]:
         if not importlib.util.find_spec("ray"):
             raise MeshError('joining a Ray cluster needs Ray here too: pip install "skerry[ray]"')
-        command = python_command("skerry.cluster.remote.attach", "{}:{}".format(*self._places[0]))
+        address = AUTO if self.address == AUTO else "{}:{}".format(*self._places[0])
+        command = python_command("skerry.cluster.remote.attach", address)
         try:
             done = subprocess.run(command, capture_output=True, timeout=_ATTACH)
         except subprocess.TimeoutExpired:
@@ -127,7 +137,7 @@ class Finder:
         else:
             if done.stdout:
                 return pickle.loads(done.stdout)
-            cause = "\n  ".join(done.stderr.decode(errors="replace").strip().splitlines()[-3:])
+            cause = done.stderr.decode(errors="replace").strip().rpartition("\n")[2]
         raise MeshError(
             f"could not join the Ray cluster at {self.address}. This machine must be one of its "
             f"nodes, and all must have Skerry installed. Ray said:\n  {cause}"
