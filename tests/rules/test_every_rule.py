@@ -18,12 +18,15 @@ THOROUGH = {(1,): math.inf, (3,): math.inf, (2, 3): 400, (1, 4): 100, (2, 2, 2):
 def test_every_plan_matches_numpy(meshes, thorough, shape, case):
     with meshes(shape).as_default() as mesh:
         checker = Checker(mesh, seed=[zlib.crc32(case.name.encode()), *shape])
-        checker.check(case, (THOROUGH if thorough else QUICK)[shape])
+        if case.costly and not thorough:
+            checker.check(case, math.ceil(QUICK[shape] / 2), every_plan=False)
+        else:
+            checker.check(case, (THOROUGH if thorough else QUICK)[shape])
 
 
 def test_no_rule_is_registered_without_a_case(meshes):
     with meshes((3,)).as_default() as mesh:
         checker = Checker(mesh, seed=0)
         for case in CASES:
-            checker.check(case, most=2)
+            checker.check(case, most=2, every_plan=not case.costly)
     assert checker.rules == set(RULES)

@@ -31,6 +31,8 @@ class Case:
     dtypes: Sequence[str] = ("f8", "i1", "?")
     exact: bool = False
     edges: bool = True
+    # It is built from many operations, so the short form tries fewer settings, with one plan each.
+    costly: bool = False
 
 
 class Checker:
@@ -40,7 +42,7 @@ class Checker:
         self.streams: set[str] = set()  # the kinds of streamed plan that have been run
         self.runs = 0
 
-    def check(self, case: Case, most: float = math.inf) -> None:
+    def check(self, case: Case, most: float = math.inf, every_plan: bool = True) -> None:
         """Try every combination of dtype and placements, or a random `most` of them."""
         settings = [
             (dtype, placements)
@@ -52,9 +54,11 @@ class Checker:
         for index in self.rng.permutation(len(settings))[: int(min(most, len(settings)))]:
             policy = POLICIES[self.rng.integers(len(POLICIES))]
             with mock.patch.object(self.mesh._program, "policy", policy):
-                self._check_setting(case, *settings[index])
+                self._check_setting(case, *settings[index], every_plan)
 
-    def _check_setting(self, case: Case, dtype: str, placements: Sequence[Any]) -> None:
+    def _check_setting(
+        self, case: Case, dtype: str, placements: Sequence[Any], every_plan: bool
+    ) -> None:
         pairs = [
             random_array(self.rng, self.mesh, shape, dtype, own, case.edges)
             for shape, own in zip(case.shapes, placements, strict=True)
@@ -71,7 +75,7 @@ class Checker:
                 attempt(sk, 0).to_numpy()
             return
         # Round k gives each of the case's operations its k-th legal plan, until all have had all.
-        for k in itertools.count():
+        for k in itertools.count() if every_plan else [int(self.rng.integers(60))]:
             with self._forcing(k) as counts:
                 try:
                     self._compare(lambda: attempt(sk, 0), want, case.exact)

@@ -50,7 +50,7 @@ def put_along(xp, x, y):
 
 
 def moved(name, function, shapes, dtypes=SOME):
-    return Case(name, function, shapes, dtypes, exact=True)
+    return Case(name, function, shapes, dtypes, exact=True, costly=True)
 
 
 CASES = [

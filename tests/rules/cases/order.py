@@ -1,6 +1,10 @@
 """Sorting, distinct values, look-ups, quantiles and histograms."""
 
-from tests.support.checker import Case
+from functools import partial
+
+from tests.support import checker
+
+Case = partial(checker.Case, costly=True)
 
 M, V, T = (4, 6), (24,), (2, 6, 4)
 REAL = ("f8", "i1")
