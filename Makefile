@@ -4,7 +4,7 @@ EXTRAS := dev,bench,s3,examples,ray
 # Every test starts several worker processes of its own.
 JOBS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n < 24 ? n / 2 : 12 )))
 
-.PHONY: setup demo lint test rules movement
+.PHONY: setup demo lint test rules movement recovery
 
 setup: .venv/.installed
 
@@ -28,6 +28,10 @@ docs: setup
 
 test: lint
 	$(BIN)/pytest -q -n $(JOBS)
+
+# Random programs and the main job, with many more workers killed and paused.
+recovery: setup
+	$(BIN)/pytest -q -n $(JOBS) --thorough --timeout 3600 tests/recovery
 
 # The rule checker's long form.
 rules: setup

@@ -1,5 +1,6 @@
 """After a failure, the live arrays come back with the same bits."""
 
+import itertools
 import logging
 import os
 import random
@@ -91,8 +92,8 @@ def test_random_programs_survive_kills_and_releases(meshes, thorough):
             rng.choice(list(arrays.values())).to_numpy()
 
     with sk.Mesh((2, 3), on_failure="recover") as mesh:
-        for seed in range(1000 if thorough else 10):
-            program = generate(seed, big=seed % 10 == 9)
+        for seed in range(1000 if thorough else 6):
+            program = generate(seed, big=seed % 6 == 5)
             calm = run(program, meshes((2, 3)))
             assert_same_bits(calm, run(program, mesh, disturb), nan_payloads=True)
         assert mesh.recoveries
@@ -104,21 +105,20 @@ def main_job(mesh, size="tiny"):
         return {name: x.to_numpy() for name, x in results.items()}
 
 
-@pytest.mark.parametrize("victim", ["worker", "machine"])
-@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
-def test_the_main_job_ends_with_the_same_bits(meshes, thorough, caplog, victim, how):
-    def strike():
+def test_the_main_job_ends_with_the_same_bits(meshes, thorough, caplog):
+    def strike(victim, how):
         worker = psutil.Process(rng.choice(mesh.workers).pid)
         host = worker.parent()
         for process in [worker] if victim == "worker" else [*host.children(), host]:
             process.send_signal(how)
 
-    rng, began = random.Random(f"{victim}{how}"), time.monotonic()
+    rng, began = random.Random(2), time.monotonic()
     calm = main_job(meshes((2, 2)))
     seconds = time.monotonic() - began
     with sk.Mesh((2, 2), machines=2, shard_above=0, deadline=3, on_failure="recover") as mesh:
-        for count in range(1, 21 if thorough else 2):
-            timer = threading.Timer(rng.uniform(0, 0.7 * seconds), strike)
+        faults = itertools.product(["worker", "machine"], [signal.SIGKILL, signal.SIGSTOP])
+        for count, fault in enumerate([*faults] * (20 if thorough else 1), 1):
+            timer = threading.Timer(rng.uniform(0, 0.7 * seconds), strike, fault)
             timer.start()
             found = main_job(mesh)
             timer.join()
@@ -138,7 +138,8 @@ def dying(comm, shard, path, on_calls):
     return shard + 1
 
 
-def test_failures_within_an_operation_and_within_recovery(tmp_path):
+def test_failures_within_an_operation_and_within_recovery(tmp_path, monkeypatch):
+    monkeypatch.setattr(supervisor, "ATTEMPTS", 2)
     with sk.Mesh((2,), on_failure="recover") as mesh:
         x = sk.zeros(5, placements=(sk.Shard(0),))
         x = sk.local_map(dying, x, tmp_path / "a", {1, 2}, placements=x.placements)

@@ -6,7 +6,7 @@ partial, and the exact cuts. Both decide the bits of whatever is computed next.
 
 import itertools
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from functools import lru_cache, partial
 
 from skerry.driver import transfers
@@ -32,8 +32,9 @@ def checkpoint(
 ) -> dict[int, Exception]:
     """Copy what can be, smallest first, up to `budget` bytes in all. Returns what failed."""
     specs = {name: _flat(record.live[name]) for name in names}
-    others = (own for name, own in record.sources.items() if name not in specs)
-    room = _ROOM - sum(source.nbytes for own in others for source in own)
+    if _room(record, specs) < _ROOM // 2:
+        record.compact()
+    room = _room(record, specs)
     errors: dict[int, Exception] = {}
     for name, flat in sorted(specs.items(), key=lambda item: item[1].nbytes):
         keep = _on_driver if flat.nbytes <= min(_SMALL, room) else shelve
@@ -51,6 +52,11 @@ def checkpoint(
         record.cut(name, source)
         room -= source.nbytes
     return errors
+
+
+def _room(record: Record, replaced: Container[int]) -> int:
+    others = (own for name, own in record.sources.items() if name not in replaced)
+    return _ROOM - sum(x.nbytes for own in others for x in own if x.nbytes <= _SMALL)
 
 
 def _on_driver(value: Value) -> Source:

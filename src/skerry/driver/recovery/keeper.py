@@ -17,7 +17,7 @@ from skerry.driver.value import Value
 from skerry.errors import NotSavedError, StoreError
 from skerry.units import MiB
 
-_LEAST_BESIDE_A_SAVE = 2 * MiB
+_LEAST_COPIED = 2 * MiB  # of small arrays, which costs too little to think about
 _log = logging.getLogger("skerry")
 
 
@@ -67,7 +67,7 @@ class Keeper:
             # This save removes what they came from. Large copies are a cost that users must choose.
             orphans = stored & record.relying_on(name, besides=saved)
             self._checkpoint(orphans, large=self._supervisor.automatic)
-            budget = max(_LEAST_BESIDE_A_SAVE, sum(value.spec.nbytes for value in values) // 4)
+            budget = max(_LEAST_COPIED, sum(value.spec.nbytes for value in values) // 4)
             self._checkpoint(stored - saved - record.sources.keys(), large=False, budget=budget)
             fetches = zip(values, save(), strict=True)
             return [(value.id, fetch) for value, fetch in fetches if value.id in saved]
@@ -111,6 +111,9 @@ class Keeper:
 
     def _bound(self) -> None:
         record = self._record
+        if record.fullness > 1:  # cutting small values first saves a long look
+            self._program.flush()
+            self._checkpoint({*record.stored()} - record.sources.keys(), False, _LEAST_COPIED)
         self._tidy()
         if record.fullness <= 1:
             return
@@ -162,5 +165,5 @@ class Keeper:
                 with contextlib.suppress(NotSavedError):
                     unused[-1]()
                 unused.pop()
-        except StoreError as error:
+        except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
             _log.warning("skerry: an old checkpoint is still in the store: %s", error)

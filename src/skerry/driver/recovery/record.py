@@ -1,7 +1,7 @@
 """What has been sent to the workers, and which part of it the live values need."""
 
 import pickle
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -39,6 +39,7 @@ class Script:
 
     instructions: list[Pending]
     given: set[int]  # values that are needed, and that no instruction here makes
+    asks: bool  # the last instruction's replies are wanted
 
 
 class Record:
@@ -53,6 +54,7 @@ class Record:
         self.sources: dict[int, list[Source]] = {}  # the best first
         self.unused: list[Callable[[], None]] = []  # the `discard` of each forgotten source
         self.nbytes = self.length = 0
+        self._compacted = 0, 0  # those two, after the last `compact`
         self._cut: set[int] = set()
         self._batches: list[bytes] = []
         self._instructions: list[Pending] = []
@@ -63,6 +65,14 @@ class Record:
     @property
     def fullness(self) -> float:
         return max(self.nbytes / MOST_BYTES, self.length / MOST_INSTRUCTIONS)
+
+    @property
+    def has_grown(self) -> bool:
+        """Whether to compact. Dead uploads are looked for early, as that is cheap for its gain."""
+        nbytes, length = self._compacted
+        return self.nbytes > max(MOST_BYTES / 4, 1.25 * nbytes) or self.length > max(
+            MOST_INSTRUCTIONS, 1.25 * length
+        )
 
     def add(self, batch: bytes) -> None:
         self._batches.append(batch)
@@ -126,48 +136,55 @@ class Record:
         finally:  # all of the above may be done twice, so Ctrl-C loses nothing
             self._batches[:0] = batches
 
-    def last(self, batches: list[bytes]) -> list[Pending]:
-        """The instructions of the batches that were added last."""
+    def question(self, last_batch: bytes) -> Pending | None:
+        """The instruction whose replies that batch was to bring, if there is one."""
         self.unpack()
-        count = sum(len(pickle.loads(batch).instructions) for batch in batches)
-        return self._instructions[len(self._instructions) - count :]
+        asks = pickle.loads(last_batch).instructions and self._instructions[-1][0].replies
+        return self._instructions[-1] if asks else None
 
-    def script(self, given: set[int], also: Sequence[Pending] = ()) -> Script:
-        """What makes the live values and lets `also` run, if the `given` values are at hand."""
+    def script(self, given: set[int], question: Pending | None = None) -> Script:
+        """What makes the live values and asks `question`, if the `given` values are at hand.
+
+        Any other step without results is left out. So none may write to an operand, unless that
+        operand is then cut, and one that acts on the world must reply.
+        """
         self.unpack()
-        given, forced = given | self._cut, set(map(id, also))
+        given = given | self._cut
         wanted, made, backwards = set(self.live), set[int](), []
         for instruction in reversed(self._instructions):
             step, operands, first, _, _ = instruction
-            names = range(first, first + step.outputs)
+            names = (first,) if step.outputs == 1 else range(first, first + step.outputs)
             if type(step) is Store:
                 backwards.append(instruction)
-            elif id(instruction) in forced or any(n in wanted and n not in given for n in names):
+            elif instruction is question or (
+                not wanted.isdisjoint(names) and not given >= wanted.intersection(names)
+            ):
                 backwards.append(instruction)
                 wanted.update(operands)
                 made.update(names)
         # A value is stored where it was the first time, which keeps memory and speed as they were.
         kept = [p for p in reversed(backwards) if type(p[0]) is not Store or p[2] in made]
-        return Script(kept, wanted - made)
+        return Script(kept, wanted - made, question is not None)
 
     def compact(self) -> None:
         """Forget what no live value can need."""
         script = self.script(set())
         kept = self._instructions = script.instructions
-        needed = script.given.union(self.live, *(operands for _, operands, *_ in kept))
+        needed = script.given.union(self.live, *[p[1] for p in kept])
         for name in self.sources.keys() - needed:
             self._release(name)
         self._cut &= needed
         self._views = {name: x for name, x in self._views.items() if name in needed}
         self.sites = {name: x for name, x in self.sites.items() if name in needed}
-        steps = {step for step, *_ in kept}.union(self._steps.values())
-        self._step_bytes = {step: self._step_bytes[step] for step in steps}
+        steps, sizes = {p[0] for p in kept}, self._step_bytes
+        self._step_bytes = {step: sizes[step] for step in steps.union(self._steps.values())}
         self.length = len(kept)
         self.nbytes = (
-            len(pickle.dumps([arguments for *_, arguments, _ in kept if arguments], 5))
-            + sum(self._step_bytes[step] for step in {step for step, *_ in kept})
+            len(pickle.dumps([p[3] for p in kept if p[3]], 5))
+            + sum(sizes[step] for step in steps)
             + sum(source.nbytes for sources in self.sources.values() for source in sources)
         )
+        self._compacted = min(self.nbytes, MOST_BYTES), min(self.length, MOST_INSTRUCTIONS)
 
     def stored(self) -> Iterator[int]:
         """The live values that hold memory. The rest are views and formulas of these."""

@@ -21,10 +21,10 @@ class SourceGone(Exception):
         self.source, self.reason = source, reason
 
 
-def write_script(record: Record, gone: dict[Source, str], also: list[Pending]) -> Script:
+def write_script(record: Record, gone: dict[Source, str], question: Pending | None) -> Script:
     """Start from the latest sources that are not `gone`. Refuses if a value has no way to it."""
     usable = {name for name, own in record.sources.items() if not gone.keys() >= set(own)}
-    script = record.script(usable, also)
+    script = record.script(usable, question)
     if lost := sorted(script.given - usable):
         reasons = {
             f"\n  the array made at {sites.describe(record.sites.get(name, 0))}\n    "
@@ -45,12 +45,9 @@ _FORGOTTEN = (
 
 
 def replay(
-    program: Aside, record: Record, script: Script, gone: dict[Source, str], asking: bool
+    program: Aside, record: Record, script: Script, gone: dict[Source, str]
 ) -> dict[int, Any]:
-    """If `asking`, the last instruction's replies are returned.
-
-    Each value is dropped at its last use, which is never later than in the first run.
-    """
+    """Each value is dropped at its last use, which is never later than in the first run."""
     instructions, missing = script.instructions, set(script.given)
     last_use: dict[int, int] = {}
     for index, (step, operands, first, _, _) in enumerate(instructions):
@@ -71,7 +68,7 @@ def replay(
 
     for index, instruction in enumerate(instructions):
         step, operands, first, _, _ = instruction
-        if asking and index == len(instructions) - 1:
+        if script.asks and index == len(instructions) - 1:
             for name in sorted(missing):
                 fetch(name)
             program.wait()  # so that no earlier reply is taken for this one's

@@ -14,7 +14,6 @@ from skerry.driver.recovery.aside import Aside
 from skerry.driver.recovery.record import Record, Source
 from skerry.driver.recovery.replay import SourceGone, replay, write_script
 from skerry.errors import MeshError, StoreError, misuse
-from skerry.plan.steps import Task
 from skerry.worker import shards
 
 _T = TypeVar("_T")
@@ -37,8 +36,7 @@ class Supervisor:
         self.recoveries = self.last_site = 0
         self.last_used = time.monotonic()
         self.on_full: Callable[[], None] = lambda: None
-        self._next_look = 0.25  # the record's fullness at which `on_full` is due
-        self._unconfirmed: list[bytes] = []  # batches since the last wait
+        self._unanswered: bytes | None = None  # the last batch, until it has been waited for
         self._counted, self._carried = (0, 0), 0
         self._given_up = self._reported = False
         self._restartable = self._sending = self._torn = False
@@ -62,7 +60,7 @@ class Supervisor:
 
     def submit(self, batch: bytes, parcels: Sequence[Parcel] = ()) -> None:
         self.record.add(batch)
-        self._unconfirmed.append(batch)
+        self._unanswered = batch
         self._sending, self.last_used = False, time.monotonic()
         self.note_growth()
         try:
@@ -72,8 +70,8 @@ class Supervisor:
             pass
 
     def note_growth(self) -> None:
-        if self.record.fullness > self._next_look:
-            self._before_next(self._look)
+        if self.record.has_grown:
+            self._before_next(self.on_full)
 
     def wait(self) -> dict[int, Any]:
         try:
@@ -84,7 +82,7 @@ class Supervisor:
             replies = None
         if replies is None:
             replies = self._revive(resume=True)
-        self._unconfirmed.clear()
+        self._unanswered = None
         self.last_used = time.monotonic()
         return replies
 
@@ -158,14 +156,11 @@ class Supervisor:
             self._revive(resume=False)
 
     def _revive(self, resume: bool) -> dict[int, Any]:
-        """If it is to `resume` a wait, what was in flight is run again, and its replies given."""
+        """If it is to `resume` a wait, the step waited for is run again for its replies."""
         program, record, gone = self._program, self.record, dict[Source, str]()
         if self._torn:
             raise MeshError(f"the mesh cannot be recovered: {self.failure}")
-        in_flight = record.last(self._unconfirmed) if resume else []
-        asking = bool(in_flight) and in_flight[-1][0].replies
-        also = [p for p in in_flight if isinstance(p[0], Task) and not p[0].results]
-        also += in_flight[-1:] if asking else []
+        question = record.question(self._unanswered) if resume and self._unanswered else None
         began, failed, attempts = time.monotonic(), not self.released, 0
         if failed:
             _log.warning("skerry: recovering the mesh, after: %s", self.failure)
@@ -173,10 +168,10 @@ class Supervisor:
             self.current.close()
             session = None
             try:
-                script = write_script(record, gone, also)
+                script = write_script(record, gone, question)
                 session = self._start()
                 program.ledger.require(program.ledger.peak if failed else program.ledger.held)
-                replies = replay(Aside(program, session), record, script, gone, asking)
+                replies = replay(Aside(program, session), record, script, gone)
                 break
             except BaseException as error:
                 lasting = getattr(error, "lasting", False) or (session and session.lasting)
@@ -194,7 +189,7 @@ class Supervisor:
                     _log.warning("skerry: trying again, after: %s", error)
         program.forget_steps()
         self.current, self._reported, self._given_up = session, False, False
-        self._unconfirmed.clear()
+        self._unanswered = None
         self._carried = self._counted[0]
         if program.closed:  # by another thread, meanwhile
             session.close()
@@ -206,11 +201,6 @@ class Supervisor:
             *(time.monotonic() - began, len(script.given), len(script.instructions)),
         )
         return replies
-
-    def _look(self) -> None:
-        if self.record.fullness > self._next_look:
-            self.on_full()
-            self._next_look = max(0.25, min(1.5 * self.record.fullness, 1.25))
 
     def _before_next(self, chore: Callable[[], None]) -> None:
         if chore not in self._program.before_next:
