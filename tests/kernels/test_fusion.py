@@ -8,7 +8,7 @@ import pytest
 
 import skerry as sk
 from skerry.kernels.functions import Cast, is_exact
-from skerry.kernels.fused import listing, loops
+from skerry.kernels.fused import listing, loops, writing
 from skerry.kernels.fused.compiler import compile_loop
 from skerry.kernels.fused.formula import Formula
 from skerry.kernels.lazy import Patchwork, readers
@@ -189,3 +189,29 @@ def test_an_error_in_a_formula_names_its_own_line(mesh):
     total = (powers + 1).sum()
     with pytest.raises(ValueError, match=r"(?s)negative integer powers.*powers = sk"):
         int(total)
+
+
+def test_writing_past_the_cache_touches_only_its_own_bytes(both_ways):
+    both_ways(lambda: formula(np.negative, np.arange(1e6)))
+    rng, out = np.random.default_rng(0), np.zeros((4, 2**20 + 13), np.uint8)
+    want = out.copy()
+    for start, length in itertools.product(range(0, 130, 7), (4096, 4097, 4159, 9000)):
+        box = slice(start % 3, 3), slice(start, start + length)
+        want[box] = tile = rng.integers(0, 256, out[box].shape, np.uint8)
+        writing.write(out[box], tile)
+        assert np.array_equal(out[:, :10_000], want[:, :10_000])
+
+
+def test_reductions_that_share_a_pass_keep_their_own_bits(mesh):
+    def summaries(x, between):
+        found = []
+        for axis in (0, None, (1, 2), (0, 2), 0):
+            found += [sk.sum(x, axis), between(), sk.std(x * 3, axis), between()]
+            found += [sk.max(x - found[-4].mean(), axis), between()]
+        return [y.to_numpy().tobytes() for y in found[::2]]
+
+    data = np.random.default_rng(1).standard_normal((20, 401, 603))
+    x = sk.asarray(data)
+    together = summaries(x, lambda: None)
+    assert together == summaries(x, mesh.wait)
+    np.testing.assert_allclose(np.frombuffer(together[1]), (data * 3).std(0).ravel())

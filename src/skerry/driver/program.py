@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
 from skerry.cluster.session import Parcel, Session
-from skerry.driver import deferred, fusion, sites
+from skerry.driver import deferred, fusion, sites, sweeps
 from skerry.driver.ledger import Ledger
 from skerry.driver.outbox import Outbox, Pending
 from skerry.driver.value import Value
@@ -195,11 +195,13 @@ class Program:
         self._collect()
         outbox, session = self._outbox, self.session
         if session is None:
+            self._gather_sweeps()
             self._outbox = Outbox()
         elif outbox.pending or outbox.drops:
             session.wait_for_room()
             try:
                 session.last_site = self.site
+                self._gather_sweeps()
                 session.submit(outbox.take(), parcels)
             except BaseException as error:  # the workers may now lack part of the stream
                 session.fail(f"the driver was interrupted while sending instructions: {error!r}")
@@ -253,6 +255,13 @@ class Program:
             if not ledger.fits(ledger.held + extra):
                 raise ledger.refusal(results, extra)
         return ledger.held + extra
+
+    def _gather_sweeps(self) -> None:
+        outbox = self._outbox
+        if sum([p[0].sweep is not None for p in outbox.pending]) > 1:
+            order, sooner = sweeps.gathered(outbox.pending)
+            if sooner and self.ledger.fits(level := max(outbox.levels) + sooner):
+                outbox.pending, self.ledger.peak = order, max(self.ledger.peak, level)
 
     def _do_chores(self) -> None:
         while self.chores:

@@ -9,6 +9,7 @@ import numpy as np
 
 from skerry.kernels import blas, memory
 from skerry.kernels.base import Kernel, Wanted
+from skerry.kernels.fused import writing
 from skerry.kernels.lazy import Local, read
 from skerry.kernels.tiles import TILE, Box, extent, tiles
 
@@ -62,6 +63,8 @@ class Product(Kernel):
             block = np.matmul(x, y).reshape(into.shape)
             if add:
                 into += block
+            elif lengths[3] <= limits[3]:  # nothing more will be added
+                writing.write(into, block)
             else:
                 into[...] = block
         return [out]

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,7 +11,7 @@ import numpy as np
 from skerry.kernels import memory
 from skerry.kernels.base import Kernel, Wanted
 from skerry.kernels.lazy import Lazy, Local, read, read_contiguous, stored
-from skerry.kernels.tiles import Box, sides, tiles
+from skerry.kernels.tiles import Box, inside, sides, tiles
 from skerry.layout import MONOIDS
 
 _SHORT, _FEW_ROWS = 12, 64
@@ -25,21 +25,52 @@ class Reduce(Kernel):
     axes: tuple[int, ...]
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        (x,), ((shape, dtype),) = shards, wanted
-        combine, identity, _ = MONOIDS[self.monoid]
-        out = memory.empty([1 if d in self.axes else n for d, n in enumerate(x.shape)], dtype)
+        reduction = Reduction(self, shards[0], wanted[0])
+        sweep([reduction])
+        return [reduction.result]
+
+
+class Reduction:
+    """One under way. Each element of the result must be given its tiles in C order."""
+
+    def __init__(self, kernel: Reduce, x: Local, wanted: Wanted) -> None:
+        self.x, self.axes = x, kernel.axes
+        self._combine, identity, _ = MONOIDS[kernel.monoid]
+        shape = [1 if d in self.axes else n for d, n in enumerate(x.shape)]
+        self._out = memory.empty(shape, wanted.dtype)
+        self.result = self._out.reshape(wanted.shape)
         if 0 in x.shape:
-            out[...] = identity(dtype) if combine.identity is None else combine.identity
-        schedule = _in_c_order if isinstance(x, Lazy) and x.flows else _schedule
-        for place, boxes in schedule(x.shape, self.axes):
-            into = read(out, place)
-            for box in boxes:
-                part = _reduced(combine, read_contiguous(x, box), self.axes, dtype)
-                if any(box[d].start for d in self.axes):
-                    combine(into, part, out=into, dtype=dtype, casting="unsafe")
-                else:
-                    into[...] = part
-        return [out.reshape(shape)]
+            empty = self._combine.identity
+            self._out[...] = identity(wanted.dtype) if empty is None else empty
+
+    def add(self, box: Box) -> None:
+        into = inside(self._out, _collapse(box, self.axes))
+        part = _reduced(self._combine, read_contiguous(self.x, box), self.axes, into.dtype)
+        if any(box[d].start for d in self.axes):
+            self._combine(into, part, out=into, dtype=into.dtype, casting="unsafe")
+        else:
+            into[...] = part
+
+
+def sweep(reductions: Sequence[Reduction]) -> None:
+    """Finish reductions of shards of one shape together, so that each tile is fetched once."""
+    shape = reductions[0].x.shape
+    cuts, dims = sides(shape), range(len(shape))
+
+    def suits_all(order: list[int]) -> bool:
+        met = ([d for d in order if d in own.axes and len(cuts[d]) > 1] for own in reductions)
+        return all(own == sorted(own) for own in met)
+
+    # With the reduced dimensions innermost, each part of a result stays in cache until it is done.
+    largest_first = sorted(reductions, key=lambda own: -own.result.size)
+    orders = [sorted(dims, key=own.axes.__contains__) for own in largest_first]
+    flows = any(isinstance(own.x, Lazy) and own.x.flows for own in reductions)
+    order = next(filter(suits_all, () if flows else orders), list(dims))
+    back = [order.index(d) for d in dims]
+    for turned in itertools.product(*[cuts[d] for d in order]) if 0 not in shape else ():
+        box = tuple([turned[k] for k in back])
+        for reduction in reductions:
+            reduction.add(box)
 
 
 @dataclass(frozen=True)
@@ -66,22 +97,6 @@ class Scan(Kernel):
             if tile.shape[axis] > 1:
                 combine.accumulate(tile, axis, out.dtype, tile)
         return [out]
-
-
-def _schedule(shape: tuple[int, ...], axes: tuple[int, ...]) -> Iterator[tuple[Box, Iterator[Box]]]:
-    """Each part of the result with all of its tiles, so that it stays in cache until it is done."""
-    cuts = sides(shape)
-    kept = [[slice(0, 1)] if d in axes else own for d, own in enumerate(cuts)]
-    for place in itertools.product(*kept) if math.prod(shape) else ():
-        yield (
-            place,
-            itertools.product(*[cuts[d] if d in axes else [s] for d, s in enumerate(place)]),
-        )
-
-
-def _in_c_order(shape: tuple[int, ...], axes: tuple[int, ...]) -> Iterator[tuple[Box, list[Box]]]:
-    """For a stream. Each part of the result still gets its tiles in the same order."""
-    return ((_collapse(box, axes), [box]) for box in tiles(shape))
 
 
 def _reduced(combine: np.ufunc, tile: np.ndarray, axes: tuple[int, ...], dtype: np.dtype) -> Any:

@@ -6,6 +6,7 @@ from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from skerry.errors import PlanError
+from skerry.kernels.reductions import Reduce
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import spread_dims
 from skerry.plan.choices import Choice, choices
@@ -89,7 +90,10 @@ class Candidate:
             return streamed(self.operation, self.operands, self.choice, self.stream, self.policy)
         plan = Plan(self.operation.name, self.operands)
         slots = [plan.chain(steps, slot) for slot, steps in enumerate(self.routes)]
-        first = plan.add(Compute(self.operation.kernel, self.gives), *slots)
+        kernel, x = self.operation.kernel, self.needs[0]
+        large = x.shard_bytes >= max(3 * self.policy.floor, 8 * self.gives[0].shard_bytes)
+        sweep = x.layout if isinstance(kernel, Reduce) and large else None
+        first = plan.add(Compute(kernel, self.gives, sweep), *slots)
         return plan.returning(*range(first, first + len(self.gives)))
 
     @cached_property

@@ -8,7 +8,7 @@ from typing import Any
 from skerry.kernels.base import Kernel
 from skerry.kernels.tiles import TILE
 from skerry.kernels.views import Reshape, Transpose
-from skerry.layout import Spec
+from skerry.layout import Layout, Spec
 
 
 class Step:
@@ -23,6 +23,7 @@ class Step:
     keeps_dense = False  # that view is contiguous if the operand is
     needs_dense = False  # and is a copy after all if the operand is not
     permutes = False  # it reorders dimensions, as NumPy's transposes do
+    sweep: Layout | None = None  # it only reduces a large array of this layout; see `sweeps`
     costly = False  # working the lazy result out takes longer than reading it would
     urgent = False  # working it out may raise, so it must be stored on its own line
     reads_lazy = False  # operands need not be stored first
@@ -50,6 +51,7 @@ class Compute(Step):
 
     kernel: Kernel
     results: tuple[Spec, ...]
+    sweep: Layout | None = None
     may_fault = True
 
     def __post_init__(self) -> None:

@@ -13,6 +13,7 @@ from skerry.plan.instructions import Batch, Fault
 from skerry.plan.steps import Step, Store
 from skerry.worker.context import Slot, Worker
 from skerry.worker.handlers import Handler, prepare
+from skerry.worker.sweeps import Sweep
 
 _SITE, _PROGRESS = int(Slot.SITE), int(Slot.PROGRESS)
 
@@ -32,15 +33,18 @@ class Executor:
         self._steps: dict[int, _Prepared] = {}
         self._values: dict[int, Local] = {}
         self._faults: dict[int, Fault] = {}
+        self._sweep = Sweep(worker.rank)
 
     def run(self, batch: Batch) -> None:
         worker, values, faults, board = self._worker, self._values, self._faults, self._worker.board
         for key, blob in batch.steps.items():
             step = pickle.loads(blob)
             self._steps[key] = _Prepared(step, prepare(step, worker), zlib.crc32(blob))
-        fault = None
+        fault, sweep = None, self._sweep
         for key, operands, first, arguments, site, drops in batch.instructions:
             step, handler, worker.fingerprint = self._steps[key]
+            if sweep.members and not sweep.can_wait(step, operands):
+                self._finish_sweep()
             worker.sequence += 1
             board[_SITE] = site
             board[_PROGRESS] += 1
@@ -52,7 +56,10 @@ class Executor:
                 values.pop(name, None)
                 faults.pop(name, None)
             try:
-                results = handler(shards, arguments)
+                if step.sweep is None:
+                    results = handler(shards, arguments)
+                else:
+                    results = [sweep.add(step, shards[0], first, worker.sequence, site)]
             except (MeshError, MemoryError):
                 raise
             except Exception as error:
@@ -66,11 +73,18 @@ class Executor:
                     faults[name] = fault
             readers.clear()
             shards = results = result = None  # type: ignore[assignment]
+        if sweep.members:
+            self._finish_sweep()
         if fault and step.replies:
             worker.reply = fault
         for name in batch.drops:
             values.pop(name, None)
             faults.pop(name, None)
+
+    def _finish_sweep(self) -> None:
+        for (_, name, sequence, site), error in self._sweep.finish():
+            if name in self._values:
+                self._faults.setdefault(name, Fault(sequence, site, _portable(error)))
 
     def _blanks(self, step: Step, shards: list[Local]) -> list[np.ndarray]:
         """Stand-ins, so that this rank keeps its place in later collectives."""

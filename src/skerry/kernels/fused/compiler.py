@@ -35,9 +35,9 @@ def serve(requests: socket.socket, shelf: mmap.mmap) -> None:
         memoryview(shelf)[: END.size].cast("Q")[0] = end
 
 
-def compile_loop(wanted: Wanted) -> bytes:
+def compile_loop(wanted: Wanted | str) -> bytes:
     llvm, machine = _llvm()
-    module = llvm.parse_assembly(assemble(wanted))
+    module = llvm.parse_assembly(wanted if isinstance(wanted, str) else assemble(wanted))
     module.verify()
     return link(machine.emit_object(module), ALIGN)
 

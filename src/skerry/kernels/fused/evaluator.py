@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from skerry.kernels.fused import writing
 from skerry.kernels.fused.binding import Binding
 from skerry.kernels.fused.listing import Line, interpret
 from skerry.kernels.lazy import Local, read
@@ -28,8 +29,12 @@ class Evaluator:
         return out
 
     def fill(self, out: np.ndarray) -> None:
-        for box in self._order():
-            self._into(box, out[box])
+        if self._binding.across is None and writing.bypasses_cache(out):
+            for box in tiles(self._shape):
+                writing.write(out[box], self(box))
+        else:
+            for box in self._order():
+                self._into(box, out[box])
 
     def _order(self) -> Iterator[Box]:
         """Any tiles will do here, since no element's bits depend on its neighbours."""

@@ -7,6 +7,7 @@ import numpy as np
 
 from skerry.kernels import memory
 from skerry.kernels.functions import Function, call
+from skerry.kernels.fused import writing
 from skerry.kernels.fused.evaluator import Evaluator
 from skerry.kernels.fused.listing import Listing, Typed, typed
 from skerry.kernels.lazy import Lazy, Local, read, readers
@@ -40,7 +41,7 @@ class Formula(Lazy):
                 reader.fill(out)
             else:
                 for box in tiles(self.shape):
-                    out[box] = reader(box)
+                    writing.write(out[box], reader(box))
             self._result, self._operands = out, ()
         return self._result
 

@@ -47,13 +47,13 @@ class _Shelf:
         self._code = mmap.mmap(memory, SHELF_BYTES, prot=mmap.PROT_READ | mmap.PROT_EXEC)
         self._start = address(np.frombuffer(self._code, np.uint8))
         self._requests, self._seen = requests, ALIGN
-        self._asked: dict[Wanted, bytes] = {}
-        self._ready: dict[bytes, int] = {}
+        self._asked: dict[Wanted | str, bytes] = {}
+        self._ready: dict[bytes, Loop] = {}
 
-    def find(self, wanted: Wanted) -> Loop | None:
+    def find(self, wanted: Wanted | str) -> Loop | None:
         while self._seen < END.unpack_from(self._code)[0]:
             key, length = RECORD.unpack_from(self._code, self._seen)
-            self._ready[key] = self._start + self._seen + RECORD.size
+            self._ready[key] = _SIGNATURE(self._start + self._seen + RECORD.size)
             self._seen += RECORD.size + length
         if (key := self._asked.get(wanted)) is None:
             # Pickles of equal objects can differ, so the key is made from the text.
@@ -62,14 +62,14 @@ class _Shelf:
                 if key not in self._ready:
                     self._requests.send(key + pickle.dumps(wanted), socket.MSG_DONTWAIT)
                 self._asked[wanted] = key
-        return _SIGNATURE(self._ready[key]) if key in self._ready else None
+        return self._ready.get(key)
 
 
 _shelf: _Shelf | None = None
 
 
-def find(wanted: Wanted) -> Loop | None:
-    """The loop, if it has been compiled. If not, it is asked for."""
+def find(wanted: Wanted | str) -> Loop | None:
+    """The loop for a listing or for some assembly, if it is ready. If not, it is asked for."""
     return _shelf.find(wanted) if _shelf else None
 
 
