@@ -61,3 +61,12 @@ store: setup
 .PHONY: faults
 faults: setup
 	$(BIN)/pytest -q -n 4 --thorough --timeout 900 tests/cluster
+
+# The standard's own suite, on NumPy and on a mesh. SUITE is a checkout; see docs/array-api.md.
+.PHONY: array-api
+array-api: setup
+	$(BIN)/pip install --quiet --constraint constraints.txt ndindex pytest-json-report
+	cd $(SUITE) && for module in numpy skerry_on_a_mesh; do \
+		PYTHONPATH=$(CURDIR)/tests/array_api ARRAY_API_TESTS_MODULE=$$module \
+		ARRAY_API_TESTS_VERSION=2024.12 $(CURDIR)/$(BIN)/python -m pytest -q -n $(JOBS) -rf \
+		--tb=no -W ignore --disable-deadline --derandomize array_api_tests; done; true

@@ -1,6 +1,7 @@
 """NumPy's own functions, with NumPy's own arguments, give the same on a mesh as off it."""
 
 import inspect
+import re
 import warnings
 
 import numpy as np
@@ -43,6 +44,16 @@ np.pad(i, 2, constant_values=((1, 2), (3, 4))), np.pad(x, (0, 9), "reflect", ref
 np.pad(i, 3, "maximum", stat_length=2), np.pad(i, (1, 2), "linear_ramp", end_values=(5, -3))
 np.pad(x[:1], 12, "symmetric"), np.pad(x[:1], 2, "reflect"), np.pad(x, 0), np.pad(i, 1, "mean")
 np.pad(x, -1)
+np.polyfit(v, x.T, 2), np.polyfit(np.arange(7), i[:, 0], 1, w=x[:, 0]), np.vander(v, 3, True)
+np.unravel_index(np.argmax(t), t.shape), np.ravel_multi_index((abs(i), 2), (10, 3))
+np.unravel_index(i, (3, 3))[0]
+np.choose(i % 3, [x, v, 0]), np.choose(i, [1, 2.5], mode="clip"), np.extract(i > 0, x)
+np.choose(i, [1, 2])
+np.delete(x, 2, 0), np.delete(x, [0, -1, 0], 1), np.delete(i, np.s_[::3]), np.delete(x, [], 0)
+np.insert(x, 2, v, 0), np.insert(i, [5, 0, 0], [1.5, 2, 3], 1), np.insert(x, -1, [7, 8])
+np.union1d(i, [40]), np.intersect1d(i, i * 2), np.setdiff1d(i, i * 2), np.setxor1d(i, i * 2)
+np.linalg.cond(s), np.linalg.cond(s, 1), np.linalg.multi_dot([v, x.T, i, t[0].T])
+np.correlate(z[0], z[:, 1], "same"), np.correlate(x[:, 0], v[:4], "same"), np.unwrap(x * 9, axis=0)
 np.einsum("...ij,jk", t, x.T), np.einsum("bii->b", s), np.einsum(x, [0, 1], v, [1], [0])
 np.einsum("i,j->ji", v, v), np.einsum("ij,ij,ij", i, x, z), np.einsum("Ba", x)
 np.einsum(",i", 2, v), np.matmul(x, v, out=x[:, 0] + 0), np.linalg.svd(x, compute_uv=False)
@@ -78,6 +89,7 @@ np.linalg.inv(s * 0)
 np.fft.rfft2(t), np.fft.irfftn(z, axes=(0, 1)), np.fft.hfft(z, 6, 0)
 np.fft.fftshift(x), np.fft.ifftn(h[:1])
 """.strip().splitlines()
+DEPEND_ON_DATA = r"lstsq|gradient|apply_along|where\(i|extract|delete|1d|polyfit"
 
 
 def evaluated(line, data):
@@ -104,8 +116,7 @@ def flattened(found):
 
 @pytest.mark.filterwarnings("ignore::skerry.UpperBoundWarning")
 def test_a_dry_run_moves_what_a_real_one_does(mesh):
-    lines = [line for line in LINES if "), " in line and not ("lstsq" in line or "3)," in line)]
-    lines = [line for line in lines if "gradient" not in line and "apply_along" not in line]
+    lines = [line for line in LINES if "), " in line and not re.search(DEPEND_ON_DATA, line)]
     counts = []
     with sk.Mesh((2, 3), shard_above=0, dry_run=True) as dry:
         for own in (dry, mesh):
@@ -153,13 +164,19 @@ def test_plain_answers(mesh):
     assert np.result_type(x, 1.0) == np.float32
     np.copyto(x, 7, where=np.isnan(x))
     assert 7 in x
+    i, own = sk.asarray(DATA["i"]), DATA["i"].copy()
+    for y in (i, own):
+        np.putmask(y, y > 4, [1, 2, 3])
+        np.fill_diagonal(y, 50)
+        y.sort(0)
+    assert_matches(i.compress([0, 1, 1], 1), own.compress([0, 1, 1], 1))
     assert x.tolist() == np.nan_to_num(DATA["h"], nan=7).tolist()
 
 
 @pytest.mark.parametrize(
     "line",
     [
-        "np.unwrap(x)",
+        "np.piecewise(x, [x > 0], [1])",
         "np.linalg.tensorinv(x)",
         "np.emath.sqrt(x)",
         "np.reshape(x, -1, order='F')",

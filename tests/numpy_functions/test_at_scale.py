@@ -99,3 +99,12 @@ def test_windows_over_many_blocks(mesh, lengths, axes):
         for function in (np.nanmean, np.nanstd, np.max):
             got = function(ours, over).to_numpy()
             np.testing.assert_allclose(got, function(theirs, over), rtol=1e-12)
+
+
+def test_windows_take_no_more_memory_than_their_source():
+    with sk.Mesh((2,), shard_above=0) as mesh:
+        x = sk.random.default_rng(0).random(2_000_000)
+        windows = sliding_window_view(x, 100)
+        assert float(np.nanstd(windows, -1).mean()) == pytest.approx(12**-0.5, rel=0.02)
+        assert float((windows[::7] @ sk.ones(100)).mean()) == pytest.approx(50, rel=0.01)
+        assert mesh.stats().peak_bytes < 3.5 * x.nbytes / 2

@@ -300,7 +300,7 @@ class Array(Handle):
     take, repeat, nonzero = map(_method, ("take", "repeat", "nonzero"))
     argsort, searchsorted = map(_method, ("argsort", "searchsorted"))
     conjugate, dot, swapaxes = map(_method, ("conjugate", "dot", "swapaxes"))
-    diagonal, trace = map(_method, ("diagonal", "trace"))
+    diagonal, trace, choose = map(_method, ("diagonal", "trace", "choose"))
 
     __neg__, __pos__ = _method("negative"), _method("positive")
     __abs__, __invert__ = _method("abs"), _method("bitwise_invert")

@@ -78,6 +78,9 @@ def min(
     return reduce("min", value_of(x), axis, keepdims, initial=initial, where=where)
 
 
+amax, amin = max, min
+
+
 @operation
 def any(x: Array, /, axis: Axis = None, *, keepdims: bool = False, where: Any = True) -> Array:
     return reduce("any", value_of(x), axis, keepdims, where=where)

@@ -31,7 +31,12 @@ class WindowView(Kernel):
             return [np.empty(*wanted[0])]
         x = stored(shards[0])
         strides = (*x.strides, *(x.strides[axis] for axis, _ in self.windows))
-        return [np.lib.stride_tricks.as_strided(x, wanted[0].shape, strides, writeable=False)]
+        # Unlike `as_strided`, this keeps the buffer as its base, by which memory is counted.
+        buffer = memory.owner(x)
+        start = memory.address(x) - memory.address(buffer)
+        view = np.ndarray(wanted[0].shape, x.dtype, buffer, start, strides)
+        view.flags.writeable = False
+        return [view]
 
 
 @dataclass(frozen=True)

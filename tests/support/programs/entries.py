@@ -109,14 +109,14 @@ def cast(d: Draw):
 @entry(7)
 def reduction(d: Draw):
     name = d.choice(["sum", "sum", "sum", "mean", "prod", "max", "min", "any", "all"])
-    x = d.array(WHOLE) if name == "prod" else d.array(where=_is_moderate)
+    x = d.array(WHOLE) if name == "prod" else d.array(where=is_moderate)
     text = f"xp.{name}({x}, axis={d.axes(x)}, keepdims={d.random() < 0.4})"
     return Line(f"{d.new} = {text}", "terms" if name in ("sum", "mean") else "result")
 
 
 @entry()
 def spread(d: Draw):
-    x = d.array(where=lambda x: _is_moderate(x) and np.abs(x.astype(complex)).max(initial=0) < 9)
+    x = d.array(where=lambda x: is_moderate(x) and np.abs(x.astype(complex)).max(initial=0) < 9)
     return Line(f"{d.new} = xp.var({x}, axis={d.axes(x)}, ddof={d.randint(0, 1)}) + 1", "result")
 
 
@@ -128,7 +128,7 @@ def position(d: Draw):
 
 @entry(2)
 def scan(d: Draw):
-    x = d.array(ndim=1, where=_is_moderate)
+    x = d.array(ndim=1, where=is_moderate)
     name = d.choice(["sum", "prod"]) if d[x].dtype.kind in WHOLE else "sum"
     text = f"xp.cumulative_{name}({x}, axis={d.axis(x)}, include_initial={d.random() < 0.2})"
     return Line(f"{d.new} = {text}", "terms")
@@ -136,7 +136,7 @@ def scan(d: Draw):
 
 @entry(4)
 def product(d: Draw):
-    x = d.array(REAL, ndim=1, where=_is_moderate)
+    x = d.array(REAL, ndim=1, where=is_moderate)
     shape, dtype = d[x].shape, d.choice([d[x].dtype.str[1:], d.dtype("f")])
     other = d.fresh((shape[-1], *d.choice([(), (1,), (3,), (6,)])), dtype)
     texts = [f"{x} @ {other}", f"xp.vecdot({x}, {x})"]
@@ -269,7 +269,7 @@ def repeat(d: Draw):
     return f"{d.new} = {d.choice(texts)}"
 
 
-def _is_moderate(x: np.ndarray) -> bool:
+def is_moderate(x: np.ndarray) -> bool:
     """Whether its sums overflow in no order. NumPy's long half-precision ones are too rough."""
     if x.dtype.kind not in "fc":
         return True

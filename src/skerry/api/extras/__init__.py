@@ -6,6 +6,8 @@ from skerry.api.extras.calculus import *
 from skerry.api.extras.comparing import *
 from skerry.api.extras.contracting import *
 from skerry.api.extras.diagonals import *
+from skerry.api.extras.editing import *
 from skerry.api.extras.nans import *
 from skerry.api.extras.padding import *
+from skerry.api.extras.polynomials import *
 from skerry.api.extras.shaping import *

@@ -9,9 +9,9 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation, running
-from skerry.api.elementwise import where
+from skerry.api.elementwise import isfinite, unless, where
 from skerry.api.extras.padding import pad
-from skerry.api.extras.shaping import stretch
+from skerry.api.extras.shaping import atleast_1d, stretch
 from skerry.api.lib.stride_tricks import sliding_window_view
 from skerry.api.manipulation import broadcast_to, concat, roll
 from skerry.api.reducing import Axis
@@ -71,14 +71,38 @@ def trapezoid(y: Array, /, x: Any = None, dx: Any = 1.0, axis: int = -1) -> Arra
 @operation
 def convolve(a: Array, v: Array, /, mode: str = "full") -> Array:
     """Direct, so the shorter of the two should be short."""
-    a, v = sorted((as_array(a).reshape(-1), as_array(v).reshape(-1)), key=len, reverse=True)
+    if max(np.ndim(a), np.ndim(v)) > 1:
+        raise ValueError("convolve needs arrays of one dimension")
+    a, v = sorted((atleast_1d(a), atleast_1d(v)), key=len, reverse=True)
     if not len(v):
         raise ValueError("cannot convolve an empty array")
     reach = len(v) - 1
     margins = {"full": (reach, reach), "same": (len(v) // 2, reach // 2), "valid": (0, 0)}
     if mode not in margins:
         raise ValueError("mode must be one of 'valid', 'same', or 'full'")
+    if mode != "valid":  # it would spoil the zeros beyond the ends
+        v = unless(
+            v, ~isfinite(v), ValueError, f"the shorter array must be finite in mode {mode!r}"
+        )
     return sliding_window_view(pad(a, margins[mode]), len(v)) @ v[::-1]
+
+
+def correlate(a: Array, v: Array, /, mode: str = "valid") -> Array:
+    if len(a) < len(v):
+        return correlate(v, a, mode)[::-1].conj()
+    return convolve(a, np.conj(np.flip(v)), mode)
+
+
+@operation
+def unwrap(p: Array, /, discont: Any = None, axis: int = -1, *, period: float = 2 * np.pi) -> Array:
+    p = as_array(p)
+    if np.result_type(p.dtype, period).kind != "f":
+        raise TypeError("unwrap needs floats on a mesh; pass a float as the period")
+    steps, half = diff(p, axis=axis), period / 2
+    short = (steps + half) % period - half
+    short = where((short == -half) & (steps > 0), half, short)
+    jumps = where(abs(steps) < (half if discont is None else discont), 0, short - steps)
+    return p + pad(jumps.cumsum(axis), {axis: (1, 0)})
 
 
 def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:

@@ -104,15 +104,6 @@ def isrealobj(x: Any, /) -> bool:
     return not iscomplexobj(x)
 
 
-@operation
-def polyval(p: Any, x: Any, /) -> Array:
-    x = as_array(x)
-    found = where(True, np.zeros((), x.dtype), x)
-    for coefficient in p if isinstance(p, Array) else np.asarray(p):
-        found = found * x + coefficient
-    return found
-
-
 def _call(function: Any, *operands: Any) -> Array:
     return Array(operations.elementwise(function, operands_of(operands)))
 

@@ -81,7 +81,7 @@ def nanvar(
     gap = x - (mean if keepdims else expand_dims(mean, axes_of(x._get(), axis)))
     total = where(isnan(x), 0, squared(gap)).sum(axis, keepdims=keepdims)
     freedom = count - (correction or ddof)
-    return where(freedom > 0, total / freedom, np.nan).astype(final, copy=False)
+    return _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
 
 
 @operation
@@ -132,6 +132,11 @@ def _filled(fill: float) -> Term:
     return lambda x: where(isnan(x), fill, x) if x.dtype.kind in "fc" else x
 
 
+def _nan_where(condition: Array, x: Array) -> Array:
+    """Unlike `where` itself, this gives a scalar if there are no dimensions, as reductions do."""
+    return Array(where(condition, np.nan, x)._get())
+
+
 def _count(x: Array, axis: Axis, keepdims: bool) -> Array:
     """Narrow counts are quicker to add up and to send."""
     few = math.prod(x.shape[d] for d in axes_of(x._get(), axis)) < 2**31
@@ -154,7 +159,7 @@ def _extreme(monoid: str, fill: Any, x: Array, axis: Axis, keepdims: bool) -> Ar
     found = reduce(monoid, x._get(), axis, keepdims, None, _filled(fill))
     if x.dtype.kind not in "fc":
         return found
-    return where(reduce("all", x._get(), axis, keepdims, None, isnan), np.nan, found)
+    return _nan_where(reduce("all", x._get(), axis, keepdims, None, isnan), found)
 
 
 def _position(find: Any, fill: float, x: Array, axis: int | None, keepdims: bool) -> Array:

@@ -7,8 +7,9 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
-from skerry.api.elementwise import sqrt
+from skerry.api.elementwise import nan_to_num, sqrt
 from skerry.api.linalg.factorisations import svdvals
+from skerry.api.linalg.solving import inv
 from skerry.api.manipulation import expand_dims, moveaxis
 from skerry.api.reducing import Axis, squared
 
@@ -59,6 +60,17 @@ def norm(x: Array, /, ord: Any = None, axis: Axis = None, keepdims: bool = False
         terms.sum(-1) if ord == "nuc" else terms.max(-1, initial=0) if ord > 0 else terms.min(-1)
     )
     return expand_dims(found, axes) if keepdims else found
+
+
+@operation
+def cond(x: Array, /, p: Any = None) -> Array:
+    """With a `p` other than 2 or -2, a singular matrix is an error where NumPy gives infinity."""
+    if p not in (None, 2, -2):
+        return matrix_norm(x, ord=p) * matrix_norm(inv(x), ord=p)
+    s = svdvals(x)
+    return nan_to_num(
+        s[..., -1] / s[..., 0] if p == -2 else s[..., 0] / s[..., -1], nan=math.inf, posinf=math.inf
+    )
 
 
 def _floating(x: Any) -> Array:

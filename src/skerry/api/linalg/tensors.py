@@ -1,6 +1,8 @@
 """Products and diagonals. Unlike their namesakes outside `linalg`, these use the last axes."""
 
+import itertools
 import operator
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -28,6 +30,14 @@ def outer(x1: Array, x2: Array, /) -> Array:
     if np.ndim(x1) != 1 or np.ndim(x2) != 1:
         raise ValueError("Input arrays must be one-dimensional")
     return contracting.outer(x1, x2)
+
+
+def multi_dot(arrays: Sequence[Array], /) -> Array:
+    if len(arrays) < 2:
+        raise ValueError("Expecting at least two arrays.")
+    labels = [[k, k + 1] for k in range(len(arrays))]
+    labels[0], labels[-1] = labels[0][-np.ndim(arrays[0]) :], labels[-1][: np.ndim(arrays[-1])]
+    return contracting.einsum(*itertools.chain(*zip(arrays, labels, strict=True)))
 
 
 @operation

@@ -20,7 +20,6 @@ _SECTIONS = {
     "numpy.linalg": (np.linalg, api.linalg),
     "numpy.lib.stride_tricks": (np.lib.stride_tricks, api.lib.stride_tricks),
 }
-_OTHER_NAMES = {"amax": "max", "amin": "min"}
 _OTHER_KEYWORDS = {"a_min": "min", "a_max": "max", "newshape": "shape"}
 # Settings that cannot change what a caller sees, where our function does not take them.
 _HARMLESS: dict[str, tuple[Any, ...]] = {
@@ -42,13 +41,12 @@ def counterpart(func: Function) -> Function:
     """Our function for one of NumPy's, taking its arguments."""
     name = func.__name__
     theirs, ours = _SECTIONS.get(func.__module__, (None, None))
-    own = _OTHER_NAMES.get(name, name)
-    if ours is None or getattr(theirs, name, None) is not func or own not in ours.__all__:
+    if ours is None or getattr(theirs, name, None) is not func or name not in ours.__all__:
         raise TypeError(
             f"{func.__module__}.{name} is not available for arrays on a mesh. Run it on the "
             f"workers with sk.apply_gufunc or sk.map_overlap, or read the array with to_numpy()"
         )
-    function: Function = getattr(ours, own)
+    function: Function = getattr(ours, name)
     with contextlib.suppress(ValueError):  # older NumPy has no signatures for its C functions
         return _adapted(f"{func.__module__}.{name}", inspect.signature(func), function)
     return function
