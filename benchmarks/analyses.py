@@ -4,6 +4,8 @@
     python benchmarks/analyses.py --gib 8 --tune   # try them all
 
 Each run is a fresh process on the same cores. Starting workers is not timed, on either side.
+Both write the result with the same codec: Blosc's LZ4 with shuffling, as one would for speed, or
+with `--codec zstd`, zarr's default, which takes most of the time of the climatology.
 Memory is the peak of the anonymous and shared memory of the run's processes, summed.
 """
 
@@ -21,6 +23,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 import xarray as xr
+import zarr
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "examples"))
 import seas
@@ -41,17 +44,22 @@ SETTINGS = {
 FASTEST = {name: settings[:1] for name, settings in SETTINGS.items()}
 
 
-def with_skerry(name, source, target):
+def save(result, target, codec):
+    fast = {"compressors": zarr.codecs.BloscCodec(cname="lz4", shuffle="shuffle")}
+    result.to_zarr(target, encoding=dict.fromkeys(result, fast) if codec == "lz4" else None)
+
+
+def with_skerry(name, source, target, codec):
     import skerry as sk
 
     analyse = importlib.import_module(name).analyse
     sk.zeros(()).mesh.wait()
     start = time.perf_counter()
-    analyse(xr.open_zarr(source, **seas.OPEN).sst).to_zarr(target)
+    save(analyse(xr.open_zarr(source, **seas.OPEN).sst), target, codec)
     return time.perf_counter() - start
 
 
-def with_dask(name, source, target, threads, days, how):
+def with_dask(name, source, target, codec, threads, days, how):
     import dask
     import dask.array
     import distributed
@@ -78,7 +86,7 @@ def with_dask(name, source, target, threads, days, how):
             with dask.config.set({"array.rechunk.method": how}):
                 sst = sst.chunk(time=-1, lat=max(1, sst.lat.size // (4 * CORES)))
                 result = analyse(sst, skipna=False)
-        result.to_zarr(target)
+        save(result, target, codec)
         return time.perf_counter() - start
 
 
@@ -127,25 +135,26 @@ def main():
     parser.add_argument("--gib", type=float, default=8)
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--input", type=Path, help="keep the generated data here, for later runs")
+    parser.add_argument("--codec", choices=("lz4", "zstd"), default="lz4")
     parser.add_argument("--tune", action="store_true")
     parser.add_argument("--child", type=json.loads, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.child:
         # xarray imports its plug-ins on first use, and imports are not what is being compared.
         xr.open_zarr(options.child[1], chunks={})
-        print(f"seconds={(with_dask if options.child[3:] else with_skerry)(*options.child)}")
+        print(f"seconds={(with_dask if options.child[4:] else with_skerry)(*options.child)}")
         return
     with tempfile.TemporaryDirectory() as folder:
         source, ours, theirs = str(options.input or f"{folder}/in"), f"{folder}/a", f"{folder}/b"
         if not os.path.exists(source):
             seas.generated(source, options.gib, options.seed)
         for name in options.names:
-            tried = {}
+            tried, codec = {}, options.codec
             for setting in (SETTINGS if options.tune else FASTEST)[name]:
-                tried[setting] = seconds, gib = measured(name, source, theirs, *setting)
+                tried[setting] = seconds, gib = measured(name, source, theirs, codec, *setting)
                 if options.tune:
                     print(f"  {setting}: {seconds:.1f} s, {gib:.1f} GiB", flush=True)
-            (slow, much), (seconds, gib) = min(tried.values()), measured(name, source, ours)
+            (slow, much), (seconds, gib) = min(tried.values()), measured(name, source, ours, codec)
             check(ours, theirs)
             print(
                 f"{name}: Skerry {seconds:.2f} s, {gib:.1f} GiB; "
