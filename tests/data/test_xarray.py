@@ -112,6 +112,9 @@ OPERATIONS = {
     "corr": lambda ds: xr.corr(ds.sst, ds.wind, "time"),
     "ffill": lambda ds: (ds.sst.ffill("time", 1) if ds.chunks else _filled(ds.sst)),
     "interp": lambda ds: ds.wind.astype(float).interp(lat=[-5.0, 12.0], lon=[45.0]),
+    "interp in time": lambda ds: ds.sst[:4].resample(time="10D").interpolate(),
+    "polyfit": lambda ds: ds.sst.polyfit("lon", 2).polyfit_coefficients,
+    "numpy's reductions": lambda ds: np.sum(ds.wind) + np.max(ds.sst) * np.any(ds.depth),
     "apply_ufunc": lambda ds: on_lines(detrended, ds.sst, output_core_dims=[["time"]]),
     "apply_ufunc, vectorized": lambda ds: on_lines(np.ptp, ds.wind, vectorize=True),
     "apply_ufunc, allowed": lambda ds: xr.apply_ufunc(np.hypot, ds.sst, ds.wind, dask="allowed"),
@@ -133,6 +136,12 @@ def test_an_operation_matches_numpy_and_gathers_nothing(mesh, plain, path, downl
     xr.testing.assert_allclose(found.compute(), expected, rtol=2e-5, atol=1e-6)
     if isinstance(found, xr.DataArray):
         assert found.dtype == expected.dtype
+
+
+def test_the_time_of_the_maximum_is_a_label_on_the_driver(mesh, plain, path, downloads):
+    found = xr.open_zarr(path, **SKERRY).wind.idxmax("time")
+    xr.testing.assert_equal(found.compute(), plain.wind.idxmax("time"))
+    assert max(downloads) == found.size
 
 
 def test_a_climatology_held_in_numpy(mesh, plain, path):

@@ -128,3 +128,46 @@ def _fill_forward(original: _Wrapper, x: Any, n: int | None, axis: int, **kwargs
 
     filled: Array = sk.apply_gufunc(fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype)
     return filled
+
+
+@_wraps("core.duck_array_ops.array_any", "core.duck_array_ops.array_all")
+def _without_out(original: _Wrapper, x: Any, *args: Any, **kwargs: Any) -> Any:
+    """`np.any(data_array)` passes on an `out=None` that the Array API does not have."""
+    if isinstance(x, Array) and kwargs.get("out") is None:
+        kwargs.pop("out", None)
+    return original(x, *args, **kwargs)
+
+
+@_wraps("core.indexing.apply_indexer")
+def _index_labels(original: _Wrapper, indexable: Any, indexer: Any) -> Any:
+    """Labels are on the driver, so an index into them, as from `argmax`, must come there too."""
+    ours = [isinstance(side, Array) for side in indexer.tuple]
+    if any(ours) and not isinstance(getattr(indexable, "array", None), Array):
+        sides = zip(indexer.tuple, ours, strict=True)
+        indexer = type(indexer)(tuple(np.asarray(side) if own else side for side, own in sides))
+    return original(indexable, indexer)
+
+
+@_wraps("core.duck_array_ops.where")
+def _mask_labels(original: _Wrapper, condition: Any, x: Any, y: Any) -> Any:
+    """And so must a mask for them, as in `idxmax` over time."""
+    if isinstance(condition, Array) and isinstance(x, np.ndarray) and x.dtype.kind not in "biufc":
+        condition = np.asarray(condition)
+    return original(condition, x, y)
+
+
+@_wraps("computation.fit.least_squares")
+def _fit(original: _Wrapper, design: Any, x: Any, **options: Any) -> Any:
+    """`polyfit` would gather the array. Each place's fit needs only its own line."""
+    if not isinstance(x, Array):
+        return original(design, x, **options)
+    solve = importlib.import_module("xarray.core.nputils").least_squares
+
+    def fit(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        batch = lines.shape[:-1]
+        terms, residuals = solve(design, lines.reshape(-1, len(design)).T, **options)
+        return terms.T.reshape(*batch, -1), residuals.reshape(batch)
+
+    dtype = np.result_type(design.dtype, x.dtype)
+    results = {"output_dtypes": [dtype, dtype], "output_sizes": {"k": design.shape[1]}}
+    return sk.apply_gufunc(fit, "(n)->(k),()", x, axes=[0, 0, ()], **results)

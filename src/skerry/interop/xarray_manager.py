@@ -85,6 +85,10 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if kwargs.get("output_dtypes") is None and meta is not None:
             kwargs["output_dtypes"] = [x.dtype for x in (meta if type(meta) is tuple else [meta])]
         kwargs.pop("allow_rechunk", None)
+        times = {k: x.dtype for k, x in enumerate(args) if _is_time(x)}
+        if times:  # they travel as integers
+            args = tuple(x.view(np.int64) if k in times else x for k, x in enumerate(args))
+            func = _with_times(func, times)
         return sk.apply_gufunc(func, signature, *args, **kwargs)
 
     def map_blocks(self, func: Any, *args: Any, dtype: Any = None, **kwargs: Any) -> Any:
@@ -133,6 +137,18 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
 
     def get_auto_chunk_size(self) -> int:
         return 128 * MiB
+
+
+def _is_time(x: Any) -> bool:
+    return isinstance(x, np.ndarray) and x.dtype.kind in "mM"
+
+
+def _with_times(function: Callable[..., Any], dtypes: dict[int, np.dtype]) -> Callable[..., Any]:
+    def restored(*blocks: Any, **options: Any) -> Any:
+        own = (x.view(dtypes[k]) if k in dtypes else x for k, x in enumerate(blocks))
+        return function(*own, **options)
+
+    return restored
 
 
 def _lengths(size: int, chunk: int) -> tuple[int, ...]:
