@@ -20,6 +20,14 @@ JOBS = [
     ("np.nanmean(sliding_window_view(x, 365, 0), -1)", FIELD, 1, 0),
     ("np.nanstd(sliding_window_view(x, 9, 1), -1)", FIELD, 2.1, 0.03),
     ("sliding_window_view(x, 4000, 1).max(-1)", FIELD, 2, 1),
+    ("(sliding_window_view(x, 31, 0) * np.hanning(31)).sum(-1)", FIELD, 1.1, 0),
+    (
+        "np.where((w := sliding_window_view(x, 31, 0)) > 0, w, np.zeros_like(w)).sum(-1)",
+        FIELD,
+        1.1,
+        0,
+    ),
+    ("sliding_window_view(x, 31, 0).argmax(-1)", FIELD, 2.1, 0),
     ("sk.map_overlap(np.negative, x, depth=2)", FIELD, 2.1, 0.1),
     ("sk.apply_gufunc(lambda a: a.max(-1), '(y)->()', x, axis=1)", FIELD, 0.6, 1),
     ("np.fft.rfft(x, axis=1)", FIELD, 1.6, 1),
@@ -34,7 +42,7 @@ JOBS = [
 
 @pytest.mark.parametrize(("line", "shape", "shards", "share"), JOBS, ids=[job[0] for job in JOBS])
 def test_a_dry_run_of_terabytes(line, shape, shards, share):
-    with sk.Mesh((16, 32), dry_run=True) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, memory_limit=32e9) as mesh:
         x = sk.ones(shape)
         mesh.wait()
         found = eval(line, {"np": np, "sk": sk, "sliding_window_view": sliding_window_view, "x": x})

@@ -122,7 +122,10 @@ def full_like(
     _check_device(device)
     fill, value = np.full((), fill_value, dtype), x._get()
     spec = Spec(value.layout.with_partial(()), operations.checked_dtype(fill.dtype))
-    result = operations.generate(running(), spec, generators.constant, fill)
+    if value.repeats:  # like the windows, it takes no memory
+        result = operations.broadcast_into(value_of(fill.reshape((1,) * x.ndim)), spec.layout)
+    else:
+        result = operations.generate(running(), spec, generators.constant, fill)
     result.permuted = value.permuted
     return Array(result)._as_scalar(False)
 

@@ -18,7 +18,7 @@ from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.kernels import generators
 from skerry.kernels.windows import RollingMoment
-from skerry.layout import MONOIDS, Spec
+from skerry.layout import MONOIDS, Dim, Spec
 from skerry.plan.scanning import scan_plan
 
 _DType = DTypeLike | None
@@ -211,7 +211,12 @@ def _position_of(monoid: str, value: Value, axis: int | None, keepdims: bool) ->
     strides = tuple(
         math.prod(x.shape[e] for e in axes if e > d) if d in axes else 0 for d in range(x.ndim)
     )
-    spec = Spec(found._get().layout, np.dtype(np.intp))
+    layout = found._get().layout
+    if value.repeats:  # an index as large as the windows would be refused
+        layout = layout.with_dims(
+            dim if d in axes else Dim.whole(1) for d, dim in enumerate(layout.dims)
+        )
+    spec = Spec(layout, np.dtype(np.intp))
     index = Array(operations.generate(running(), spec, generators.flat_index, strides))
     return min(elementwise.where(found, index, x.size), axes, keepdims=keepdims)
 

@@ -224,15 +224,16 @@ class Program:
 
     def _prepare(self, instruction: Pending, operands: Sequence[Value]) -> tuple[int, ...]:
         """Store the operands that should be, and give the memory that each result will take."""
-        step = instruction[0]
+        step, repeats = instruction[0], False
         for operand in operands:
+            repeats = repeats or operand.repeats
             if operand.lazy and not fusion.can_stay_lazy(operand, step):
                 self.store(operand)
             elif operand.lazy and not step.lazy:
                 for chosen in fusion.read_again(operand, instruction):
                     self.store(chosen, optional=True)
-        # It is refused now, on its own line, if it could never be stored and is not a stream.
-        if step.lazy and not (self.has_deferred and deferred.flows(step, operands)):
+        # It is refused now, on its own line, if it could never be stored and is meant to be.
+        if step.lazy and not (repeats or (self.has_deferred and deferred.flows(step, operands))):
             self._make_room(step.results, step.results[0].shard_bytes)
         copies = step.needs_dense and not operands[0].dense
         return (step.results[0].shard_bytes,) if copies else step.holds

@@ -11,7 +11,7 @@ from skerry.layout import Dim, Layout, Spec
 from skerry.plan.movement import redistribution
 from skerry.plan.steps import Compute
 
-_FAN_IN = 4
+_FAN_IN = 2  # with more, one worker might hold all of a matrix that is only fairly tall
 
 
 class TallQR:
@@ -53,7 +53,7 @@ def _by_rows(layout: Layout) -> Layout:
 
 
 def _merged(layout: Layout) -> Layout:
-    """Each few of the workers that still have rows pass them to the first."""
+    """Each pair of the workers that still have rows passes them to the first."""
     rows = layout.dims[0]
     holders = [part for part, length in enumerate(rows.lengths) if length]
     lengths = [0] * rows.parts

@@ -21,6 +21,7 @@ class Value:
     pins: tuple["Value", ...] = ()  # values whose memory this one keeps alive
     dense = True  # its shards are contiguous
     permuted = False  # NumPy's array in its place might not be in C order
+    repeats = False  # it is sliding windows, or a view or formula of them: never meant to be stored
     deferred: "Deferred | None" = None  # set if it exists only on the driver
     _users: tuple[weakref.ref[Any], ...] = ()  # the arrays that have been given it
 
@@ -49,6 +50,7 @@ class Value:
             self.computes, self.costly, self.urgent = step.reads_lazy, step.costly, step.urgent
             self.flows = step.flows
             for operand in operands:
+                self.repeats |= operand.repeats
                 if operand.lazy:
                     self.lazy += operand.lazy
                     self.costly |= operand.costly
@@ -57,6 +59,7 @@ class Value:
         elif step.view and not self.holds:
             self.pins = tuple(x for v in operands for x in (v.pins if not v.holds else (v,)))
             self.dense = step.keeps_dense and operands[0].dense
+            self.repeats = operands[0].repeats
         self.permuted = step.permutes or (
             any(x.permuted for x in operands) and not self._c_order_wins(operands)
         )

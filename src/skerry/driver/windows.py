@@ -36,7 +36,7 @@ def sliding(x: Value, windows: Windows) -> Value:
     dims = (*layout.dims, *(Dim.whole(length) for _, length in windows))
     step = _step(WindowView(windows), Spec(layout.with_dims(dims), x.dtype))
     (view,) = x.program.emit(step, [source])
-    view.permuted = True
+    view.permuted = view.repeats = True
     _known[view] = Windowed(source, windows, layout)
     return view
 

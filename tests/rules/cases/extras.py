@@ -22,6 +22,13 @@ def rolling(name, length, axis):
     return lambda xp, x: getattr(np, name)(sliding_window_view(x, length, axis), axis=-1)
 
 
+def like_windows(xp, x):
+    windows = sliding_window_view(x, 2, 0)
+    marks = np.ones_like(windows)
+    marks[1] = 0
+    return marks, np.where(windows > 0, windows, np.zeros_like(windows)).sum(-1)
+
+
 def centred(lines):
     return lines - lines.mean(-1, keepdims=True), lines.max(-1)
 
@@ -68,6 +75,7 @@ CASES = [
         NUMBERS,
     ),
     Case("windows", lambda xp, x: sliding_window_view(x, (2, 3, 2), (0, 1, 1)), [M], exact=True),
+    Case("like windows", like_windows, [M], REAL),
     Case("long windows", rolling("sum", 13, 0), [L]),
     *(
         Case(f"rolling {name}", rolling(name, 3, 1), [T], NUMBERS)

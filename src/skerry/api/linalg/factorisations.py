@@ -124,7 +124,7 @@ def _is_long(x: Array) -> bool:
     nbytes, square = short * long * x.itemsize, short * short * x.itemsize
     return (
         0 < count < workers
-        and long >= 2 * short
+        and long > 2 * short
         and nbytes > (policy.tiny if count == 1 else policy.large // 4)
         and square <= max(policy.large, x.nbytes // workers // 8)
     )
