@@ -143,8 +143,10 @@ class Relay:
     def tick(self, elapsed: float) -> Beat | Failed:
         """Sum up the hosts below, or name one that has been silent too long."""
         hosts = self.hosts
+        # We may have been held up since we last read, so a beat that is waiting counts.
+        unread = {self.children.get(fd) for fd, on in self.poller.poll(0) if on & select.EPOLLIN}
         for child in hosts:
-            child.silent += elapsed
+            child.silent = 0.0 if child in unread else child.silent + elapsed
             if child.silent >= self._deadline + health.SLACK:
                 return child.lost(
                     f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"
