@@ -18,7 +18,7 @@ a ninth. Default settings, 24 workers over all eight, running the main job in a 
 
 Seconds from the order to inject the fault, which took up to 0.5 s to carry out. "Workers gone" is
 when the last worker had ended on any machine that was running, cut off or not, looked at twice a
-second. Each figure is a single trial. The first run was before the slack described below.
+second, and leaving out those where the next mesh had already begun. Each figure is a single trial. The first run was before the slack described below.
 
 | Fault | Error, first run | Error, second | Workers gone, second |
 |---|---|---|---|
