@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from pathlib import Path
 
 import numpy as np
@@ -19,6 +20,7 @@ import skerry as sk
 from skerry import cli
 from skerry.cluster import numerics
 from skerry.cluster.remote import probes, secret
+from skerry.cluster.remote.launcher import RemoteLauncher
 from tests.support import faults, network
 from tests.support.clusters import command, family, free_ports, has, wait_for
 from tests.support.faults import signal_all, strike
@@ -158,6 +160,39 @@ def test_nothing_at_the_address(capsys):
     assert not probes.all_answer([("127.0.0.1", port := free_ports(2))], 1)
     assert cli.main(["status", f"127.0.0.1:{port}"]) == 1
     assert "no cluster answers" in capsys.readouterr().err
+
+
+@pytest.mark.long
+def test_a_machine_paused_at_start_up_is_named_and_its_disk_made_good(tmp_path, monkeypatch):
+    first, real = free_ports(400), RemoteLauncher._hear
+    head = f"127.0.0.1:{first}"
+    with contextlib.ExitStack() as stack:
+        nodes = {}
+        for k, name in enumerate("abcd"):
+            words = f"--data={tmp_path / name}", f"--ports={first + 100 * k}-{first + 100 * k + 99}"
+            words = "node", f"--head={head}", f"--name={name}", "--repair-after=1", *words
+            nodes[name] = stack.enter_context(command(*words, "--cores=2"))
+        wait_for(head, has(*"abcd"))
+        with sk.Mesh((2, 4), cluster=head, shard_above=0):
+            want = bits(program())
+            sk.save(program(), "kept")
+
+        def hear(launcher, elapsed):
+            if launcher.shares:  # it has just been given its machines
+                signal_all(family(nodes["c"]), signal.SIGSTOP)
+            return real(launcher, elapsed)
+
+        began = time.monotonic()
+        with monkeypatch.context() as patch, pytest.raises(sk.MeshError, match="machine c "):
+            patch.setattr(RemoteLauncher, "_hear", hear)
+            sk.Mesh((2, 4), cluster=head)
+        assert time.monotonic() - began < faults.PROMISE
+        while cli.main(["store", "verify", "--cluster", head]):
+            assert time.monotonic() - began < 120
+            time.sleep(2)
+        signal_all(family(nodes["d"]), signal.SIGKILL)
+        with sk.Mesh((2, 2), cluster=head):
+            assert bits(sk.load("kept")) == want
 
 
 def cuts_between_machines(folder, fault):
