@@ -70,3 +70,9 @@ array-api: setup
 		PYTHONPATH=$(CURDIR)/tests/array_api ARRAY_API_TESTS_MODULE=$$module \
 		ARRAY_API_TESTS_VERSION=2024.12 $(CURDIR)/$(BIN)/python -m pytest -q -n $(JOBS) -rf \
 		--tb=no -W ignore --disable-deadline --derandomize array_api_tests; done; true
+
+# The three examples against xarray with Dask and flox. It needs about 32 GiB of memory and of disk.
+.PHONY: bench bench-analyses
+bench: bench-analyses
+bench-analyses: setup
+	$(BIN)/python benchmarks/analyses.py --gib 8
