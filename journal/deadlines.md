@@ -59,7 +59,8 @@ The main job on 4x8 over the same machines, load to save, once each: "small" 2.5
 - **One false alarm is not explained.** In the long form of the test of 16 workers to a core, at
   `deadline=2` on a computer with a load of 35, a host was taken for silent after 110 s. One way to
   that was found and closed: a driver held up between reading and counting blamed a host whose beat
-  was waiting. It has not been shown to be the cause.
+  was waiting. It has not been shown to be the cause. Watched for 170 s of the same work, no two
+  beats were more than 1.1 s apart, so crowding alone does not starve a host.
 
 **Still weak.** When a machine's kernel resets its links before the driver hears from it, the error
 names the broken link to that machine, and not the loss itself. A driver that is itself cut off
