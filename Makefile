@@ -31,7 +31,7 @@ test: lint
 
 # Random programs and the main job, with many more workers killed and paused.
 recovery: setup
-	$(BIN)/pytest -q -n $(JOBS) --thorough --timeout 3600 tests/recovery
+	$(BIN)/pytest -q -n $(JOBS) --thorough --timeout 3600 tests/recovery tests/cluster/test_finishing.py
 
 # The rule checker's long form.
 rules: setup
