@@ -36,6 +36,12 @@ def test_assigning_a_scalar_through_a_mask_moves_nothing(mesh):
     assert moved_by(mesh, lambda: x.__setitem__(x > 9, np.nan)) == 0
 
 
+def test_one_element_of_each_line_is_taken_without_moving_the_lines(mesh):
+    x, index = sk.asarray(DATA, placements=(S0, S0)), np.arange(30)[None]
+    assert moved_by(mesh, lambda: sk.take_along_axis(x, index, 0)) < DATA.nbytes // 10
+    assert_matches(sk.take_along_axis(x, index, 0), np.take_along_axis(DATA, index, 0))
+
+
 def test_only_rows_that_cross_are_counted(mesh):
     x = sk.asarray(DATA, placements=(S0, S0))
     index = np.arange(48)

@@ -40,7 +40,9 @@ def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array
     (x, axis), indices = along(x, axis), asarray(indices)
     _check_match(x, indices, axis)
     operands = [x._get(), indices._get()]
-    if not indices.size or not all(tasks.lines_fit(own, (axis,)) for own in operands):
+    # For a few elements of each line, asking for them beats bringing the lines whole.
+    few = 16 * indices.size < x.size and operands[0].layout.dims[axis].parts > 1
+    if few or not indices.size or not all(tasks.lines_fit(own, (axis,)) for own in operands):
         return advanced.get_item(x, _key_along(x, indices, axis))
     function = WithOptions(np.take_along_axis, (("axis", axis),))
     params = "take_along_axis", function, (axis,), axis, indices.shape[axis], x.dtype
