@@ -46,6 +46,7 @@ CASES = [
     finite("rfftn", scaled("rfftn", s=(5, 4), axes=(1, 0)), [(6, 4)], ["f4"]),
     finite("long fft", scaled("ifft", norm="ortho"), [(2, 20)]),
     finite("long rfft", scaled("rfft", n=24), [(21,)], ["f8", "f4", "i1"]),
+    finite("long ihfft", scaled("ihfft"), [(2, 35)], ["f8"]),
     finite("long irfft", scaled("irfft"), [(10,)]),
     finite("prime fft", scaled("fft"), [(17,)]),
 ]

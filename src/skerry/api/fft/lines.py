@@ -12,10 +12,12 @@ from skerry.api.calls import running
 from skerry.api.extras.padding import pad
 from skerry.api.manipulation import concat
 from skerry.driver import operations
+from skerry.driver.value import Value
 from skerry.kernels import fourier
 from skerry.kernels.base import Wanted
 from skerry.kernels.blockwise import WithOptions
-from skerry.layout import Spec
+from skerry.layout import Dim, Layout, Spec
+from skerry.plan.movement import redistribution
 from skerry.rules import signatures
 
 _SHORTEST = 16  # a line that is worth splitting
@@ -29,9 +31,9 @@ def transform(name: str, x: Array, n: int, norm: str | None) -> Array:
     x = _fitted(x, n // 2 + 1 if name in ("irfft", "hfft") else n)
     if name in ("irfft", "hfft"):
         x = _hermitian(x, n)
-    inverse = name[0] == "i"
-    found = _long(x, 1 if inverse else -1, np.result_type(dtype, 1j))
-    if name in ("rfft", "ihfft"):
+    inverse, half = name[0] == "i", name in ("rfft", "ihfft")
+    found = _long(x, 1 if inverse else -1, np.result_type(dtype, 1j), half)
+    if half:
         found = found[..., : n // 2 + 1]
     scale = math.sqrt(n) if norm == "ortho" else n if inverse != (norm == "forward") else 1
     found = found.real if dtype.kind == "f" else found
@@ -52,21 +54,43 @@ def _whole(name: str, x: Array, n: int, norm: str | None, dtype: np.dtype) -> Ar
     )
 
 
-def _long(x: Array, sign: int, dtype: np.dtype) -> Array:
+def _long(x: Array, sign: int, dtype: np.dtype, half: bool = False) -> Array:
     """The unscaled transform. As a matrix, a line needs its columns transformed, each element
-    turned, its rows transformed, and then reading down the columns."""
+    turned, its rows transformed, and then reading down the columns.
+
+    With `half`, `x` is real, and the result may stop anywhere past its middle.
+    """
     batch, n = x.shape[:-1], x.shape[-1]
     rows = _factor(n)
-    if n // rows > 8 * rows and 16 * n // rows > x._program.policy.large // 16:
+    columns = n // rows
+    if columns > 8 * rows and 16 * columns > x._program.policy.large // 16:
         return _by_convolution(x, sign, dtype)
-    name, norm = ("ifft", "forward") if sign > 0 else ("fft", None)
+    first, second, norm = ("ihfft", "ifft", "forward") if sign > 0 else ("rfft", "fft", None)
     if x.dtype.kind not in "fc" or x.dtype == np.float16:
         x = x.astype(np.finfo(dtype).dtype)
-    x = _whole(name, x.reshape(*batch, rows, n // rows).mT, rows, norm, dtype).mT
-    x = x * _like(x, dtype, fourier.twiddles, n, sign)
-    running().store(x._get())  # now, so that its source has gone before the next result is made
-    x = _whole(name, x, n // rows, norm, dtype).mT
-    return Array(operations.reshape(x._get(), (*batch, n)))
+    x = _whole(first if half else second, x.reshape(*batch, rows, columns).mT, rows, norm, dtype).mT
+    # Each array is made from the last alone, and only once the one before that has gone.
+    x = Array(_stored(x * _like(x, dtype, fourier.twiddles, n, sign)))
+    x = Array(operations.follow(redistribution, x._get(), _by_rows(x._get().layout)))
+    x = Array(_whole(second, x, columns, norm, dtype).mT._get())
+    if half:  # the missing half of each column mirrors the half that another has
+        count = columns // 2 + 1
+        mirrored = x[..., : -count - 1 : -1, (rows - 1) // 2 : 0 : -1]
+        mirrored = Array(_stored(mirrored.conj()))
+        x = concat([x[..., :count, :], mirrored], axis=-1)
+        del mirrored
+    return Array(operations.reshape(x._get(), (*batch, x.shape[-2] * rows)))
+
+
+def _stored(x: Array) -> Value:
+    running().store(x._get())
+    return x._get()
+
+
+def _by_rows(layout: Layout) -> Layout:
+    *batch, rows, columns = layout.dims
+    split = Dim.balanced(rows.size, rows.axes + columns.axes, layout.mesh)
+    return layout.with_dims([*batch, split, Dim.whole(columns.size)])
 
 
 def _by_convolution(x: Array, sign: int, dtype: np.dtype) -> Array:
