@@ -11,3 +11,9 @@ def test_the_example_of_placements_runs():
     page = write_rules.PAGE.with_name("placements.md")
     (code,) = re.findall(r"```python\n(.*?)```", page.read_text(), re.DOTALL)
     exec(code, {})
+
+
+def test_the_example_of_users_functions_runs():
+    page = write_rules.PAGE.with_name("numpy-functions.md")
+    (code,) = re.findall(r"```python\n(.*?)```", page.read_text(), re.DOTALL)
+    exec(code, {})

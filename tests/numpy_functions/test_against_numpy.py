@@ -44,6 +44,7 @@ np.pad(i, 2, constant_values=((1, 2), (3, 4))), np.pad(x, (0, 9), "reflect", ref
 np.pad(i, 3, "maximum", stat_length=2), np.pad(i, (1, 2), "linear_ramp", end_values=(5, -3))
 np.pad(x[:1], 12, "symmetric"), np.pad(x[:1], 2, "reflect"), np.pad(x, 0), np.pad(i, 1, "mean")
 np.pad(x, -1)
+t[(i > 0)[:0, 0]], t[(t > 0)[:, :0, 0]], t[:, np.zeros((0, 5), bool)], t[:0][t[:0] > 0]
 np.polyfit(v, x.T, 2), np.polyfit(np.arange(7), i[:, 0], 1, w=x[:, 0]), np.vander(v, 3, True)
 np.unravel_index(np.argmax(t), t.shape), np.ravel_multi_index((abs(i), 2), (10, 3))
 np.unravel_index(i, (3, 3))[0]
@@ -89,7 +90,7 @@ np.linalg.inv(s * 0)
 np.fft.rfft2(t), np.fft.irfftn(z, axes=(0, 1)), np.fft.hfft(z, 6, 0)
 np.fft.fftshift(x), np.fft.ifftn(h[:1])
 """.strip().splitlines()
-DEPEND_ON_DATA = r"lstsq|gradient|apply_along|where\(i|extract|delete|1d|polyfit"
+DEPEND_ON_DATA = r"lstsq|gradient|apply_along|where\(i|extract|:0|delete|1d|polyfit"
 
 
 def evaluated(line, data):

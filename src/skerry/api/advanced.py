@@ -70,7 +70,8 @@ class Key:
         advanced = [k for k, x in enumerate(items) if not isinstance(x, _BASIC)]
         self.place = dims[0] if advanced[-1] - advanced[0] < len(advanced) else 0
         for item, axis in self.arrays:
-            if item.dtype == bool and item.shape != shape[axis : axis + len(item.shape)]:
+            # As in NumPy, a mask's dimension of length 0 matches any.
+            if item.dtype == bool and any(n and n != m for n, m in zip(item.shape, shape[axis:])):
                 raise IndexError(
                     f"boolean index of shape {item.shape} did not match the indexed array, whose "
                     f"shape from axis {axis} is {shape[axis : axis + len(item.shape)]}"
@@ -78,9 +79,9 @@ class Key:
 
     @property
     def mask(self) -> Index | None:
-        """The only array, if it is a mask."""
+        """The only array, if it is a mask with any elements."""
         (item, _), *others = self.arrays
-        return item if item.dtype == bool and not others else None
+        return item if item.dtype == bool and not others and 0 not in item.shape else None
 
     @property
     def is_counted(self) -> bool:
