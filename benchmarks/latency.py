@@ -36,22 +36,24 @@ def sum_and_read(count: int) -> None:
         assert float(a.sum()) == a.size
 
 
-def new_shape(side: int) -> int:
-    b = sk.asarray(np.ones((side, side)), placements=PLACEMENTS)
+def new_shapes(sides: range) -> int:
+    """With one side, the wait for every worker is most of the figure. DTensor's has no wait."""
+    arrays = [sk.asarray(np.ones((side, side)), placements=PLACEMENTS) for side in sides]
     mesh.wait()
     start = time.perf_counter()
-    total = b + b
+    totals = [b + b for b in arrays]
     mesh.wait()
     elapsed = time.perf_counter() - start
-    assert float(total.sum()) == 2 * b.size
-    return round(elapsed * 1e6)
+    assert all(float(total.sum()) == 2 * total.size for total in totals)
+    return round(elapsed / len(sides) * 1e6)
 
 
 with sk.Mesh(shape) as mesh:
     a = sk.asarray(np.ones((32, 32)), placements=PLACEMENTS)
     figures = {
         "add_us": microseconds(5000, chain),
-        "new_shape_add_us": [new_shape(side) for side in (64, 96, 128)],
+        "new_shape_add_us": [new_shapes(range(side, side + 20)) for side in (40, 65, 97)],
+        "new_shape_add_and_wait_us": [new_shapes(range(n, n + 1)) for n in (64, 96, 128)],
         "sum_and_read_us": microseconds(50, sum_and_read),
     }
 print(json.dumps(figures))

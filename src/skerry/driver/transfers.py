@@ -13,7 +13,7 @@ from skerry.driver.value import Value
 from skerry.errors import PlanError
 from skerry.kernels.tiles import Box, inside, tiles
 from skerry.layout import Layout, Spec
-from skerry.plan.movement import redistribution
+from skerry.plan.movement import readable, redistribution
 from skerry.plan.steps import Allocate, Download, Upload
 from skerry.units import KiB, MiB, format_bytes
 
@@ -42,9 +42,8 @@ def download(value: Value) -> np.ndarray:
             f"({value.spec.nbytes} bytes) on the driver, whose limit is {format_bytes(room)}, most "
             f"of its free memory. A slice or a reduction of up to that size would fit; or save it"
         )
-    value = operations.resolve(value)
-    if not value.layout.plain:
-        value = operations.align(value, value.layout.rebalanced())
+    if value.layout.partial or not value.layout.plain:
+        value = operations.follow(readable, value)
     step, layout = _download(value.spec), value.layout
     out = np.empty(value.shape, value.dtype)
     index, missing = 0, out.size

@@ -118,13 +118,14 @@ class AllReduce(Step):
     axes: tuple[int, ...]
     monoid: str
     results: tuple[Spec, ...]
+    to_all: bool = True  # else only the first copy is right, which is all that a read takes
     fan_in = 8
 
     def __post_init__(self) -> None:
         ((layout, dtype),) = self.results
         ways = math.prod(layout.mesh[axis] for axis in self.axes)
         copies = math.prod(layout.mesh[axis] for axis in layout.replicas + layout.partial) // ways
-        self.moved = 2 * (ways - 1) * copies * layout.size * dtype.itemsize
+        self.moved = (1 + self.to_all) * (ways - 1) * copies * layout.size * dtype.itemsize
         self.most_received = self.results[0].shard_bytes * min(ways - 1, 2)
         self.scratch = self.results[0].shard_bytes * min(ways - 1, self.fan_in)
         self.lag = self.results[0].shard_bytes

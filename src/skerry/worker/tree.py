@@ -22,6 +22,7 @@ class Tree:
             self._levels.append(group[own + stride : own + stride * step.fan_in : stride])
             stride *= step.fan_in
         self._parent = group[own - own % (stride * step.fan_in)] if own else None
+        self._to_all = step.to_all
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[np.ndarray]:
         total, transfer = np.array(shards[0], order="C"), self._worker.transfer
@@ -32,6 +33,9 @@ class Tree:
             transfer((), terms)
             for _child, term in terms:
                 self._combine(total, term, out=total)
+        if not self._to_all:
+            transfer([] if self._parent is None else [(self._parent, total)], ())
+            return [total]
         if self._parent is not None:
             own, total = total, np.empty_like(total)
             transfer([(self._parent, own)], [(self._parent, total)])
