@@ -1,8 +1,8 @@
 """The three examples against xarray with Dask and flox, from opening a Zarr to the saved result.
 
-    python benchmarks/analyses.py --gib 8          # Dask with the settings that were fastest
-    python benchmarks/analyses.py --gib 8 --tune   # try them all
+    python benchmarks/analyses.py --gib 8
 
+Dask is run with several settings, and its fastest is the one compared.
 Each run is a fresh process on the same cores. Starting workers is not timed, on either side.
 Both write the result with the same codec: Blosc's LZ4 with shuffling, as one would for speed, or
 with `--codec zstd`, zarr's default, which takes most of the time of the climatology.
@@ -41,7 +41,6 @@ SETTINGS = {
     "eofs": [(0, 16, ""), (0, 64, ""), (1, 32, ""), (4, 32, "")],
     "percentiles": [(0, 16, "tasks"), (0, 64, "tasks"), (4, 32, "tasks"), (1, 16, "p2p")],
 }
-FASTEST = {name: settings[:1] for name, settings in SETTINGS.items()}
 
 
 def save(result, target, codec):
@@ -136,7 +135,7 @@ def main():
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--input", type=Path, help="keep the generated data here, for later runs")
     parser.add_argument("--codec", choices=("lz4", "zstd"), default="lz4")
-    parser.add_argument("--tune", action="store_true")
+    parser.add_argument("--settings", type=int, help="try only this many of Dask's")
     parser.add_argument("--child", type=json.loads, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.child:
@@ -150,10 +149,9 @@ def main():
             seas.generated(source, options.gib, options.seed)
         for name in options.names:
             tried, codec = {}, options.codec
-            for setting in (SETTINGS if options.tune else FASTEST)[name]:
+            for setting in SETTINGS[name][: options.settings]:
                 tried[setting] = seconds, gib = measured(name, source, theirs, codec, *setting)
-                if options.tune:
-                    print(f"  {setting}: {seconds:.1f} s, {gib:.1f} GiB", flush=True)
+                print(f"  Dask with {setting}: {seconds:.1f} s, {gib:.1f} GiB", flush=True)
             (slow, much), (seconds, gib) = min(tried.values()), measured(name, source, ours, codec)
             check(ours, theirs)
             print(

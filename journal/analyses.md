@@ -1,0 +1,35 @@
+# The three analyses against Dask
+
+The aim: at 8 GiB, from opening the Zarr to the saved result, each of `examples/` is twice as fast
+as tuned xarray with Dask and flox on the same cores, in less memory. `make bench-analyses` runs the
+comparison, tries four settings of Dask for each, and checks every element of the results.
+
+**It has not yet been timed at 8 GiB on a quiet machine, so the aim is not shown to be met.**
+
+## What is known
+
+At 1.5 GiB on 8 cores of a busy machine, where times mean little but memory does not depend on the
+load, all answers agreed. Dask used its threaded scheduler.
+
+| Peak, all processes | Skerry | Dask |
+|---|---|---|
+| Climatology | 1.0 GiB | 1.9 GiB |
+| EOFs | 2.4 GiB | 3.2 GiB |
+| Percentiles | 2.5 GiB | 3.5 GiB |
+
+With other settings Dask needed as little as 1.3, 2.9 and 2.5 GiB.
+
+## Where the time goes
+
+- **The codec.** zarr's default, zstd with no shuffle, takes 33 ms of CPU to encode a 4 MB map of
+  anomalies, and 5.6 ms to decode one of temperatures. The climatology is then mostly an encoder on
+  either side, and no scheduler can halve that. So the benchmark writes with Blosc's LZ4 on both
+  sides by default, which favours whoever has less overhead. `--codec zstd` gives the other case.
+- **Counts.** `nanmean` counted in 64 bits, so for each month the planner moved the mask of valid
+  elements rather than add up such wide partials. It now counts in 32.
+- **Transposing while exchanging.** xarray moves time to the end before a quantile, so the exchange
+  copies with a long stride. In a rough profile that took 0.56 s of CPU a worker, against 0.32 s
+  with time left first. Undoing the transpose of a file that is still unread would be free. It has
+  not been done.
+- **EOFs** leave the field split by time, so each round sums and then copies the patterns: 2 GiB
+  moved a round at 8 GiB on 32 workers, by a dry run. Splitting by space first would move 8 GiB once.
