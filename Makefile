@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-EXTRAS := dev,bench,s3,examples,ray
+EXTRAS := dev,bench,s3,examples,ray,mpi
 # Every test starts several worker processes of its own.
 JOBS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n < 24 ? n / 2 : 12 )))
 

@@ -39,6 +39,7 @@ class Host:
         self._parent: Channel | None = None
         self._is_below_driver = True
         self._out_of_touch = 0.0  # seconds
+        self._transport = ""
         self._failed_for: float | None = None
         can_copy, endpoints = direct.is_allowed(), {}
         self._compiler = loops.start_compiler()
@@ -130,6 +131,7 @@ class Host:
         return None
 
     def _connect(self, start: Start) -> Failed | None:
+        self._transport = start.transport
         settings, alive = self._settings, Beat(True, [])
         return self._relay.connect(
             settings.machine, start, settings.secret, lambda: self._beat(alive)
@@ -142,7 +144,7 @@ class Host:
         except OSError:
             self._relay.forget(child)
             watched = self._watched.get(child)
-            self._tell(_obituary(watched) if watched else child.lost("was lost"))
+            self._tell(_obituary(watched, self._transport) if watched else child.lost("was lost"))
 
     def _tick(self, elapsed: float) -> Stop | None:
         deadline = self._settings.deadline
@@ -192,14 +194,15 @@ class Host:
             os.waitpid(pid, 0)
 
 
-def _obituary(watched: Watched) -> Failed:
+def _obituary(watched: Watched, transport: str) -> Failed:
     """Why a worker's socket closed. It is left unreaped, so that its pid stays ours."""
     site = watched.board[Slot.SITE]
     for _ in range(50):
         if end := os.waitid(os.P_PID, watched.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG):
             if end.si_code == os.CLD_EXITED:
                 reason = f"{watched.name} exited with code {end.si_status}"
-                return Failed(reason, site, secondhand=not end.si_status)
+                # MPI ends a process that has lost a peer.
+                return Failed(reason, site, secondhand=not end.si_status or transport == "mpi")
             hint = (
                 " (by a person, or for want of memory)" if end.si_status == signal.SIGKILL else ""
             )

@@ -42,6 +42,7 @@ class Start(NamedTuple):
     mesh: tuple[int, ...]
     hosts: tuple[HostInfo, ...]
     fan_out: int  # hosts directly below the driver, and below each host
+    transport: str = "tcp"
 
 
 class Work(NamedTuple):

@@ -9,6 +9,7 @@ import socket
 import sys
 import traceback
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -18,7 +19,9 @@ from skerry.cluster.messages import Done, Failed, HostSettings, Start, Stop, Wor
 from skerry.errors import MeshError
 from skerry.kernels.memory import spares
 from skerry.transport import direct
-from skerry.transport.base import LinkCut
+from skerry.transport.base import LinkCut, Transport
+from skerry.transport.mpi.joining import join
+from skerry.transport.mpi.messages import MpiTransport
 from skerry.transport.sockets import SocketTransport
 from skerry.worker.context import Slot, State, Worker
 from skerry.worker.executor import Executor
@@ -72,12 +75,8 @@ def _serve(
             if isinstance(message, Stop):
                 return
             if isinstance(message, Start):
-                found = {r: e for host in message.hosts for r, e in host.workers.items()}
-                endpoints = [found[r] for r in range(len(found))]
                 worker = Worker(rank, message.mesh, board)
-                worker.transport = SocketTransport(
-                    rank, endpoints, listeners, settings.secret, settings.deadline, worker.note_wait
-                )
+                worker.transport = _transport(worker, message, settings, listeners)
                 executor = Executor(worker)
                 channel.send(frame(Done(0, {})))
             elif isinstance(message, Work):
@@ -87,6 +86,21 @@ def _serve(
                 channel.send(frame(Done(message.number, replies)))
                 worker.parcels, worker.reply, replies = [], None, {}
             message = None  # its parcels may be large
+
+
+def _transport(
+    worker: Worker, start: Start, settings: HostSettings, listeners: Sequence[socket.socket]
+) -> Transport:
+    found = {rank: endpoint for host in start.hosts for rank, endpoint in host.workers.items()}
+    endpoints = [found[rank] for rank in range(len(found))]
+    sockets = SocketTransport(
+        worker.rank, endpoints, listeners, settings.secret, settings.deadline, worker.note_wait
+    )
+    if start.transport == "tcp" or len(endpoints) == 1:
+        return sockets
+    mpi = join(worker.rank, endpoints, sockets, settings.ports, worker.note_work)
+    on_wait = partial(worker.note_wait, state=State.POLLING)
+    return MpiTransport(mpi, endpoints, settings.deadline, on_wait)
 
 
 def _interrupt(*_: object) -> None:

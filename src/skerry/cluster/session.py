@@ -51,6 +51,7 @@ class Session:
         launcher: Launcher,
         deadline: float,
         describe_site: Callable[[int], str],
+        transport: str = "tcp",
     ) -> None:
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
         self._relay = Relay(deadline)
@@ -66,7 +67,7 @@ class Session:
         try:
             secret = secrets.token_bytes(32)
             self.hosts = tuple(launcher.start(secret, deadline))
-            start = Start(mesh, self.hosts, FAN_OUT)
+            start = Start(mesh, self.hosts, FAN_OUT, transport)
             if failure := self._relay.connect(DRIVER, start, secret, lambda: None):
                 self._launcher.note_failure(failure.suspect)
                 raise MeshError(failure.reason)

@@ -32,8 +32,9 @@ class Watched:
         if self._quiet >= deadline + health.TICK:  # the first look came partway through a tick
             how = "has been stopped" if stopped else "has neither computed nor done I/O"
             return Failed(f"{self.name} {how} for {deadline:g} s", board[Slot.SITE])
-        waits = [(self.rank, board[Slot.PEER], board[Slot.SITE])] if state == State.WAITING else []
-        return Beat(advanced or (running and (state != State.WAITING or run_state == "R")), waits)
+        waits = [(self.rank, board[Slot.PEER], board[Slot.SITE])] if state >= State.WAITING else []
+        busy = state < State.WAITING or (state == State.WAITING and run_state == "R")
+        return Beat(advanced or (running and busy), waits)
 
 
 def is_stopped(pid: int) -> bool:

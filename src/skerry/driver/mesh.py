@@ -65,6 +65,7 @@ class Mesh:
         lease: Seconds for which the mesh may be idle while others queue for its cluster. After
             that it calls `release()`. None means for ever.
         fuse: Whether workers may run several operations in one pass. It never changes a bit.
+        transport: "tcp", or "mpi" to reach a fast fabric; see docs/transports.md.
         dry_run: Start no workers. Everything is planned and counted, and reading a value raises.
     """
 
@@ -84,6 +85,7 @@ class Mesh:
         on_failure: Literal["raise", "recover"] = "raise",
         lease: float | None = 900.0,
         fuse: bool = True,
+        transport: Literal["tcp", "mpi"] = "tcp",
         dry_run: bool = False,
     ) -> None:
         self.shape = tuple(map(operator.index, shape if isinstance(shape, Sequence) else (shape,)))
@@ -98,6 +100,8 @@ class Mesh:
             raise ValueError(
                 "deadline and memory_limit must be positive, and shard_above 0 or more"
             )
+        if transport not in ("tcp", "mpi"):
+            raise ValueError(f'transport must be "tcp" or "mpi"; got {transport!r}')
         if on_failure not in ("raise", "recover"):
             raise ValueError(f'on_failure must be "raise" or "recover"; got {on_failure!r}')
         self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
@@ -113,7 +117,7 @@ class Mesh:
             )
 
             def start() -> Session:
-                session = Session(self.shape, launcher, deadline, sites.describe)
+                session = Session(self.shape, launcher, deadline, sites.describe, transport)
                 # After a recovery, workers may have to share fewer machines.
                 ledger.limit = int(memory_limit or launcher.memory_per_worker)
                 return session

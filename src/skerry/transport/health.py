@@ -1,6 +1,7 @@
 """Telling a cut link from a busy peer, by asking the kernel: it answers for a busy process."""
 
 import contextlib
+import errno
 import socket
 import time
 
@@ -50,3 +51,32 @@ def is_unanswered(sock: socket.socket) -> bool:
         return False
     _, _, retransmits, probes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
     return bool(retransmits or probes)
+
+
+class Probe:
+    """A connection that carries nothing, to learn whether a machine can still be reached."""
+
+    def __init__(self, address: tuple[str, int]) -> None:
+        self._address, self._unanswered = address, 0.0
+        self._dial()
+
+    def unanswered_for(self, elapsed: float) -> float:
+        error = self._error or self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        answered = error in (0, errno.ECONNREFUSED, errno.ECONNRESET)
+        answered = answered and not is_unanswered(self._sock)
+        self._unanswered = 0.0 if answered else self._unanswered + elapsed
+        if error:
+            self._sock.close()
+            self._dial()
+        return self._unanswered
+
+    def _dial(self) -> None:
+        self._sock = socket.socket()
+        self._sock.setblocking(False)
+        retry_often(self._sock)
+        probe(self._sock, on=True)
+        code = self._sock.connect_ex(self._address)
+        self._error = 0 if code == errno.EINPROGRESS else code
+
+    def __del__(self) -> None:
+        self._sock.close()

@@ -103,8 +103,9 @@ class SocketTransport:
         except OSError as error:
             # A refusal or a reset means that the peer has ended. Anything else is the network.
             if isinstance(error, (ConnectionError, ProcessLookupError)):
-                raise MeshError(f"the link to {self._name(link.peer)} broke: {error}") from None
-            raise self._cut(link.peer, error) from None
+                name = _name(self._endpoints, link.peer)
+                raise MeshError(f"the link to {name} broke: {error}") from None
+            raise cut_off(self._endpoints, link.peer, error) from None
 
     def _connect(self, link: Link) -> None:
         if dial := link.dial:
@@ -123,12 +124,7 @@ class SocketTransport:
             health.probe(sock, on=True)
             link.unanswered = link.unanswered + elapsed if health.is_unanswered(sock) else 0
         if link.unanswered >= self._deadline + health.TICK:
-            raise self._cut(link.peer, f"no answer for {self._deadline:g} s")
-
-    def _cut(self, peer: int, cause: object) -> LinkCut:
-        error = LinkCut(f"the link to {self._name(peer)} is cut: {cause}")
-        error.machine = self._endpoints[peer].machine
-        return error
+            raise cut_off(self._endpoints, link.peer, f"no answer for {self._deadline:g} s")
 
     def _link(self, peer: int) -> Link:
         if peer not in self._links:
@@ -140,6 +136,12 @@ class SocketTransport:
     def _is_near(self, peer: int) -> bool:
         return self._endpoints[peer].machine == self._endpoints[self._rank].machine
 
-    def _name(self, peer: int) -> str:
-        theirs = self._endpoints[peer]
-        return f"rank {peer} on machine {theirs.name or theirs.machine}"
+
+def cut_off(endpoints: Sequence[Endpoint], peer: int, cause: object) -> LinkCut:
+    error = LinkCut(f"the link to {_name(endpoints, peer)} is cut: {cause}")
+    error.machine = endpoints[peer].machine
+    return error
+
+
+def _name(endpoints: Sequence[Endpoint], peer: int) -> str:
+    return f"rank {peer} on machine {endpoints[peer].name or endpoints[peer].machine}"

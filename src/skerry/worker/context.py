@@ -11,6 +11,7 @@ class State(IntEnum):
     IDLE = 0
     WORKING = 1
     WAITING = 2
+    POLLING = 3  # waiting too, but in a way that uses a processor
 
 
 class Slot(IntEnum):
@@ -38,12 +39,15 @@ class Worker:
         if sends or receives:
             self.transport.transfer(Tag(self.sequence, self.fingerprint), sends, receives)
             self.bytes_moved += sum([data.nbytes for _, data in receives])
-            self.board[Slot.STATE] = State.WORKING
-            self.board[Slot.PROGRESS] += 1
+            self.note_work()
 
-    def note_wait(self, peer: int) -> None:
+    def note_work(self) -> None:
+        self.board[Slot.STATE] = State.WORKING
+        self.board[Slot.PROGRESS] += 1
+
+    def note_wait(self, peer: int, state: State = State.WAITING) -> None:
         board = self.board
-        board[Slot.STATE], board[Slot.PEER] = State.WAITING, peer
+        board[Slot.STATE], board[Slot.PEER] = state, peer
         board[Slot.BEATS] += 1
         if self.on_wait:
             self.on_wait(peer)

@@ -1,0 +1,1 @@
+"""The second transport: MPI point-to-point, for fabrics that only a site's MPI can reach."""
