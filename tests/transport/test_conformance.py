@@ -1,0 +1,158 @@
+"""What `transport.base.Transport` promises, held to by every transport on real workers."""
+
+import math
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import psutil
+import pytest
+import reanalysis
+from footprint import Footprint, is_numbered, numbered, shard_bytes
+
+import skerry as sk
+from skerry.api.calls import operation
+from skerry.plan.steps import Task
+from skerry.units import GiB, MiB
+
+SETTINGS = [(transport, machines) for transport in ("tcp", "mpi") for machines in (1, 2)]
+SIZES = [1, 7, 2048, 2049, 65_536, 65_537, 3 * MiB + 1]  # on both sides of each change of method
+
+
+@pytest.fixture(scope="module", params=SETTINGS, ids=str)
+def linked(request: pytest.FixtureRequest) -> Iterator[sk.Mesh]:
+    transport, machines = request.param
+    mesh = sk.Mesh((2, 2), machines=machines, transport=transport, shard_above=0)
+    yield mesh
+    mesh.close()
+
+
+@operation
+def on_every_rank(mesh: sk.Mesh, function: Callable[..., Any], *arguments: Any) -> dict[int, Any]:
+    def task(worker: Any, _: object) -> None:
+        worker.reply = function(worker, *arguments)
+
+    return mesh._program.ask(Task(task, replies=True))
+
+
+def everyone_to_everyone(worker: Any, sizes: list[int]) -> bool:
+    def data(sender: int, receiver: int, index: int) -> np.ndarray:
+        rng = np.random.default_rng([sender, receiver, index])
+        return rng.integers(0, 256, sizes[index], np.uint8)
+
+    rank = worker.rank
+    pairs = [(p, k) for k in range(len(sizes)) for p in range(math.prod(worker.mesh)) if p != rank]
+    receives = [(peer, np.empty(sizes[k], np.uint8)) for peer, k in pairs]
+    worker.transfer([(peer, data(rank, peer, k)) for peer, k in pairs], receives)
+    return all((got == data(p, rank, k)).all() for (p, k), (_, got) in zip(pairs, receives))
+
+
+def test_messages_of_every_size_arrive_whole_and_in_order(linked: sk.Mesh) -> None:
+    replies = on_every_rank(linked, everyone_to_everyone, SIZES + SIZES[::-1] + [8] * 40)
+    assert replies == dict.fromkeys(range(4), True)
+
+
+def stream(worker: Any, size: int, count: int, pause: float) -> bool | None:
+    """Ranks 1 and 3 are slow to receive, and every sender overwrites its buffer at once."""
+    buffer, right = np.zeros(size, np.uint8), True
+    if worker.rank == 0:
+        for k in range(count):
+            buffer[...] = k % 251
+            worker.transfer([(1, buffer), (3, buffer)], ())
+        buffer[...] = 255
+    elif worker.rank == 2:
+        time.sleep(pause)
+        worker.transfer([(1, buffer), (3, buffer)], ())
+    else:
+        worker.transfer((), [(2, buffer)])  # waiting here lets a library take in what it is sent
+        for k in range(count):
+            worker.transfer((), [(0, buffer)])
+            right = right and buffer[0] == buffer[-1] == k % 251
+    return bool(right)
+
+
+@pytest.mark.parametrize(("size", "count"), [(2000, 4000), (200_000, 100)])
+def test_a_slow_receiver_holds_up_its_sender(linked: sk.Mesh, size: int, count: int) -> None:
+    on_every_rank(linked, stream, size, 40, 0)
+    with Footprint(linked) as cost:
+        assert all(on_every_rank(linked, stream, size, count, 0.5).values())
+    assert cost.added < 4 * MiB
+
+
+def one_message(worker: Any, size: int) -> bool | None:
+    if worker.rank == 0:
+        data = np.zeros(size, np.uint8)
+        data[:: MiB - 1] = 7
+        worker.transfer([(3, data)], ())
+    if worker.rank == 3:
+        worker.transfer((), [(0, data := np.ones(size, np.uint8))])
+        return bool(
+            (data[:: MiB - 1] == 7).all() and np.count_nonzero(data) == -(-size // (MiB - 1))
+        )
+    return None
+
+
+def test_one_long_message(linked: sk.Mesh, thorough: bool) -> None:
+    assert on_every_rank(linked, one_message, 2 * GiB + 5 if thorough else 16 * MiB) == {3: True}
+
+
+def wait_for_rank_0(worker: Any, seconds: float) -> float:
+    start, others = time.process_time(), range(1, 4)
+    if worker.rank:
+        worker.transfer((), [(0, np.empty(1))])
+    else:
+        time.sleep(seconds)
+        worker.transfer([(peer, np.ones(1)) for peer in others], ())
+    return time.process_time() - start
+
+
+def test_waiting_and_idle_workers_do_not_spin(linked: sk.Mesh) -> None:
+    assert max(on_every_rank(linked, wait_for_rank_0, 1.0).values()) < 0.1
+    workers = [psutil.Process(worker.pid) for worker in linked.workers]
+    workers += [child for worker in workers for child in worker.children(recursive=True)]
+    before = sum(sum(worker.cpu_times()[:2]) for worker in workers)
+    time.sleep(0.5)
+    assert sum(sum(worker.cpu_times()[:2]) for worker in workers) - before < 0.1
+
+
+def test_the_memory_bound_holds(linked: sk.Mesh) -> None:
+    rows, columns = (sk.Shard(0), sk.Shard(0)), (sk.Shard(1), sk.Shard(1))
+    with linked.as_default():
+        x = numbered((4099, 4001), rows)
+        with Footprint(linked) as kept:
+            y = x.redistribute(columns)
+        assert kept.added < shard_bytes(y) + 4 * MiB
+        del y
+        with Footprint(linked) as donated:
+            x = x.redistribute(columns, donate=True)
+        assert donated.added < 0.5 * shard_bytes(x)
+        assert is_numbered(x)
+
+
+def job_bits() -> dict[str, bytes]:
+    results = reanalysis.run(sk, **reanalysis.inputs(sk, "tiny", seed=2))
+    return {name: x.to_numpy().tobytes() for name, x in results.items()}
+
+
+def test_the_main_job_gives_the_same_bits(linked: sk.Mesh, meshes: Any) -> None:
+    with linked.as_default():
+        got = job_bits()
+    with meshes((2, 2)).as_default():
+        assert got == job_bits()
+
+
+def out_of_step(worker: Any, how: str) -> None:
+    if worker.rank == 0:
+        worker.sequence += how == "sequence"
+        worker.fingerprint += how == "fingerprint"
+        worker.transfer([(1, np.ones({"longer": 9, "shorter": 7}.get(how, 8)))], ())
+    else:
+        worker.transfer((), [(0, np.empty(8))])
+
+
+@pytest.mark.parametrize("transport", ["tcp", "mpi"])
+@pytest.mark.parametrize("how", ["sequence", "fingerprint", "longer", "shorter"])
+def test_a_message_that_was_not_expected_is_an_error(transport: Any, how: str) -> None:
+    with sk.Mesh(2, transport=transport) as mesh, pytest.raises(sk.MeshError, match="out of step"):
+        on_every_rank(mesh, out_of_step, how)

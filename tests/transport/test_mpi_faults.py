@@ -1,0 +1,111 @@
+"""Promise 4 under MPI, which by itself would wait for ever or kill the survivors."""
+
+import contextlib
+import os
+import signal
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+import skerry as sk
+from skerry.cluster.remote import secret
+from tests.support import faults, network
+from tests.support.clusters import command, has, wait_for
+from tests.support.faults import strike
+from tests.support.processes import assert_all_end
+
+
+@pytest.fixture
+def options(thorough):
+    return {"shard_above": 0, "transport": "mpi"} | ({} if thorough else {"deadline": 2})
+
+
+def launcher_of(mesh):
+    """The processes and the folder that MPI adds to a local mesh."""
+    found = psutil.Process(mesh.workers[0].pid).children(recursive=True)
+    return found, Path(found[0].environ()["SKERRY_MPI_FOLDER"])
+
+
+def assert_survives(mesh, fault, load=faults.everything):
+    x = faults.operand()
+    want = faults.everything(x)
+    message = strike(mesh, fault, load)
+    mesh.recover()
+    assert faults.everything(x) == want
+    return message
+
+
+@pytest.mark.parametrize(
+    ("rank", "machines", "number", "words"),
+    [
+        (0, 1, signal.SIGKILL, "was killed by signal 9"),  # it started MPI's launcher
+        (3, 2, signal.SIGKILL, "was killed by signal 9"),
+        (1, 1, signal.SIGSTOP, "has been stopped"),
+    ],
+)
+def test_a_lost_worker_is_named_and_replaced(options, rank, machines, number, words):
+    with sk.Mesh((2, 2), machines=machines, **options) as mesh:
+        earlier = launcher_of(mesh)
+        message = assert_survives(mesh, lambda: os.kill(mesh.workers[rank].pid, number))
+        later = launcher_of(mesh)
+    assert message.startswith(f"rank {rank} on machine {rank * machines // 4} {words}")
+    for processes, folder in (earlier, later):
+        assert_all_end(processes)
+        assert not folder.exists()
+
+
+def cut_mpi_alone(options):
+    """Only MPI's own links are cut, as when a fabric fails and the Ethernet does not."""
+    with sk.Mesh((2, 2), machines=2, **options) as mesh:
+        ours = mesh._program.session.hosts[1].workers[3].tcp[1]
+        links = psutil.Process(mesh.workers[3].pid).net_connections()
+        (port,) = {link.laddr.port for link in links if link.status == "LISTEN"} - {ours}
+
+        def cut():
+            for link in psutil.Process(mesh.workers[3].pid).net_connections():
+                if link.raddr:
+                    network.drop(f"ipproto tcp sport {link.laddr.port} dport {link.raddr.port}")
+            network.drop(f"ipproto tcp dport {port}")
+
+        assert "no rank has made progress" in strike(mesh, cut)
+        network.heal()
+        mesh.recover()
+        assert float(sk.ones((9, 9)).sum()) == 81
+
+
+def test_a_cut_that_only_mpi_sees(options):
+    network.run_isolated(cut_mpi_alone, options)
+
+
+def on_ray(folder, options):
+    os.environ[secret.VARIABLE] = f"{folder}/secret"
+    with network.machines(3) as machines, contextlib.ExitStack() as stack:
+        head = machines[0][0]
+        for name, (_, inside) in zip("abc", machines):
+            words = "node", f"--head={head}", f"--data={folder}/{name}", f"--name={name}"
+            stack.enter_context(command(*words, "--cores=2", inside=inside))
+        wait_for(head, has(*"abc"))
+        with sk.Mesh((2, 3), cluster=head, **options) as mesh:
+            cut = f"to {machines[1][0]}", machines[2][1]
+            assert "is cut" in assert_survives(mesh, lambda: network.drop(*cut))
+            assert len({worker.machine for worker in mesh.workers}) == 2
+        network.heal(machines[2][1])
+
+
+def test_on_a_ray_cluster_with_a_cut_between_two_machines(tmp_path, options):
+    network.run_isolated(on_ray, str(tmp_path), options)
+
+
+def test_a_launcher_that_fails_is_quoted(monkeypatch):
+    monkeypatch.setenv("PRTE_MCA_prte_if_include", "no-such-interface")
+    start = time.monotonic()
+    with pytest.raises(sk.MeshError, match=r"(?s)did not start the job.*network interfaces"):
+        sk.Mesh(2, transport="mpi")
+    assert time.monotonic() - start < faults.PROMISE
+
+
+def test_an_unknown_transport_is_refused():
+    with pytest.raises(ValueError, match='"tcp" or "mpi"'):
+        sk.Mesh(2, transport="rdma")
