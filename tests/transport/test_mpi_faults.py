@@ -69,7 +69,8 @@ def cut_mpi_alone(options):
                     network.drop(f"ipproto tcp sport {link.laddr.port} dport {link.raddr.port}")
             network.drop(f"ipproto tcp dport {port}")
 
-        assert "no rank has made progress" in strike(mesh, cut)
+        message = strike(mesh, cut)
+        assert "no rank has made progress" in message, message
         network.heal()
         mesh.recover()
         assert float(sk.ones((9, 9)).sum()) == 81
@@ -89,7 +90,8 @@ def on_ray(folder, options):
         wait_for(head, has(*"abc"))
         with sk.Mesh((2, 3), cluster=head, **options) as mesh:
             cut = f"to {machines[1][0]}", machines[2][1]
-            assert "is cut" in assert_survives(mesh, lambda: network.drop(*cut))
+            message = assert_survives(mesh, lambda: network.drop(*cut))
+            assert "is cut" in message, message
             assert len({worker.machine for worker in mesh.workers}) == 2
         network.heal(machines[2][1])
 

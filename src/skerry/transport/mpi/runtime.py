@@ -21,6 +21,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from skerry.errors import MeshError, misuse
+from skerry.transport.auth import listen
 
 _SIOCGIFADDR = 0x8915
 _AGENT = 'to="${0%/*}/$1"; shift; printf %s "$*" >"$to.part" && mv "$to.part" "$to.command"'
@@ -61,7 +62,7 @@ class Runtime:
     """It lasts as long as the process that made it."""
 
     def __init__(self, address: str, ports: range | None, patience: float) -> None:
-        self._mpiexec, self._address, self._patience = find_mpiexec(), address, patience
+        self._mpiexec, self._ports, self._patience = find_mpiexec(), ports, patience
         memory = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
         self.folder = Path(tempfile.mkdtemp(prefix="skerry-mpi-", dir=memory))
         self._guards: list[subprocess.Popen[bytes]] = []
@@ -74,8 +75,6 @@ class Runtime:
         }
         if not is_loopback(address):  # which the launcher will not be confined to
             self._environment["PRTE_MCA_prte_if_include"] = interface_of(address)
-        if ports:
-            self._environment["PRTE_MCA_oob_tcp_dynamic_ipv4_ports"] = f"{ports[0]}-{ports[-1]}"
 
     def launch(self, counts: Sequence[int], on_wait: Callable[[], None]) -> list[str]:
         """Start a job with so many ranks on each computer. Returns what each is to `join` with."""
@@ -105,6 +104,9 @@ class Runtime:
         return [dict(x.split("=", 1) for x in os.fsdecode(own).split("\0") if x) for own in found]
 
     def _run(self, command: str, extra: dict[str, str]) -> None:
+        if self._ports:  # given a range, the launcher would take every port in it
+            with listen("", self._ports) as free:
+                extra["PRTE_MCA_oob_tcp_dynamic_ipv4_ports"] = str(free.getsockname()[1])
         with open(self.folder / "log", "ab") as log:
             guard = subprocess.Popen(
                 ["/bin/sh", "-c", _GUARD, self.folder, command],
