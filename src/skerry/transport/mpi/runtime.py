@@ -40,6 +40,9 @@ def find_mpiexec() -> str:
     found = shutil.which("mpiexec", path=places)
     if not found or not importlib.util.find_spec("mpi4py"):
         raise misuse(_INSTALL)
+    about = subprocess.run([found, "--version"], capture_output=True, text=True, timeout=20)
+    if "Open MPI" not in about.stdout:
+        raise misuse(f'transport="mpi" can start Open MPI 5 or later, which {found} is not')
     return found
 
 
@@ -125,7 +128,7 @@ class Runtime:
                 if (self.folder / "ended").exists() or time.monotonic() > give_up:
                     time.sleep(0.1)  # for its last words
                     said = (self.folder / "log").read_text(errors="replace")[-2000:].strip()
-                    raise MeshError(f"{self._mpiexec} did not start the job. It said: {said}")
+                    raise MeshError(f"{self._mpiexec} did not start the job. {said}".strip())
                 on_wait()
                 time.sleep(0.005)
         return [(self.folder / name).read_bytes() for name in names]
