@@ -26,12 +26,19 @@ lint: setup
 docs: setup
 	$(BIN)/python docs/write_rules.py
 
-test: lint
+test: lint browser
 	$(BIN)/pytest -q -n $(JOBS)
 
 # Random programs and the main job, with many more workers killed and paused.
 recovery: setup
 	$(BIN)/pytest -q -n $(JOBS) --thorough --timeout 3600 tests/recovery tests/cluster/test_finishing.py
+
+# The live page, the pictures and the traces are tested in Chromium.
+.PHONY: browser
+browser:
+	@{ command -v chromium || command -v chromium-browser || command -v google-chrome; } >/dev/null || \
+		{ [ "$$(id -u)" = 0 ] && apt-get update -qq && apt-get install -qq -y chromium >/dev/null; } || \
+		{ echo "The tests need Chromium or Chrome on PATH: apt install chromium"; exit 1; }
 
 # The rule checker's long form.
 rules: setup

@@ -25,6 +25,14 @@ import reanalysis
 import skerry as sk
 
 _NUMPY_UP_TO = 2**28  # bytes of ensemble
+# Asks what the page asks and as often, until the server goes.
+_VIEWER = """
+import contextlib, sys, time, urllib.request as http
+with contextlib.suppress(OSError):
+    while True:
+        http.build_opener(http.ProxyHandler({})).open(sys.argv[1].replace("?", "state?")).read()
+        time.sleep(1)
+"""
 
 
 def parse(argv: list[str]) -> argparse.Namespace:
@@ -36,6 +44,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--cluster", help="a cluster's address")
     parser.add_argument("--store", help="inputs found here are reused; by default, a new folder")
     parser.add_argument("--no-check", action="store_true", help="if no machine can hold the job")
+    parser.add_argument("--dashboard", action="store_true", help="with the live page being read")
     parser.add_argument("--prepare", action="store_true", help="only save the inputs")
     return parser.parse_args(argv)
 
@@ -73,6 +82,8 @@ def measure(options: argparse.Namespace) -> None:
 
     with timed("start-up"):
         mesh = open_mesh(options)
+        if options.dashboard:
+            subprocess.Popen([sys.executable, "-c", _VIEWER, mesh.dashboard()])
     with mesh:
         idle = resident(mesh, "VmRSS") if options.cluster is None else 0
         with timed("load"):

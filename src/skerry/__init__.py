@@ -10,16 +10,22 @@ __version__ = "0.1.0"
 
 if TYPE_CHECKING:
     from skerry.api import *
+    from skerry.api import Array, Mesh, MeshError, Partial, PlanError, Replicate, Shard, StoreError
+    from skerry.diagnostics import *
 else:
 
     def __getattr__(name):
-        api = import_module("skerry.api")
+        public = _public()
         if "__all__" not in globals():
             import_module("skerry.interop").adjust_xarray()
-        globals().update({key: getattr(api, key) for key in api.__all__}, __all__=api.__all__)
+        globals().update(public, __all__=list(public))
         if name not in globals():
             raise AttributeError(f"module 'skerry' has no attribute {name!r}")
         return globals()[name]
 
     def __dir__():
-        return import_module("skerry.api").__all__
+        return list(_public())
+
+    def _public():
+        packages = map(import_module, ("skerry.api", "skerry.diagnostics"))
+        return {name: getattr(package, name) for package in packages for name in package.__all__}

@@ -32,6 +32,10 @@ def _find(name: str) -> Callable[..., Any]:
     return function
 
 
+def _forms() -> ModuleType:
+    return importlib.import_module("skerry.diagnostics.forms")
+
+
 def _method(name: str) -> Callable[..., Array]:
     def method(self: Array, *args: Any, **kwargs: Any) -> Array:
         result: Array = _find(name)(self, *args, **kwargs)
@@ -58,6 +62,7 @@ def _operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
             return result
         return _find("indexing.write_result")(self, result)
 
+    in_place.__name__ = f"{name.rpartition('.')[2]} in place"
     return apply, lambda self, other: apply(other, self), in_place
 
 
@@ -240,7 +245,13 @@ class Array(Handle):
         return format(self._scalar(), spec) if spec else repr(self)
 
     def __repr__(self) -> str:
-        return f"Array({self._spec})"
+        return _forms().array_text(self)
+
+    def _repr_html_(self) -> str:
+        return _forms().array_html(self)
+
+    def _repr_inline_(self, max_width: int) -> str:
+        return _forms().array_inline(self, max_width)
 
     def __len__(self) -> int:
         if not self.ndim:

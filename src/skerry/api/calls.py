@@ -10,7 +10,7 @@ from typing import Any, ParamSpec, TypeVar
 import numpy as np
 
 from skerry.api.handle import Handle
-from skerry.driver import sites, transfers
+from skerry.driver import hooks, sites, transfers
 from skerry.driver.mesh import Mesh, default_mesh
 from skerry.driver.program import Program
 from skerry.driver.value import Value
@@ -26,7 +26,7 @@ class _Running(threading.local):
     program: Program | None = None
 
 
-_running = _Running()
+_running, _hook = _Running(), hooks.around.get
 
 
 def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
@@ -39,7 +39,9 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
     def bracketed(*args: _P.args, **kwargs: _P.kwargs) -> _R:
         if _running.program is not None:
             return function(*args, **kwargs)
-        program = _find_program(args) or _find_program(kwargs.values()) or default_mesh()._program
+        if hook := _hook():
+            return hook(bracketed, args, kwargs)
+        program = _find_program(args) or program_for((), kwargs)
         with program.lock:
             program.begin(sites.site_of(sys._getframe(1)))
             try:
@@ -55,6 +57,10 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
                 _running.program, program.depth = None, 0
 
     return bracketed
+
+
+def program_for(args: Iterable[Any], kwargs: dict[str, Any]) -> Program:
+    return _find_program(args) or _find_program(kwargs.values()) or default_mesh()._program
 
 
 def running() -> Program:

@@ -20,7 +20,13 @@ _EXPECTED = (MeshError, PlanError, OSError, ValueError)
 
 def main(argv: Sequence[str] | None = None) -> int:
     parser = _parser()
-    arguments = parser.parse_args(argv)
+    words = list(sys.argv[1:] if argv is None else argv)
+    cut = words.index("--") if "--" in words else len(words)
+    arguments, rest = parser.parse_known_args(words[:cut])
+    if "script" in arguments and not any(word.startswith("-") for word in rest):
+        arguments.arguments += rest + words[cut + 1 :]  # argparse takes none after an option
+    else:
+        arguments = parser.parse_args(words)
     if arguments.command is None:
         parser.print_help()
         return 2

@@ -150,8 +150,7 @@ class Host:
         deadline = self._settings.deadline
         reports = [self._relay.tick(elapsed)]
         reports += [watched.look(elapsed, deadline) for watched in self._watched.values()]
-        beats = [report for report in reports if isinstance(report, Beat)]
-        self._beat(Beat(any(b.progress for b in beats), [w for b in beats for w in b.waits][:4]))
+        self._beat(Beat.of([report for report in reports if isinstance(report, Beat)]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)
         if self._failed_for is not None:

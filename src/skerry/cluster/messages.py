@@ -1,5 +1,6 @@
 """What the driver, the hosts and the workers say to one another."""
 
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from skerry.transport.sockets import Endpoint
@@ -58,11 +59,39 @@ class Done(NamedTuple):
     replies: dict[int, Any]
 
 
+class Reading(NamedTuple):
+    """One worker as its host last saw it, for progress bars and the live page."""
+
+    rank: int
+    state: int
+    stopped: bool
+    site: int
+    peer: int  # whom it waits for
+    position: float  # the batches that it has finished, and a share of the next
+    batch: int
+    filed: int  # bytes that this batch has saved or loaded
+    memory: int  # the process's resident bytes
+    busy: float  # seconds, so far
+    waited: float
+    received: int  # array bytes, so far
+    busy_now: float  # shares of the last tick
+    waiting_now: float
+    busy_lately: float  # and of the last few
+    receiving: float  # bytes a second
+
+
 class Beat(NamedTuple):
     """Sent by a host every tick: up the tree, and to the hosts below as a sign of life."""
 
     progress: bool  # some rank below it is computing, or has got further
     waits: list[tuple[int, int, int]]  # a few ranks that are waiting: rank, peer, site
+    readings: tuple[Reading, ...] = ()
+
+    @classmethod
+    def of(cls, beats: Sequence["Beat"]) -> "Beat":
+        waits = [wait for beat in beats for wait in beat.waits][:4]
+        readings = tuple(reading for beat in beats for reading in beat.readings)
+        return cls(any(beat.progress for beat in beats), waits, readings)
 
 
 class Failed(NamedTuple):

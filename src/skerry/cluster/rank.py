@@ -23,7 +23,7 @@ from skerry.transport.base import LinkCut, Transport
 from skerry.transport.mpi.joining import join
 from skerry.transport.mpi.messages import MpiTransport
 from skerry.transport.sockets import SocketTransport
-from skerry.worker.context import Slot, State, Worker
+from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 
 _PR_SET_PDEATHSIG = 1
@@ -67,11 +67,11 @@ def _serve(
     board: memoryview,
 ) -> None:
     while True:
-        board[Slot.STATE] = State.IDLE
+        enter(board, State.IDLE)
         if spares.pages and not channel.is_readable(_SPARES_KEPT):
             spares.clear()
         for message in channel.receive():
-            board[Slot.STATE] = State.WORKING
+            enter(board, State.WORKING)
             if isinstance(message, Stop):
                 return
             if isinstance(message, Start):
@@ -81,11 +81,14 @@ def _serve(
                 channel.send(frame(Done(0, {})))
             elif isinstance(message, Work):
                 worker.parcels = [pickle.loads(data) for _, data in message.parcels]
-                executor.run(pickle.loads(message.batch))
+                batch = pickle.loads(message.batch)
+                board[Slot.LEFT] = board[Slot.LENGTH] = len(batch.instructions)
+                board[Slot.FILED], board[Slot.BATCH] = 0, message.number
+                executor.run(batch)
                 replies = {} if worker.reply is None else {rank: worker.reply}
                 channel.send(frame(Done(message.number, replies)))
                 worker.parcels, worker.reply, replies = [], None, {}
-            message = None  # its parcels may be large
+            message = batch = None  # its parcels may be large
 
 
 def _transport(

@@ -151,8 +151,10 @@ class Relay:
                 return child.lost(
                     f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"
                 )
-        beats = [child.beat for child in hosts if child.beat]
-        return Beat(any(b.progress for b in beats), [w for b in beats for w in b.waits][:4])
+        return self.latest()
+
+    def latest(self) -> Beat:
+        return Beat.of([child.beat for child in self.hosts if child.beat])
 
     def close(self) -> None:
         for child in self.children.values():

@@ -7,9 +7,10 @@ import select
 import threading
 import time
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
-from skerry.cluster.messages import DRIVER, Done, Failed, HostInfo, Start, Stop, Work
+from skerry.cluster.messages import DRIVER, Done, Failed, HostInfo, Reading, Start, Stop, Work
 from skerry.cluster.relay import Child, Relay
 from skerry.errors import MeshError
 from skerry.transport import health
@@ -18,6 +19,7 @@ Parcel = tuple[Sequence[int], Any]  # some ranks, and what only they need
 
 FAN_OUT = 32
 _WINDOW = 16  # batches in flight; beyond it the driver waits, so that no queue grows
+_GLANCE = 0.25  # seconds between reports on a long wait
 _FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
 
 
@@ -42,6 +44,11 @@ class Launcher(Protocol):
         """End every host that is left. It must not hang, and may be called twice."""
 
 
+class Onlooker(Protocol):
+    def show(self, share: float, filed: int, site: int) -> None:
+        """Called during a long wait: the share done, the bytes saved or loaded, and the line."""
+
+
 class Session:
     """A thread listens to the hosts, so a failure is noticed even while the analyst is away."""
 
@@ -51,16 +58,18 @@ class Session:
         launcher: Launcher,
         deadline: float,
         describe_site: Callable[[int], str],
+        onlooker: Callable[[], AbstractContextManager[Onlooker]],
         transport: str = "tcp",
     ) -> None:
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
-        self._relay = Relay(deadline)
+        self._relay, self._onlooker = Relay(deadline), onlooker
         self._changed = threading.Condition()
         self._sent, self._finished, self._replies = 0, -1, dict[int, Any]()
         self._reports: list[Failed] = []
         self._first_report = self._stalled = 0.0
         self._wake, self._closing = os.eventfd(0), False
         self.failure: str | None = None
+        self.cause: str | None = None  # the same, but not for an orderly close
         self.lasting = False  # the failure would happen again
         self.last_site = 0  # the newest line sent, for a failure that knows of none
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
@@ -81,6 +90,16 @@ class Session:
     @property
     def busy(self) -> bool:
         return self._finished < self._sent
+
+    @property
+    def readings(self) -> Sequence[Reading]:
+        """Each worker as it was a second or so ago."""
+        return self._relay.latest().readings
+
+    def oldest_site(self) -> int:
+        """The line that the hindmost worker is on."""
+        behind = min(self.readings, key=lambda reading: reading.position, default=None)
+        return behind.site if behind and behind.state else self.last_site
 
     def wait_for_room(self) -> None:
         self._wait_until(self._sent - _WINDOW + 1)
@@ -106,7 +125,7 @@ class Session:
         """Stop every rank. Nothing more is ever taken from them."""
         with self._changed:
             if self.failure is None:
-                self.lasting, self.failure = lasting, reason
+                self.lasting, self.cause, self.failure = lasting, reason, reason
                 self._relay.broadcast(Stop(reason))
                 self._changed.notify_all()
                 os.eventfd_write(self._wake, 1)
@@ -129,10 +148,22 @@ class Session:
 
     def _wait_until(self, number: int) -> None:
         """This needs no deadline of its own: the listener fails a mesh that gets nowhere."""
+        first = self._finished
+        if not self._reaches(number):
+            with self._onlooker() as onlooker:
+                while not self._reaches(number):
+                    own = self.readings
+                    hindmost = min((reading.position for reading in own), default=first)
+                    share = (max(hindmost, self._finished) - first) / (number - first)
+                    filed = sum(reading.filed for reading in own if reading.batch == number)
+                    onlooker.show(share, filed, self.oldest_site())
+
+    def _reaches(self, number: int) -> bool:
         with self._changed:
-            while self._finished < number and self.failure is None:
-                self._changed.wait()
+            if self._finished < number and self.failure is None:
+                self._changed.wait_for(lambda: self._finished >= number or self.failure, _GLANCE)
             self.check()
+            return self._finished >= number
 
     def _listen(self) -> None:
         relay, ticker = self._relay, health.Ticker()

@@ -17,12 +17,12 @@ _CHEAP_READS = 3  # how often a formula as cheap as reading its result is worked
 
 class Fusion:
     def __init__(self, enabled: bool) -> None:
-        self._enabled = enabled
+        self.enabled = enabled
         self._waiting: dict[int, weakref.ref[Value]] = {}
 
     def on_return(self, value: Value) -> Iterator[Value]:
         """What to store as the lazy `value` is handed to the user."""
-        if not self._enabled or value.urgent:
+        if not self.enabled or value.urgent:
             yield value
             return
         value.public = True

@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import logging
 import math
 import operator
 import os
@@ -16,7 +17,7 @@ from typing import Literal, NamedTuple, Self
 
 from skerry.cluster.launchers import choose_launcher, choose_store
 from skerry.cluster.session import Session
-from skerry.driver import saving, sites
+from skerry.driver import hooks, progress, saving, sites
 from skerry.driver.ledger import Ledger
 from skerry.driver.program import Program
 from skerry.driver.recovery.keeper import Keeper
@@ -25,6 +26,7 @@ from skerry.errors import MeshError
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
 
+_log = logging.getLogger("skerry")
 _REPORT = Report()
 _IDLE = 0.05  # seconds without an operation, after which unsent ones are sent
 
@@ -104,6 +106,8 @@ class Mesh:
             raise ValueError(f'transport must be "tcp" or "mpi"; got {transport!r}')
         if on_failure not in ("raise", "recover"):
             raise ValueError(f'on_failure must be "raise" or "recover"; got {on_failure!r}')
+        dry_run = dry_run or hooks.only_dry.get()
+        self.cluster = cluster
         self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
         self._supervisor: Supervisor | None = None
         ledger = Ledger(None if memory_limit is None else int(memory_limit))
@@ -117,7 +121,10 @@ class Mesh:
             )
 
             def start() -> Session:
-                session = Session(self.shape, launcher, deadline, sites.describe, transport)
+                session = Session(
+                    self.shape, launcher, deadline, sites.describe, progress.job, transport
+                )
+                _log.info("skerry: the workers are ready (%d of them)", self.size)
                 # After a recovery, workers may have to share fewer machines.
                 ledger.limit = int(memory_limit or launcher.memory_per_worker)
                 return session
@@ -225,7 +232,7 @@ class Mesh:
     def __enter__(self) -> Self:
         self._program.check()
         _entered.append(self)
-        _entered_here.set((*_entered_here.get(), self))
+        entered_here.set((*entered_here.get(), self))
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -234,11 +241,17 @@ class Mesh:
 
     def _leave(self) -> None:
         _entered.remove(self)
-        _entered_here.set(_entered_here.get()[:-1])
+        entered_here.set(entered_here.get()[:-1])
+
+    def dashboard(self, port: int = 0, *, host: str = "127.0.0.1") -> str:
+        """Serve a live page of the workers until the mesh closes. Returns its secret link."""
+        return import_module("skerry.diagnostics.live").serve(self, port, host)
 
     def __repr__(self) -> str:
-        notes = ", dry run" * self.dry_run + ", closed" * self._program.closed
-        return f"Mesh({self.shape}{notes})"
+        return import_module("skerry.diagnostics.forms").mesh_text(self)
+
+    def _repr_html_(self) -> str:
+        return import_module("skerry.diagnostics.forms").mesh_html(self)
 
     def _send_when_idle(self) -> None:
         while not self._closing.wait(_IDLE):
@@ -260,14 +273,14 @@ class Mesh:
 
 
 _entered: list[Mesh] = []
-_entered_here: ContextVar[tuple[Mesh, ...]] = ContextVar("meshes", default=())
+entered_here: ContextVar[tuple[Mesh, ...]] = ContextVar("meshes", default=())
 _automatic: list[Mesh] = []
 _starting = threading.Lock()
 
 
 def default_mesh() -> Mesh:
     """This thread's innermost `with` block, or any thread's, or a mesh sized to the machine."""
-    if entered := _entered_here.get() or _entered:
+    if entered := entered_here.get() or _entered:
         return entered[-1]
     with _starting:
         if not _automatic or _automatic[0]._program.closed:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
 from skerry.cluster.session import Parcel, Session
-from skerry.driver import deferred, fusion, sites, sweeps
+from skerry.driver import deferred, fusion, hooks, sites, sweeps
 from skerry.driver.ledger import Ledger
 from skerry.driver.outbox import Outbox, Pending
 from skerry.driver.value import Value
@@ -112,6 +112,8 @@ class Program:
         """Issue one instruction. If it `spends`, its results take its last operand's memory."""
         if self.has_deferred:
             operands = deferred.ready(operands, step)
+        if step.moved and (on_move := hooks.on_move.get()):
+            on_move(self, step)
         first, names, plain = self._next_id, [], not (step.lazy or step.view or step.permutes)
         for operand in operands:
             names.append(operand.id)
@@ -195,8 +197,7 @@ class Program:
         self._collect()
         outbox, session = self._outbox, self.session
         if session is None:
-            self._gather_sweeps()
-            self._outbox = Outbox()
+            self.discard(outbox)
         elif outbox.pending or outbox.drops:
             session.wait_for_room()
             try:
@@ -207,6 +208,11 @@ class Program:
                 session.fail(f"the driver was interrupted while sending instructions: {error!r}")
                 raise
         self.commit()
+
+    def discard(self, outbox: Outbox) -> None:
+        """What a dry run does instead of sending."""
+        self._gather_sweeps()
+        self._outbox = Outbox()
 
     def forget_steps(self) -> None:
         """The workers are new."""

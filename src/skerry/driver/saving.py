@@ -13,7 +13,7 @@ from functools import partial
 
 import numpy as np
 
-from skerry.driver import operations
+from skerry.driver import operations, progress
 from skerry.driver.program import Program
 from skerry.driver.recovery.record import Fetch, Source
 from skerry.driver.value import Value
@@ -118,12 +118,14 @@ def _attempt(
                 folder = f"{version.folder}/{zarr3.member_name(label)}"
                 version.arrays[label] = _describe(folder, _reduced(value), homes)
             draft.begin(zarr3.metadata_files(name, version.folder, version.arrays.values()))
-            for labels in _batches(values):
-                step, blocks = _aligned([values[label] for label in labels])
-                arrays = [(version.arrays[label], x.layout) for label, x in zip(labels, blocks)]
-                if failures := program.ask(step, blocks, (disks, arrays)):
-                    raise draft.failure(list(failures.values()))
-                del blocks
+            with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
+                for labels in _batches(values):
+                    job.stage(sum(values[label].spec.nbytes for label in labels))
+                    step, blocks = _aligned([values[label] for label in labels])
+                    arrays = [(version.arrays[label], x.layout) for label, x in zip(labels, blocks)]
+                    if failures := program.ask(step, blocks, (disks, arrays)):
+                        raise draft.failure(list(failures.values()))
+                    del blocks
         return version, catalog.current.get(name)
 
 
@@ -149,7 +151,9 @@ def _load(
                 read = partial(_restore, program, disks=_disks(program, catalog))
                 found = {label: read(x, choose(label, x)) for label, x in version.arrays.items()}
                 if program.session:
-                    program.ask(CHECK, list(found.values()))
+                    nbytes = sum(x.spec.nbytes for x in found.values())
+                    with progress.job(f"loading {name}", nbytes):
+                        program.ask(CHECK, list(found.values()))
                 return version, found
             except StoreError:
                 found, tried, version = {}, version, catalog.find(name)

@@ -9,6 +9,8 @@ from types import FrameType
 
 _LIBRARIES = (
     str(Path(__file__).parents[1]) + os.sep,
+    os.path.join(sysconfig.get_path("scripts"), "skerry"),
+    "<frozen ",
     *(sysconfig.get_path(name) + os.sep for name in ("purelib", "platlib", "stdlib")),
 )
 _numbers: dict[tuple[str, int], int] = {}
@@ -18,7 +20,7 @@ _places: dict[int, tuple[str, int]] = {}
 def site_of(frame: FrameType) -> int:
     """The nearest line, from `frame` outwards, that is not in this or another library."""
     found: FrameType | None = frame
-    while found is not None and _is_library(found.f_code.co_filename):
+    while found is not None and is_library(found.f_code.co_filename):
         found = found.f_back
     found = found or frame
     place = found.f_code.co_filename, found.f_lineno
@@ -39,5 +41,5 @@ def describe(site: int) -> str:
 
 
 @lru_cache(maxsize=4096)
-def _is_library(filename: str) -> bool:
+def is_library(filename: str) -> bool:
     return filename.startswith(_LIBRARIES)

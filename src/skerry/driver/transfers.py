@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from skerry.cluster.session import Parcel
-from skerry.driver import operations
+from skerry.driver import operations, progress
 from skerry.driver.program import Program
 from skerry.driver.value import Value
 from skerry.errors import PlanError
@@ -47,11 +47,20 @@ def download(value: Value) -> np.ndarray:
     step, layout = _download(value.spec), value.layout
     out = np.empty(value.shape, value.dtype)
     index, missing = 0, out.size
-    while missing or not index:
-        for rank, (box, tile) in value.program.ask(step, [value], (index,)).items():
+
+    def read_next() -> int:
+        nonlocal index
+        replies, index = value.program.ask(step, [value], (index,)), index + 1
+        for rank, (box, tile) in replies.items():
             inside(out, layout.box(rank))[box] = tile
-            missing -= tile.size
-        index += 1
+        return sum([tile.size for _, tile in replies.values()])
+
+    missing -= read_next()  # which first waits for the value to be computed
+    if missing:
+        with progress.job("reading", missing * out.itemsize) as job:
+            while missing:
+                missing -= (count := read_next())
+                job.stage(count * out.itemsize)
     return out
 
 

@@ -40,9 +40,7 @@ class Candidate:
 
     @cached_property
     def cost(self) -> Cost:
-        # A partial result is charged for the reduction that it puts off.
-        routes = self.routes + [route(x, resolved(x, self.policy), self.policy) for x in self.gives]
-        prices = [_price(steps) for steps in routes]
+        prices = [_price(steps) for steps in self.routes + self.put_off]
         sizes = [x.nbytes for x in (*self.operands, *self.gives)]
         largest = max(sizes)
         stays = (
@@ -50,7 +48,12 @@ class Candidate:
             or largest <= self.policy.floor
             or any(size == largest and not price for size, price in zip(sizes, prices))
         )
-        return Cost(not stays, sum(prices) + self._misshapen())
+        return Cost(not stays, sum(prices) + self.misshapen)
+
+    @property
+    def put_off(self) -> list[Route]:
+        """The reductions that partial results leave for later, and are charged for."""
+        return [route(x, resolved(x, self.policy), self.policy) for x in self.gives]
 
     @cached_property
     def objection(self) -> str | None:
@@ -126,7 +129,8 @@ class Candidate:
             and layout.largest > 2 * self._even.largest
         )
 
-    def _misshapen(self) -> float:
+    @cached_property
+    def misshapen(self) -> float:
         """A charge on a result that outgrows its operands and lies worse than a new array would.
 
         Later operations inherit its layout, so it is worth moving small operands to get it right.
@@ -167,7 +171,9 @@ def plan_for(rule: Rule, operands: tuple[Spec, ...], policy: Policy, *params: Ha
             f"memory bound: at best, {min(refused, key=lambda c: c.cost).objection}. If that is "
             f"what you want, first redistribute the operands to Replicate() on every mesh axis"
         )
-    return best.plan()
+    plan = best.plan()
+    plan.origin = operation
+    return plan
 
 
 def _price(steps: Route) -> float:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from skerry.layout import Spec
 from skerry.plan.steps import Compute, Step
+from skerry.rules.operation import Operation
 
 
 class Call(NamedTuple):
@@ -16,6 +17,8 @@ class Call(NamedTuple):
 
 class Plan:
     """Values live in numbered slots: the operands first, then each call's results in turn."""
+
+    origin: Operation | None = None  # set if the engine chose it from among others
 
     def __init__(self, name: str, operands: Sequence[Spec]) -> None:
         self.name = name

@@ -66,6 +66,10 @@ class Compute(Step):
         if isinstance(self.kernel, Reshape):
             self.keeps_dense, self.needs_dense = True, self.kernel.may_copy
 
+    @property
+    def name(self) -> str:
+        return type(self.kernel).__name__.lower()
+
 
 @dataclass(eq=False)
 class Generate(Step):
@@ -86,6 +90,10 @@ class Store(Step):
     results = ()
     reads_lazy = may_fault = True
     outputs = 1
+
+    @property
+    def name(self) -> str:
+        return "fused formula"
 
 
 @dataclass(eq=False)
@@ -126,6 +134,11 @@ class Task(Step):
     scratch: int = 0
     may_fault: bool = False
     replies: bool = False
+
+    @property
+    def name(self) -> str:
+        """Its class's, if it has its own. Other tasks that move data route it between peers."""
+        return super().name if type(self) is not Task or not self.moved else "all-to-all"
 
 
 @dataclass(eq=False)

@@ -1,6 +1,7 @@
 """A worker's part in a save or a load: its own chunks, a few at a time."""
 
 import contextlib
+import math
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -52,6 +53,7 @@ def write(
             except OSError as error:
                 worker.reply = home, error
                 raise
+        worker.board[Slot.FILED] += math.prod(extent(place)) * shard.dtype.itemsize
 
     tasks, computing = [], threading.Lock()
     room = np.empty(max(saved.file_size for saved, _ in arrays), np.uint8)
@@ -80,6 +82,7 @@ def read(
         for box, array in targets:
             if (common := intersect(place, box)) is not None:
                 inside(array, relative(common, box))[...] = inside(chunk, relative(common, place))
+        worker.board[Slot.FILED] += math.prod(extent(place)) * dtype.itemsize
 
     rank, dtype, codec = worker.rank, np.dtype(saved.dtype), Codec(saved)
     mine, own, rooms = layout.box(rank), disks.own.get(rank), _Rooms(saved.file_size + 1)

@@ -1,5 +1,6 @@
 """What a running step can see of its worker."""
 
+import time
 from collections.abc import Sequence
 from enum import IntEnum
 from typing import Any
@@ -22,6 +23,22 @@ class Slot(IntEnum):
     PROGRESS = 2  # rises when it starts an instruction or finishes a transfer
     SITE = 3
     PEER = 4
+    # The rest are only for people to look at.
+    IDLED, WORKED, WAITED = 5, 6, 7  # nanoseconds in each state, up to SINCE
+    SINCE = 8
+    RECEIVED = 9  # array bytes
+    BATCH, LENGTH, LEFT = 10, 11, 12  # its number, its instructions, and those yet to start
+    FILED = 13  # bytes that this batch has saved or loaded
+
+
+_STATE, _SINCE, _IDLED, _WAITED = map(int, (Slot.STATE, Slot.SINCE, Slot.IDLED, Slot.WAITED))
+
+
+def enter(board: memoryview, state: State) -> None:
+    if (old := board[_STATE]) != state:
+        now, since = time.monotonic_ns(), board[_SINCE]
+        board[_SINCE], board[_STATE] = now, state
+        board[min(_IDLED + old, _WAITED)] += now - since
 
 
 class Worker:
@@ -34,20 +51,23 @@ class Worker:
         self.parcels: list[Any] = []  # what came with this batch for this rank alone
         self.reply: Any = None  # goes back to the driver when the batch ends
         self.on_wait: OnWait | None = None  # a step may set it, and raise from it to give up
+        self.spans: list[Any] | None = None  # see `timeline`
 
     def transfer(self, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         if sends or receives:
             self.transport.transfer(Tag(self.sequence, self.fingerprint), sends, receives)
             self.bytes_moved += sum([data.nbytes for _, data in receives])
+            self.board[Slot.RECEIVED] = self.bytes_moved
             self.note_work()
 
     def note_work(self) -> None:
-        self.board[Slot.STATE] = State.WORKING
+        enter(self.board, State.WORKING)
         self.board[Slot.PROGRESS] += 1
 
     def note_wait(self, peer: int, state: State = State.WAITING) -> None:
         board = self.board
-        board[Slot.STATE], board[Slot.PEER] = state, peer
+        board[Slot.PEER] = peer
+        enter(board, state)
         board[Slot.BEATS] += 1
         if self.on_wait:
             self.on_wait(peer)

@@ -14,8 +14,9 @@ from skerry.plan.steps import Step, Store
 from skerry.worker.context import Slot, Worker
 from skerry.worker.handlers import Handler, prepare
 from skerry.worker.sweeps import Sweep
+from skerry.worker.timeline import timed
 
-_SITE, _PROGRESS = int(Slot.SITE), int(Slot.PROGRESS)
+_SITE, _PROGRESS, _LEFT = int(Slot.SITE), int(Slot.PROGRESS), int(Slot.LEFT)
 
 
 class _Prepared(NamedTuple):
@@ -48,6 +49,7 @@ class Executor:
             worker.sequence += 1
             board[_SITE] = site
             board[_PROGRESS] += 1
+            board[_LEFT] -= 1
             shards: list[Any] = [values[name] for name in operands]
             fault = _earliest(faults, operands) if faults else None
             if type(step) is Store:
@@ -57,7 +59,8 @@ class Executor:
                 faults.pop(name, None)
             try:
                 if step.sweep is None:
-                    results = handler(shards, arguments)
+                    run = handler if worker.spans is None else timed(worker, step.name, handler)
+                    results = run(shards, arguments)
                 else:
                     results = [sweep.add(step, shards[0], first, worker.sequence, site)]
             except (MeshError, MemoryError):
@@ -82,7 +85,8 @@ class Executor:
             faults.pop(name, None)
 
     def _finish_sweep(self) -> None:
-        for (_, name, sequence, site), error in self._sweep.finish():
+        finish = timed(self._worker, "reductions", lambda: list(self._sweep.finish()))
+        for (_, name, sequence, site), error in finish():
             if name in self._values:
                 self._faults.setdefault(name, Fault(sequence, site, _portable(error)))
 

@@ -34,6 +34,7 @@ class Supervisor:
         self.record = Record()
         self.current = start()
         self.recoveries = self.last_site = 0
+        self.last_cause: str | None = None  # of the failure that was last recovered from
         self.last_used = time.monotonic()
         self.on_full: Callable[[], None] = lambda: None
         self._unanswered: bytes | None = None  # the last batch, until it has been waited for
@@ -188,6 +189,7 @@ class Supervisor:
                 else:
                     _log.warning("skerry: trying again, after: %s", error)
         program.forget_steps()
+        self.last_cause = self.current.cause or self.last_cause
         self.current, self._reported, self._given_up = session, False, False
         self._unanswered = None
         self._carried = self._counted[0]

@@ -1,0 +1,62 @@
+"""Run a script that has no mesh code in it, on a mesh.
+
+    skerry run job.py --mesh 2x4
+    skerry run job.py --mesh 16x32 --cluster head.example.org --dashboard -- --year 1998
+
+The mesh is the default one while the script runs, and ends with it.
+"""
+
+import argparse
+import contextlib
+import sys
+from pathlib import Path
+
+from skerry.cli import _options, _scripts
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    _scripts.add_arguments(parser)
+    parser.add_argument("--cluster", metavar="ADDRESS", help="by default, local processes")
+    parser.add_argument(
+        "--machines",
+        type=_options.positive,
+        default=1,
+        metavar="N",
+        help="the fewest machines to use; without a cluster, stand-in machines",
+    )
+    parser.add_argument("--recover", action="store_true", help="carry on after losing a worker")
+    parser.add_argument(
+        "--dashboard",
+        type=int,
+        nargs="?",
+        const=0,
+        metavar="PORT",
+        help="serve the live page on this machine's loopback, and print its link",
+    )
+    parser.add_argument("--trace", type=Path, metavar="FILE", help="write a trace for Perfetto")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    import skerry as sk
+
+    _scripts.check(arguments.script)
+    if arguments.cluster:
+        _options.require_ray()
+    sys.path.insert(0, str(arguments.script.resolve().parent))  # workers copy it as they start
+    with sk.Mesh(
+        arguments.mesh,
+        cluster=arguments.cluster,
+        machines=arguments.machines,
+        store=arguments.store,
+        memory_limit=arguments.memory_limit,
+        on_failure="recover" if arguments.recover else "raise",
+    ) as mesh:
+        if arguments.dashboard is not None:
+            print(f"The live page is at {mesh.dashboard(arguments.dashboard)}", file=sys.stderr)
+        try:
+            with sk.trace(arguments.trace) if arguments.trace else contextlib.nullcontext():
+                _scripts.run(arguments)
+        except Exception as error:
+            _scripts.report(error)
+            return 1
+    return 0

@@ -1,0 +1,46 @@
+"""The few places where `diagnostics` can step in. Each is per thread, and unset as a rule."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from typing import TYPE_CHECKING, Any, TypeVar
+
+if TYPE_CHECKING:
+    from skerry.driver.program import Program
+    from skerry.plan.steps import Step
+
+_T = TypeVar("_T")
+
+Call = Callable[..., Any]
+Around = Callable[[Call, tuple[Any, ...], dict[str, Any]], Any]
+
+# Is given each of the user's operations with its arguments, and makes the call itself.
+around: ContextVar[Around | None] = ContextVar("around", default=None)
+# Is shown each step that moves data before it is issued, and may refuse it.
+on_move: ContextVar[Callable[["Program", "Step"], None] | None] = ContextVar("move", default=None)
+# New meshes are dry runs, whatever they ask for.
+only_dry = ContextVar("only_dry", default=False)
+
+
+@contextlib.contextmanager
+def setting(variable: ContextVar[_T], value: _T) -> Iterator[None]:
+    token = variable.set(value)
+    try:
+        yield
+    finally:
+        variable.reset(token)
+
+
+def intercepting(hook: Around) -> contextlib.AbstractContextManager[None]:
+    """Put `hook` around every operation in a block. Enclosing blocks' hooks see what it calls."""
+    outer = around.get()
+
+    def step_in(call: Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        with setting(around, outer):
+            return hook(call, args, kwargs)
+
+    return setting(around, step_in)
+
+
+def name_of(call: Call) -> str:
+    return call.__name__.strip("_")

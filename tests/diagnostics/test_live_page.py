@@ -1,0 +1,67 @@
+import os
+import re
+import signal
+import threading
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+from playwright.sync_api import expect
+
+import skerry as sk
+
+PATIENCE = {"timeout": 60_000}
+
+
+def test_the_page_follows_a_run_a_failure_and_a_recovery(page, tmp_path):
+    release = tmp_path / "release"
+
+    def straggle(comm, shard):
+        while comm.rank == 2 and not release.exists():
+            time.sleep(0.05)
+        return shard + comm.all_reduce(shard.sum(), axis=1)
+
+    def analyst():
+        sk.local_map(straggle, x, placements=x.placements, timeout=200).to_numpy()  # <b>slow</b>
+
+    with sk.Mesh((1, 4), machines=2, shard_above=0, deadline=100) as mesh:
+        page.goto(mesh.dashboard())
+        expect(page.locator("#state")).to_have_text("idle", **PATIENCE)
+        expect(page.locator("#memory .grid div")).to_have_count(4)
+        x = sk.ones((400, 400), placements=(sk.Replicate(), sk.Shard(0)))
+        x.redistribute((sk.Replicate(), sk.Shard(1)))
+        moved = sk.units.format_bytes(mesh.stats().bytes_moved)
+        expect(page.locator("#traffic small")).to_contain_text(f"{moved} so far", **PATIENCE)
+        expect(page.locator("#memory small")).to_contain_text(re.compile(r"most [\d.]+ MiB"))
+
+        thread = threading.Thread(target=analyst)
+        thread.start()
+        try:
+            expect(page.locator("#line")).to_contain_text("# <b>slow</b>", **PATIENCE)
+            expect(page.locator("#slowest")).to_contain_text("rank 2 on machine 1:", **PATIENCE)
+            expect(page.locator("#counts")).to_contain_text("3 waiting", **PATIENCE)
+            page.locator("#waiting .grid div").nth(3).hover()
+            expect(page.locator("#worker")).to_contain_text(f"{mesh.workers[3].pid}: waiting for")
+        finally:
+            release.touch()
+            thread.join()
+
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        expect(page.locator("#state")).to_have_text("failed", **PATIENCE)
+        expect(page.locator("#cause")).to_contain_text("rank 1 on machine 0 was killed")
+        mesh.recover()
+        expect(page.locator("#verdict")).to_contain_text("Recovery 1", **PATIENCE)
+
+
+def test_nothing_is_served_without_the_token(mesh):
+    link = mesh.dashboard()
+    address, token = link.split("/?token=")
+    assert address.startswith("http://127.0.0.1:")
+    fetch = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
+    other = mesh.dashboard().split("=")[1]
+    for wrong in ("", "?token=", f"?token={token[:-1]}", f"?token={other}", "?token=%ff") * 4:
+        for path in ("/", "/state"):
+            with pytest.raises(urllib.error.HTTPError, match="403"):
+                fetch(address + path + wrong)
+    assert b'"workers"' in fetch(f"{address}/state?token={token}").read()
