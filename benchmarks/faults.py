@@ -9,19 +9,15 @@ the same bits, and the first is checked against NumPy.
 
 import argparse
 import hashlib
-import json
 import sys
 import time
 
 import numpy as np
 import reanalysis
 from main_job import shape_of
+from scale_common import log
 
 import skerry as sk
-
-
-def log(event: str, **details: object) -> None:
-    print(json.dumps({"time": round(time.time(), 2), "event": event, **details}), flush=True)
 
 
 def run_job(options: argparse.Namespace, expected: dict[str, np.ndarray]) -> str:

@@ -3,7 +3,8 @@
     python benchmarks/lost_machine.py --size medium --mesh 4x4 --machines 4 --fault pause
     python benchmarks/lost_machine.py --cluster HEAD --command "ipmitool -H {machine} power off"
 
-Each disturbed run is compared with the undisturbed one just before it, in time and in bits.
+Each disturbed run is compared with the undisturbed one just before it, in time and in bits. With
+`--times`, someone else takes machines away at those Unix times, and each job waits for one.
 """
 
 import argparse
@@ -20,8 +21,10 @@ import threading
 import time
 from pathlib import Path
 
+import numpy as np
 import reanalysis
 from main_job import shape_of
+from scale_common import on_each_rank
 
 import skerry as sk
 
@@ -35,6 +38,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--store", help="by default, a new folder, or the cluster's own disks")
     parser.add_argument("--fault", choices=["kill", "pause"], default="kill", help="of a stand-in")
     parser.add_argument("--command", help="takes away the real machine called {machine}")
+    parser.add_argument("--times", type=float, nargs="+", help="of faults that others inject")
     parser.add_argument("--at", type=float, help="share of the job; by default 0.5, -1 for random")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seed", type=int, default=0)
@@ -54,7 +58,9 @@ class Noticed(logging.Handler):
 def take_away(mesh: sk.Mesh, options: argparse.Namespace, struck: list[float]) -> None:
     worker = random.choice(mesh.workers)
     struck.append(time.perf_counter())
-    if options.command:
+    if options.times:
+        options.times.pop(0)
+    elif options.command:
         subprocess.run(shlex.split(options.command.format(machine=worker.machine)), check=True)
     elif options.fault == "pause":
         os.killpg(os.getpgid(worker.pid), signal.SIGSTOP)  # its host leads the group
@@ -69,6 +75,8 @@ def job(options: argparse.Namespace, fault_after: float | None) -> tuple[float, 
     with open_mesh(options) as mesh:
         log.addHandler(noticed)
         timer = threading.Timer(fault_after or 1e6, take_away, (mesh, options, struck))
+        if fault_after and options.times:
+            time.sleep(options.times[0] - fault_after - time.time())  # raises if it is too late
         began = time.perf_counter()
         timer.start()
         try:
@@ -79,9 +87,12 @@ def job(options: argparse.Namespace, fault_after: float | None) -> tuple[float, 
             log.removeHandler(noticed)
         digest = hashlib.sha256()
         for _, x in sorted(sk.load("lost-machine/results").items()):
-            for row in x:
-                digest.update(row.to_numpy().tobytes())
+            digest.update(on_each_rank(mesh, lambda _, shard: checksum(shard), x))
     return seconds, noticed.at - struck[0] if struck and noticed.at else 0, digest.hexdigest()
+
+
+def checksum(shard: np.ndarray) -> int:
+    return int.from_bytes(hashlib.sha256(shard).digest()[:7])
 
 
 def open_mesh(options: argparse.Namespace) -> sk.Mesh:

@@ -13,7 +13,7 @@ import subprocess
 import time
 
 from skerry.cluster.channel import frame
-from skerry.cluster.local import python_command
+from skerry.cluster.local import allow_many_files, python_command
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
 from skerry.cluster.remote.protocol import ANYONE, NODE, NodeStatus
@@ -26,7 +26,8 @@ from skerry.transport.auth import Door
 _log = logging.getLogger(__name__)
 
 _HEAD_START = 5.0  # seconds given to the hosts listed earlier, when all start together
-_FOLLOWING = 5.0  # seconds for which a follower's call counts
+_FOLLOWING = 5  # intervals between a follower's calls, for which one call counts
+_CALLS_A_SECOND = 200  # that the head gets from all its followers together
 _AFTER_FAILURE = 3.0  # seconds before Ray is tried again, if it never started
 _STARTING = 0.2  # seconds between looks until the machine has joined
 
@@ -39,7 +40,7 @@ class Node:
         self._identity, self._born = 1 + secrets.randbits(62), time.monotonic()
         self._membership: Membership | None = None
         self._followers: dict[int, float] = {}
-        self._head_silent, self._said = 0.0, ""
+        self._head_silent, self._next_call, self._said = 0.0, 0.0, ""
 
     def run(self) -> None:
         """Until an exception, such as `KeyboardInterrupt`, ends it."""
@@ -47,6 +48,7 @@ class Node:
         listener = socket.create_server(config.place(Port.NODE), backlog=1024)
         Door([listener], self._key, NODE).attend(self._answer)
         processes.adopt_orphans()
+        allow_many_files()  # the head's daemons keep several links to every machine
         ticker, disk = health.Ticker(), self._serve_disk()
         try:
             while True:
@@ -70,7 +72,7 @@ class Node:
     def _serve_disk(self) -> subprocess.Popen[bytes]:
         """It ends when its standard input closes, as it does if this process is killed."""
         config = self._config
-        settings = self._heads, config.name, config.data, *config.place(Port.DISK)
+        settings = self._heads, config.name, config.data, *config.place(Port.DISK), config.ports[0]
         return subprocess.Popen(
             python_command("skerry.node.run_disk", *map(str, (*settings, config.repair_after))),
             stdin=subprocess.PIPE,
@@ -112,9 +114,12 @@ class Node:
         if membership.head is None:
             best = best_head(ask_nodes(config.heads, self._key))
             return f"{best[0][0]} is the head now" if best and best[0] != self._own else None
+        if time.monotonic() < self._next_call:
+            return None
         (answer,) = ask_nodes([membership.head], self._key, self._identity).values()
         if isinstance(answer, NodeStatus):
             self._head_silent = 0.0
+            self._next_call = time.monotonic() + answer.followers / _CALLS_A_SECOND
             return None if answer.term == membership.term else "the head has started again"
         self._head_silent += elapsed
         if isinstance(answer, ConnectionRefusedError) or self._head_silent >= config.patience:
@@ -132,7 +137,8 @@ class Node:
         if identity != ANYONE:
             self._followers[identity] = now
         else:  # followers call far more often, and do not need the count
-            self._followers = {k: t for k, t in self._followers.items() if now - t < _FOLLOWING}
+            since = now - _FOLLOWING * max(health.TICK, len(self._followers) / _CALLS_A_SECOND)
+            self._followers = {k: t for k, t in self._followers.items() if t > since}
         status = NodeStatus(self._config.heads, "", len(self._followers), None)
         if membership and membership.head is None:
             broker = self._config.place(Port.BROKER) if membership.ready else None

@@ -27,6 +27,9 @@ _RAY_SETTINGS = {
     "RAY_prestart_worker_first_driver": "0",
     "RAY_enable_metrics_collection": "0",
     "RAY_task_events_report_interval_ms": "0",
+    # Ray tells every machine of each change on any other, by default in a message of its own.
+    "RAY_gcs_resource_broadcast_max_batch_size": "1024",
+    "RAY_gcs_resource_broadcast_max_batch_delay_ms": "500",
 }
 
 

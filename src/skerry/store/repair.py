@@ -21,7 +21,7 @@ _log = logging.getLogger("skerry")
 
 ABANDONED_AFTER = 60 * RENEWAL  # seconds of silence. Being wrong fails that save, and no more
 _INTERVAL = 2.0  # seconds between looks, at least
-_LOOKS_A_SECOND = 30  # by all of a large cluster's machines together
+_DISKS_A_SECOND = 30  # a look asks every disk, so a large store is looked at less often
 _SCRUB_INTERVAL = 24 * 3600.0  # seconds between readings of every chunk
 _LAST_WORDS = 10.0  # seconds that a closing mesh gives to a repair
 
@@ -135,16 +135,16 @@ class Caretaker:
 
     Args:
         grace: Seconds for which a member may be absent before its vote and chunks are moved.
-        own: This machine's disk. If it is given, only the first disk that answers does the work.
+        on_duty: Asked before each look, so that of many machines only one does the work.
     """
 
     def __init__(
         self,
         open_catalog: Callable[[], contextlib.AbstractContextManager[Catalog]],
         grace: float,
-        own: str | None = None,
+        on_duty: Callable[[], bool] = lambda: True,
     ) -> None:
-        self._open_catalog, self._grace, self._own = open_catalog, grace, own
+        self._open_catalog, self._grace, self._on_duty = open_catalog, grace, on_duty
         self._last_seen: dict[str, float] = {}
         self._scrubbed = time.monotonic()
         self._stopping = threading.Event()
@@ -160,9 +160,12 @@ class Caretaker:
         while True:
             start, pause = time.thread_time(), _INTERVAL
             try:
-                with self._open_catalog() as catalog:
-                    self._look(catalog)
-                    pause += len(catalog.fleet.addresses) / _LOOKS_A_SECOND
+                if not self._on_duty():
+                    self._last_seen = {}
+                else:
+                    with self._open_catalog() as catalog:
+                        self._look(catalog)
+                        pause += len(catalog.fleet.addresses) / _DISKS_A_SECOND
             except (OSError, NoQuorum) as error:
                 _log.info("the store cannot be repaired for now: %s", error)
             except Exception:
@@ -171,11 +174,7 @@ class Caretaker:
                 return
 
     def _look(self, catalog: Catalog) -> None:
-        now = time.monotonic()
-        earlier = sorted(disk for disk in catalog.fleet.addresses if disk < (self._own or ""))
-        if catalog.fleet.ask(earlier[-3:], "seat"):
-            return
-        view = catalog.view()
+        now, view = time.monotonic(), catalog.view()
         seen = self._last_seen = dict.fromkeys(view.absent, now) | self._last_seen
         seen |= dict.fromkeys(view.seats, now)
         if any(0 <= now - when < self._grace for d, when in seen.items() if d not in view.seats):

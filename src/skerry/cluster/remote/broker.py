@@ -35,7 +35,8 @@ from skerry.transport.auth import Door
 
 _log = logging.getLogger(__name__)
 
-_START = 20.0  # seconds for hosts to start, however short the mesh's deadline
+_START = 20.0  # seconds for the next host to start, however short the mesh's deadline
+_PROBES_A_SECOND = 250  # machines that are asked if they are there, while nobody waits for them
 _FRESH = 3.0  # seconds for which an answer from Ray's head shows that it is there
 
 
@@ -75,10 +76,13 @@ class Broker:
                 isinstance(t.answer, Waiting) and t.answer.for_others for t in tickets
             )
             hurry = not survey.settled or any(not ticket.cores for ticket in tickets)
-            self._changed.wait(0.1 + len(survey.machines) / 1000 if hurry else health.TICK)
+            self._changed.wait(0.1 + len(survey.machines) / 1000 if hurry else self._rest())
 
     def is_fresh(self) -> bool:
-        return time.monotonic() - self._surveyed < _FRESH
+        return time.monotonic() - self._surveyed < _FRESH + self._rest() - health.TICK
+
+    def _rest(self) -> float:
+        return max(health.TICK, len(self._survey.machines) / _PROBES_A_SECOND)
 
     def _serve(self, sock: socket.socket) -> None:
         with sock, contextlib.suppress(OSError):
@@ -105,6 +109,7 @@ class Broker:
                     hosts.append(
                         actors.on(share.machine.id, actors.Host, num_cpus=share.cores).remote()
                     )
+                    driver.wait(0)
                 driver.tell(_start(driver, request, told, hosts))
             while True:
                 driver.wait(health.TICK)
@@ -163,9 +168,10 @@ def _start(driver: _Driver, request: Request, grant: Granted, hosts: list[Any]) 
     for number, share in enumerate(grant.shares):
         settings = _settings(request, number, share, grant.instruction_set)
         pending[hosts[number].start.remote(settings, 2 * patience)] = number
+        driver.wait(0)
     while pending and waited < patience:
         for task in ray.wait(list(pending), num_returns=len(pending), timeout=0.1)[0]:
-            number = pending.pop(task)
+            number, waited = pending.pop(task), 0.0
             try:
                 infos[number] = ray.get(task)
             except ray.exceptions.RayError as error:

@@ -3,6 +3,7 @@
 import hmac
 from collections import Counter
 
+from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
 from skerry.errors import MeshError, StoreError
@@ -23,6 +24,7 @@ class ClusterStore(Store):
     rejoining = 30.0  # when the head is lost, every node leaves and joins the next
 
     def __init__(self, address: str) -> None:
+        allow_many_files()  # a save links the driver to every disk
         self._finder = Finder(address)
         super().__init__(self._disks)
 

@@ -10,7 +10,7 @@ from skerry.store.disks.link import DiskAddress
 from skerry.store.protocol.terms import Procedure
 
 _T = TypeVar("_T")
-_THREADS = 32
+_THREADS = 128  # they only wait, and a thousand disks should not take many turns
 
 Call = tuple[Any, ...]  # a disk's name, a method, and its arguments
 
