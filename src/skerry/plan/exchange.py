@@ -1,4 +1,4 @@
-"""The two steps that move data, and exactly how much they move."""
+"""The steps that move data, and exactly how much they move."""
 
 import math
 from dataclasses import dataclass
@@ -133,6 +133,27 @@ class AllReduce(Step):
     @property
     def name(self) -> str:
         return "all-reduce"
+
+
+@dataclass(eq=False)
+class TreeGather(Step):
+    """A small all-gather over the mesh `axes`, by the same tree, so that few links are made."""
+
+    axes: tuple[int, ...]
+    source: Layout
+    results: tuple[Spec, ...]
+
+    def __post_init__(self) -> None:
+        ((layout, dtype),) = self.results
+        ways = math.prod(layout.mesh[axis] for axis in self.axes)
+        copies = math.prod(layout.mesh[axis] for axis in layout.replicas + layout.partial) // ways
+        self.moved = 2 * (ways - 1) * copies * layout.size * dtype.itemsize
+        self.lag = self.results[0].shard_bytes
+        self.most_received, self.scratch = 2 * self.lag, (1 + AllReduce.fan_in) * self.lag
+
+    @property
+    def name(self) -> str:
+        return "all-gather"
 
 
 def _counts(source: Source, target: Layout) -> np.ndarray:

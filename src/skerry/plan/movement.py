@@ -7,13 +7,14 @@ from functools import lru_cache
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import scattered
 from skerry.layout.overlap import can_overlap
-from skerry.plan.exchange import AllReduce, Exchange, Source
+from skerry.plan.exchange import AllReduce, Exchange, Source, TreeGather
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 
-Route = tuple[Exchange | AllReduce, ...]
+Route = tuple[Exchange | AllReduce | TreeGather, ...]
 
 _FEW_PEERS = 16
+_LONG_AXIS = 64  # along a longer one, linking every pair of ranks costs more than the bytes do
 
 
 @lru_cache(maxsize=1024)
@@ -79,21 +80,23 @@ def route(source: Spec, target: Layout, policy: Policy, in_place: bool = True) -
             return by_way_of(middle)
         return min(direct(), by_way_of(middle), key=lambda steps: sum(s.moved for s in steps))
     small = Spec(target, dtype).shard_bytes <= 4 * policy.tiny
-    if small and (stop := _less_split(layout, target)):
-        return by_way_of(stop)
+    axes = _gathered(layout, target) if small else []
+    if any(layout.mesh[axis] > _LONG_AXIS for axis in axes):
+        return (TreeGather(tuple(sorted(axes)), layout, (Spec(target, dtype),)),)
+    if len(axes) > 1 and math.prod(layout.mesh[axis] for axis in axes) > _FEW_PEERS:
+        return by_way_of(_less_split(layout, axes[-1]))
     return direct()
 
 
-def _less_split(layout: Layout, target: Layout) -> Layout | None:
+def _gathered(layout: Layout, target: Layout) -> list[int]:
+    """The mesh axes that the move gathers over, if it only makes some dimensions whole."""
+    changed = [(old, new) for old, new in zip(layout.dims, target.dims) if old is not new]
+    if layout.partial != target.partial or any(new.axes or not old.plain for old, new in changed):
+        return []
+    return [axis for old, _ in changed for axis in old.axes]
+
+
+def _less_split(layout: Layout, axis: int) -> Layout:
     """A stop on the way of a small all-gather, so that it goes one mesh axis at a time."""
-    changed = [d for d, dim in enumerate(layout.dims) if dim is not target.dims[d]]
-    axes = [axis for d in changed for axis in layout.dims[d].axes]
-    if (
-        len(axes) < 2
-        or math.prod(layout.mesh[axis] for axis in axes) <= _FEW_PEERS
-        or layout.partial != target.partial
-        or any(target.dims[d].axes or not layout.dims[d].plain for d in changed)
-    ):
-        return None
-    dim = layout.dims[changed[-1]]
-    return layout.with_dim(changed[-1], Dim.cut(dim.axes[:-1], dim.cuts[:: layout.mesh[axes[-1]]]))
+    d, dim = next((d, dim) for d, dim in enumerate(layout.dims) if axis in dim.axes)
+    return layout.with_dim(d, Dim.cut(dim.axes[:-1], dim.cuts[:: layout.mesh[axis]]))

@@ -60,29 +60,38 @@ class SocketTransport:
         self._wait(tag, [link for link in busy.values() if link.events])
 
     def _wait(self, tag: Tag, links: list[Link]) -> None:
-        ticker, probed = health.Ticker(), set[Link]()
-        while links:
-            poller, waiting = select.poll(), {}
-            for link in links:
-                if sock := link.sock or (link.dial and link.dial.sock):
-                    poller.register(sock, link.events if link.sock else select.POLLIN)
-                    waiting[sock.fileno()] = link
-            if len(waiting) < len(links):
+        """Only the links that are ready are looked at, since there may be one for every rank."""
+        ticker, poller, probed = health.Ticker(), select.poll(), set[Link]()
+        left, by_fd = dict.fromkeys(links), dict[int, Link]()
+
+        def watch(link: Link) -> None:
+            if not link.events:
+                left.pop(link, None)
+            elif sock := link.sock or (link.dial and link.dial.sock):
+                poller.register(sock, link.events if link.sock else select.POLLIN)
+                by_fd[sock.fileno()] = link
+            else:
                 poller.register(self._bell, select.POLLIN)
-            self._on_wait(links[0].peer)
+
+        for link in links:
+            watch(link)
+        while left:
+            self._on_wait(next(iter(left)).peer)
             for fd, _ in poller.poll(1000 * ticker.remaining()):
-                if fd in waiting:
-                    self._advance(waiting[fd], tag)
+                if fd in by_fd:
+                    poller.unregister(fd)
+                    self._advance(link := by_fd.pop(fd), tag)
+                    watch(link)
                 else:
                     os.eventfd_read(self._bell)
                     while self._arrivals:
                         peer, admitted = self._arrivals.popleft()
                         self._link(peer).sock = admitted
-            links = [link for link in links if link.events]
+                        watch(self._link(peer))
             if elapsed := ticker.tick():
-                for link in links:
+                for link in left:
                     self._check(link, elapsed)
-                probed.update(links)
+                probed.update(left)
         for link in probed:  # a thousand machines should not probe links that nobody waits on
             assert link.sock
             link.unanswered = 0

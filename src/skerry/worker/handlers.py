@@ -11,12 +11,13 @@ from skerry.kernels import memory
 from skerry.kernels.base import Wanted
 from skerry.kernels.lazy import Generated, Local, read_contiguous, stored
 from skerry.kernels.tiles import Box, tiles
+from skerry.layout import MONOIDS
 from skerry.plan import steps
-from skerry.plan.exchange import AllReduce, Exchange
+from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
-from skerry.worker.tree import Tree
+from skerry.worker.tree import Gatherer, Tree
 
 Handler = Callable[[list[Any], tuple[Any, ...]], Sequence[Local]]
 
@@ -112,4 +113,9 @@ def _exchange(step: Exchange, worker: Worker) -> Handler:
 
 @prepare.register
 def _all_reduce(step: AllReduce, worker: Worker) -> Handler:
-    return Tree(step, worker).run
+    return Tree(worker, step.axes, MONOIDS[step.monoid].combine, step.to_all).run
+
+
+@prepare.register
+def _tree_gather(step: TreeGather, worker: Worker) -> Handler:
+    return Gatherer(step, worker).run

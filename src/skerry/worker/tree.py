@@ -1,28 +1,29 @@
 """All-reduce for tiny shards. One rank computes the total, so replicas are byte-equal."""
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
-from skerry.layout import MONOIDS
 from skerry.layout.layout import peers
-from skerry.plan.exchange import AllReduce
+from skerry.plan.exchange import AllReduce, TreeGather
 from skerry.worker.context import Worker
 
 
 class Tree:
     """Neighbouring ranks share a parent, so the lowest level stays within a machine."""
 
-    def __init__(self, step: AllReduce, worker: Worker) -> None:
-        self._worker, self._combine = worker, MONOIDS[step.monoid].combine
-        group = peers(worker.mesh, step.axes, worker.rank)
+    def __init__(
+        self, worker: Worker, axes: tuple[int, ...], combine: Callable[..., Any], to_all: bool
+    ) -> None:
+        self._worker, self._combine, self._to_all = worker, combine, to_all
+        group, fan_in = peers(worker.mesh, axes, worker.rank), AllReduce.fan_in
         own, stride = group.index(worker.rank), 1
         self._levels: list[list[int]] = []
-        while stride < len(group) and own % (stride * step.fan_in) == 0:
-            self._levels.append(group[own + stride : own + stride * step.fan_in : stride])
-            stride *= step.fan_in
-        self._parent = group[own - own % (stride * step.fan_in)] if own else None
-        self._to_all = step.to_all
+        while stride < len(group) and own % (stride * fan_in) == 0:
+            self._levels.append(group[own + stride : own + stride * fan_in : stride])
+            stride *= fan_in
+        self._parent = group[own - own % (stride * fan_in)] if own else None
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[np.ndarray]:
         total, transfer = np.array(shards[0], order="C"), self._worker.transfer
@@ -41,3 +42,24 @@ class Tree:
             transfer([(self._parent, own)], [(self._parent, total)])
         transfer([(child, total) for level in reversed(self._levels) for child in level], ())
         return [total]
+
+
+class Gatherer:
+    """Each rank puts its box among zeros, and the tree ORs the bytes, which keeps every bit."""
+
+    def __init__(self, step: TreeGather, worker: Worker) -> None:
+        ((target, self._dtype),), rank = step.results, worker.rank
+        self._tree, self._shape = (
+            Tree(worker, step.axes, np.bitwise_or, True),
+            target.local_shape(rank),
+        )
+        self._box = tuple(
+            slice(None) if old is new else slice(*old.cuts[step.source.part(d, rank) :][:2])
+            for d, (old, new) in enumerate(zip(step.source.dims, target.dims, strict=True))
+        )
+
+    def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[np.ndarray]:
+        own = np.zeros(self._shape, self._dtype)
+        own[self._box] = shards[0]
+        (total,) = self._tree.run([own.reshape(-1).view(np.uint8)], ())
+        return [total.view(self._dtype).reshape(self._shape)]
