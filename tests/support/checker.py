@@ -74,11 +74,13 @@ class Checker:
             with _expecting(type(error)):
                 attempt(sk, 0).to_numpy()
             return
+        # The sign of a zero that comes of reducing a partial depends on the order of its terms.
+        exact = case.exact and not any(x._spec.layout.partial for x, _ in pairs)
         # Round k gives each of the case's operations its k-th legal plan, until all have had all.
         for k in itertools.count() if every_plan else [int(self.rng.integers(60))]:
             with self._forcing(k) as counts:
                 try:
-                    self._compare(lambda: attempt(sk, 0), want, case.exact)
+                    self._compare(lambda: attempt(sk, 0), want, exact)
                 except sk.PlanError:
                     if self.mesh._program.policy.large > 64:
                         raise
