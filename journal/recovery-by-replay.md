@@ -13,8 +13,9 @@ undisturbed time if that happens halfway, and an undisturbed job should pay noth
 | **Keep the pickled batches** | Chosen. One `append` for each batch, and a snapshot of the arguments for free |
 
 Only the last was built. Replaying all ranks costs the work done so far, so a loss at share `f` of the
-job costs `1 + f` and a restart. That meets the target at halfway, and is about 2.2 for a loss in the
-final save. A job that minds should save as it goes.
+job costs `1 + f` and a restart. That is 1.5 and a restart at halfway, and over 2 for a loss in the
+final save. A job that minds should save as it goes. This is a model: `benchmarks/lost_machine.py`
+measures it, but has yet to be run on a quiet machine.
 
 The record is read backwards from the live values to find what is needed. Values are dropped at their
 last use, and stored where they were stored the first time. So fusion is unchanged, and memory is no
