@@ -115,7 +115,7 @@ def test_other_threads_still_compute_while_one_explains(mesh):
     assert answers == [5]
 
 
-def test_a_movement_limit_refuses_only_what_was_not_asked_for(mesh):
+def test_a_movement_limit_refuses_only_what_was_not_asked_for(mesh, tmp_path):
     x = sk.asarray(DATA, placements=(Shard(0), Shard(1)))
     y = sk.asarray(DATA, placements=(Shard(1), Shard(0)))
     needed, before = sk.explain(sk.add, x, y, show=False).bytes_moved, mesh.stats().bytes_moved
@@ -128,5 +128,8 @@ def test_a_movement_limit_refuses_only_what_was_not_asked_for(mesh):
         assert mesh.stats().bytes_moved == before
     with sk.movement_limit(0):
         np.testing.assert_array_equal(x + y.redistribute(x.placements), 2 * DATA)
+        sk.to_zarr(x, tmp_path / "x.zarr", chunks=(7, 7))
+        with pytest.raises(sk.PlanError, match=r"^multiply would"):
+            np.multiply(x, y)
     with sk.movement_limit(needed):
         np.testing.assert_array_equal(x + y, 2 * DATA)

@@ -50,6 +50,7 @@ def test_the_page_follows_a_run_a_failure_and_a_recovery(page, tmp_path):
         os.kill(mesh.workers[1].pid, signal.SIGKILL)
         expect(page.locator("#state")).to_have_text("failed", **PATIENCE)
         expect(page.locator("#cause")).to_contain_text("rank 1 on machine 0 was killed")
+        expect(page.locator("#memory .lost")).to_have_text(["1"])
         mesh.recover()
         expect(page.locator("#verdict")).to_contain_text("Recovery 1", **PATIENCE)
 

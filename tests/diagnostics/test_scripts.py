@@ -82,7 +82,7 @@ def test_a_bar_shows_in_a_terminal_and_not_in_a_pipe(tmp_path):
     with contextlib.suppress(OSError), open(ours, "rb", buffering=0) as terminal:
         while more := terminal.read(4096):
             screen += more
-    assert re.search(rb"slow.py:9: nap\(\) +[1-9]\d%\|", screen), screen
+    assert re.search(rb"slow.py:9  nap\(\) +[1-9]\d%\|", screen), screen
     out, errors = piped.communicate()
     assert b"%|" not in errors and out == watched.communicate()[0] == b"[1. 1. 1. 1.]\n"
 

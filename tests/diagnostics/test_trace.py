@@ -33,7 +33,7 @@ def test_perfetto_opens_a_trace_and_finds_the_users_lines(mesh, page, perfetto, 
     assert float(total) == 4 * x.size
     moved = mesh.stats().bytes_moved - before
 
-    page.goto(perfetto)
+    page.goto(perfetto + "#!/viewer")  # with no page named, this copy looks for a trace of its own
     page.locator("input.trace_file").set_input_files(tmp_path / "run.json")
     page.wait_for_function("window.app?.trace?.engine")
 

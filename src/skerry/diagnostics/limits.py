@@ -9,7 +9,7 @@ from skerry.errors import PlanError
 from skerry.plan.steps import Step
 from skerry.units import format_bytes
 
-_EXPLICIT = {"redistribute", "local_map", "to_numpy", "save", "load", "to_zarr"}
+_EXPLICIT = {"redistribute", "local_map", "to_numpy", "save", "load", "to_zarr", "write"}
 
 
 def movement_limit(nbytes: float) -> contextlib.AbstractContextManager[None]:
@@ -23,7 +23,7 @@ def movement_limit(nbytes: float) -> contextlib.AbstractContextManager[None]:
         raise ValueError(f"the limit must be 0 or more bytes; got {nbytes!r}")
 
     def guard(call: hooks.Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-        name, total, outer = hooks.name_of(call), 0, hooks.on_move.get()
+        name, total, outer = hooks.name_of(call, args), 0, hooks.on_move.get()
         if name in _EXPLICIT or kwargs.get("placements") is not None:
             return call(*args, **kwargs)
 

@@ -1,10 +1,7 @@
 """Short printed forms, and tables of them."""
 
-import linecache
 from collections.abc import Container, Iterator, Sequence
-from pathlib import Path
 
-from skerry.driver import sites
 from skerry.layout import Partial, Placement, Shard, Spec
 
 _MOST_LISTED = 3
@@ -22,12 +19,6 @@ def placed(specs: Sequence[Spec]) -> str:
 
 def brief(spec: Spec) -> str:
     return f"{grid(spec.shape) or 'scalar'} {placed([spec])}"
-
-
-def short_line(site: int) -> str:
-    """One of the user's lines, without its folder."""
-    filename, number = sites.place_of(site)
-    return f"{Path(filename).name}:{number}  {linecache.getline(filename, number).strip()}".strip()
 
 
 def table(

@@ -11,7 +11,6 @@ import time
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
-from skerry.diagnostics.text import short_line
 from skerry.driver import hooks, sites
 from skerry.driver.mesh import Mesh, default_mesh
 from skerry.errors import MeshError
@@ -49,7 +48,7 @@ def trace(
             return call(*args, **kwargs)
         finally:
             if len(calls) < timeline.MOST_SPANS:
-                calls.append(Span(hooks.name_of(call), site, start, time.time_ns(), 0, 0, 0))
+                calls.append(Span(hooks.name_of(call, args), site, start, time.time_ns(), 0, 0, 0))
 
     if mesh.dry_run:  # so that a script which takes a trace can still be explained
         yield
@@ -114,9 +113,10 @@ def _track(pid: int, tid: int, began: int, spans: Sequence[Span]) -> Iterator[Ev
     for site, run in itertools.groupby(spans, lambda span: span.site):
         if site:
             steps, (filename, number) = list(run), sites.place_of(site)
-            yield stretch(short_line(site), "line", steps, file=filename, line=number)
+            yield stretch(sites.brief(site), "line", steps, file=filename, line=number)
             yield from (stretch(span.name, "step", [span]) for span in steps)
 
 
 def _name(kind: str, pid: int, tid: int, name: str) -> Event:
-    return {"ph": "M", "name": kind, "pid": pid, "tid": tid, "args": {"name": name}}
+    """Perfetto writes the number after the name, where it could be taken for a rank."""
+    return {"ph": "M", "name": kind, "pid": pid, "tid": tid, "args": {"name": f"{name}, id"}}

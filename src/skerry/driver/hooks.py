@@ -42,5 +42,7 @@ def intercepting(hook: Around) -> contextlib.AbstractContextManager[None]:
     return setting(around, step_in)
 
 
-def name_of(call: Call) -> str:
-    return call.__name__.strip("_")
+def name_of(call: Call, args: tuple[Any, ...]) -> str:
+    """NumPy's protocols pass the function that the user called as their first argument."""
+    named = args[0] if call.__name__ in ("array_ufunc", "array_function") else call
+    return str(named.__name__).strip("_")

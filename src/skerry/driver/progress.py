@@ -8,7 +8,6 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Any
 
 from skerry.driver import sites
@@ -59,8 +58,7 @@ class Job:
             return f"{self._label} ({format_bytes(self._total)})"
         if not self._site:
             return "waiting for the workers"
-        filename, _ = sites.place_of(self._site)
-        text = sites.describe(self._site).replace(filename, Path(filename).name, 1)
+        text = sites.brief(self._site)
         return text if len(text) <= 48 else text[:45] + "..."
 
 

@@ -40,6 +40,13 @@ def describe(site: int) -> str:
     return f"{filename}:{line}" + (f": {text}" if text else "")
 
 
+def brief(site: int) -> str:
+    """Without the folder, or the made-up file name of a notebook's cell."""
+    filename, line = place_of(site)
+    name = "cell" if "ipykernel_" in filename else Path(filename).name
+    return f"{name}:{line}  {linecache.getline(filename, line).strip()}".strip()
+
+
 @lru_cache(maxsize=4096)
 def is_library(filename: str) -> bool:
     return filename.startswith(_LIBRARIES)

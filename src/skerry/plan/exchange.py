@@ -106,9 +106,9 @@ class Exchange(Step):
             return "local"
         if self.sources[0].folded(target):
             return "reduce-scatter"
-        if self.lazy:
-            return "halo"
-        return "all-gather" if set(target.replicas) > set(layout.replicas) else "all-to-all"
+        if set(target.replicas) > set(layout.replicas):
+            return "all-gather"
+        return "halo" if self.lazy and not self.panel else "all-to-all"
 
 
 @dataclass(eq=False)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from skerry.diagnostics.explaining.alternatives import compare
 from skerry.diagnostics.explaining.recorder import Entry
-from skerry.diagnostics.text import brief, grid, placed, short_line, table
+from skerry.diagnostics.text import brief, grid, placed, table
 from skerry.driver import sites
 from skerry.units import format_bytes
 
@@ -67,7 +67,7 @@ class Explanation:
         rendered = table(_HEADINGS, list(itertools.chain(*groups)), {4, 5}, "    ")
         parts = [self._summary(), _KEY, "", next(rendered)]
         for line, rows in zip(lines, groups, strict=True):
-            parts += [short_line(line.operations[0].site), *itertools.islice(rendered, len(rows))]
+            parts += [sites.brief(line.operations[0].site), *itertools.islice(rendered, len(rows))]
         if rest := len(self.lines) - len(lines):
             parts.append(f"and {rest} more lines")
         if len(self.operations) == 1 and not self.stopped:

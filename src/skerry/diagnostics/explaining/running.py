@@ -80,7 +80,7 @@ class _Run:
         """Arrays that `fn` reaches through closures and globals are swapped here."""
         own, named = self.twins.of((args, kwargs))
         program = self.twins.program(program_for(own, named))
-        entry = Entry(hooks.name_of(call), program.policy, [])
+        entry = Entry(hooks.name_of(call, args), program.policy, [])
         entry.operands = [x._spec for x in arrays_in((own, named))]
         entry.site, bounds = sites.site_of(sys._getframe()), program.ledger.bounds
         self.entries.append(entry)

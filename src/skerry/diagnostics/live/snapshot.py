@@ -1,12 +1,13 @@
 """A mesh as it is now, for the page. It takes no lock and asks no worker."""
 
+import re
 import time
 from collections.abc import Sequence
 from typing import Any
 
 from skerry.cluster.messages import Reading
 from skerry.diagnostics.forms import facts, pictures
-from skerry.diagnostics.text import short_line
+from skerry.driver import sites
 from skerry.driver.mesh import Mesh
 from skerry.worker.context import State
 
@@ -25,11 +26,15 @@ class Snapshots:
         session, state = supervisor.current, facts.state(mesh._program)
         readings = {reading.rank: reading for reading in session.readings}
         states = {rank: self._state(reading) for rank, reading in readings.items()}
+        if state:  # nobody reports any more, and the last figures are worth keeping on show
+            lost = _blamed(session.cause or "")
+            states = {rank: "lost" if rank in lost else "ended" for rank in readings}
+        lines = {site: sites.brief(site) for site in {r.site for r in readings.values()} if site}
         workers = []
         for rank, pid, machine in mesh.workers:
             workers.append({"rank": rank, "pid": pid, "machine": machine, "state": "starting"})
             if reading := readings.get(rank):
-                line = short_line(reading.site) if reading.site else ""
+                line = lines.get(reading.site, "")
                 workers[-1] |= reading._asdict() | {"state": states[rank], "site": line}
         running = session.busy and not state
         return {
@@ -39,7 +44,7 @@ class Snapshots:
             "state": "failed" if session.cause else state or ("running" if running else "idle"),
             "cause": session.cause or supervisor.last_cause,
             "recoveries": mesh.recoveries,
-            "line": short_line(site) if running and (site := session.oldest_site()) else None,
+            "line": sites.brief(site) if running and (site := session.oldest_site()) else None,
             "slowest": _slowest(list(readings.values()), states) if running else None,
             "workers": workers,
         }
@@ -51,6 +56,12 @@ class Snapshots:
         if time.monotonic() - since > _LATE:
             return "silent"
         return "stopped" if reading.stopped else State(reading.state).name.lower()
+
+
+def _blamed(cause: str) -> range:
+    """A cause begins by naming a rank, or a machine and its ranks."""
+    found = re.match(r"(?:machine .*?, )?rank (\d+)(?: to rank (\d+))?", cause)
+    return range(int(found[1]), int(found[2] or found[1]) + 1) if found else range(0)
 
 
 def _slowest(readings: Sequence[Reading], states: dict[int, str]) -> dict[str, Any] | None:
