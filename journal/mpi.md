@@ -30,4 +30,7 @@ MPI moves only while it is called, so a thread keeps calling it for 2 s after a 
 
 ## Comparison
 
-`benchmarks/transports.py` runs both in turn. No RDMA fabric was available.
+`benchmarks/transports.py` runs both in turn. **It has not yet been run on a quiet machine, or on
+real machines,** so there are no timings here. Both gave the same bits for the main job at "tiny".
+Across machines, MPI has run only on a Ray cluster of three network namespaces, with a cut and a
+recovery. No RDMA fabric was available. `earlier-measurements.md` is from before either was built.

@@ -49,4 +49,4 @@ of three runs' medians, with NumPy and Dask run between them.
   multiplied into a fresh temporary and then added. Calling NumPy's own `gemm` with beta = 1 on
   blocks in place, and reusing panels' pages, left under 6,000. That reached 61-66% of NumPy.
 - **Column panels are gathered as rows,** so that pieces land in place and a panel takes one round,
-  and panels may take half a shard. This came after the table above.
+  and panels may take half a shard. This came after the table above, and has not been timed.
