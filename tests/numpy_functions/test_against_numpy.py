@@ -127,7 +127,7 @@ def test_a_dry_run_moves_what_a_real_one_does(mesh):
                 for line in lines:
                     before, found = own.stats().bytes_moved, flattened(evaluated(line, arrays))
                     counts[-1].append(
-                        (line, own.stats().bytes_moved - before, list(map(repr, found)))
+                        (line, own.stats().bytes_moved - before, [x._spec for x in found])
                     )
     assert counts[0] == counts[1]
 
