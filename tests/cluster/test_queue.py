@@ -87,3 +87,11 @@ def test_numerics_are_agreed_by_the_whole_cluster_or_refused():
     refusal = answer(ticket(12), machines)
     assert isinstance(refusal, Refused)
     assert "m2 has NumPy 2.1, and the driver has 2.4" in refusal.reason
+
+
+def test_a_spare_takes_the_lost_machines_ranks_and_the_rest_keep_theirs():
+    former = ("m3", "m1", "m4", "m2")
+    again = ticket(16, former=former, avoid=frozenset(["m4"]), least=12)
+    seats = [share.machine.id for share in answer(again, cluster(9)).shares]
+    assert seats[2] not in former
+    assert [*seats[:2], "m4", *seats[3:]] == list(former)

@@ -13,7 +13,7 @@ import subprocess
 import time
 
 from skerry.cluster.channel import frame
-from skerry.cluster.local import allow_many_files, python_command
+from skerry.cluster.local import python_command
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
 from skerry.cluster.remote.protocol import ANYONE, NODE, NodeStatus
@@ -48,7 +48,6 @@ class Node:
         listener = socket.create_server(config.place(Port.NODE), backlog=1024)
         Door([listener], self._key, NODE).attend(self._answer)
         processes.adopt_orphans()
-        allow_many_files()  # the head's daemons keep several links to every machine
         ticker, disk = health.Ticker(), self._serve_disk()
         try:
             while True:

@@ -75,7 +75,9 @@ class RemoteLauncher:
             raise MeshError(self._lost(error)) from None
         self._check_numerics(hosts, grant.instruction_set)
         self.instruction_set, cores = grant.instruction_set, [s.cores for s in grant.shares]
-        self._request, self._least = self._request._replace(least=None), sum(cores) - max(cores)
+        former = tuple(share.machine.id for share in grant.shares)
+        self._request = self._request._replace(least=None, former=former)
+        self._least = sum(cores) - max(cores)
         self.memory_per_worker = min(
             s.machine.memory * s.cores // s.machine.cores // len(s.ranks) for s in grant.shares
         )

@@ -50,6 +50,7 @@ class Request(NamedTuple):
     instruction_set: str | None = None
     least: int | None = None  # cores that will do, for a mesh that is recovering
     avoid: frozenset[str] = frozenset()  # machines' ids
+    former: tuple[str, ...] = ()  # the machines that it last had, in order of rank
     age: float = 0.0  # seconds since the mesh first asked, so that it keeps its turn
     secret: bytes = b""
     deadline: float = 15.0

@@ -57,7 +57,8 @@ def schedule(tickets: Sequence[Ticket], machines: Sequence[Machine], now: float)
         if capacity < need or len(usable) < spread:
             ticket.answer = _too_few(request, usable, objections)
         elif cores >= max(need, spread) and len(room) >= spread:
-            shares = _shares(request.workers, _choose(room, cores, spread), usable)
+            taken = _choose(room, cores, spread, set(request.former))
+            shares = _shares(request.workers, taken, _seated(usable, taken, request.former))
             ticket.answer, allowance = Granted(shares, instruction_set), allowance - cores
             free.update(
                 {share.machine.id: free[share.machine.id] - share.cores for share in shares}
@@ -117,9 +118,10 @@ def _on(machines: int) -> str:
     return f" on {machines} machines" if machines > 1 else ""
 
 
-def _choose(room: dict[str, int], cores: int, spread: int) -> dict[str, int]:
+def _choose(room: dict[str, int], cores: int, spread: int, former: set[str]) -> dict[str, int]:
     """As few machines as will do, the last of them the tightest fit, filled evenly."""
-    ranked, chosen, left = sorted(room, key=room.__getitem__), list[str](), cores
+    ranked = sorted(room, key=lambda key: (room[key], key in former))
+    chosen, left = list[str](), cores
     while left > 0 or len(chosen) < spread:
         fits = next((i for i, key in enumerate(ranked) if spread == 1 and room[key] >= left), -1)
         chosen.append(ranked.pop(fits))
@@ -131,11 +133,19 @@ def _choose(room: dict[str, int], cores: int, spread: int) -> dict[str, int]:
     return taken
 
 
+def _seated(machines: list[Machine], taken: dict[str, int], former: Sequence[str]) -> list[Machine]:
+    """A spare takes the lost machine's place, so the others find their chunks at home."""
+    chosen = {machine.id: machine for machine in machines if machine.id in taken}
+    seats = [chosen.pop(key, None) for key in former]
+    spares = iter(chosen.values())
+    return [machine for seat in seats if (machine := seat or next(spares, None))] + list(spares)
+
+
 def _shares(workers: int, taken: dict[str, int], machines: list[Machine]) -> tuple[Share, ...]:
     """Consecutive ranks share a machine, so the mesh's last axis is its cheapest."""
     shares, before, total = [], 0, sum(taken.values())
     for machine in machines:
-        if cores := taken.get(machine.id):
+        if cores := taken[machine.id]:
             ranks = range(before * workers // total, (before + cores) * workers // total)
             shares.append(Share(machine, cores, ranks))
             before += cores
