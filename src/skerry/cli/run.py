@@ -9,6 +9,7 @@ The mesh is the default one while the script runs, and ends with it.
 import argparse
 import contextlib
 import sys
+import time
 from pathlib import Path
 
 from skerry.cli import _options, _scripts
@@ -58,5 +59,7 @@ def run(arguments: argparse.Namespace) -> int:
                 _scripts.run(arguments)
         except Exception as error:
             _scripts.report(error)
+            if arguments.dashboard is not None and isinstance(error, sk.MeshError):
+                time.sleep(2)  # an open page asks every second
             return 1
     return 0
