@@ -60,7 +60,13 @@ The main job on 4x8 over the same machines, load to save, once each: "small" 2.5
   `deadline=2` on a computer with a load of 35, a host was taken for silent after 110 s. One way to
   that was found and closed: a driver held up between reading and counting blamed a host whose beat
   was waiting. It has not been shown to be the cause. Watched for 170 s of the same work, no two
-  beats were more than 1.1 s apart, so crowding alone does not starve a host.
+  beats were more than 1.1 s apart, so crowding alone does not starve a host. Nor, in ten more minutes
+  of it, was a host ever runnable or blocked for a quarter of a second. Then other programs used up
+  the computer's memory, hosts sat in the kernel's reclaim (`reclaim_throttle`,
+  `folio_wait_bit_common`), and the same error came. That one was true. It is not the first one's
+  cause, since the kernel had counted no such stall until then. A second way was then found by
+  reading, and closed: a driver held up before it read a beat counted its own 2 s as silence, which
+  is half of all that `deadline=2` allows. Either way needs a stalled driver, and neither is proved.
 
 **Still weak.** When a machine's kernel resets its links before the driver hears from it, the error
 names the broken link to that machine, and not the loss itself. A driver that is itself cut off

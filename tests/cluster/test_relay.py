@@ -13,5 +13,7 @@ def test_a_host_is_not_blamed_for_a_beat_that_we_were_too_slow_to_read():
         theirs.send(frame(Beat(True, [])))
         assert isinstance(relay.tick(2), Beat)
         assert not list(relay.hear(child))
-        assert isinstance(relay.tick(4), Failed)
+        assert isinstance(relay.tick(2), Beat)  # we were held up, and have only just heard it
+        assert isinstance(relay.tick(2), Beat)
+        assert isinstance(relay.tick(1), Failed)
     relay.close()

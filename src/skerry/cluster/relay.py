@@ -21,6 +21,7 @@ class Child:
     ranks: frozenset[int]
     machine: int | None = None  # set for a host
     silent: float = 0.0  # seconds
+    heard: bool = False  # since the last tick
     beat: Beat | None = None
 
     def lost(self, how: str) -> Failed:
@@ -134,7 +135,7 @@ class Relay:
                 child.beat = message
             else:
                 yield message
-        child.silent = 0.0
+        child.silent, child.heard = 0.0, True
 
     def forget(self, child: Child) -> None:
         """Stop listening to a child that is gone. It still counts, so no batch can complete."""
@@ -146,7 +147,9 @@ class Relay:
         # We may have been held up since we last read, so a beat that is waiting counts.
         unread = {self.children.get(fd) for fd, on in self.poller.poll(0) if on & select.EPOLLIN}
         for child in hosts:
-            child.silent = 0.0 if child in unread else child.silent + elapsed
+            # If we were held up before we read, that time was not its silence either.
+            gone = min(elapsed, health.TICK) if child.heard else elapsed
+            child.silent, child.heard = 0.0 if child in unread else child.silent + gone, False
             if child.silent >= self._deadline + health.SLACK:
                 return child.lost(
                     f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"
