@@ -14,8 +14,8 @@ undisturbed time if that happens halfway, and an undisturbed job should pay noth
 
 Only the last was built. Replaying all ranks costs the work done so far, so a loss at share `f` of the
 job costs `1 + f` and a restart. That is 1.5 and a restart at halfway, and over 2 for a loss in the
-final save. A job that minds should save as it goes. This is a model: `benchmarks/lost_machine.py`
-measures it, but has yet to be run on a quiet machine.
+final save. A job that minds should save as it goes. On 16 real machines, a loss
+halfway through a job of 33 s cost 1.57 and 1.72 (scale.md).
 
 The record is read backwards from the live values to find what is needed. Values are dropped at their
 last use, and stored where they were stored the first time. So fusion is unchanged, and memory is no
@@ -59,4 +59,4 @@ carried data that the record does not have, so they start again as a whole.
 `make recovery` runs random programs with workers killed between lines, and the main job on real
 `skerry node` clusters in network namespaces, with a machine or the head killed (and its disk deleted),
 paused or cut off at a random moment. 24 such cluster runs, four of each kind, all ended with the
-undisturbed bits. None of this has been run on separate real machines yet.
+undisturbed bits.
