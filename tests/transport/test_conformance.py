@@ -156,3 +156,23 @@ def out_of_step(worker: Any, how: str) -> None:
 def test_a_message_that_was_not_expected_is_an_error(transport: Any, how: str) -> None:
     with sk.Mesh(2, transport=transport) as mesh, pytest.raises(sk.MeshError, match="out of step"):
         on_every_rank(mesh, out_of_step, how)
+
+
+def grouped_differently(worker: Any, sizes: list[int]) -> bool:
+    """Even ranks pass each message in a call of its own, and their partners all in one."""
+    peer = worker.rank ^ 1
+    sends = [(peer, np.full(size, worker.rank + k, np.uint8)) for k, size in enumerate(sizes)]
+    receives = [(peer, np.empty(size, np.uint8)) for size in sizes]
+    if worker.rank % 2:
+        worker.transfer(sends, receives)
+    else:
+        for send in sends:
+            worker.transfer([send], ())
+        for receive in receives:
+            worker.transfer((), [receive])
+    return all((got == peer + k).all() for k, (_, got) in enumerate(receives))
+
+
+def test_two_ranks_need_not_group_their_messages_alike(linked: sk.Mesh) -> None:
+    replies = on_every_rank(linked, grouped_differently, SIZES[::-1] + SIZES)
+    assert replies == dict.fromkeys(range(4), True)

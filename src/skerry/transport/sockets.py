@@ -55,7 +55,6 @@ class SocketTransport:
             busy[peer] = link = self._link(peer)
             link.will_receive(data.reshape(-1, copy=False).view(np.uint8))
         for link in busy.values():
-            link.begin()
             self._advance(link, tag, receive=False)
         self._wait(tag, [link for link in busy.values() if link.events])
 
@@ -106,6 +105,7 @@ class SocketTransport:
             if link.sock is None and link.peer > self._rank:
                 self._connect(link)
             if link.sock is not None:
+                link.catch_up(tag)
                 if receive:
                     link.receive(tag)
                 link.send()
