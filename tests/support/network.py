@@ -62,7 +62,7 @@ def machines(count):
     holders, found = [], []
     try:
         for k in range(count):
-            holders.append(holder := subprocess.Popen(["unshare", "-n", "sleep", "900"]))
+            holders.append(holder := subprocess.Popen(["unshare", "-n", "sleep", "3600"]))
             while Path(f"/proc/{holder.pid}/comm").read_text() != "sleep\n":
                 time.sleep(0.01)
             address, inside = f"10.9.0.{k + 1}", ("nsenter", "-n", f"-t{holder.pid}")

@@ -1,0 +1,261 @@
+"""Holding a record against the promises. It never imports the library.
+
+    python -m tests.chaos.checker FOLDER...
+"""
+
+import math
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+from tests.chaos.record import Event, Reader
+
+PROMISE = 30.0  # seconds from a fault to its error
+PATIENCE = 120.0  # seconds after which anything counts as hung, even a recovery
+_FLOOR = 4 * 2**20  # of buffers, from docs/memory.md
+_REFUSALS = "MeshError", "StoreError", "NotSavedError"
+_REPLACED = "replaced or removed"  # recovery may refuse an array whose saved version has gone
+
+
+class Violation(NamedTuple):
+    promise: str
+    detail: str
+
+
+@dataclass
+class Call:
+    begin: Event
+    end: Event = field(default_factory=dict)  # empty if it never ended
+    noticed: bool = False  # the mesh set about recovering by itself
+
+    @property
+    def span(self) -> tuple[float, float]:
+        return self.begin["time"], self.end.get("time", math.inf)
+
+    @property
+    def succeeded(self) -> bool:
+        return bool(self.end) and not self.end["raised"]
+
+    def __str__(self) -> str:
+        return f"{self.begin} -> { ({k: v for k, v in self.end.items() if k != 'trace'}) }"
+
+
+class History:
+    """One lane's events, gathered into calls and faults."""
+
+    def __init__(self, events: Sequence[Event]) -> None:
+        self.events, self.calls, self.faults = events, list[Call](), list[Event]()
+        running: dict[str, Call] = {}
+        for event in events:
+            match event["kind"]:
+                case "begin":
+                    running[event["driver"]] = Call(event)
+                    self.calls.append(running[event["driver"]])
+                case "end":
+                    running[event["driver"]].end = event
+                case "noticed":
+                    running[event["driver"]].noticed = True
+                case "fault":
+                    self.faults.append({"doomed": (), "harmless": False, "until": math.inf} | event)
+                case "struck":
+                    self.faults[-1] |= {key: event[key] for key in ("doomed", "harmless")}
+                case "workers_ended":
+                    self.faults[-1] |= {"ended": event["time"], "left": event["left"]}
+                case "settled":
+                    self.faults[-1]["until"] = event["time"]
+
+    def during(self, call: Call) -> list[Event]:
+        """The faults that were in force, or not yet repaired, at some time in a call."""
+        begin, end = call.span
+        return [fault for fault in self.faults if fault["time"] < end and begin < fault["until"]]
+
+    def of(self, job: str) -> list[Call]:
+        return [call for call in self.calls if call.begin["job"] == job]
+
+    def delays(self) -> Iterator[tuple[Event, str, float]]:
+        """For each mesh that a fault doomed, the seconds until its driver was told."""
+        for fault in self.faults:
+            for driver in fault["doomed"] if fault["harm"] != "kill_driver" else ():
+                news = (
+                    e["time"]
+                    for e in self.events
+                    if e["time"] > fault["time"] and e.get("driver") == driver and _is_news(e)
+                )
+                yield fault, driver, next(news, math.inf) - fault["time"]
+
+    def error_times(self) -> Iterator[tuple[Call, float]]:
+        """For each refusal, the seconds since the fault, or since the call began if later."""
+        for call in self.calls:
+            recovering = call.noticed or call.begin["job"] == "recover"
+            if call.end.get("raised") in _REFUSALS and not recovering:
+                begin, end = call.span
+                yield call, end - max([begin, *(fault["time"] for fault in self.during(call))])
+
+
+def _is_news(event: Event) -> bool:
+    """A driver heard that its mesh had failed, or had closed it anyway."""
+    closed = event["kind"] == "workers" and not event["workers"]
+    return closed or event["kind"] == "noticed" or event.get("raised") == "MeshError"
+
+
+def right(history: History) -> Iterator[str]:
+    for call in history.calls:
+        end = call.end
+        if "want" in end and end["got"] != end["want"]:
+            yield f"a wrong value: {call}"
+        if "tolerance" in end and not end["error"] <= end["tolerance"]:
+            yield f"beyond the tolerance: {call}"
+
+
+def repeatable(histories: Sequence[History]) -> Iterator[str]:
+    seen = defaultdict(set)
+    for call in (call for history in histories for call in history.calls):
+        if "same_as" in call.end:
+            seen[call.end["same_as"]].add(call.end["got"])
+    yield from (f"{what} gave {sorted(bits)}" for what, bits in seen.items() if len(bits) > 1)
+
+
+def saved(history: History) -> Iterator[str]:
+    """A load gives a version that someone saved, and none older than a save that had returned."""
+    saves = defaultdict(list)
+    for call in history.of("save"):
+        saves[call.begin["name"]].append(call)
+    for load in history.of("load"):
+        begin, end = load.span
+        own = saves[load.begin["name"]]
+        returned = [save for save in own if save.succeeded and save.span[1] < begin]
+        if load.end.get("raised") == "NotSavedError" and returned:
+            yield f"an acknowledged save is said not to exist: {load}"
+        if load.succeeded:
+            source = next((x for x in own if x.begin["token"] == load.end["token"]), None)
+            if source is None or source.span[0] > end:
+                yield f"a version that nobody had saved under this name: {load}"
+            elif newer := [save for save in returned if save.span[0] > source.span[1]]:
+                yield f"an acknowledged save was lost: {newer[-1]}, then {load}"
+
+
+def never_hangs(history: History) -> Iterator[str]:
+    for call in history.calls:
+        (begin, end), faults = call.span, history.during(call)
+        killed = [f for f in faults if (f["harm"], f["target"]) == ("kill_driver", _by(call))]
+        end = end if call.end else min((f["time"] for f in killed), default=math.inf)
+        if end - begin > PATIENCE:
+            yield f"a hang: {call}"
+    for fault, driver, seconds in history.delays():
+        if seconds > PROMISE:
+            yield f"{driver} heard after {seconds:.1f} s of {fault}"
+    for call, seconds in history.error_times():
+        if seconds > PROMISE:
+            yield f"an error after {seconds:.1f} s: {call}"
+    for fault in history.faults:
+        if fault.get("left") or fault.get("ended", 0) > fault["time"] + PROMISE:
+            yield f"workers outlived their mesh: {fault}"
+    for event in history.events:
+        if event["kind"] == "stuck":
+            yield f"waited in vain at {event['time']} for {event['waiting_for']}"
+
+
+def failed_is_silent(history: History) -> Iterator[str]:
+    for call in history.of("read_failed"):
+        if call.succeeded:
+            yield f"a failed mesh returned an array: {call}"
+
+
+def no_false_alarm(history: History) -> Iterator[str]:
+    """Only the library's own errors, and only while something is wrong."""
+    for call in history.calls:
+        raised, faults = call.end.get("raised"), history.during(call)
+        if raised not in (None, "KeyboardInterrupt", *_REFUSALS):
+            yield f"not one of the library's errors: {call}\n{call.end.get('trace')}"
+        elif (call.noticed or raised in _REFUSALS[:2]) and all(f["harmless"] for f in faults):
+            yield f"a failure with no cause: {call}"
+
+
+def recovers(history: History) -> Iterator[str]:
+    """`recover()` works, and with on_failure="recover" the program sees no `MeshError`."""
+    for call in history.calls:
+        job, faults = call.begin["job"], history.during(call)
+        promised = job == "recover" or (call.begin["automatic"] and job != "open")
+        excused = any(fault["beyond"] or fault["harm"] == "interrupt" for fault in faults)
+        failed = call.end.get("raised") == "MeshError" and _REPLACED not in call.end["message"]
+        if promised and failed and not excused:
+            yield f"it did not recover: {call}"
+
+
+def bounded(history: History) -> Iterator[str]:
+    for call in history.calls:
+        if memory := call.end.get("memory"):
+            added, shard = memory["added"], memory["shard"]
+            if added > shard + max(0.1 * shard, _FLOOR):
+                yield f"a redistribution added more than 1.1 shards: {call}"
+            elif not memory["kept"] and memory["source"] + added >= 1.5 * shard:
+                yield f"source, result and buffers reached 1.5 shards: {call}"
+
+
+def complete(history: History) -> Iterator[str]:
+    """A record that stops short would prove nothing."""
+    last = [event for event in history.events if event["kind"] == "over"]
+    if not last or any(status != 0 for status in last[0]["exits"].values()):
+        yield f"the lane or one of its drivers did not end well: {last}"
+
+
+def _by(call: Call) -> str:
+    return call.begin["driver"]
+
+
+_CHECKS = right, saved, never_hangs, failed_is_silent, no_false_alarm, recovers, bounded, complete
+
+
+def check(lanes: dict[str, History]) -> list[Violation]:
+    found = [Violation("repeatable", text) for text in repeatable(list(lanes.values()))]
+    for name, history in lanes.items():
+        found += (Violation(c.__name__, f"{name}: {text}") for c in _CHECKS for text in c(history))
+    return found
+
+
+def summary(histories: Sequence[History]) -> str:
+    calls = [call for history in histories for call in history.calls]
+    harms = Counter(fault["harm"] for history in histories for fault in history.faults)
+    heard: dict[str, float] = {}
+    for fault, _, seconds in (delay for history in histories for delay in history.delays()):
+        heard[fault["harm"]] = max(seconds, heard.get(fault["harm"], 0.0))
+    lines = [f"{harms.total()} faults"]
+    for harm, count in sorted(harms.items()):
+        told = f", the driver told within {heard[harm]:.1f} s" if harm in heard else ""
+        lines.append(f"  {count:4} {harm}{told}")
+    faults = [fault for history in histories for fault in history.faults]
+    memories = [call.end["memory"] for call in calls if "memory" in call.end]
+    worst = {
+        "slowest error, s": [s for history in histories for _, s in history.error_times()],
+        "last worker to end, s": [f["ended"] - f["time"] for f in faults if "ended" in f],
+        "longest call, s": [call.span[1] - call.span[0] for call in calls if call.end],
+        "shards added, source kept": [m["added"] / m["shard"] for m in memories if m["kept"]],
+        "shards in all, source given up": [
+            (m["source"] + m["added"]) / m["shard"] for m in memories if not m["kept"]
+        ],
+    }
+    lines += [f"{what}: {max(own, default=0):.2f}, of {len(own)}" for what, own in worst.items()]
+    lines.append(f"finished: {dict(Counter(c.begin['job'] for c in calls if c.succeeded))}")
+    lines.append(f"raised: {dict(Counter(filter(None, (c.end.get('raised') for c in calls))))}")
+    lines.append(f"recovered unasked: {sum(call.noticed and call.succeeded for call in calls)}")
+    return "\n".join(lines)
+
+
+def read(folders: Sequence[Path]) -> dict[str, History]:
+    return {folder.name: History(Reader(folder).events()) for folder in folders}
+
+
+def report(folders: Sequence[Path]) -> int:
+    lanes = read(folders)
+    violations = check(lanes)
+    for promise, detail in violations:
+        print(f"BROKEN {promise}: {detail}")
+    print(summary(list(lanes.values())), f"{len(violations)} violations", sep="\n")
+    return int(bool(violations))
+
+
+if __name__ == "__main__":
+    sys.exit(report([*map(Path, sys.argv[1:])]))

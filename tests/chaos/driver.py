@@ -1,0 +1,170 @@
+"""An analyst who never stops: jobs at random, and a record of how each began and ended.
+
+    python -m tests.chaos.driver FOLDER NAME --mesh '{"shape": [2, 3], "cluster": "alpha"}'
+
+Start several, with one store. On SIGTERM it loads every name once more, and ends.
+"""
+
+import argparse
+import contextlib
+import faulthandler
+import json
+import logging
+import random
+import signal
+import time
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import skerry as sk
+from tests.chaos import jobs
+from tests.chaos.record import Writer
+
+SHARED_NAMES = "shared/a", "shared/b"  # every driver saves over these
+_LONGEST_REST = 1.0
+
+
+class Driver(logging.Handler):
+    def __init__(self, options: argparse.Namespace) -> None:
+        super().__init__(logging.WARNING)
+        self.options, self.rng = options, random.Random(f"{options.seed} {time.time()}")
+        self.settings = {"shard_above": 0, "memory_limit": 2**30} | json.loads(options.mesh)
+        self.automatic = self.settings.get("on_failure") == "recover"
+        self.write = Writer(options.folder / f"{options.name}.jsonl", driver=options.name)
+        self.mesh: sk.Mesh | None = None
+        self.residents: jobs.Residents | None = None
+        self.inside = self.stopping = False
+        self.workers: list[Any] = []
+        self.lasting: list[str] = []  # names that are saved once, and never again
+
+    def emit(self, record: logging.LogRecord) -> None:
+        text = record.getMessage()
+        self.write("noticed" if "recovering the mesh" in text else "logged", message=text[:600])
+        if "is back" in text:
+            self.note_workers()
+
+    def note_workers(self) -> None:
+        if (workers := self.mesh.workers if self.mesh else []) != self.workers:
+            self.write("workers", workers=[[w.pid, w.machine] for w in workers])
+            self.workers = workers
+
+    def interrupt(self, *_: Any) -> None:
+        """Ctrl-C is meant for the library, so one that would land in this file waits a moment."""
+        if not self.inside:
+            signal.setitimer(signal.ITIMER_REAL, self.rng.uniform(0.001, 0.03))
+            return
+        self.inside = False
+        raise KeyboardInterrupt
+
+    def call(self, job: Callable[..., Any], **arguments: Any) -> BaseException | None:
+        found: jobs.Found = {}
+        self.write("begin", job=job.__name__, automatic=self.automatic, **arguments)
+        faulthandler.dump_traceback_later(100)
+        try:
+            with self.mesh.as_default() if self.mesh else contextlib.nullcontext():
+                try:
+                    self.inside = job not in (self.open, self.close)
+                    job(self.mesh, found, **arguments)
+                finally:
+                    self.inside = False
+        except BaseException as error:
+            trace = "".join(traceback.format_exception(error))[-2500:]
+            self.write("end", raised=type(error).__name__, message=str(error)[:900], trace=trace)
+            return type(error)("")  # its traceback would keep the job's arrays alive
+        self.write("end", raised=None, **found)
+        self.note_workers()
+        return None
+
+    def open(self, mesh: None, found: jobs.Found) -> None:
+        self.mesh = sk.Mesh(**self.settings)
+
+    def close(self, mesh: sk.Mesh, found: jobs.Found) -> None:
+        self.mesh = self.residents = None
+        mesh.close()
+
+    def settle(self, mesh: sk.Mesh, found: jobs.Found, seed: int) -> None:
+        self.residents = jobs.Residents(mesh, seed, self.options.name, self.options.files)
+
+    def attempt(self, job: Callable[..., Any], **arguments: Any) -> None:
+        """Do a job, and after a failure whatever it takes to have a mesh again."""
+        if not isinstance(self.call(job, **arguments), sk.MeshError):
+            return
+        mesh, self.mesh = self.mesh, None  # a failed mesh cannot be made the default
+
+        def read_failed(_: None, found: jobs.Found) -> None:
+            self.residents.read(mesh, found)
+
+        def recover(*_: Any) -> None:
+            mesh.recover()
+
+        def give_up(*_: Any) -> None:
+            self.close(mesh, {})
+
+        if self.residents and not self.automatic:
+            self.call(read_failed)
+        if self.call(recover):
+            while self.call(give_up):
+                pass
+        else:
+            self.mesh = mesh
+            self.note_workers()
+            if self.residents:
+                self.attempt(self.residents.read)
+
+    def prepare(self) -> None:
+        while not (self.mesh and self.residents):
+            if self.mesh:
+                self.attempt(self.settle, seed=self.rng.randrange(10**9))
+            elif self.call(self.open):
+                time.sleep(1)
+
+    def choose(self) -> tuple[Callable[..., Any], dict[str, Any]]:
+        options, rng = self.options, self.rng
+        seed, shared = rng.randrange(10**9), rng.choice(SHARED_NAMES)
+        if len(self.lasting) < 4 and rng.random() < (0.02 if self.lasting else 1):
+            self.lasting.append(f"lasting/{seed}")
+            return jobs.save, {"name": self.lasting[-1], "token": seed}
+        choices = [
+            (10, jobs.random_program, {"seed": seed}),
+            (2, jobs.partials, {"seed": seed}),
+            (1, jobs.too_big, {"seed": seed}),
+            (6, self.residents.step, {"seed": seed}),
+            (6, jobs.save, {"name": shared, "token": seed}),
+            (4, jobs.load, {"name": shared, "seed": seed}),
+            (5, jobs.load, {"name": rng.choice(self.lasting), "seed": seed}),
+            (0.8, jobs.redistribution, {"seed": seed, "shard": options.shard_mib * 2**20}),
+            (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
+            (0.3, self.settle, {"seed": seed}),
+            (0.05, self.close, {}),
+        ]
+        return rng.choices(choices, [weight for weight, _, _ in choices])[0][1:]
+
+    def run(self) -> None:
+        logging.getLogger("skerry").addHandler(self)
+        signal.signal(signal.SIGINT, self.interrupt)
+        signal.signal(signal.SIGALRM, self.interrupt)
+        signal.signal(signal.SIGTERM, lambda *_: setattr(self, "stopping", True))
+        while not self.stopping:
+            self.prepare()
+            began, (job, arguments) = time.monotonic(), self.choose()
+            self.attempt(job, **arguments)
+            time.sleep(min(_LONGEST_REST, self.options.rest * (time.monotonic() - began)))
+        for name in (*SHARED_NAMES, *self.lasting):
+            self.prepare()
+            self.attempt(jobs.load, name=name, seed=0)
+        if self.mesh:
+            self.call(self.close)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("folder", type=Path, help="for the record")
+    parser.add_argument("name")
+    parser.add_argument("--mesh", required=True, help="sk.Mesh's arguments, as JSON; two axes")
+    parser.add_argument("--seed", type=int, default=0, help="of the main job's inputs")
+    parser.add_argument("--files", help="a folder that every worker sees, for Zarr files")
+    parser.add_argument("--shard-mib", type=int, default=12, help="in a large redistribution")
+    parser.add_argument("--rest", type=float, default=2.0, help="idle seconds for each busy one")
+    Driver(parser.parse_args()).run()

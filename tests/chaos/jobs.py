@@ -1,0 +1,178 @@
+"""What a driver asks for. Each job puts what it got, and what NumPy gives, in `found`."""
+
+import functools
+import hashlib
+import math
+import random
+from typing import Any
+
+import numpy as np
+import reanalysis
+
+import skerry as sk
+from tests.support import programs
+
+Found = dict[str, Any]
+PLACEMENTS = sk.Shard(0), sk.Shard(1), sk.Replicate()
+_PRIME = 2147483647
+_ENSEMBLE = 6, 3, 50, 77
+
+
+def digest(arrays: dict[str, Any]) -> str:
+    total = hashlib.blake2b(digest_size=8)
+    for name, x in sorted(arrays.items()):
+        x = x.to_numpy() if isinstance(x, sk.Array) else np.asarray(x)
+        total.update(f"{name} {x.dtype} {x.shape}".encode())
+        for part in (x.real, x.imag) if x.dtype.kind == "c" else (x,):
+            if part.dtype.kind == "f" and np.isnan(part).any():  # payloads are not promised
+                part = np.where(np.isnan(part), math.nan, part)
+            total.update(np.ascontiguousarray(part).reshape(-1).view(np.uint8))
+    return total.hexdigest()
+
+
+def pattern(xp: Any, token: int, shape: tuple[int, int]) -> Any:
+    """No two elements alike, and the same bits from any library."""
+    rows, columns = (xp.arange(n, dtype=xp.int64) for n in shape)
+    return xp.reshape(rows * 7919 * shape[1] + token, (-1, 1)) + columns * 7919
+
+
+def random_program(mesh: sk.Mesh, found: Found, seed: int) -> None:
+    """Once line by line against NumPy, and once with no reads on the way."""
+    program = programs.generate(seed)._replace(policy=programs.writing.POLICIES[0])
+    try:
+        found["want"] = digest(programs.check(program, mesh))
+    except AssertionError as error:
+        found["want"] = f"what NumPy gives: {error}"[:1000]
+    found["got"] = digest(programs.run(program, mesh))
+
+
+def partials(mesh: sk.Mesh, found: Found, seed: int) -> None:
+    """A product summed over the mesh meets a replicated matrix."""
+    x, eye = pattern(np, seed, (301, 40)) % 101, np.eye(40, dtype=np.int64)
+    ours = sk.asarray(x, placements=(sk.Shard(0),) * mesh.ndim)
+    found["want"] = digest({"": x.T @ x + eye})
+    found["got"] = digest({"": ours.T @ ours + sk.asarray(eye)})
+
+
+@functools.cache
+def _reference(seed: int) -> dict[str, np.ndarray]:
+    return reanalysis.run(np, **reanalysis.inputs(np, _ENSEMBLE, seed))
+
+
+def main_job(mesh: sk.Mesh, found: Found, seed: int, owner: str) -> None:
+    sk.save(reanalysis.inputs(sk, _ENSEMBLE, seed), f"{owner}/inputs")
+    sk.save(reanalysis.run(sk, **sk.load(f"{owner}/inputs")), f"{owner}/results")
+    got = {name: x.to_numpy() for name, x in sk.load(f"{owner}/results").items()}
+    errors = [np.abs(got[k] - x).max() / np.abs(x).max() for k, x in _reference(seed).items()]
+    found |= {"error": float(np.max(errors)), "tolerance": reanalysis.RTOL, "got": digest(got)}
+    found["same_as"] = f"the main job with seed {seed} on {mesh.shape}"
+
+
+def redistribution(mesh: sk.Mesh, found: Found, seed: int, shard: int) -> None:
+    """From one way of splitting over every worker to another, with the kernel's count of memory."""
+    rng = random.Random(seed)
+    side = math.isqrt(shard * mesh.size // 8)
+    shape = side + rng.randrange(50), side + rng.randrange(50)
+    old, new = (tuple(rng.choices(PLACEMENTS[:2], k=mesh.ndim)) for _ in range(2))
+    x, keep = pattern(sk, seed, shape).redistribute(old), rng.random() < 0.3
+    x = x.redistribute(new).redistribute(old)  # a link's first use touches pages of code
+    source, recoveries = _largest_shard(mesh, shape, old), mesh.recoveries
+    mesh.wait()
+    before = _memory(mesh, "VmRSS")
+    kept = [x] * keep
+    x = x.redistribute(new)
+    mesh.wait()
+    added = int(np.max(_memory(mesh, "VmHWM") - before))
+    if mesh.recoveries == recoveries:  # or else they are other processes
+        larger = max(source, _largest_shard(mesh, shape, new))
+        found["memory"] = {"added": added, "source": source, "shard": larger, "kept": bool(kept)}
+    found["want"] = digest({"": pattern(np, seed, shape)[::7]})
+    found["got"] = digest({"": x[::7]})
+
+
+def _largest_shard(mesh: sk.Mesh, shape: tuple[int, int], placements: tuple[Any, ...]) -> int:
+    ways = [math.prod(n for n, p in zip(mesh.shape, placements) if p.dim == d) for d in (0, 1)]
+    return 8 * math.prod(-(-length // n) for length, n in zip(shape, ways))
+
+
+def _memory(mesh: sk.Mesh, field: str) -> np.ndarray:
+    """One of the kernel's figures for each worker, whose high-water mark then starts again."""
+
+    def look(comm: Any) -> np.ndarray:
+        with open("/proc/self/status") as status, open("/proc/self/clear_refs", "w") as marks:
+            words = status.read().split()
+            marks.write("5")
+        return np.array([1024 * int(words[words.index(f"{field}:") + 1])])
+
+    return sk.local_map(look, placements=(sk.Shard(0),) * mesh.ndim).to_numpy()
+
+
+def too_big(mesh: sk.Mesh, found: Found, seed: int) -> None:
+    """A refusal halfway through an expression must leave its operands as they were."""
+    x = pattern(sk, seed, (200, 150)) * 3
+    found["want"] = digest({"": pattern(np, seed, (200, 150)) * 3 + 1})
+    try:
+        wide = sk.reshape(x, (-1, 1)) + sk.arange(10**6)
+        wide.redistribute((sk.Replicate(),) * mesh.ndim)
+        found["want"] = "a refusal"
+    except sk.PlanError:
+        wide = None
+    found["got"] = digest({"": x + 1})
+
+
+def _contents(xp: Any, token: int) -> dict[str, Any]:
+    big = pattern(xp, token, (120 + token % 97, 400 + token % 211))
+    return {"big": big, "real": big[::3] / 7, "token": xp.asarray(token), "sum": xp.sum(big, axis=0)}
+
+
+def save(mesh: sk.Mesh, found: Found, name: str, token: int) -> None:
+    sk.save(_contents(sk, token), name)
+
+
+def load(mesh: sk.Mesh, found: Found, name: str, seed: int) -> None:
+    placements = tuple(random.Random(seed).choices(PLACEMENTS, k=mesh.ndim))
+    arrays = sk.load(name, placements={"big": placements})
+    token = int(arrays["token"])
+    found |= {"got": digest(arrays), "want": digest(_contents(np, token)), "token": token}
+
+
+class Residents:
+    """Arrays of every origin that live as long as the mesh, and so must come back with it."""
+
+    _SHAPE = 257, 190
+
+    def __init__(self, mesh: sk.Mesh, seed: int, owner: str, files: str | None) -> None:
+        def add_rank_zero(comm: Any, shard: np.ndarray) -> np.ndarray:
+            return shard + comm.all_reduce(np.array(int(comm.rank == 0)), axis=None)
+
+        data, self._name = pattern(np, seed, self._SHAPE), f"{owner}/state"
+        given = sk.asarray(data, placements=(sk.Shard(0), sk.Shard(1)))
+        mapped = sk.local_map(add_rank_zero, given * 2, placements=given.placements)
+        self._pairs = {
+            "state": (given + 0, data),
+            "formula": (given * 3 + 1, data * 3 + 1),
+            "partial": (given.sum(axis=0), data.sum(axis=0)),
+            "mapped": (mapped, data * 2 + 1),
+            "sorted": (sk.sort(given % 1009, axis=0), np.sort(data % 1009, axis=0)),
+            "masked": (given[given % 3 == 0], data[data % 3 == 0]),
+        }
+        if files:
+            sk.to_zarr(given - 5, path := f"{files}/{owner}-{seed}.zarr")
+            self._pairs["opened"] = sk.open_zarr(path), data - 5
+
+    def step(self, mesh: sk.Mesh, found: Found, seed: int) -> None:
+        def advance(xp: Any, state: Any, formula: Any) -> Any:
+            state = (xp.roll(state, 1, axis=seed % 2) * 5 + formula) % _PRIME
+            state[seed % 100, 3:9] = seed
+            return state
+
+        sides = zip((sk, np), self._pairs["state"], self._pairs["formula"])
+        self._pairs["state"] = tuple(advance(*side) for side in sides)
+        if seed % 5 == 0:
+            sk.save(self._pairs["state"][0], self._name)
+        if seed % 3 == 0:
+            self.read(mesh, found)
+
+    def read(self, mesh: sk.Mesh, found: Found) -> None:
+        found["want"] = digest({name: theirs for name, (_, theirs) in self._pairs.items()})
+        found["got"] = digest({name: ours + 0 for name, (ours, _) in self._pairs.items()})

@@ -1,0 +1,180 @@
+"""Machines for a lane to break. It runs in namespaces of its own, which take everything with it."""
+
+import contextlib
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from tests.chaos.record import Reader
+from tests.support import network
+from tests.support.clusters import family, has, wait_for
+
+_DISK_SIZE = "160M"
+
+
+class Disk:
+    """A small file system of its own. The machine reaches its data by a link, which can be moved."""
+
+    def __init__(self, mount: Path, link: Path) -> None:
+        self.mount, self.link, self._numbers = mount, link, itertools.count()
+        mount.mkdir(parents=True)
+        image = mount.with_suffix(".image")
+        make = f"truncate -s {_DISK_SIZE} {image} && mkfs.ext4 -qm0 -i 8192 {image}"
+        done = subprocess.run(
+            f"{make} && mount -o loop,discard {image} {mount}", shell=True, capture_output=True
+        )
+        image.unlink(missing_ok=True)
+        self.can_freeze = not done.returncode  # only root may mount an image
+        if done.returncode:
+            subprocess.run(["mount", "-t", "tmpfs", f"-osize={_DISK_SIZE}", "x", mount], check=True)
+        self.old: Path | None = None
+        self.become(self.blank())
+
+    def blank(self) -> Path:
+        (folder := self.mount / str(next(self._numbers))).mkdir()
+        return folder
+
+    def remember(self) -> None:
+        if self.old:
+            shutil.rmtree(self.old)
+        self.old = self.blank()
+        subprocess.run(["cp", "-a", f"{self.link}/.", self.old], capture_output=True)
+
+    def become(self, folder: Path) -> None:
+        before = self.link.resolve()
+        (draft := self.link.with_name("draft")).symlink_to(folder)
+        draft.replace(self.link)
+        if before != self.link:
+            shutil.rmtree(before, ignore_errors=True)
+
+
+class World:
+    """Drivers with local meshes, on stand-in machines that share one store."""
+
+    machines = 3
+    shapes = (2, 2), (2, 3), (3, 1)
+    is_cluster = False
+
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+        self.folder, self.reader = folder, Reader(folder)
+        (store := folder / "store").mkdir()
+        self.disks = [
+            Disk(folder / "disks" / str(k), store / f"machine-{k}") for k in range(self.machines)
+        ]
+        self.mesh: dict[str, Any] = {"machines": self.machines, "store": str(store)}
+        self.store_words = [str(store)]
+        self.drivers: dict[str, subprocess.Popen[bytes]] = {}
+        self._commands: dict[str, list[str]] = {}
+        network.prepare()
+
+    def add_driver(self, name: str, mesh: dict[str, Any], *words: str) -> None:
+        command = [sys.executable, "-m", "tests.chaos.driver", str(self.folder), name, *words]
+        command += [f"--mesh={json.dumps(self.mesh | mesh)}", f"--files={self.folder}/files"]
+        self._commands[name] = command
+        self.start_driver(name)
+
+    def start_driver(self, name: str) -> None:
+        self.drivers[name] = subprocess.Popen(self._commands[name])
+
+    def workers(self, driver: str, machine: int | None = None) -> list[psutil.Process]:
+        events = reversed(self.reader.events())
+        last = next(e for e in events if e["kind"] == "workers" and e["driver"] == driver)
+        found = []
+        for pid, name in last["workers"]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if machine is None or str(name) == str(machine):
+                    found.append(psutil.Process(pid))
+        return found
+
+    def processes(self, machine: int) -> list[psutil.Process]:
+        found = {worker for name in self.drivers for worker in self.workers(name, machine)}
+        for worker in list(found):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if (host := worker.parent()) and host.pid != 1:
+                    found.add(host)
+        return list(found)
+
+    def disk_servers(self) -> list[psutil.Process]:
+        """Nothing outside tells which stand-in disk a server has."""
+        own = (p for driver in self.drivers.values() for p in family(driver))
+        return [p for p in own if runs(p, "disks.server")]
+
+    def cut(self, machine: int, directions: tuple[str, ...]) -> None:
+        """Drop what the machine's sockets send ("out"), or are sent ("in")."""
+        ports = set()
+        for process in self.processes(machine):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                ports |= {link.laddr.port for link in process.net_connections("tcp")}
+        ends = [{"out": "sport", "in": "dport"}[direction] for direction in directions]
+        rules = (f"rule add pref 10 {end} {port} lookup 9\n" for end in ends for port in ports)
+        network.ip("".join(rules))
+
+    def heal(self) -> None:
+        network.heal()
+
+    def start(self, machine: int) -> None:
+        """The next mesh starts a stand-in machine by itself."""
+
+    def wait_until_whole(self) -> None:
+        pass
+
+
+class Cluster(World):
+    """`skerry node` in network namespaces. The first two machines may be the head."""
+
+    machines = 4
+    shapes = (2, 2), (2, 3), (1, 3)
+    is_cluster = True
+
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+        super().__init__(folder, stack)
+        os.environ["SKERRY_SECRET_FILE"] = str(folder / "secret")
+        self._hosts = stack.enter_context(network.machines(self.machines))
+        self._heads = ",".join(address for address, _ in self._hosts[:2])
+        self.mesh = {"cluster": self._heads, "machines": 3}
+        self.store_words = ["--cluster", self._heads]
+        self._nodes: dict[int, subprocess.Popen[bytes]] = {}
+        for machine in range(self.machines):
+            self.start(machine)
+        self.wait_until_whole()
+
+    def start(self, machine: int) -> None:
+        words = f"--head={self._heads}", f"--data={self.disks[machine].link}", f"--name={machine}"
+        inside, room = self._hosts[machine][1], ("--cores=4", "--memory=8GiB")
+        command = *inside, sys.executable, "-m", "skerry", "node", *words, *room
+        self._nodes[machine] = subprocess.Popen(command)
+
+    def processes(self, machine: int) -> list[psutil.Process]:
+        return family(self._nodes[machine])
+
+    def disk_servers(self) -> list[psutil.Process]:
+        return [p for k in self._nodes for p in self.processes(k) if runs(p, "run_disk")]
+
+    def cut(self, machine: int, directions: tuple[str, ...]) -> None:
+        address, inside = self._hosts[machine]
+        others = [own for own in (*self._hosts, ("10.9.0.254", ())) if own[0] != address]
+        for other, theirs in others:
+            if "out" in directions:
+                network.drop(f"to {other}", inside)
+            if "in" in directions:
+                network.drop(f"to {address}", theirs)
+
+    def heal(self) -> None:
+        for inside in ((), *(inside for _, inside in self._hosts)):
+            network.heal(inside)
+
+    def wait_until_whole(self) -> None:
+        wait_for(self._heads, has(*map(str, range(self.machines))))
+
+
+def runs(process: psutil.Process, text: str) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return text in " ".join(process.cmdline())
+    return False
