@@ -1,6 +1,7 @@
 """Saves and loads, as instructions. The driver handles manifests, and the workers all the data."""
 
 import contextlib
+import itertools
 import math
 import secrets
 import time
@@ -123,8 +124,12 @@ def _attempt(
                     job.stage(sum(values[label].spec.nbytes for label in labels))
                     step, blocks = _aligned([values[label] for label in labels])
                     arrays = [(version.arrays[label], x.layout) for label, x in zip(labels, blocks)]
-                    if failures := program.ask(step, blocks, (disks, arrays)):
-                        raise draft.failure(list(failures.values()))
+                    replies = program.ask(step, blocks, (disks, arrays)).values()
+                    if failures := [failure for reply in replies for failure in reply.failures]:
+                        raise draft.failure(failures)
+                    for label, (saved, _) in zip(labels, arrays):
+                        own = (reply.checksums[saved.folder].items() for reply in replies)
+                        version.arrays[label] = saved.marked(dict(itertools.chain(*own)))
                     del blocks
         return version, catalog.current.get(name)
 

@@ -16,11 +16,12 @@ from skerry.layout import Layout
 from skerry.store.disks.fleet import Fleet, in_parallel
 from skerry.store.disks.link import DiskAddress
 from skerry.store.format.grids import edges
-from skerry.store.format.manifest import Index, Saved
+from skerry.store.format.manifest import Index, Saved, checksum_of
 from skerry.worker.context import Slot, Worker
 
 THREADS = 2  # chunks that one worker has in hand, so that it works while a disk does
 BUFFERS = THREADS + 2  # of a chunk's size
+_SUSPICIOUS = 3.0  # seconds for one chunk, after which the own disk is looked into
 _LONGEST_WAIT = 150.0  # seconds for one chunk
 
 
@@ -29,10 +30,15 @@ class Disks(NamedTuple):
     own: Mapping[int, str]  # the disk of each rank's machine, if it has one
 
 
+class Written(NamedTuple):
+    checksums: dict[str, dict[Index, str]]  # by the array's folder
+    failures: list[tuple[str, OSError]]  # each with its disk
+
+
 def write(
     worker: Worker, shards: list[Any], disks: Disks, arrays: Sequence[tuple[Saved, Layout]]
 ) -> None:
-    """Write and sync this rank's block of each array, or reply with a disk and its error."""
+    """Write and sync this rank's block of each array, and reply with what was `Written`."""
     from skerry.store.format.zarr3 import Codec
 
     def put(task: tuple[Saved, Codec, lazy.Local, tuple[slice, ...], Index]) -> None:
@@ -47,15 +53,13 @@ def write(
                 padded[whole(chunk.shape)], chunk = chunk, padded
             data = codec.encode(chunk)
             del chunk
+        checksums[saved.folder][index] = checksum_of(data)
         for home in saved.homes[saved.block_of(index)]:
-            try:
-                fleet.call(home, "put", saved.key(index), data)
-            except OSError as error:
-                worker.reply = home, error
-                raise
+            fleet.call(home, "put", saved.key(index), data)
         worker.board[Slot.FILED] += math.prod(extent(place)) * shard.dtype.itemsize
 
     tasks, computing = [], threading.Lock()
+    checksums = {saved.folder: dict[Index, str]() for saved, _ in arrays}
     room = np.empty(max(saved.file_size for saved, _ in arrays), np.uint8)
     for shard, (saved, layout) in zip(shards, arrays, strict=True):
         if layout.is_first_copy(worker.rank):
@@ -63,10 +67,12 @@ def write(
             tasks += [(saved, codec, shard, box, index) for index in saved.indices(box)]
     with contextlib.closing(Fleet(disks.addresses, disks.own.get(worker.rank))) as fleet:
         try:
-            _for_each(worker, put, tasks)
+            _for_each(worker, fleet, put, tasks)
+            worker.reply = Written(checksums, [])
         except OSError:
-            if worker.reply is None:
+            if not fleet.errors:
                 raise
+            worker.reply = Written({}, list(fleet.errors.items()))
 
 
 def read(
@@ -94,8 +100,8 @@ def read(
     targets, failure = [(mine, out), *spare.values()], None
     with contextlib.closing(Fleet(disks.addresses, own)) as fleet:
         try:
-            _for_each(worker, get, list(saved.indices(stage.box(rank))))
-        except StoreError as error:
+            _for_each(worker, fleet, get, list(saved.indices(stage.box(rank))))
+        except OSError as error:
             failure = str(error)  # the neighbours must not be left waiting
     worker.transfer(*([(peer, x) for peer, (_, x) in side.items()] for side in (spare, lacking)))
     if failure:
@@ -126,6 +132,8 @@ def _sound_copy(
     for disk in sorted(disks[:2], key=lambda disk: disk != own) + disks[2:]:
         try:
             chunk = decode(data := fleet.call(disk, "get", key, into=room))
+            if not checksum_of(data).startswith(saved.mark(index)):
+                raise ValueError("it is another chunk")
         except OSError:
             continue
         except ValueError:
@@ -143,7 +151,9 @@ def _sound_copy(
     )
 
 
-def _for_each(worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any]) -> None:
+def _for_each(
+    worker: Worker, fleet: Fleet, function: Callable[[Any], None], tasks: Sequence[Any]
+) -> None:
     """Waiting for a disk counts as progress, but not for ever. The first failure ends it."""
     failures: list[OSError] = []
     last = time.monotonic()
@@ -158,9 +168,15 @@ def _for_each(worker: Worker, function: Callable[[Any], None], tasks: Sequence[A
         last = time.monotonic()
         worker.board[Slot.PROGRESS] += 1
 
-    def waiting() -> None:
+    def beat() -> None:
         if time.monotonic() - last < _LONGEST_WAIT:
             worker.board[Slot.PROGRESS] += 1
+
+    def waiting() -> None:
+        beat()
+        slow = time.monotonic() - last > _SUSPICIOUS
+        if slow and (error := in_parallel(Fleet.check_own, [fleet], waiting=beat)[0]):
+            raise error
 
     in_parallel(attempt, tasks, THREADS, waiting)
     if failures:

@@ -97,7 +97,7 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> dict[Index, list[str
         if name in indices and sizes[name] == size
     ]
     if deep:
-        sound = fleet.each([(disk, "is_sound", saved.key(index), size) for disk, index in copies])
+        sound = fleet.each([(d, "is_sound", saved.key(i), size, saved.mark(i)) for d, i in copies])
         copies = [copy for copy, verdict in zip(copies, sound) if verdict is True]
     for disk, index in copies:
         holders[index].append(disk)
@@ -117,7 +117,8 @@ def _copy(catalog: Catalog, version: Version, saved: Saved, holders: dict[Index,
 
     def copy(index: Index) -> bool:
         (source,) = holders[index]
-        request = saved.key(index), saved.file_size, source, fleet.addresses[source].server
+        chunk = saved.key(index), saved.file_size, saved.mark(index)
+        request = *chunk, source, fleet.addresses[source].server
         for disk in saved.preference(saved.block_of(index), set(disks) - {source})[:3]:
             with contextlib.suppress(OSError):
                 fleet.call(disk, "fetch", *request)

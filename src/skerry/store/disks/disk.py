@@ -3,6 +3,7 @@
 records/roster, records/<key>     the voter's documents
 versions/<key>-<stamp>/           a Zarr group, with this disk's share of its chunks
 leases/<key>-<stamp>              rewritten every second while that save is running
+probe                             empty; written to see that the disk is not stuck
 """
 
 import contextlib
@@ -13,6 +14,7 @@ from typing import Any
 from skerry.store.disks.documents import StoredDocuments
 from skerry.store.disks.keys import IN_VERSION, VERSION, checked
 from skerry.store.disks.volume import Bytes, Conflict, Folder, Volume
+from skerry.store.format.manifest import checksum_of
 from skerry.store.protocol.voter import Voter
 
 _MOST_CONFLICTS = 32
@@ -20,7 +22,8 @@ _MOST_CONFLICTS = 32
 
 class Disk:
     _METHODS = frozenset(
-        {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "mend", "is_sound"}
+        {"begin", "renew", "finish", "drop", "versions", "sizes"}
+        | {"put", "mend", "is_sound", "probe"}
     )
 
     def __init__(self, where: str) -> None:
@@ -83,15 +86,19 @@ class Disk:
         """Put a chunk into a version that others may be reading."""
         self._volume.replace(_path(key), data)
 
-    def is_sound(self, key: str, size: int) -> bool:
-        return is_sound(self._volume.read(_path(key)), size)
+    def is_sound(self, key: str, size: int, mark: str) -> bool:
+        return is_sound(self._volume.read(_path(key)), size, mark)
+
+    def probe(self) -> None:
+        self._volume.create("probe", b"")
 
 
-def is_sound(chunk: Bytes, size: int) -> bool:
+def is_sound(chunk: Bytes, size: int, mark: str) -> bool:
     import google_crc32c
 
     # The CRC of any data followed by its own CRC is this constant.
-    return len(chunk) == size and google_crc32c.value(bytes(chunk)) == 0x48674BC7
+    whole = len(chunk) == size and google_crc32c.value(bytes(chunk)) == 0x48674BC7
+    return whole and checksum_of(chunk).startswith(mark)
 
 
 def _path(key: str) -> str:

@@ -1,5 +1,6 @@
 """All of a store's disks, asked at once."""
 
+import errno
 import queue
 import threading
 from collections import deque
@@ -24,12 +25,15 @@ class Fleet:
         self._own = own
         self._open: dict[str, Any] = {}
         self._silent: set[str] = set()
+        self._at_home: set[int] = set()  # the threads that are using the own disk
 
     def call(self, disk: str, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         if disk not in self.addresses:
             raise ConnectionError("it is not among the machines")
         if disk in self._silent:
             raise TimeoutError("it does not answer")
+        if disk == self._own:
+            self._at_home.add(threading.get_ident())
         try:
             if disk not in self._open:
                 self._open.setdefault(disk, self.addresses[disk].open(own=disk == self._own))
@@ -39,6 +43,21 @@ class Fleet:
             if isinstance(error, TimeoutError):
                 self._silent.add(disk)
             raise
+        finally:
+            self._at_home.discard(threading.get_ident())
+
+    def check_own(self) -> None:
+        """Raise if a call waits on the own disk, which has no time limit, and that is stuck."""
+        if self._own and self._at_home:
+            link = self.addresses[self._own].open()
+            try:
+                link.call("probe")
+            except OSError as error:
+                if error.errno == errno.ETIMEDOUT and self._at_home:
+                    self.errors[self._own] = error
+                    raise
+            finally:
+                link.close()
 
     def each(self, calls: Sequence[Call]) -> list[Any]:
         """The result of each call, or its `OSError`."""

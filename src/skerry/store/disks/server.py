@@ -15,11 +15,13 @@ from typing import Any
 from skerry.store.disks import wire
 from skerry.store.disks.disk import Disk, is_sound
 from skerry.store.disks.link import DiskAddress, identity_of
+from skerry.store.disks.stalls import Stalls, stuck
 from skerry.transport.auth import Door
 
-_LONGEST_CALL = 120  # seconds, after which the disk counts as stuck
+_LONGEST_CALL = 120  # seconds, after which even a disk that is getting on is too slow
 _LONGEST_IDLE = 300.0
 _THREADS = 32
+_WRITES = "put", "mend", "probe"
 
 
 class DiskServer:
@@ -27,6 +29,7 @@ class DiskServer:
         self._disk, self._secret = Disk(folder), secret
         self._door = Door([listener], secret, identity_of(name))
         self._pool = ThreadPoolExecutor(_THREADS)
+        self._stalls = Stalls(folder)
 
     def serve(self, until_readable: int) -> None:
         poller = select.poll()
@@ -43,34 +46,40 @@ class DiskServer:
                 wire.send(sock, self._answer(sock, wire.receive(sock)))
 
     def _answer(self, sock: socket.socket, request: list[Any]) -> list[Any]:
-        call = self._pool.submit(self._call, *request)
-        for _ in range(_LONGEST_CALL):
-            if wait([call], 1.0).done:
-                break
-            wire.send(sock, [])
-        else:
-            call.cancel()
-            return ["failed", errno.ETIMEDOUT, "the disk is stuck"]
         try:
-            return ["done", call.result()]
+            return ["done", self._result(sock, request)]
         except OSError as error:
             return ["failed", error.errno or 0, error.strerror or str(error)]
         except Exception as error:
             return ["failed", errno.EINVAL, f"a request was malformed: {error!r}"]
 
+    def _result(self, sock: socket.socket, request: list[Any]) -> Any:
+        self._stalls.check()  # a stuck disk refuses everything, and so counts as absent
+        call = self._pool.submit(self._call, *request)
+        try:
+            for _ in range(_LONGEST_CALL):
+                if wait([call], 1.0).done:
+                    return call.result()
+                self._stalls.check()
+                wire.send(sock, [])
+            raise stuck()
+        finally:
+            call.cancel()
+
     def _call(self, method: str, *arguments: Any) -> Any:
         if method == "fetch":
             return self._fetch(*arguments)
-        return self._disk.call(method, *arguments)
+        with self._stalls.watching(writes=method in _WRITES):
+            return self._disk.call(method, *arguments)
 
-    def _fetch(self, key: str, size: int, name: str, server: Sequence[Any]) -> None:
+    def _fetch(self, key: str, size: int, mark: str, name: str, server: Sequence[Any]) -> None:
         """Copy a chunk here from another disk, so that no data passes through whoever asked."""
         source = DiskAddress(name, "", (server[0], server[1]), self._secret).open()
         with contextlib.closing(source):
             chunk = source.call("get", key)
-        if not is_sound(chunk, size):
+        if not is_sound(chunk, size, mark):
             raise OSError(errno.EBADMSG, f"the copy on {name} is damaged")
-        self._disk.mend(key, chunk)
+        self._call("mend", key, chunk)
 
 
 def main() -> None:

@@ -3,12 +3,13 @@
 import hashlib
 import itertools
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 Index = tuple[int, ...]  # of a chunk, in the grid
 
 CHECKSUM = 4  # bytes after each chunk
+_MARKS = 2**19  # digits for one array, beyond which each chunk's mark is shortened
 
 
 class Saved(NamedTuple):
@@ -21,12 +22,25 @@ class Saved(NamedTuple):
     chunk: tuple[int, ...]
     block: tuple[int, ...]  # in chunks
     homes: Sequence[Sequence[str]]  # of each block, in C order
+    # The start of each chunk's checksum, in C order. A sound chunk in the wrong place fails it.
+    marks: str = ""
 
     @classmethod
     def of(cls, fields: Sequence[Any]) -> "Saved":
-        folder, shape, dtype, itemsize, chunk, block, homes = fields
+        folder, shape, dtype, itemsize, chunk, block, homes, *marks = fields
         homes = tuple(map(tuple, homes))
-        return cls(folder, tuple(shape), dtype, itemsize, tuple(chunk), tuple(block), homes)
+        shape, chunk, block = map(tuple, (shape, chunk, block))
+        return cls(folder, shape, dtype, itemsize, chunk, block, homes, *marks)
+
+    def marked(self, checksums: Mapping[Index, str]) -> "Saved":
+        digits = max(2, _MARKS // max(1, len(checksums)))
+        return self._replace(marks="".join(checksums[index][:digits] for index in self.indices()))
+
+    def mark(self, index: Index) -> str:
+        number, digits = 0, len(self.marks) // math.prod(self.grid)
+        for k, count in zip(index, self.grid):
+            number = number * count + k
+        return self.marks[number * digits : (number + 1) * digits]
 
     @property
     def grid(self) -> tuple[int, ...]:
@@ -71,6 +85,10 @@ class Saved(NamedTuple):
             return hashlib.sha1(f"{self.folder} {block} {disk}".encode()).digest()
 
         return [home for home in homes if home in disks] + sorted(disks - set(homes), key=score)
+
+
+def checksum_of(encoded: Any) -> str:
+    return bytes(encoded[-CHECKSUM:]).hex()
 
 
 def file_name(index: Index) -> str:

@@ -1,0 +1,61 @@
+"""What the campaigns in tests/chaos found: chunks under each other's names, and a stuck disk."""
+
+import os
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+import skerry as sk
+from skerry.cli import main
+from skerry.store.catalog import Draft
+from tests.store.support import chunk_files, field, same_bits
+
+
+def swap_two_chunks(folder):
+    a, b, *_ = chunk_files(folder)
+    first, second = a.read_bytes(), b.read_bytes()
+    assert first != second and len(first) == len(second)
+    a.write_bytes(second)
+    b.write_bytes(first)
+
+
+def test_swapped_chunks_are_never_taken_for_each_other(tmp_path):
+    with sk.Mesh(2, machines=2, store=tmp_path, shard_above=0):
+        sk.save(sk.asarray(field(0)), "x")
+        swap_two_chunks(tmp_path / "machine-0")
+        assert main(["store", "verify", str(tmp_path)]) == 1
+        assert same_bits(sk.load("x"), field(0))
+        assert main(["store", "repair", str(tmp_path)]) == 0
+        swap_two_chunks(tmp_path / "machine-0")
+        swap_two_chunks(tmp_path / "machine-1")
+        with pytest.raises(sk.StoreError, match="damaged"):
+            sk.load("x")
+
+
+@pytest.fixture
+def in_memory():
+    """A folder on no device, where others' writes cannot pass for a sign of life."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
+
+
+def test_a_save_does_without_a_disk_that_is_stuck(in_memory, monkeypatch):
+    """Opening a pipe that nobody reads blocks in the kernel, as a write to a stuck disk does."""
+    begin, pipes = Draft.begin, []
+
+    def begin_and_stick(draft, metadata):
+        begin(draft, metadata)
+        if not pipes:
+            (saved,), disk = draft.version.arrays.values(), in_memory / "machine-0"
+            pipes.extend(disk / "versions" / saved.key(index) for index in saved.indices())
+            for path in (*pipes, disk / "probe"):
+                os.mkfifo(path)
+
+    monkeypatch.setattr(Draft, "begin", begin_and_stick)
+    with sk.Mesh(3, machines=3, store=in_memory, shard_above=0, deadline=5):
+        began = time.monotonic()
+        sk.save(sk.asarray(field(0)), "x")
+        assert pipes and time.monotonic() - began < 30
+        assert same_bits(sk.load("x"), field(0))
