@@ -83,3 +83,8 @@ array-api: setup
 bench: bench-analyses
 bench-analyses: setup
 	$(BIN)/python benchmarks/analyses.py --gib 8
+
+# Every promise under faults, for about ten minutes on twelve cores; see docs/reliability.md.
+.PHONY: chaos
+chaos: setup
+	$(BIN)/python -m tests.chaos.campaign

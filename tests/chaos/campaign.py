@@ -1,6 +1,6 @@
 """Several lanes at once, and then the verdict. It needs about 12 cores, and root to stick a disk.
 
-    python -m tests.chaos.campaign --seconds 540
+python -m tests.chaos.campaign --seconds 540
 """
 
 import argparse
@@ -25,7 +25,7 @@ _INIT = "bash", "-c", '"$@"; exit $?', "init"
 
 def run(plans: Sequence[Plan], folder: Path) -> list[Path]:
     """Returns each lane's folder."""
-    lanes, environment = {}, os.environ | {"PYTHONPATH": f"{_ROOT}:{_ROOT}/benchmarks"}
+    lanes, environment = {}, os.environ | {"PYTHONPATH": f"{_ROOT}:{_ROOT}/src:{_ROOT}/benchmarks"}
     environment |= {"OPENBLAS_NUM_THREADS": "1"}
     for number, plan in enumerate(plans):
         (own := folder / f"{'cluster' if plan.cluster else 'local'}-{number}").mkdir(parents=True)

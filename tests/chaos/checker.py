@@ -1,6 +1,6 @@
 """Holding a record against the promises. It never imports the library.
 
-    python -m tests.chaos.checker FOLDER...
+python -m tests.chaos.checker FOLDER...
 """
 
 import math

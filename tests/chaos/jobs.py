@@ -122,7 +122,12 @@ def too_big(mesh: sk.Mesh, found: Found, seed: int) -> None:
 
 def _contents(xp: Any, token: int) -> dict[str, Any]:
     big = pattern(xp, token, (120 + token % 97, 400 + token % 211))
-    return {"big": big, "real": big[::3] / 7, "token": xp.asarray(token), "sum": xp.sum(big, axis=0)}
+    return {
+        "big": big,
+        "real": big[::3] / 7,
+        "token": xp.asarray(token),
+        "sum": xp.sum(big, axis=0),
+    }
 
 
 def save(mesh: sk.Mesh, found: Found, name: str, token: int) -> None:

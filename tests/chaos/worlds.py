@@ -20,7 +20,7 @@ _DISK_SIZE = "160M"
 
 
 class Disk:
-    """A small file system of its own. The machine reaches its data by a link, which can be moved."""
+    """A small file system of its own. The machine reaches it by a link, which can be moved."""
 
     def __init__(self, mount: Path, link: Path) -> None:
         self.mount, self.link, self._numbers = mount, link, itertools.count()

@@ -1,0 +1,85 @@
+"""The checker catches a planted violation of each promise, and passes the record without it."""
+
+import pytest
+
+from tests.chaos import checker
+
+MiB = 2**20
+_BITS = {"same_as": "the job", "got": "aa", "error": 1e-15, "tolerance": 1e-10}
+_MEMORY = {"added": 10 * MiB, "source": 100 * MiB, "shard": 100 * MiB, "kept": False}
+
+
+def call(job, began, ended, arguments=(), driver="a", **found):
+    begin = {"kind": "begin", "time": began, "job": job, "automatic": driver == "b"}
+    end = {"kind": "end", "time": ended, "raised": None, "message": ""}
+    return [begin | dict(arguments, driver=driver), end | {"driver": driver} | found]
+
+
+def sound():
+    name = {"name": "x"}
+    fault = {"harm": "kill_worker", "target": "a", "beyond": False}
+    return {
+        "program": call("random_program", 0, 1, got="11", want="11"),
+        "job": call("main_job", 1, 2, **_BITS),
+        "job again": call("main_job", 1, 2, driver="b", **_BITS),
+        "save 1": call("save", 3, 4, name | {"token": 1}),
+        "save 2": call("save", 5, 6, name | {"token": 2}, driver="b"),
+        "load": call("load", 7, 8, name, token=2, got="22", want="22"),
+        "move": call("redistribution", 8, 9, memory=_MEMORY),
+        "fault": [{"kind": "fault", "time": 10} | fault],
+        "struck": [{"kind": "struck", "time": 10, "doomed": ["a"], "harmless": False}],
+        "failure": call("step", 9, 27, raised="MeshError"),
+        "unharmed": call("step", 11, 12, driver="b"),
+        "ended": [{"kind": "workers_ended", "time": 28, "left": []}],
+        "read": call("read_failed", 50, 51, raised="MeshError"),
+        "recover": call("recover", 52, 53),
+        "settled": [{"kind": "settled", "time": 60}],
+        "later": call("step", 61, 62),
+        "over": [{"kind": "over", "time": 500, "exits": {"a": 0}}],
+    }
+
+
+def broken(parts):
+    events = sorted((e for part in parts.values() for e in part), key=lambda e: e["time"])
+    return {found.promise for found in checker.check({"lane": checker.History(events)})}
+
+
+PLANTS = [
+    ("right", "program", {"got": "12"}),
+    ("right", "job", {"error": 1e-9}),
+    ("right", "job", {"error": float("nan")}),
+    ("right", "load", {"got": "half of each version"}),
+    ("repeatable", "job again", {"got": "ab"}),
+    ("saved", "load", {"token": 1}),
+    ("saved", "load", {"token": 3}),
+    ("saved", "load", {"raised": "NotSavedError"}),
+    ("never_hangs", "failure", {"time": 41}),
+    ("never_hangs", "failure", {"raised": None}),
+    ("never_hangs", "later", {"time": 400}),
+    ("never_hangs", "later", {"kind": "nothing"}),
+    ("never_hangs", "ended", {"left": [123]}),
+    ("never_hangs", "ended", {"time": 41}),
+    ("never_hangs", "unharmed", {"time": 42, "raised": "StoreError"}),
+    ("never_hangs", "settled", {"kind": "stuck", "waiting_for": "a load"}),
+    ("failed_is_silent", "read", {"raised": None}),
+    ("no_false_alarm", "later", {"raised": "MeshError"}),
+    ("no_false_alarm", "later", {"raised": "StoreError"}),
+    ("no_false_alarm", "struck", {"harmless": True}),
+    ("no_false_alarm", "unharmed", {"raised": "KeyError"}),
+    ("recovers", "recover", {"raised": "MeshError"}),
+    ("recovers", "unharmed", {"raised": "MeshError"}),
+    ("bounded", "move", {"memory": _MEMORY | {"added": 50 * MiB}}),
+    ("bounded", "move", {"memory": _MEMORY | {"added": 111 * MiB, "kept": True}}),
+    ("complete", "over", {"exits": {"a": -11}}),
+]
+
+
+def test_a_sound_record_passes():
+    assert not broken(sound())
+
+
+@pytest.mark.parametrize(("promise", "part", "change"), PLANTS)
+def test_a_planted_violation_is_caught(promise, part, change):
+    parts = sound()
+    parts[part][-1] |= change
+    assert broken(parts) == {promise}
