@@ -20,6 +20,7 @@ from skerry.cluster.channel import Channel, frame
 from skerry.cluster.local import allow_many_files
 from skerry.cluster.messages import DRIVER, Beat, Failed, HostInfo, HostSettings, Start, Stop
 from skerry.cluster.rank import run_rank
+from skerry.cluster.ration import Ration
 from skerry.cluster.relay import Child, Relay, describe
 from skerry.cluster.watch import Watched, is_stopped
 from skerry.kernels.fused import loops
@@ -46,6 +47,7 @@ class Host:
         gc.freeze()  # so that collecting garbage does not copy the pages that workers share
         for rank in settings.ranks:
             endpoints[rank] = self._fork(rank, can_copy)
+        self._ration = Ration(settings.memory or sys.maxsize, self._watched.values())
         self._relay = Relay(settings.deadline)
         for child in self._watched:
             self._relay.adopt(child)
@@ -89,7 +91,7 @@ class Host:
         relay.poller.register(0, select.EPOLLIN)
         relay.poller.register(self._door, select.EPOLLIN)
         while True:
-            for fd, _ in relay.poller.poll(ticker.remaining()):
+            for fd, _ in relay.poller.poll(min(ticker.remaining(), self._ration.remaining())):
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
                 elif fd == 0:
@@ -101,6 +103,10 @@ class Host:
                     self._admit()
                 elif stop := self._from_above():
                     return stop
+            if failure := self._ration.look():
+                for watched in self._watched.values():
+                    os.kill(watched.pid, signal.SIGKILL)
+                self._tell(failure)
             if (elapsed := ticker.tick()) and (stop := self._tick(elapsed)):
                 return stop
 

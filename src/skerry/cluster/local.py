@@ -1,6 +1,7 @@
 """Launching hosts on this computer. Several can stand in for several machines."""
 
 import contextlib
+import math
 import os
 import pickle
 import resource
@@ -84,6 +85,7 @@ def python_command(module: str, *arguments: str) -> list[str]:
 
 class LocalLauncher:
     preload: tuple[str, ...] = ()
+    lease = math.inf
 
     def __init__(self, ranks: int, machines: int, instruction_set: str | None = None) -> None:
         self._shares = [
@@ -102,6 +104,9 @@ class LocalLauncher:
         return [process.info(time.monotonic() + _PATIENCE) for process in self._processes]
 
     def others_are_queueing(self) -> bool:
+        return False
+
+    def was_evicted(self) -> bool:
         return False
 
     def trouble(self, elapsed: float) -> str | None:

@@ -22,6 +22,7 @@ class HostSettings(NamedTuple):
     ports: range | None = None  # to listen on; by default, any
     instruction_set: str | None = None  # if set, the host gives a sample of its arithmetic
     preload: tuple[str, ...] = ()  # modules to import once, before the workers are forked
+    memory: int | None = None  # bytes for all its workers, on a machine that others may share
 
     @property
     def label(self) -> str:

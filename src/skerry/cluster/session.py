@@ -17,13 +17,19 @@ from skerry.transport import health
 
 Parcel = tuple[Sequence[int], Any]  # some ranks, and what only they need
 
+RELEASED = "the mesh's workers were released while it was idle"
 FAN_OUT = 32
 _WINDOW = 16  # batches in flight; beyond it the driver waits, so that no queue grows
 _GLANCE = 0.25  # seconds between reports on a long wait
 _FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
 
 
+class FalseStart(MeshError):
+    """A machine or a worker was lost while the mesh started. Another attempt may do without it."""
+
+
 class Launcher(Protocol):
+    lease: float  # see `Request`
     preload: tuple[str, ...]  # see `HostSettings`
     memory_per_worker: int  # known once started
     instruction_set: str | None
@@ -33,6 +39,9 @@ class Launcher(Protocol):
 
     def others_are_queueing(self) -> bool:
         """Whether another mesh is waiting for these machines. It must return at once."""
+
+    def was_evicted(self) -> bool:
+        """Whether the workers were ended for others' sake, while the driver was suspended."""
 
     def trouble(self, elapsed: float) -> str | None:
         """Asked every tick: why the mesh cannot go on, if whatever supervises it has been lost."""
@@ -79,10 +88,13 @@ class Session:
             start = Start(mesh, self.hosts, FAN_OUT, transport)
             if failure := self._relay.connect(DRIVER, start, secret, lambda: None):
                 self._launcher.note_failure(failure.suspect)
-                raise MeshError(failure.reason)
+                raise FalseStart(failure.reason)
             self._relay.broadcast(start)
             self._thread.start()
-            self.wait()
+            try:
+                self.wait()
+            except MeshError as error:
+                raise FalseStart(*error.args) from None
         except BaseException:
             self.close()
             raise
@@ -222,6 +234,10 @@ class Session:
         self._reports.append(report)
 
     def _judge(self) -> None:
+        if self._launcher.was_evicted():
+            self.failure = self.failure or RELEASED
+            self._changed.notify_all()
+            return
         # A cut or a lost machine comes before the links that broke as ranks gave up because of it.
         cause = min(self._reports, key=lambda report: (report.secondhand, report.suspect is None))
         if not cause.secondhand or time.monotonic() - self._first_report > _FIRSTHAND_WAIT:

@@ -12,6 +12,7 @@ import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
+from functools import partial
 from importlib import import_module
 from typing import Literal, NamedTuple, Self
 
@@ -20,6 +21,7 @@ from skerry.cluster.session import Session
 from skerry.driver import hooks, progress, saving, sites
 from skerry.driver.ledger import Ledger
 from skerry.driver.program import Program
+from skerry.driver.recovery.janitor import Janitor
 from skerry.driver.recovery.keeper import Keeper
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import MeshError
@@ -115,6 +117,7 @@ class Mesh:
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
         self._store = choose_store(store, cluster, machines, dry_run)
+        self._janitor = Janitor(store, cluster, machines)
         if not dry_run:
             self._launcher = launcher = choose_launcher(
                 self.size, cluster, machines, workers_per_core, queue_timeout, instruction_set
@@ -129,6 +132,7 @@ class Mesh:
                 ledger.limit = int(memory_limit or launcher.memory_per_worker)
                 return session
 
+            launcher.lease = self._lease if self._store else math.inf  # or arrays might be lost
             launcher.preload += saving.MODULES if self._store else ()
             launcher.preload += ("zarr",) if "zarr" in sys.modules else ()  # likely to be wanted
             with ThreadPoolExecutor(1) as meanwhile:  # the driver needs them too
@@ -136,7 +140,7 @@ class Mesh:
                 program.session = self._supervisor = Supervisor(
                     program, start, on_failure == "recover"
                 )
-            shelve = saving.shelve if self._store else None
+            shelve = partial(saving.shelve, self._janitor.new_name) if self._store else None
             program.keeper = Keeper(program, self._supervisor, shelve)
             threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
             atexit.register(self.close)
@@ -217,6 +221,7 @@ class Mesh:
             self._program.session.close()
         if self._program.keeper:
             self._program.keeper.close()
+        self._janitor.dismiss()
         if self._store:
             self._store.close()
 

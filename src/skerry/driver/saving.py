@@ -3,13 +3,11 @@
 import contextlib
 import itertools
 import math
-import secrets
 import time
 import warnings
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from datetime import date
 from functools import partial
 
 import numpy as np
@@ -32,7 +30,6 @@ from skerry.store.places import Store
 from skerry.units import MiB
 from skerry.worker.shards import CHECK
 
-CHECKPOINTS = "skerry-checkpoints"
 MODULES = ("skerry.store.chunks", "skerry.store.format.zarr3")  # too slow to import in each worker
 _ATTEMPTS = 3
 _BATCH = 8 * MiB  # on one worker
@@ -83,9 +80,9 @@ def save(program: Program, name: str, values: Mapping[str | None, Value]) -> Non
     program.keeper.saving(name, list(values.values()), attempt)
 
 
-def shelve(value: Value) -> Source:
+def shelve(new_name: Callable[[], str], value: Value) -> Source:
     """Save a checkpoint, under a name of its own."""
-    name, store = f"{CHECKPOINTS}/{date.today()}-{secrets.token_hex(8)}", store_of(value.program)
+    name, store = new_name(), store_of(value.program)
 
     def discard() -> None:
         with store.catalog() as catalog:

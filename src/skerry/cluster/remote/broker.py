@@ -17,6 +17,7 @@ from skerry.cluster.remote import actors
 from skerry.cluster.remote.protocol import (
     BROKER,
     Alive,
+    Evicted,
     Granted,
     MeshStatus,
     Place,
@@ -37,6 +38,8 @@ _log = logging.getLogger(__name__)
 
 _START = 20.0  # seconds for the next host to start, however short the mesh's deadline
 _PROBES_A_SECOND = 250  # machines that are asked if they are there, while nobody waits for them
+_ASLEEP = 5.0  # seconds without a word, after which a driver is taken to be suspended
+_SELDOM = 60.0
 _FRESH = 3.0  # seconds for which an answer from Ray's head shows that it is there
 
 
@@ -70,6 +73,7 @@ class Broker:
             with self._lock:
                 # A mesh is placed only on machines that have answered since it asked.
                 tickets = [ticket for ticket in self._tickets if ticket.arrived <= began]
+                tickets = [ticket for ticket in tickets if ticket.cores or not ticket.asleep]
                 if survey.settled:
                     schedule(tickets, survey.machines, time.monotonic())
             self.queueing = any(
@@ -88,7 +92,9 @@ class Broker:
         with sock, contextlib.suppress(OSError):
             message = first_message(channel := Channel(sock), _START)
             if isinstance(message, Request):
-                self._serve_mesh(_Driver(self, channel, message.deadline), message)
+                self._serve_mesh(driver := _Driver(self, channel, message.deadline), message)
+                while True:  # it was evicted, and must be able to read that when it wakes
+                    driver.wait(health.TICK)
             else:
                 channel.send(frame(self._status()))
         self._used = time.monotonic()
@@ -102,6 +108,7 @@ class Broker:
             told = None
             while not isinstance(told, (Granted, Refused)):
                 driver.wait(0.02)
+                ticket.asleep = driver.quiet > _ASLEEP
                 if (answer := ticket.answer) != told:
                     driver.tell(told := answer)
             if isinstance(told, Granted):
@@ -111,8 +118,10 @@ class Broker:
                     )
                     driver.wait(0)
                 driver.tell(_start(driver, request, told, hosts))
-            while True:
+            # One that is awake gives way by itself, with a checkpoint.
+            while not (self.queueing and driver.quiet > request.lease + request.deadline):
                 driver.wait(health.TICK)
+            driver.tell(Evicted())
         finally:
             _stop(hosts)
             with self._lock:
@@ -140,6 +149,7 @@ class _Driver:
     def __init__(self, broker: Broker, channel: Channel, deadline: float) -> None:
         self._broker, self._channel, self._deadline = broker, channel, deadline
         self._ticker, self._unanswered, self._poller = health.Ticker(), 0.0, select.poll()
+        self.quiet = 0.0  # seconds since it last said that it was awake
         channel.sock.setblocking(False)
         self._poller.register(channel.sock, select.POLLIN)
 
@@ -152,13 +162,17 @@ class _Driver:
         self._poller.modify(channel.sock, select.POLLIN | select.POLLOUT * bool(channel.unsent))
         if self._poller.poll(1000 * min(seconds, self._ticker.remaining())):
             channel.flush()
-            channel.receive()
+            if channel.receive():
+                self.quiet = 0.0
         if elapsed := self._ticker.tick():
+            self.quiet += elapsed
             cut_off = health.is_unanswered(channel.sock)
             self._unanswered = self._unanswered + elapsed if cut_off else 0.0
             if self._unanswered >= self._deadline + 2 * health.SLACK:
                 raise TimeoutError
-            if self._broker.is_fresh() and not channel.unsent:
+            # A sleeper is called seldom, so that its buffers do not fill.
+            due = self.quiet < _SELDOM or self.quiet % _SELDOM < elapsed
+            if due and self._broker.is_fresh() and not channel.unsent:
                 self.tell(Alive(self._broker.queueing))
 
 
@@ -199,6 +213,7 @@ def _settings(request: Request, number: int, share: Share, instruction_set: str)
         data=machine.data,
         ports=machine.ports,
         instruction_set=instruction_set,
+        memory=share.memory,
     )
 
 

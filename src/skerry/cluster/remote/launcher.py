@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import os
 import pwd
 import select
@@ -15,7 +16,18 @@ from skerry.cluster import numerics
 from skerry.cluster.channel import Channel, frame
 from skerry.cluster.messages import HostInfo
 from skerry.cluster.remote.finding import Finder
-from skerry.cluster.remote.protocol import Alive, Granted, Refused, Request, Share, Started, Waiting
+from skerry.cluster.remote.protocol import (
+    Alive,
+    Awake,
+    Evicted,
+    Granted,
+    Refused,
+    Request,
+    Share,
+    Started,
+    Waiting,
+)
+from skerry.cluster.session import FalseStart
 from skerry.errors import MeshError
 from skerry.transport import health
 
@@ -31,6 +43,7 @@ class RemoteLauncher:
     """
 
     preload: tuple[str, ...] = ()
+    lease = math.inf
 
     def __init__(
         self,
@@ -49,7 +62,7 @@ class RemoteLauncher:
         self._sample: dict[str, str] | None = None
         self._least: int | None = None  # cores, without the largest of its machines
         self._silent = self._patience = 0.0
-        self._queueing = False
+        self._queueing = self._evicted = False
         self.instruction_set = instruction_set
         self.shares: tuple[Share, ...] = ()
         self.memory_per_worker = 0
@@ -58,7 +71,9 @@ class RemoteLauncher:
         began = time.monotonic()
         self._channel = channel = self._finder.connect()
         self._silent, self._patience = 0.0, max(deadline, _LEAST_SILENCE) + 2 * health.SLACK
+        self._evicted = False
         request = self._request._replace(
+            lease=self.lease,
             instruction_set=self.instruction_set,
             age=0.0 if self._request.least is None else began - self._born,
             secret=secret,
@@ -78,9 +93,7 @@ class RemoteLauncher:
         former = tuple(share.machine.id for share in grant.shares)
         self._request = self._request._replace(least=None, former=former)
         self._least = sum(cores) - max(cores)
-        self.memory_per_worker = min(
-            s.machine.memory * s.cores // s.machine.cores // len(s.ranks) for s in grant.shares
-        )
+        self.memory_per_worker = min(share.memory // len(share.ranks) for share in grant.shares)
         return hosts
 
     def trouble(self, elapsed: float) -> str | None:
@@ -88,7 +101,11 @@ class RemoteLauncher:
             self._hear(elapsed)
         except OSError as error:
             return self._lost(error)
-        return None
+        return "the driver slept past its lease" if self._evicted else None
+
+    def was_evicted(self) -> bool:
+        self.trouble(0)
+        return self._evicted
 
     def others_are_queueing(self) -> bool:
         return self._queueing
@@ -119,7 +136,8 @@ class RemoteLauncher:
                 elif isinstance(message, Refused):
                     for machine in message.suspects:
                         self.note_failure(machine)
-                    raise MeshError(f"{what} could not start: {message.reason}")
+                    kind = FalseStart if message.suspects else MeshError
+                    raise kind(f"{what} could not start: {message.reason}")
                 elif isinstance(message, Started) and grant:
                     return grant, message.hosts
             now = time.monotonic()
@@ -131,6 +149,9 @@ class RemoteLauncher:
 
     def _hear(self, elapsed: float) -> list[Any]:
         messages = self._channel.receive() if self._channel else []
+        if self._channel and elapsed:
+            self._channel.send(frame(Awake()))
+        self._evicted |= any(isinstance(message, Evicted) for message in messages)
         if messages and isinstance(messages[-1], Alive):
             self._queueing = messages[-1].queueing
         self._silent = 0.0 if messages else self._silent + elapsed

@@ -1,5 +1,6 @@
 """What drivers, nodes and the broker say to one another."""
 
+import math
 import socket
 import time
 from typing import Any, NamedTuple
@@ -56,12 +57,17 @@ class Request(NamedTuple):
     deadline: float = 15.0
     path: tuple[str, ...] = ()
     preload: tuple[str, ...] = ()
+    lease: float = math.inf  # seconds for which a suspended driver keeps cores that others want
 
 
 class Share(NamedTuple):
     machine: Machine
     cores: int
     ranks: range
+
+    @property
+    def memory(self) -> int:
+        return self.machine.memory * self.cores // self.machine.cores
 
 
 class Waiting(NamedTuple):
@@ -87,6 +93,14 @@ class Alive(NamedTuple):
     """Sent every tick for as long as Ray's head answers."""
 
     queueing: bool  # some mesh is waiting for cores that others hold
+
+
+class Awake(NamedTuple):
+    """Sent every tick by a driver that is not suspended."""
+
+
+class Evicted(NamedTuple):
+    """The driver slept past its lease while others queued, so its workers have been ended."""
 
 
 class AskStatus(NamedTuple):

@@ -2,9 +2,11 @@
 
 A mesh gets all its cores at once or holds none, so meshes cannot deadlock. They take turns by
 arrival, with a handicap that grows with size: small ones pass a large one, but only for so long.
-After that, later meshes may between them hold only the cores that it will not need.
+After that, later meshes may between them hold only the cores that it will not need, unless
+it is waiting for earlier meshes that show no sign of ending: those cores would only lie idle.
 """
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -13,6 +15,7 @@ from skerry.cluster import numerics
 from skerry.cluster.remote.protocol import Granted, Machine, Refused, Request, Share, Waiting
 
 HANDICAP = 60.0  # seconds, for a mesh that needs the whole cluster
+LONG_RUNNING = 60.0  # seconds, after which a mesh is not expected to end soon
 # A recovering mesh first waits for its old cores to be freed, then for machines to rejoin.
 _SHRINK_AFTER, _SHRINK_FURTHER_AFTER = 1.0, 15.0
 _SPARE_AFTER = 6.0  # if the cluster could hold it whole: crowded cores would slow all the rest
@@ -23,6 +26,8 @@ class Ticket:
     request: Request
     arrived: float
     answer: Waiting | Granted | Refused | None = None
+    granted: float = math.inf
+    asleep: bool = False  # its driver is suspended, and could not use an answer
 
     @property
     def cores(self) -> dict[str, int]:
@@ -60,6 +65,7 @@ def schedule(tickets: Sequence[Ticket], machines: Sequence[Machine], now: float)
             taken = _choose(room, cores, spread, set(request.former))
             shares = _shares(request.workers, taken, _seated(usable, taken, request.former))
             ticket.answer, allowance = Granted(shares, instruction_set), allowance - cores
+            ticket.granted = now
             free.update(
                 {share.machine.id: free[share.machine.id] - share.cores for share in shares}
             )
@@ -70,7 +76,10 @@ def schedule(tickets: Sequence[Ticket], machines: Sequence[Machine], now: float)
                 for_others=True,
             )
             later = sum(sum(other.cores.values()) for other in order[index + 1 :])
-            allowance, ahead = min(allowance, capacity - need - later), ahead + 1
+            lasting = (other for other in order[:index] if now - other.granted > LONG_RUNNING)
+            if need <= capacity - sum(sum(other.cores.values()) for other in lasting):
+                allowance = min(allowance, capacity - need - later)
+            ahead += 1
 
 
 def _need(request: Request, capacity: int, waited: float) -> int:

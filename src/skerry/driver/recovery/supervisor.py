@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 from skerry.cluster.messages import HostInfo
-from skerry.cluster.session import Parcel, Session
+from skerry.cluster.session import RELEASED, FalseStart, Parcel, Session
 from skerry.driver.program import Program
 from skerry.driver.recovery.aside import Aside
 from skerry.driver.recovery.record import Record, Source
@@ -19,7 +19,6 @@ from skerry.worker import shards
 _T = TypeVar("_T")
 
 ATTEMPTS = 5  # automatic recoveries in a row, with nothing achieved between them
-_RELEASED = "the mesh's workers were released while it was idle"
 _log = logging.getLogger("skerry")
 
 
@@ -32,7 +31,7 @@ class Supervisor:
     def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
         self._program, self._start, self.automatic = program, start, automatic
         self.record = Record()
-        self.current = start()
+        self.current = self._first_start()
         self.recoveries = self.last_site = 0
         self.last_cause: str | None = None  # of the failure that was last recovered from
         self.last_used = time.monotonic()
@@ -52,7 +51,7 @@ class Supervisor:
 
     @property
     def released(self) -> bool:
-        return self.current.failure == _RELEASED
+        return self.current.failure == RELEASED
 
     def wait_for_room(self) -> None:
         with contextlib.suppress(MeshError):
@@ -127,12 +126,20 @@ class Supervisor:
 
     def release(self) -> None:
         """End the workers. They come back when next needed."""
-        self.current.close(_RELEASED)
+        self.current.close(RELEASED)
 
     def recover(self) -> None:
         self._program.flush()
         if not self._answers():
             self._revive(resume=False)
+
+    def _first_start(self) -> Session:
+        for _ in range(ATTEMPTS - 1 if self.automatic else 0):
+            try:
+                return self._start()
+            except FalseStart as error:
+                _log.warning("skerry: trying again, after: %s", error)
+        return self._start()
 
     def _answers(self) -> bool:
         try:
