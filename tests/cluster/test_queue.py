@@ -50,6 +50,14 @@ def test_small_meshes_are_not_starved_by_large_ones():
     assert max(simulate([*large, (5, 2, 1), (45, 2, 1)], cluster(8), 200)[2]) <= 20
 
 
+def test_a_large_mesh_that_waits_for_a_long_job_does_not_idle_the_cluster():
+    small = [(now, 4, 7) for now in range(0, 500, 2)]
+    waits = simulate([(0, 1, 400), (1, 32, 5), *small], cluster(8), 500)
+    assert len(waits[4]) == len(small)
+    assert max(waits[4]) <= 15
+    assert waits[32][0] <= 400 + 8
+
+
 def test_small_meshes_use_what_a_waiting_one_will_not_need():
     assert simulate([(0, 20, 999), (1, 24, 1), (200, 8, 1)], cluster(8), 210)[8] == [0]
 

@@ -1,0 +1,114 @@
+"""People who share a cluster, and misbehave."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+import skerry as sk
+from skerry.cluster import session
+from skerry.cluster.remote import secret
+from skerry.driver.recovery.janitor import CHECKPOINTS
+from skerry.store.places import open_store
+from tests.support.clusters import command, free_ports, has, wait_for
+from tests.support.processes import assert_all_end, script
+
+SPLIT = (sk.Shard(0),)
+
+
+@pytest.fixture(autouse=True)
+def own_secret(tmp_path, monkeypatch):
+    monkeypatch.setenv(secret.VARIABLE, str(tmp_path / "secret"))
+
+
+def checkpoints(store):
+    with open_store(store).catalog() as catalog:
+        return {v.name for v in catalog.versions() if v.name.startswith(CHECKPOINTS)}
+
+
+def hoard(_, shard):
+    """Far past its share, but not so far as to harm this computer if nothing stops it."""
+    kept = [np.ones(2**20) for _ in range(100)]
+    time.sleep(20)
+    return shard + len(kept)
+
+
+def test_a_runaway_and_a_sleeper_harm_nobody(tmp_path):
+    first = free_ports(100)
+    head, store = f"127.0.0.1:{first}", f"file://{tmp_path}/store"
+    words = f"--data={tmp_path}/disk", f"--ports={first}-{first + 99}", "--memory=400MiB"
+    text = f"""
+with sk.Mesh(1, cluster={head!r}, store={store!r}, lease=1, deadline=2) as mesh:
+    x = sk.arange(1000) * 3
+    print(int(x.sum()), mesh.workers[0].pid)
+    os.kill(os.getpid(), {signal.SIGSTOP})
+    print(int(x.sum()), mesh.recoveries)
+"""
+    with command("node", f"--head={head}", "--name=a", "--cores=2", *words):
+        wait_for(head, has("a"))
+        with sk.Mesh(1, cluster=head, lease=None), script(tmp_path, text) as sleeper:
+            x = sk.arange(1000)
+            total, pid = sleeper.stdout.readline().split()
+            evicted = psutil.Process(int(pid))
+            with sk.Mesh(1, cluster=head, queue_timeout=60, on_failure="recover") as greedy:
+                assert_all_end([evicted])
+                with pytest.raises(sk.MeshError, match=r"(?s)share of .* is 200.0 MiB.*local_map"):
+                    sk.local_map(hoard, sk.zeros(4, placements=SPLIT), placements=SPLIT).to_numpy()
+                assert not greedy.recoveries
+            sleeper.send_signal(signal.SIGCONT)
+            assert sleeper.stdout.readline().split() == [total, "0"]
+            assert int(x.sum()) * 3 == int(total)
+
+
+def test_a_killed_driver_takes_its_own_checkpoints_with_it(tmp_path):
+    store = f"file://{tmp_path}/store"
+    text = f"""
+with sk.Mesh(1, store={store!r}) as mesh:
+    x = sk.arange(10**6)
+    print(mesh.release())
+    time.sleep(100)
+"""
+    with sk.Mesh(1, store=store) as mesh:
+        x = sk.arange(10**6)
+        assert mesh.release()
+        ours = checkpoints(store)
+        with script(tmp_path, text) as driver:
+            assert driver.stdout.readline() == "True\n"
+            assert checkpoints(store) > ours
+            janitors = psutil.Process(driver.pid).children()
+        assert_all_end(janitors)
+        assert checkpoints(store) == ours != set()
+        assert np.array_equal(x.to_numpy(), np.arange(10**6))
+    assert not checkpoints(store)
+
+
+def test_a_mesh_that_recovers_also_survives_its_first_start(monkeypatch):
+    real, spared = session.Relay.connect, []
+
+    def connect(relay, identity, start, *more):
+        if not spared:
+            spared.append(True)
+            os.kill(start.hosts[0].workers[0].pid, signal.SIGKILL)
+        return real(relay, identity, start, *more)
+
+    monkeypatch.setattr(session.Relay, "connect", connect)
+    with sk.Mesh(1, on_failure="recover"):
+        assert int(sk.arange(5).sum()) == 10
+
+
+@pytest.mark.long
+def test_forty_drivers(tmp_path):
+    words = "--machines=4", "--cores=3", f"--data={tmp_path}", f"--port={free_ports(800)}"
+    with command("up", *words, stdout=subprocess.PIPE) as up:
+        address = re.search(r'cluster="(.*)"', up.stdout.readline())[1]
+        benchmark = Path(__file__).parents[2] / "benchmarks" / "forty_drivers.py"
+        subprocess.run(
+            [sys.executable, benchmark, address, "--seconds=60", "--steps=20"], check=True
+        )
