@@ -87,6 +87,13 @@ def distinct(d: Draw):
 
 
 @entry()
+def sets(d: Draw):
+    x, y = d.array("biu", ndim=1), d.array("biu", ndim=1)
+    name = d.choice(["union1d", "intersect1d", "setdiff1d"])
+    return f"{d.new} = {d.choice([f'xp.unique({x})', f'xp.{name}({x}, {y})'])}.copy()"
+
+
+@entry()
 def look_up(d: Draw):
     x, y = d.array(REAL), d.array(REAL, ndim=1)
     side = d.choice(["left", "right"])

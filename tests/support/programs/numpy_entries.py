@@ -81,3 +81,33 @@ def spectrum(d: Draw):
 def singular_values(d: Draw):
     x = d.array(REAL, ndim=2, where=_is_tame)
     return Line(f"{d.new} = xp.linalg.svdvals({x}) / {1000 * d[x].size} + 1", "result")
+
+
+@entry()
+def spectrum_of_several_axes(d: Draw):
+    x = d.array(REAL, ndim=1, where=_is_tame)
+    name, axes = d.choice(["fftn", "rfftn", "irfftn"]), d.axes(x)
+    return Line(f"{d.new} = xp.fft.{name}({x}, axes={axes}) / {1000 * d[x].size} + 1", "result")
+
+
+@entry()
+def norm(d: Draw):
+    x = d.array(REAL, ndim=1, where=_is_tame)
+    order = d.choice(["1", "2", "np.inf"])
+    return Line(f"{d.new} = xp.linalg.vector_norm({x}, axis={d.axes(x)}, ord={order})", "result")
+
+
+@entry()
+def well_conditioned(d: Draw):
+    """The matrix is so near the identity that every entry of a result is good to a few eps."""
+    x = d.array(REAL, ndim=2, where=lambda x: _is_tame(x) and x.shape[-1] < 40)
+    *_, rows, side = d[x].shape
+    a = f"({x}.mT.astype('f8') @ {x} / {10**6 * rows * side} + xp.eye({side}))"
+    calls = [f"inv({a})", f"cholesky({a})", f"eigvalsh({a})", f"det({a})", f"solve({a}, {a} * 2)"]
+    return Line(f"{d.new} = xp.linalg.{d.choice(calls)} + 2", "result")
+
+
+@entry()
+def spread_skipping_nan(d: Draw):
+    x = d.array("f", ndim=1, where=lambda x: is_moderate(x) and not (np.abs(x) >= 9).any())
+    return Line(f"{d.new} = xp.nanvar({x}, axis={d.axes(x)}) + 1", "result")
