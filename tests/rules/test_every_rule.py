@@ -7,26 +7,43 @@ from skerry.rules.operation import RULES
 from tests.rules.cases import CASES
 from tests.support.checker import Checker
 
-MESHES = [(1,), (3,), (2, 3), (1, 4), (2, 2, 2)]
-# How many input placements `make test` draws for each case. `make rules` tries far more.
-QUICK = {(1,): 3, (3,): 8, (2, 3): 3, (1, 4): 1, (2, 2, 2): 1}
+# How many settings, of dtype and input placements, each case gets on each mesh in `make rules`.
 THOROUGH = {(1,): math.inf, (3,): math.inf, (2, 3): 400, (1, 4): 100, (2, 2, 2): 40}
+# In `make test`, each case runs on the first two meshes and on one of the others.
+QUICK = {(3,): 3, (2, 3): 1, (1,): 2, (1, 4): 1, (2, 2, 2): 1}
 
 
-@pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
-@pytest.mark.parametrize("shape", MESHES, ids=str)
+def pytest_generate_tests(metafunc):
+    if "case" in metafunc.fixturenames:
+        first, second, *others = QUICK
+        long = metafunc.config.getoption("--thorough")
+        pairs = [
+            pytest.param(shape, case, id=f"{shape}-{case.name}")
+            for case in CASES
+            for shape in (THOROUGH if long else (first, second, others[_seed(case) % len(others)]))
+        ]
+        metafunc.parametrize(("shape", "case"), pairs)
+
+
+def _seed(case):
+    return zlib.crc32(case.name.encode())
+
+
 def test_every_plan_matches_numpy(meshes, thorough, shape, case):
     with meshes(shape).as_default() as mesh:
-        checker = Checker(mesh, seed=[zlib.crc32(case.name.encode()), *shape])
-        if case.costly and not thorough:
-            checker.check(case, math.ceil(QUICK[shape] / 2), every_plan=False)
-        else:
-            checker.check(case, (THOROUGH if thorough else QUICK)[shape])
+        checker = Checker(mesh, seed=[_seed(case), *shape])
+        if thorough:
+            checker.check(case, THOROUGH[shape])
+        elif case.costly:
+            checker.check(case, math.ceil(QUICK[shape] / 2), most_plans=1)
+        else:  # the count of plans is a power of the count of mesh axes
+            checker.check(case, QUICK[shape], most_plans=math.inf if len(shape) == 1 else 2)
 
 
 def test_no_rule_is_registered_without_a_case(meshes):
     with meshes((3,)).as_default() as mesh:
         checker = Checker(mesh, seed=0)
-        for case in CASES:
-            checker.check(case, most=2, every_plan=not case.costly)
+        for case in sorted(CASES, key=lambda case: case.costly) * 3:
+            if checker.rules != set(RULES):
+                checker.check(case, most=1, most_plans=1)
     assert checker.rules == set(RULES)

@@ -42,8 +42,11 @@ class Checker:
         self.streams: set[str] = set()  # the kinds of streamed plan that have been run
         self.runs = 0
 
-    def check(self, case: Case, most: float = math.inf, every_plan: bool = True) -> None:
-        """Try every combination of dtype and placements, or a random `most` of them."""
+    def check(self, case: Case, most: float = math.inf, most_plans: float = math.inf) -> None:
+        """Try every combination of dtype and placements, or a random `most` of them.
+
+        Each is run under every legal plan, or under `most_plans` of them from a random one on.
+        """
         settings = [
             (dtype, placements)
             for dtype in case.dtypes
@@ -54,10 +57,10 @@ class Checker:
         for index in self.rng.permutation(len(settings))[: int(min(most, len(settings)))]:
             policy = POLICIES[self.rng.integers(len(POLICIES))]
             with mock.patch.object(self.mesh._program, "policy", policy):
-                self._check_setting(case, *settings[index], every_plan)
+                self._check_setting(case, *settings[index], most_plans)
 
     def _check_setting(
-        self, case: Case, dtype: str, placements: Sequence[Any], every_plan: bool
+        self, case: Case, dtype: str, placements: Sequence[Any], most_plans: float
     ) -> None:
         pairs = [
             random_array(self.rng, self.mesh, shape, dtype, own, case.edges)
@@ -77,7 +80,8 @@ class Checker:
         # The sign of a zero that comes of reducing a partial depends on the order of its terms.
         exact = case.exact and not any(x._spec.layout.partial for x, _ in pairs)
         # Round k gives each of the case's operations its k-th legal plan, until all have had all.
-        for k in itertools.count() if every_plan else [int(self.rng.integers(60))]:
+        first = 0 if most_plans == math.inf else int(self.rng.integers(60))
+        for k in itertools.count(first):
             with self._forcing(k) as counts:
                 try:
                     self._compare(lambda: attempt(sk, 0), want, exact)
@@ -92,7 +96,7 @@ class Checker:
                         f"{[pair[0] for pair in pairs]} under {self.mesh._program.policy}"
                     )
                     raise
-            if k + 1 >= max(counts, default=0):
+            if k + 1 - first >= min(most_plans, max(counts, default=0)):
                 return
 
     def _compare(self, compute: Callable[[], Any], want: Any, exact: bool) -> None:

@@ -1,11 +1,14 @@
 """What NumPy has beyond the standard. These call NumPy's own functions, so they check the
 protocols too."""
 
+from functools import partial
+
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from tests.support.checker import Case
+from tests.support import checker
 
+Case = partial(checker.Case, costly=True)
 M, V, T, L = (4, 6), (6,), (2, 6, 4), (24,)
 REAL, NUMBERS = ["f8"], ["f8", "i1"]
 

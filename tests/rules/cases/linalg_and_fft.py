@@ -6,7 +6,7 @@ from tests.support.checker import Case
 
 
 def finite(name, function, shapes, dtypes=("f8", "c16")):
-    return Case(name, function, shapes, dtypes, edges=False)
+    return Case(name, function, shapes, dtypes, edges=False, costly=True)
 
 
 def adjoint(x):
