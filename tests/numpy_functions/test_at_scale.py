@@ -18,7 +18,7 @@ JOBS = [
     ("np.gradient(x, axis=1)", FIELD, 1.2, 0.01),
     ("np.pad(x, ((0, 0), (2, 2), (0, 0)), 'wrap')", FIELD, 1.2, 0.01),
     ("np.nanmean(sliding_window_view(x, 365, 0), -1)", FIELD, 1, 0),
-    ("np.nanstd(sliding_window_view(x, 9, 1), -1)", FIELD, 2.1, 0.03),
+    ("np.nanstd(sliding_window_view(x, 9, 1), -1)", FIELD, 2.02, 0.03),
     ("sliding_window_view(x, 4000, 1).max(-1)", FIELD, 2, 1),
     ("(sliding_window_view(x, 31, 0) * np.hanning(31)).sum(-1)", FIELD, 1.1, 0),
     (
@@ -32,7 +32,7 @@ JOBS = [
     ("sk.apply_gufunc(lambda a: a.max(-1), '(y)->()', x, axis=1)", FIELD, 0.6, 1),
     ("np.fft.rfft(x, axis=1)", FIELD, 1.6, 1),
     ("sk.random.normal(0, 1, x.shape)", FIELD, 1.1, 0),
-    ("np.fft.fft(x)", LINE, 5, 6),
+    ("np.fft.fft(x)", LINE, 4.1, 6),
     ("np.linalg.svd(x, full_matrices=False)", TALL, 1.3, 0.01),
     ("np.linalg.svd(x.T, full_matrices=False)", TALL, 1.3, 0.01),
     ("np.linalg.lstsq(x, x[:, 0])", TALL, 1.3, 0.01),

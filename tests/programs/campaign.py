@@ -7,6 +7,7 @@ the way or with all that there can be.
 import argparse
 import multiprocessing
 import os
+import resource
 import sys
 import time
 import traceback
@@ -14,6 +15,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import cache, partial
 
 import skerry as sk
+from skerry.units import GiB
 from tests.support.programs import Program, assert_same_bits, check, generate, run, shrink
 
 SHAPES = [(2, 3), (3,), (2, 2), (1, 4), (2, 2, 2), (5,), (1,)]
@@ -46,7 +48,11 @@ def _read_all(arrays: dict[str, sk.Array]) -> None:
 def failures_among(seeds: range) -> list[str]:
     shape, found = SHAPES[seeds.start // _CHUNK % len(SHAPES)], []
     for seed in seeds:
-        program = generate(seed)
+        try:
+            program = generate(seed)
+        except MemoryError as error:
+            found.append(f"The generator needs mending for seed {seed}: {error}")
+            continue
         try:
             examine(shape, program)
         except Exception as error:
@@ -65,6 +71,8 @@ def main() -> None:
     seeds, start, failed = range(options.first, options.first + options.count), time.time(), 0
     chunks = [seeds[k : k + _CHUNK] for k in range(0, len(seeds), _CHUNK)]
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    # A line with an absurd result must raise, and not take the whole machine's memory.
+    resource.setrlimit(resource.RLIMIT_DATA, (2 * GiB, 2 * GiB))
     with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
         for done, failures in enumerate(pool.map(failures_among, chunks), 1):
             failed += len(failures)

@@ -19,13 +19,15 @@ def index(d: Draw, size: int, shape: tuple[int, ...]) -> str:
 
 def advanced_key(d: Draw, name: str) -> str:
     shape, items = list(d[name].shape), []
-    common = d.choice([(), (1,), (5,), (5,), (3, 4), (0,)] if not d.big else [(3,), shape[:1]])
+    common = d.choice([(), (1,), (5,), (5,), (3, 4), (0,)] if not d.big else [(3,), None])
     if d.random() < 0.35:  # one mask
         first = d.randrange(len(shape))
         own = shape[first : d.randint(first + 1, len(shape))]
         before = [d.choice([":", "::-1", "0"]) for _ in range(first)]
         return ", ".join([*before, d.fresh(own, "?", d.choice(["new", "new", "data"]))])
     chosen = d.randrange(len(shape))
+    if common is None:  # as long as what it indexes, so that the result is no larger than `name`
+        common = (shape[chosen],)
     for axis, size in enumerate(shape):
         own = tuple(d.choice([n, n, 1]) for n in common)
         others = [":", ":", "1:", "None, ::-1", "-1"]
