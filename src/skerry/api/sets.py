@@ -13,6 +13,7 @@ from skerry.api.calls import exports, operation, running, value_of
 from skerry.api.creation import full, zeros
 from skerry.api.lookups import isin, searchsorted
 from skerry.api.manipulation import concat
+from skerry.api.sorting import sort
 from skerry.api.statistics import count_nonzero, cumsum
 from skerry.driver import operations
 from skerry.driver.routed import order, tasks
@@ -118,6 +119,11 @@ def intersect1d(x1: Array, x2: Array, /, assume_unique: bool = False) -> Array:
 def setdiff1d(x1: Array, x2: Array, /, assume_unique: bool = False) -> Array:
     values: Array = Array(value_of(x1)).reshape(-1) if assume_unique else unique(x1)
     return values[isin(values, x2, invert=True)]
+
+
+@operation
+def setxor1d(ar1: Any, ar2: Any, /) -> Any:
+    return sort(concat([setdiff1d(ar1, ar2), setdiff1d(ar2, ar1)]))
 
 
 def _count_nans(x: Array) -> int:

@@ -10,11 +10,14 @@ from skerry.api import advanced
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
 from skerry.api.creation import arange, asarray, ones
+from skerry.api.manipulation import concat
 from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.kernels.blockwise import WithOptions
 from skerry.kernels.indices import Digit, Ravel
 from skerry.rules import signatures
+
+_LONGEST_ON_DRIVER = 2**20  # of a mask
 
 
 @operation
@@ -75,9 +78,14 @@ def extract(condition: Any, x: Array, /) -> Array:
 def delete(x: Array, obj: Any, /, axis: int | None = None) -> Array:
     """`obj` is a slice, positions or a mask."""
     x, axis = along(x, axis)
-    kept = ones(x.shape[axis], bool) if isinstance(obj, Array) else np.ones(x.shape[axis], bool)
+    before, length = [slice(None)] * axis, x.shape[axis]
+    if isinstance(obj, (int, np.integer)):
+        gone = range(length)[obj]
+        return concat([x[(*before, slice(gone))], x[(*before, slice(gone + 1, None))]], axis=axis)
+    on_driver = length <= _LONGEST_ON_DRIVER and not isinstance(obj, Array)
+    kept = np.ones(length, bool) if on_driver else ones(length, bool)
     kept[obj] = False
-    return x[(*[slice(None)] * axis, kept)]
+    return x[(*before, kept)]
 
 
 @operation
