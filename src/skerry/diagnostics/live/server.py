@@ -9,7 +9,7 @@ import time
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib import resources
-from urllib.parse import parse_qs, urlsplit
+from urllib.parse import parse_qs
 
 from skerry.cluster.remote import secret
 from skerry.diagnostics.live.snapshot import Snapshots
@@ -73,12 +73,12 @@ class _Handler(BaseHTTPRequestHandler):
     timeout = 5
 
     def do_GET(self) -> None:
-        link = urlsplit(self.path)
-        given = parse_qs(link.query).get("token", [""])[0]
+        path, _, query = self.path.partition("?")
+        given = parse_qs(query).get("token", [""])[0]
         if not hmac.compare_digest(given.encode(), self.server.token.encode()):
             advice = b"Use the whole link that mesh.dashboard() gave, with its token.\n"
             self._answer(HTTPStatus.FORBIDDEN, "text/plain", advice)
-        elif link.path == "/state":
+        elif path == "/state":
             state = json.dumps(self.server.snapshots.take())
             self._answer(HTTPStatus.OK, "application/json", state.encode())
         else:
