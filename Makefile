@@ -2,7 +2,10 @@ PYTHON ?= python3
 BIN := .venv/bin
 EXTRAS := dev,bench,s3,examples,ray,mpi
 # Every test starts several worker processes of its own.
-JOBS ?= $(shell n=$$(nproc); echo $$(( n < 4 ? 2 : n < 24 ? n / 2 : 12 )))
+JOBS ?= $(shell n=$$(nproc); echo $$(( n < 6 ? 3 : n < 24 ? n / 2 : 12 )))
+# The tests start thousands of processes. None should compile the source again, or start a BLAS
+# thread for each core.
+PYTEST := env -u PYTHONDONTWRITEBYTECODE OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -q
 
 .PHONY: setup demo lint test rules movement recovery
 
@@ -26,23 +29,38 @@ lint: setup
 docs: setup
 	$(BIN)/python docs/write_rules.py
 
-test: lint browser
-	$(BIN)/pytest -q -n $(JOBS)
+test:
+	@$(MAKE) --no-print-directory -j2 lint tools
+	$(PYTEST) -n $(JOBS)
+
+# The long form of every test, and the random programs. It takes hours. Its parts are below.
+.PHONY: thorough
+thorough: setup tools
+	$(PYTEST) -n $(JOBS) --thorough --timeout 3600
+	$(MAKE) programs
+
+# The tests open pages in Chromium, and cut networks with `ip`.
+MISSING = $(strip \
+	$(if $(shell command -v chromium || command -v chromium-browser || command -v google-chrome),,chromium) \
+	$(if $(shell command -v ip || true),,iproute2))
+.PHONY: tools
+tools:
+	@[ -z "$(MISSING)" ] || { [ "$$(id -u)" = 0 ] && apt-get update -qq && \
+		DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(MISSING) >/dev/null; } || \
+		{ echo "The tests need more of the system: apt install $(MISSING)"; exit 1; }
 
 # Random programs and the main job, with many more workers killed and paused.
 recovery: setup
-	$(BIN)/pytest -q -n $(JOBS) --thorough --timeout 3600 tests/recovery tests/cluster/test_finishing.py
-
-# The live page, the pictures and the traces are tested in Chromium.
-.PHONY: browser
-browser:
-	@{ command -v chromium || command -v chromium-browser || command -v google-chrome; } >/dev/null || \
-		{ [ "$$(id -u)" = 0 ] && apt-get update -qq && apt-get install -qq -y chromium >/dev/null; } || \
-		{ echo "The tests need Chromium or Chrome on PATH: apt install chromium"; exit 1; }
+	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/recovery tests/cluster/test_finishing.py
 
 # The rule checker's long form.
 rules: setup
-	$(BIN)/pytest -q -n $(JOBS) --thorough --timeout 3600 tests/rules
+	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/rules
+
+# Every parser of a socket or a disk, on many more inputs.
+.PHONY: fuzz
+fuzz: setup
+	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/test_fuzzing.py tests/store/test_hostile_input.py
 
 # Random programs against NumPy, each also rerun for the same bits.
 PROGRAMS ?= 100000
@@ -52,22 +70,22 @@ programs: setup
 
 # The memory bound for every pair of placements, a piece of over 2 GiB, and long loops.
 movement: setup
-	$(BIN)/pytest -q -n 2 --thorough --timeout 3600 tests/movement
+	$(PYTEST) -n 2 --thorough --timeout 3600 tests/movement
 
 # The main job against NumPy on 512 workers, and at "small" on 32.
 .PHONY: main-job
 main-job: setup
-	$(BIN)/pytest -q --thorough --timeout 1800 tests/test_main_job.py
+	$(PYTEST) --thorough --timeout 1800 tests/test_main_job.py tests/test_processes.py
 
 # The commit protocol's larger models, a power cut at every sync, and every harm to every disk.
 .PHONY: store
 store: setup
-	$(BIN)/pytest -q -n 4 --thorough --timeout 3600 tests/store
+	$(PYTEST) -n 4 --thorough --timeout 3600 tests/store
 
 # Every fault at the default deadline, and Ray clusters in network namespaces.
 .PHONY: faults
 faults: setup
-	$(BIN)/pytest -q -n 4 --thorough --timeout 900 tests/cluster
+	$(PYTEST) -n 4 --thorough --timeout 900 tests/cluster tests/transport
 
 # The standard's own suite, on NumPy and on a mesh. SUITE is a checkout; see docs/array-api.md.
 .PHONY: array-api

@@ -18,7 +18,9 @@ def assert_matches_numpy(results, size):
         assert np.abs(got - want).max() <= reanalysis.RTOL * np.abs(want).max(), name
 
 
-@pytest.mark.parametrize("shape", [(1, 1), (2, 3), (7,), (2, 2, 2)], ids=str)
+@pytest.mark.parametrize(
+    "shape", [(1, 1), (2, 3), pytest.param((7,), marks=pytest.mark.long), (2, 2, 2)], ids=str
+)
 def test_tiny(shape):
     with sk.Mesh(shape, shard_above=0):
         assert_matches_numpy(results_of(sk, "tiny"), "tiny")
@@ -26,7 +28,7 @@ def test_tiny(shape):
 
 def test_many_workers(thorough):
     """`make main-job` runs this at full size."""
-    with sk.Mesh((16, 32) if thorough else (4, 8), shard_above=0):
+    with sk.Mesh((16, 32) if thorough else (3, 6), shard_above=0):
         assert_matches_numpy(results_of(sk, "tiny"), "tiny")
 
 

@@ -11,10 +11,11 @@ import skerry as sk
 from tests.support.processes import assert_all_end, script
 
 
-def test_512_workers_start_answer_and_end():
-    with sk.Mesh((16, 32), shard_above=0) as mesh:
+def test_many_workers_start_answer_and_end(thorough):
+    rows = 16 if thorough else 4
+    with sk.Mesh((rows, 32), shard_above=0) as mesh:
         processes = [psutil.Process(worker.pid) for worker in mesh.workers]
-        assert len({process.pid for process in processes}) == 512
+        assert len({process.pid for process in processes}) == rows * 32
         assert int(sk.arange(1000).sum() + 1) == 499501
     assert_all_end(processes)
 

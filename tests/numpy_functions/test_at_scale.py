@@ -33,10 +33,10 @@ JOBS = [
     ("np.fft.rfft(x, axis=1)", FIELD, 1.6, 1),
     ("sk.random.normal(0, 1, x.shape)", FIELD, 1.1, 0),
     ("np.fft.fft(x)", LINE, 4.1, 6),
-    ("np.linalg.svd(x, full_matrices=False)", TALL, 1.3, 0.01),
-    ("np.linalg.svd(x.T, full_matrices=False)", TALL, 1.3, 0.01),
-    ("np.linalg.lstsq(x, x[:, 0])", TALL, 1.3, 0.01),
-    ("np.linalg.qr(x)", TALL, 1.3, 0.01),
+    ("np.linalg.svd(x, full_matrices=False)", TALL, 1.27, 0.01),
+    ("np.linalg.svd(x.T, full_matrices=False)", TALL, 1.27, 0.01),
+    ("np.linalg.lstsq(x, x[:, 0])", TALL, 1.27, 0.01),
+    ("np.linalg.qr(x)", TALL, 1.27, 0.01),
 ]
 
 

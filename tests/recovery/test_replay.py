@@ -116,8 +116,8 @@ def test_the_main_job_ends_with_the_same_bits(meshes, thorough, caplog):
     calm = main_job(meshes((2, 2)))
     seconds = time.monotonic() - began
     with sk.Mesh((2, 2), machines=2, shard_above=0, deadline=3, on_failure="recover") as mesh:
-        faults = itertools.product(["worker", "machine"], [signal.SIGKILL, signal.SIGSTOP])
-        for count, fault in enumerate([*faults] * (20 if thorough else 1), 1):
+        faults = [*itertools.product(["worker", "machine"], [signal.SIGKILL, signal.SIGSTOP])]
+        for count, fault in enumerate(faults * 20 if thorough else faults[1:3], 1):
             timer = threading.Timer(rng.uniform(0, 0.7 * seconds), strike, fault)
             timer.start()
             found = main_job(mesh)

@@ -68,8 +68,14 @@ def harm(disk, old, how):
 HARMS = ["gone", "empty", "old", "flipped", "cut", "flipped chunks", "cut chunks"]
 
 
-@pytest.mark.parametrize("how", HARMS)
-@pytest.mark.parametrize("machines", [2, 3])
+@pytest.mark.parametrize(
+    ("machines", "how"),
+    [
+        pytest.param(machines, how, marks=[pytest.mark.long] * (k > 2 and (k + machines) % 2))
+        for machines in (2, 3)
+        for k, how in enumerate(HARMS)
+    ],
+)
 def test_any_one_disk_can_fail_and_after_a_repair_another(
     histories, workers, tmp_path, machines, how, thorough
 ):

@@ -31,7 +31,7 @@ class Case:
     dtypes: Sequence[str] = ("f8", "i1", "?")
     exact: bool = False
     edges: bool = True
-    # It is built from many operations, so the short form tries fewer settings, with one plan each.
+    # It is built from many operations, so the short form tries fewer meshes, and one plan on each.
     costly: bool = False
 
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import shutil
 import subprocess
 import sys
 import time
@@ -33,7 +32,7 @@ def run_isolated(function, *arguments):
 
 @functools.cache
 def _may_isolate():
-    return shutil.which("ip") and not subprocess.run(["unshare", "-rn", "true"]).returncode
+    return not subprocess.run(["unshare", "-rn", "true"]).returncode
 
 
 def ip(commands, inside=()):

@@ -96,6 +96,7 @@ def on_ray(folder, options):
         network.heal(machines[2][1])
 
 
+@pytest.mark.long
 def test_on_a_ray_cluster_with_a_cut_between_two_machines(tmp_path, options):
     network.run_isolated(on_ray, str(tmp_path), options)
 
