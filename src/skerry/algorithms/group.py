@@ -1,7 +1,6 @@
 """The workers that share some split dimensions, and the small messages by which they agree."""
 
-import contextlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -9,6 +8,7 @@ import numpy as np
 from skerry.layout.layout import peers
 from skerry.transport.base import Message
 from skerry.worker.context import Worker
+from skerry.worker.tree import relatives
 
 _FAN_IN = 8
 _RADIX = 8  # no member talks to more peers than this in one hop
@@ -32,19 +32,18 @@ class Group:
 
     def all_reduce(self, term: np.ndarray, combine: Callable[[Any, Any], Any]) -> np.ndarray:
         """Combine up a fixed tree, in the members' order, and pass the total back down."""
-        total, own, stride, below = np.ascontiguousarray(term), self.own, 1, list[int]()
-        with self._bookkeeping():
-            while stride < self.size and own % (stride * _FAN_IN) == 0:
-                children = range(own + stride, min(own + stride * _FAN_IN, self.size), stride)
+        total = np.ascontiguousarray(term)
+        parent, levels = relatives(range(self.size), self.own, _FAN_IN)
+        with self._worker.uncounted():
+            for children in levels:
                 terms = [(child, np.empty_like(total)) for child in children]
                 self.transfer((), terms)
                 for _, other in terms:
                     total = combine(total, other)
-                stride, below = stride * _FAN_IN, [*children, *below]
-            if own:
-                parent, mine, total = own - own % (stride * _FAN_IN), total, np.empty_like(total)
+            if parent is not None:
+                mine, total = total, np.empty_like(total)
                 self.transfer([(parent, mine)], [(parent, total)])
-            self.transfer([(child, total) for child in below], ())
+            self.transfer([(child, total) for level in reversed(levels) for child in level], ())
         return total
 
     def concatenate(self, part: np.ndarray) -> np.ndarray:
@@ -65,7 +64,7 @@ class Group:
         size, own, stride = self.size, self.own, 1
         distances = np.arange(size)
         held = rows[(own + distances) % size]
-        with self._bookkeeping():
+        with self._worker.uncounted():
             while stride < size:
                 digits = distances // stride % _RADIX
                 hops = [(d * stride, digits == d) for d in range(1, digits.max() + 1)]
@@ -79,10 +78,3 @@ class Group:
 
     def _addressed(self, messages: Sequence[Message]) -> list[Message]:
         return [(self._ranks[m], data) for m, data in messages if data.size and m != self.own]
-
-    @contextlib.contextmanager
-    def _bookkeeping(self) -> Iterator[None]:
-        """Counts and pivots are not array bytes, any more than the transport's headers are."""
-        moved = self._worker.bytes_moved
-        yield
-        self._worker.bytes_moved = moved

@@ -13,6 +13,7 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+from skerry.booting import python_command
 from skerry.cluster import numerics
 from skerry.cluster.messages import HostInfo, HostSettings
 from skerry.cluster.watch import is_stopped
@@ -75,12 +76,6 @@ class HostProcess:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(_PATIENCE)
         process.stdout.close()
-
-
-def python_command(module: str, *arguments: str) -> list[str]:
-    """Run a module's `main` from this very copy of the library, wherever that was found."""
-    boot = f"import sys; sys.path.insert(0, sys.argv.pop(1)); from {module} import main; main()"
-    return [sys.executable, "-P", "-c", boot, str(Path(__file__).parents[2]), *arguments]
 
 
 class LocalLauncher:

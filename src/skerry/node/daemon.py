@@ -12,8 +12,8 @@ import socket
 import subprocess
 import time
 
+from skerry.booting import python_command
 from skerry.cluster.channel import frame
-from skerry.cluster.local import python_command
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
 from skerry.cluster.remote.protocol import ANYONE, NODE, NodeStatus

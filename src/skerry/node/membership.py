@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import skerry
-from skerry.cluster.local import python_command
+from skerry.booting import python_command
 from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.protocol import ANYONE, BROKER, NODE_VARIABLE, Place, connect
 from skerry.node.config import Config, Port

@@ -7,12 +7,12 @@ import re
 import secrets
 import socket
 import subprocess
-import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
+from skerry.booting import python_command
 from skerry.errors import StoreError
 from skerry.store.catalog import Catalog
 from skerry.store.disks.fleet import Fleet
@@ -136,7 +136,7 @@ class StandIns(_Watched):
         folder, secret = f"{self._root}/{name}", self._secret
         with socket.create_server(("127.0.0.1", 0), backlog=4096) as listener:
             server = subprocess.Popen(
-                [sys.executable, "-P", "-c", _BOOT, str(Path(__file__).parents[2])],
+                python_command("skerry.store.disks.server"),
                 stdin=subprocess.PIPE,
                 pass_fds=[listener.fileno()],
                 process_group=0,
@@ -160,11 +160,6 @@ def _end(servers: Mapping[str, subprocess.Popen[bytes]], parent: int) -> None:
     for server in servers.values() if os.getpid() == parent else ():
         with server:
             server.kill()
-
-
-_BOOT = (
-    "import sys; sys.path.insert(0, sys.argv[1]); import skerry.store.disks.server as s; s.main()"
-)
 
 
 def open_store(

@@ -1,7 +1,8 @@
 """What a running step can see of its worker."""
 
+import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from typing import Any
 
@@ -59,6 +60,15 @@ class Worker:
             self.bytes_moved += sum([data.nbytes for _, data in receives])
             self.board[Slot.RECEIVED] = self.bytes_moved
             self.note_work()
+
+    @contextlib.contextmanager
+    def uncounted(self) -> Iterator[None]:
+        """For counts, pivots and roll calls, which are no more array bytes than headers are."""
+        moved = self.bytes_moved
+        try:
+            yield
+        finally:
+            self.bytes_moved = self.board[Slot.RECEIVED] = moved
 
     def note_work(self) -> None:
         enter(self.board, State.WORKING)

@@ -1,6 +1,6 @@
 """All-reduce for tiny shards. One rank computes the total, so replicas are byte-equal."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,20 +10,26 @@ from skerry.plan.exchange import AllReduce, TreeGather
 from skerry.worker.context import Worker
 
 
-class Tree:
-    """Neighbouring ranks share a parent, so the lowest level stays within a machine."""
+def relatives(group: Sequence[int], member: int, fan_in: int) -> tuple[int | None, list[list[int]]]:
+    """A member's parent in a group's fixed tree, and its children on each level from the lowest.
 
+    Neighbours share a parent, so the lowest level stays within a machine, and folding level by
+    level keeps the group's order.
+    """
+    own, stride, levels = group.index(member), 1, []
+    while stride < len(group) and own % (stride * fan_in) == 0:
+        levels.append(list(group[own + stride : own + stride * fan_in : stride]))
+        stride *= fan_in
+    return group[own - own % (stride * fan_in)] if own else None, levels
+
+
+class Tree:
     def __init__(
         self, worker: Worker, axes: tuple[int, ...], combine: Callable[..., Any], to_all: bool
     ) -> None:
         self._worker, self._combine, self._to_all = worker, combine, to_all
-        group, fan_in = peers(worker.mesh, axes, worker.rank), AllReduce.fan_in
-        own, stride = group.index(worker.rank), 1
-        self._levels: list[list[int]] = []
-        while stride < len(group) and own % (stride * fan_in) == 0:
-            self._levels.append(group[own + stride : own + stride * fan_in : stride])
-            stride *= fan_in
-        self._parent = group[own - own % (stride * fan_in)] if own else None
+        group = peers(worker.mesh, axes, worker.rank)
+        self._parent, self._levels = relatives(group, worker.rank, AllReduce.fan_in)
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[np.ndarray]:
         total, transfer = np.array(shards[0], order="C"), self._worker.transfer

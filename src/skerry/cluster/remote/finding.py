@@ -10,8 +10,8 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
+from skerry.booting import python_command
 from skerry.cluster.channel import Channel, frame
-from skerry.cluster.local import python_command
 from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.protocol import (
     ANYONE,

@@ -13,8 +13,8 @@ import sys
 import time
 from datetime import date
 
+from skerry.booting import python_command
 from skerry.cluster.launchers import choose_store
-from skerry.cluster.local import python_command
 from skerry.errors import NotSavedError, StoreError
 
 CHECKPOINTS = "skerry-checkpoints"

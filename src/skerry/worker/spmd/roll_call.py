@@ -4,6 +4,7 @@ The whole mesh takes part, whatever the collective's axis: ranks that chose diff
 otherwise wait for one another in a ring, with no two of them ever comparing notes.
 """
 
+import contextlib
 import math
 import pickle
 import time
@@ -16,6 +17,7 @@ from skerry.errors import misuse
 from skerry.transport.base import Message
 from skerry.transport.health import TICK
 from skerry.worker.context import Worker
+from skerry.worker.tree import relatives
 
 _FAN_IN = 32
 _SLACK = 1.5  # seconds more for ranks that cannot tell who is missing, so that one who can is first
@@ -42,9 +44,9 @@ Calls = dict[Call, list[int]]  # and the ranks that made each
 
 class RollCall:
     def __init__(self, worker: Worker) -> None:
-        self._worker, rank = worker, worker.rank
-        self._parent = [(rank - 1) // _FAN_IN] if rank else []
-        self._children = range(math.prod(worker.mesh))[rank * _FAN_IN + 1 :][:_FAN_IN]
+        parent, levels = relatives(range(math.prod(worker.mesh)), worker.rank, _FAN_IN)
+        self._worker, self._parent = worker, [] if parent is None else [parent]
+        self._children = [child for level in levels for child in level]
 
     def take(self, own: Call, timeout: float = math.inf) -> Calls:
         worker, waited, last, greeted = self._worker, 0.0, time.monotonic(), False
@@ -60,8 +62,9 @@ class RollCall:
                     f"{who} had not reached it. If that rank is only slow, raise timeout="
                 )
 
-        moved, worker.on_wait = worker.bytes_moved, on_wait
-        try:
+        worker.on_wait = on_wait
+        with worker.uncounted(), contextlib.ExitStack() as stack:
+            stack.callback(setattr, worker, "on_wait", None)
             # Until neighbours in the tree have greeted, a wait is for one who has not arrived.
             greetings = [(peer, np.zeros(1)) for peer in (*self._parent, *self._children)]
             worker.transfer(greetings, [(peer, np.empty(1)) for peer, _ in greetings])
@@ -73,8 +76,6 @@ class RollCall:
             (calls,) = self._receive(self._parent) or [calls]
             self._send(self._children, calls)
             return calls
-        finally:
-            worker.bytes_moved, worker.on_wait = moved, None  # these were not array bytes
 
     def _send(self, peers: Sequence[int], calls: Calls) -> None:
         data = np.frombuffer(pickle.dumps(calls), np.uint8)
