@@ -12,7 +12,7 @@ from unittest import mock
 import numpy as np
 
 import skerry as sk
-from skerry.api import statistics
+from skerry.api.standard import statistics
 from skerry.driver import operations
 from skerry.plan import engine, scanning
 from skerry.plan.policy import Policy

@@ -2,25 +2,25 @@
 
 from skerry.api import fft, lib, linalg, random
 from skerry.api.array import Array
-from skerry.api.creation import *
-from skerry.api.dtypes import *
-from skerry.api.elementwise import *
 from skerry.api.extras import *
 from skerry.api.files import *
-from skerry.api.histograms import *
-from skerry.api.inspection import __array_namespace_info__
-from skerry.api.lookups import *
-from skerry.api.manipulation import *
-from skerry.api.products import *
-from skerry.api.quantiles import *
-from skerry.api.repeating import *
-from skerry.api.searching import *
-from skerry.api.sets import *
-from skerry.api.sorting import *
+from skerry.api.indexing.taking import *
+from skerry.api.ordering.histograms import *
+from skerry.api.ordering.lookups import *
+from skerry.api.ordering.quantiles import *
+from skerry.api.ordering.searching import *
+from skerry.api.ordering.sets import *
+from skerry.api.ordering.sorting import *
 from skerry.api.spmd import *
-from skerry.api.statistics import *
+from skerry.api.standard.creation import *
+from skerry.api.standard.dtypes import *
+from skerry.api.standard.elementwise import *
+from skerry.api.standard.inspection import __array_namespace_info__
+from skerry.api.standard.manipulation import *
+from skerry.api.standard.products import *
+from skerry.api.standard.repeating import *
+from skerry.api.standard.statistics import *
 from skerry.api.storage import *
-from skerry.api.taking import *
 from skerry.driver.mesh import Mesh
 from skerry.errors import MeshError, PlanError, StoreError, UpperBoundWarning
 from skerry.layout import Partial, Replicate, Shard

@@ -60,7 +60,7 @@ def _operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
         result = apply(self, other)
         if result is NotImplemented or self._is_scalar:
             return result
-        return _find("indexing.write_result")(self, result)
+        return _find("indexing.subscripts.write_result")(self, result)
 
     in_place.__name__ = f"{name.rpartition('.')[2]} in place"
     return apply, lambda self, other: apply(other, self), in_place
@@ -262,11 +262,11 @@ class Array(Handle):
         return map(self.__getitem__, range(len(self)))
 
     def __getitem__(self, key: Any) -> Array:
-        result: Array = _find("indexing.get_item")(self, key)
+        result: Array = _find("indexing.subscripts.get_item")(self, key)
         return result
 
     def __setitem__(self, key: Any, value: Any) -> None:
-        _find("indexing.set_item")(self, key, value)
+        _find("indexing.subscripts.set_item")(self, key, value)
 
     def copy(self, order: str = "C") -> Array:
         result: Array = _find("copy")(self, order)
@@ -322,7 +322,7 @@ class Array(Handle):
     __floordiv__, __rfloordiv__, __ifloordiv__ = _operators("floor_divide")
     __mod__, __rmod__, __imod__ = _operators("remainder")
     __divmod__, __rdivmod__, _ = _operators("divmod")
-    __pow__, __rpow__, __ipow__ = _operators("elementwise.power_operator")
+    __pow__, __rpow__, __ipow__ = _operators("standard.elementwise.power_operator")
     __matmul__, __rmatmul__, __imatmul__ = _operators("matmul")
     __and__, __rand__, __iand__ = _operators("bitwise_and")
     __or__, __ror__, __ior__ = _operators("bitwise_or")

@@ -19,7 +19,7 @@ from numpy.typing import DTypeLike
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation, running
 from skerry.api.extras.padding import pad
-from skerry.api.manipulation import broadcast_arrays, expand_dims, moveaxis
+from skerry.api.standard.manipulation import broadcast_arrays, expand_dims, moveaxis
 from skerry.driver import operations
 from skerry.kernels.base import Wanted
 from skerry.kernels.captured import Captured, Guarded, as_results

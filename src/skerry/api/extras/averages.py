@@ -8,11 +8,11 @@ from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
-from skerry.api.elementwise import clip, conj, sqrt, unless
 from skerry.api.extras.diagonals import diagonal
 from skerry.api.extras.shaping import atleast_2d
-from skerry.api.manipulation import broadcast_to, concat
-from skerry.api.reducing import Axis
+from skerry.api.standard.elementwise import clip, conj, sqrt, unless
+from skerry.api.standard.manipulation import broadcast_to, concat
+from skerry.api.standard.reducing import Axis
 
 
 @operation

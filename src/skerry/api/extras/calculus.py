@@ -9,12 +9,12 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation, running
-from skerry.api.elementwise import isfinite, unless, where
 from skerry.api.extras.padding import pad
 from skerry.api.extras.shaping import atleast_1d, stretch
 from skerry.api.lib.stride_tricks import sliding_window_view
-from skerry.api.manipulation import broadcast_to, concat, roll
-from skerry.api.reducing import Axis
+from skerry.api.standard.elementwise import isfinite, unless, where
+from skerry.api.standard.manipulation import broadcast_to, concat, roll
+from skerry.api.standard.reducing import Axis
 from skerry.driver import operations
 
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operands_of, operation
-from skerry.api.elementwise import isnan, round, trunc, where
+from skerry.api.standard.elementwise import isnan, round, trunc, where
 from skerry.driver import operations
 from skerry.kernels.functions import Bound
 

@@ -12,10 +12,10 @@ from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
-from skerry.api.elementwise import conj
 from skerry.api.extras.diagonals import diagonal
-from skerry.api.manipulation import moveaxis, permute_dims, stack
-from skerry.api.products import labelled_product, tensordot
+from skerry.api.standard.elementwise import conj
+from skerry.api.standard.manipulation import moveaxis, permute_dims, stack
+from skerry.api.standard.products import labelled_product, tensordot
 
 Labels = tuple[str, ...]
 _LETTERS = string.ascii_uppercase + string.ascii_lowercase

@@ -6,11 +6,11 @@ from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation, running
-from skerry.api.creation import eye
-from skerry.api.elementwise import where
 from skerry.api.extras.padding import pad
 from skerry.api.handle import View
-from skerry.api.manipulation import moveaxis
+from skerry.api.standard.creation import eye
+from skerry.api.standard.elementwise import where
+from skerry.api.standard.manipulation import moveaxis
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.rules import signatures

@@ -7,12 +7,12 @@ import numpy as np
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
-from skerry.api.creation import arange, eye
-from skerry.api.elementwise import unless, where
 from skerry.api.extras.comparing import select
 from skerry.api.extras.shaping import stretch
-from skerry.api.manipulation import broadcast_to, concat, moveaxis
-from skerry.api.taking import along, take
+from skerry.api.indexing.taking import along, take
+from skerry.api.standard.creation import arange, eye
+from skerry.api.standard.elementwise import unless, where
+from skerry.api.standard.manipulation import broadcast_to, concat, moveaxis
 
 
 @operation

@@ -6,12 +6,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import statistics
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
-from skerry.api.elementwise import isnan, sqrt, unless, where
-from skerry.api.manipulation import expand_dims
-from skerry.api.reducing import Axis, Term, axes_of, over_windows, reduce, squared, widened
+from skerry.api.standard import statistics
+from skerry.api.standard.elementwise import isnan, sqrt, unless, where
+from skerry.api.standard.manipulation import expand_dims
+from skerry.api.standard.reducing import Axis, Term, axes_of, over_windows, reduce, squared, widened
 from skerry.driver import operations
 from skerry.kernels.windows import Rolling, RollingMoment
 

@@ -8,9 +8,9 @@ from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation, running
-from skerry.api.elementwise import floor, rint
 from skerry.api.extras.shaping import stretch
-from skerry.api.manipulation import broadcast_to, concat, flip
+from skerry.api.standard.elementwise import floor, rint
+from skerry.api.standard.manipulation import broadcast_to, concat, flip
 from skerry.driver import operations
 from skerry.kernels import generators
 from skerry.layout import Dim, Spec

@@ -6,9 +6,9 @@ import numpy as np
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
-from skerry.api.creation import zeros_like
 from skerry.api.linalg.norms import vector_norm
 from skerry.api.linalg.solving import pinv
+from skerry.api.standard.creation import zeros_like
 
 
 @operation

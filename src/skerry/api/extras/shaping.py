@@ -10,7 +10,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
-from skerry.api.manipulation import concat, flip, swapaxes
+from skerry.api.standard.manipulation import concat, flip, swapaxes
 
 Sections = int | Sequence[int]
 

@@ -10,7 +10,7 @@ import numpy as np
 from skerry.api.array import Array
 from skerry.api.calls import running
 from skerry.api.extras.padding import pad
-from skerry.api.manipulation import concat
+from skerry.api.standard.manipulation import concat
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.kernels import fourier

@@ -9,10 +9,10 @@ from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
-from skerry.api.creation import arange
-from skerry.api.elementwise import where
 from skerry.api.fft.lines import transform
-from skerry.api.manipulation import Axes, moveaxis, roll
+from skerry.api.standard.creation import arange
+from skerry.api.standard.elementwise import where
+from skerry.api.standard.manipulation import Axes, moveaxis, roll
 from skerry.driver.mesh import Mesh
 
 _Ints = Sequence[int] | None

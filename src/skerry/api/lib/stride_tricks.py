@@ -8,7 +8,7 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
 from skerry.api.handle import View
-from skerry.api.manipulation import Axes
+from skerry.api.standard.manipulation import Axes
 from skerry.driver.windows import sliding
 from skerry.kernels.windows import reach_of
 

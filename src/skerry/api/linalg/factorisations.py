@@ -8,9 +8,9 @@ import numpy as np
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
-from skerry.api.creation import eye, triu
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
-from skerry.api.manipulation import stack
+from skerry.api.standard.creation import eye, triu
+from skerry.api.standard.manipulation import stack
 from skerry.driver.tall import TallQR
 
 

@@ -7,11 +7,11 @@ from numpy.linalg import LinAlgError
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
-from skerry.api.creation import empty, zeros
-from skerry.api.elementwise import where
 from skerry.api.extras.applying import apply_gufunc
 from skerry.api.linalg.factorisations import svd, svdvals
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
+from skerry.api.standard.creation import empty, zeros
+from skerry.api.standard.elementwise import where
 
 
 @operation

@@ -9,13 +9,13 @@ from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operation
-from skerry.api.creation import eye
 from skerry.api.extras import contracting, diagonals
 from skerry.api.extras.contracting import cross
 from skerry.api.linalg.matrices import side
 from skerry.api.linalg.solving import inv
-from skerry.api.manipulation import broadcast_to, matrix_transpose
-from skerry.api.products import matmul, tensordot, vecdot
+from skerry.api.standard.creation import eye
+from skerry.api.standard.manipulation import broadcast_to, matrix_transpose
+from skerry.api.standard.products import matmul, tensordot, vecdot
 
 
 def diagonal(x: Array, /, *, offset: int = 0) -> Array:

@@ -10,7 +10,7 @@ import numpy as np
 
 from skerry import api
 from skerry.api.calls import operation
-from skerry.api.indexing import write_result
+from skerry.api.indexing.subscripts import write_result
 
 Function = Callable[..., Any]
 

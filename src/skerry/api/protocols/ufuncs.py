@@ -7,14 +7,15 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
-from skerry.api import advanced, elementwise, products, statistics
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operands_of, operation
 from skerry.api.extras.applying import apply_gufunc
 from skerry.api.extras.nans import nanmax, nanmin
-from skerry.api.indexing import write_result
-from skerry.api.manipulation import expand_dims
-from skerry.api.reducing import reduce
+from skerry.api.indexing import advanced
+from skerry.api.indexing.subscripts import write_result
+from skerry.api.standard import elementwise, products, statistics
+from skerry.api.standard.manipulation import expand_dims
+from skerry.api.standard.reducing import reduce
 from skerry.driver import operations
 from skerry.kernels.captured import Captured
 from skerry.kernels.functions import Output

@@ -12,12 +12,12 @@ from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operands_of, operation
-from skerry.api.creation import Shape, asarray, generated
-from skerry.api.elementwise import exp, sqrt, unless
-from skerry.api.lookups import searchsorted
+from skerry.api.indexing.taking import take
+from skerry.api.ordering.lookups import searchsorted
+from skerry.api.ordering.sorting import argsort
 from skerry.api.placing import Placements
-from skerry.api.sorting import argsort
-from skerry.api.taking import take
+from skerry.api.standard.creation import Shape, asarray, generated
+from skerry.api.standard.elementwise import exp, sqrt, unless
 from skerry.driver import operations
 from skerry.kernels import sampling
 from skerry.layout import Partial, Replicate

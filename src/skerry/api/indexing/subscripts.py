@@ -4,10 +4,10 @@ from typing import Any
 
 import numpy as np
 
-from skerry.api import advanced
 from skerry.api.array import Array
 from skerry.api.calls import operation
-from skerry.api.selection import fitted, select
+from skerry.api.indexing import advanced
+from skerry.api.indexing.basic import fitted, select
 
 
 @operation

@@ -8,12 +8,20 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import DTypeLike
 
-from skerry.api import elementwise
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, running, value_of
-from skerry.api.creation import full_like
-from skerry.api.manipulation import broadcast_to, concat
-from skerry.api.reducing import Axis, axes_of, over_windows, prepared, reduce, squared, widened
+from skerry.api.standard import elementwise
+from skerry.api.standard.creation import full_like
+from skerry.api.standard.manipulation import broadcast_to, concat
+from skerry.api.standard.reducing import (
+    Axis,
+    axes_of,
+    over_windows,
+    prepared,
+    reduce,
+    squared,
+    widened,
+)
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.kernels import generators

@@ -6,11 +6,11 @@ from typing import Any
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
-from skerry.api import searching
 from skerry.api.array import Array, as_array
 from skerry.api.calls import exports, operands_of, operation, value_of
 from skerry.api.handle import View
-from skerry.api.indexing import write_result
+from skerry.api.indexing.subscripts import write_result
+from skerry.api.ordering import searching
 from skerry.driver import operations
 from skerry.kernels.captured import Unless
 from skerry.kernels.functions import Bound, Output, WithPart

@@ -9,9 +9,9 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import DTypeLike
 
-from skerry.api import elementwise
 from skerry.api.array import Array
-from skerry.api.manipulation import expand_dims
+from skerry.api.standard import elementwise
+from skerry.api.standard.manipulation import expand_dims
 from skerry.driver import operations, windows
 from skerry.driver.value import Value
 from skerry.kernels.base import Kernel

@@ -6,11 +6,11 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from skerry.api import advanced
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
-from skerry.api.creation import arange, asarray, ones
-from skerry.api.manipulation import concat
+from skerry.api.indexing import advanced
+from skerry.api.standard.creation import arange, asarray, ones
+from skerry.api.standard.manipulation import concat
 from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.kernels.blockwise import WithOptions

@@ -8,8 +8,8 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
-from skerry.api.selection import rearranged
-from skerry.api.taking import along
+from skerry.api.indexing.basic import rearranged
+from skerry.api.indexing.taking import along
 from skerry.driver import operations
 from skerry.driver.routed import counts
 from skerry.driver.value import Value

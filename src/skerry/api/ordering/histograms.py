@@ -8,11 +8,11 @@ from typing import Any
 
 import numpy as np
 
-from skerry.api.advanced import ufunc_at
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
-from skerry.api.creation import asarray, zeros
-from skerry.api.manipulation import stack, unstack
+from skerry.api.indexing.advanced import ufunc_at
+from skerry.api.standard.creation import asarray, zeros
+from skerry.api.standard.manipulation import stack, unstack
 from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.errors import PlanError

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from skerry.api import advanced
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
-from skerry.api.selection import select
+from skerry.api.indexing import advanced
+from skerry.api.indexing.basic import select
 from skerry.driver import operations
 from skerry.driver.routed import counts
 from skerry.driver.value import Value

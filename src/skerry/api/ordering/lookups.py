@@ -6,10 +6,10 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
-from skerry.api.creation import asarray
-from skerry.api.manipulation import concat
-from skerry.api.sorting import argsort
-from skerry.api.taking import take
+from skerry.api.indexing.taking import take
+from skerry.api.ordering.sorting import argsort
+from skerry.api.standard.creation import asarray
+from skerry.api.standard.manipulation import concat
 from skerry.driver import operations
 from skerry.driver.routed import order
 from skerry.driver.value import Value

@@ -10,9 +10,9 @@ from numpy.typing import DTypeLike
 
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, running, unmasked, value_of
-from skerry.api.elementwise import where
-from skerry.api.manipulation import broadcast_to, stack
 from skerry.api.placing import Placements, layout_for
+from skerry.api.standard.elementwise import where
+from skerry.api.standard.manipulation import broadcast_to, stack
 from skerry.driver import operations, transfers
 from skerry.driver.mesh import Mesh
 from skerry.driver.value import Value

@@ -10,9 +10,9 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, value_of
-from skerry.api.creation import full
-from skerry.api.selection import rearranged
-from skerry.api.statistics import Axis
+from skerry.api.indexing.basic import rearranged
+from skerry.api.standard.creation import full
+from skerry.api.standard.statistics import Axis
 from skerry.driver import operations
 from skerry.driver.routed import order
 from skerry.kernels.quantiles import Quantiles

@@ -6,15 +6,15 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from skerry.api import elementwise
-from skerry.api.advanced import ufunc_at
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation, running, value_of
-from skerry.api.creation import full, zeros
-from skerry.api.lookups import isin, searchsorted
-from skerry.api.manipulation import concat
-from skerry.api.sorting import sort
-from skerry.api.statistics import count_nonzero, cumsum
+from skerry.api.indexing.advanced import ufunc_at
+from skerry.api.ordering.lookups import isin, searchsorted
+from skerry.api.ordering.sorting import sort
+from skerry.api.standard import elementwise
+from skerry.api.standard.creation import full, zeros
+from skerry.api.standard.manipulation import concat
+from skerry.api.standard.statistics import count_nonzero, cumsum
 from skerry.driver import operations
 from skerry.driver.routed import order, tasks
 from skerry.kernels import generators, lookups

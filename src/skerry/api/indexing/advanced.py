@@ -7,7 +7,7 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import operation, value_of
-from skerry.api.selection import Selection, fitted, rearranged, select
+from skerry.api.indexing.basic import Selection, fitted, rearranged, select
 from skerry.driver import operations
 from skerry.driver.repeated import repeated
 from skerry.driver.routed import counts, indices

@@ -4,7 +4,7 @@ from typing import Any
 
 from skerry.api.array import Array
 from skerry.api.calls import exports, operation
-from skerry.api.taking import along, take_along_axis
+from skerry.api.indexing.taking import along, take_along_axis
 from skerry.driver.routed import order
 
 

@@ -1,0 +1,1 @@
+"""What compares elements with one another: sorting, searching, sets, quantiles and bins."""
