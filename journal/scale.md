@@ -14,6 +14,10 @@ These were found by reading, and changed before the large runs, so there are no 
 | A waiting worker went over all its links in Python whenever one was ready | It touches only those that are ready | |
 | A small all-gather along one long axis linked every pair of ranks | Beyond 64 ranks it goes by the all-reduce's tree, with bytes ORed, for twice the traffic | Gathering to every 32nd rank first, which leaves those with a link to everyone |
 
+Planning is linear: a dry run of the job at 3 TB took the driver 0.4, 1.3 and 3.7 s of processor time
+for 1,000, 4,000 and 16,000 ranks (on a busy computer). Choosing a mesh's machines was not, at 15 ms
+for 1,000 and 220 ms for 4,000; it no longer searches until the last one.
+
 Left as they are: each worker gets every endpoint (linear), and a large all-to-all or sort links every
 pair of the ranks that it spans, as it must unless data is relayed.
 

@@ -132,7 +132,8 @@ def _choose(room: dict[str, int], cores: int, spread: int, former: set[str]) -> 
     ranked = sorted(room, key=lambda key: (room[key], key in former))
     chosen, left = list[str](), cores
     while left > 0 or len(chosen) < spread:
-        fits = next((i for i, key in enumerate(ranked) if spread == 1 and room[key] >= left), -1)
+        last = spread == 1 and room[ranked[-1]] >= left
+        fits = next(i for i, key in enumerate(ranked) if room[key] >= left) if last else -1
         chosen.append(ranked.pop(fits))
         left -= room[chosen[-1]]
     taken = {}
