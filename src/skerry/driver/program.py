@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
 from skerry.cluster.session import Parcel, Session
-from skerry.driver import deferred, fusion, hooks, sites, sweeps
+from skerry.driver import deferred, fusion, hooks, interrupts, sites, sweeps
 from skerry.driver.ledger import Ledger
 from skerry.driver.outbox import Outbox, Pending
 from skerry.driver.value import Value
@@ -200,13 +200,18 @@ class Program:
             self.discard(outbox)
         elif outbox.pending or outbox.drops:
             session.wait_for_room()
-            try:
-                session.last_site = self.site
-                self._gather_sweeps()
-                session.submit(outbox.take(), parcels)
-            except BaseException as error:  # the workers may now lack part of the stream
-                session.fail(f"the driver was interrupted while sending instructions: {error!r}")
-                raise
+            with interrupts.held_back():
+                self._send(session, parcels)
+        self.commit()
+
+    def _send(self, session: "Supervisor | Session", parcels: Sequence[Parcel]) -> None:
+        try:
+            session.last_site = self.site
+            self._gather_sweeps()
+            session.submit(self._outbox.take(), parcels)
+        except BaseException as error:  # the workers may now lack part of the stream
+            session.fail(f"the driver was interrupted while sending instructions: {error!r}")
+            raise
         self.commit()
 
     def discard(self, outbox: Outbox) -> None:

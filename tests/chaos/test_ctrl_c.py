@@ -1,0 +1,56 @@
+"""Ctrl-C at each point where Python would deliver it: as a function starts, or a C call returns."""
+
+import contextlib
+import random
+import signal
+import sys
+
+import numpy as np
+import pytest
+
+import skerry as sk
+
+
+@contextlib.contextmanager
+def ctrl_c_at(point):
+    left = [point]
+
+    def count(frame, event, _):
+        if event in ("call", "c_return") and "/skerry/" in frame.f_code.co_filename:
+            left[0] -= 1
+            if not left[0]:
+                signal.raise_signal(signal.SIGINT)
+
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    sys.setprofile(count)
+    try:
+        with contextlib.suppress(KeyboardInterrupt):
+            yield left
+    finally:
+        sys.setprofile(None)
+        signal.signal(signal.SIGINT, before)
+
+
+def work(xp, x, formula):
+    moved = xp.roll(formula, 1, axis=0) + formula.T
+    return int(xp.sum(moved * x) + xp.max(formula))
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_ctrl_c_anywhere_leaves_the_mesh_usable_and_its_arrays_right(thorough):
+    data = np.arange(90_000).reshape(300, 300) % 17
+    want = work(np, data, data * 3 + 1)
+    with sk.Mesh((2, 2), shard_above=0) as mesh:
+        x = sk.asarray(data)
+        work(sk, x, x * 3 + 1)
+        formula = x * 3 + 1
+        with ctrl_c_at(10**9) as left:
+            work(sk, x, formula)
+        points = range(1, 10**9 - left[0])
+        for point in points if thorough else random.sample(points, 150):
+            formula = x * 3 + 1
+            with ctrl_c_at(point):
+                work(sk, x, formula)
+            assert work(sk, x, formula) == want, point
+        del formula
+        assert mesh.stats().held_bytes < 20 * data.nbytes
