@@ -16,6 +16,7 @@ import time
 from typing import TYPE_CHECKING
 
 from skerry.cli import _options
+from skerry.errors import NotSavedError
 from skerry.units import format_bytes
 
 if TYPE_CHECKING:
@@ -43,8 +44,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    from skerry.store.repair import inspect
-
     store, names = _open(arguments)
     with contextlib.closing(store), store.catalog() as catalog:
         if arguments.action == "rm":
@@ -57,10 +56,24 @@ def run(arguments: argparse.Namespace) -> int:
         if arguments.action == "repair":
             _repair(store, catalog, arguments.forget)
         versions = [catalog.find(name) for name in names] or catalog.versions()
-        healths = [inspect(catalog, v, deep=arguments.action == "verify") for v in versions]
-        for version, health in zip(versions, healths):
-            print(_line(version, health, store.location(version.folder)))
-        return int(arguments.action != "ls" and any(health.short for health in healths))
+        short = False
+        for version in versions:
+            with contextlib.suppress(NotSavedError):  # it was removed meanwhile
+                version, health = _look_at(catalog, version, deep=arguments.action == "verify")
+                print(_line(version, health, store.location(version.folder)))
+                short |= health.short > 0
+        return int(arguments.action != "ls" and short)
+
+
+def _look_at(catalog: "Catalog", version: "Version", deep: bool) -> "tuple[Version, Health]":
+    """The chunks of a version that is saved over meanwhile go, but are not lost."""
+    from skerry.store.repair import inspect
+
+    while (health := inspect(catalog, version, deep=deep)).short:
+        seen, version = version, catalog.find(version.name)
+        if version.folder == seen.folder:
+            break
+    return version, health
 
 
 def _open(arguments: argparse.Namespace) -> "tuple[Store, list[str]]":

@@ -1,4 +1,4 @@
-"""What the campaigns in tests/chaos found: chunks under each other's names, and a stuck disk."""
+"""What the campaigns in tests/chaos found in the store."""
 
 import os
 import tempfile
@@ -9,7 +9,7 @@ import pytest
 
 import skerry as sk
 from skerry.cli import main
-from skerry.store.catalog import Draft
+from skerry.store.catalog import Catalog, Draft
 from tests.store.support import chunk_files, field, same_bits
 
 
@@ -59,3 +59,20 @@ def test_a_save_does_without_a_disk_that_is_stuck(in_memory, monkeypatch):
         sk.save(sk.asarray(field(0)), "x")
         assert pipes and time.monotonic() - began < 30
         assert same_bits(sk.load("x"), field(0))
+
+
+def test_a_version_that_is_saved_over_is_not_reported_lost(tmp_path, monkeypatch, capsys):
+    versions = Catalog.versions
+
+    def list_then_save(catalog):
+        monkeypatch.setattr(Catalog, "versions", versions)
+        found = versions(catalog)
+        sk.save(sk.ones(5), "x")
+        return found
+
+    with sk.Mesh(1, store=f"file://{tmp_path}") as mesh:
+        sk.save(sk.ones(3), "x")
+        mesh._store.close()  # its caretaker lists versions too
+        monkeypatch.setattr(Catalog, "versions", list_then_save)
+        assert main(["store", "verify", str(tmp_path)]) == 0
+    assert "float64[5]" in capsys.readouterr().out
