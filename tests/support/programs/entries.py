@@ -50,9 +50,11 @@ def arithmetic(d: Draw):
 def formula(d: Draw):
     """Several operations with no name for what lies between them."""
     x = text = d.array("f")
-    for _ in range(d.randint(2, 5)):
+    # Two partials may be added before they are reduced, which `arithmetic` covers. Here the rest
+    # of the formula would magnify that rounding, and no tolerance could be given.
+    for signs in ["-*/", *["+-*/"] * d.randint(1, 4)]:
         other = d.choice([d.operand(d[x].shape, REAL), f"xp.roll({x}, 1, {d[x].ndim - 1})"])
-        text = f"({text} {d.choice('+-*/')} {other if d[x].ndim else 0.3})"
+        text = f"({text} {d.choice(signs)} {other if d[x].ndim else 0.3})"
     return f"{d.new} = {text}"
 
 

@@ -145,14 +145,16 @@ def generate(seed: int, *, big: bool | None = None, length: int = 14) -> Program
     if draw.random() < 0.6:  # a few operations meet each other far more often than all would
         few = {ENTRIES[0], *draw.sample(ENTRIES, 7)}
         entries = [own for own in ENTRIES if own in few]
-    lines: list[Line] = []
+    lines, misses = list[Line](), 0
     while len(lines) < length:
         draw.new = f"v{len(lines)}"
         start = f"{draw.new} = {draw.fresh(draw.shape(), draw.dtype())}"
         try:
             line = draw.choice(entries)(draw) if draw.arrays else start
         except NoFit:
-            continue
+            if (misses := misses + 1) < 1000:
+                continue
+            line, misses = start, 0  # none of the few entries suits any array
         line = Line(line) if isinstance(line, str) else line
         try:
             execute(line, draw.scope)
