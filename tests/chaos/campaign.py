@@ -1,6 +1,6 @@
 """Several lanes at once, and then the verdict. It needs about 12 cores, and root to stick a disk.
 
-python -m tests.chaos.campaign --seconds 540
+python -m tests.chaos.campaign --faults 500
 """
 
 import argparse
@@ -40,9 +40,9 @@ def run(plans: Sequence[Plan], folder: Path) -> list[Path]:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     add = parser.add_argument
-    add("--local", type=int, default=9, help="lanes of stand-in machines")
+    add("--local", type=int, default=12, help="lanes of stand-in machines")
     add("--clusters", type=int, default=3, help="lanes of `skerry node` in network namespaces")
-    add("--seconds", type=float, default=540, help="after which no new fault begins")
+    add("--faults", type=int, default=500, help="at least, in all")
     add("--seed", type=int, default=secrets.randbelow(10**6))
     add("--only", nargs="+", default=(), metavar="HARM", help="names from harms.py")
     add("--folder", type=Path, help="for the records; by default a new one, which is kept")
@@ -52,7 +52,7 @@ def main() -> int:
     # Every cluster, and one in three of the others, has the default deadline.
     kinds = [(False, _SHORT_DEADLINE if k % 3 else None) for k in range(options.local)]
     kinds += [(True, None)] * options.clusters
-    plans = [Plan(*kind, options.seed, 10**6, options.seconds, options.only) for kind in kinds]
+    plans = [Plan(*kind, options.seed, options.faults, options.only) for kind in kinds]
     return checker.report(run(plans, folder.absolute()))
 
 

@@ -17,6 +17,7 @@ PROMISE = 30.0  # seconds from a fault to its error
 PATIENCE = 120.0  # seconds after which anything counts as hung, even a recovery
 _FLOOR = 4 * 2**20  # of buffers, from docs/memory.md
 _REFUSALS = "MeshError", "StoreError", "NotSavedError"
+_UNKNOWN = {"doomed": (), "harmless": False, "readable": False, "until": math.inf}  # of a fault
 _REPLACED = "replaced or removed"  # recovery may refuse an array whose saved version has gone
 
 
@@ -59,9 +60,9 @@ class History:
                 case "noticed":
                     running[event["driver"]].noticed = True
                 case "fault":
-                    self.faults.append({"doomed": (), "harmless": False, "until": math.inf} | event)
+                    self.faults.append(_UNKNOWN | event)
                 case "struck":
-                    self.faults[-1] |= {key: event[key] for key in ("doomed", "harmless")}
+                    self.faults[-1] |= {key: event[key] for key in event.keys() & _UNKNOWN}
                 case "workers_ended":
                     self.faults[-1] |= {"ended": event["time"], "left": event["left"]}
                 case "settled":
@@ -129,6 +130,9 @@ def saved(history: History) -> Iterator[str]:
         returned = [save for save in own if save.succeeded and save.span[1] < begin]
         if load.end.get("raised") == "NotSavedError" and returned:
             yield f"an acknowledged save is said not to exist: {load}"
+        readable = [fault["readable"] for fault in history.during(load)]
+        if load.end.get("raised") == "StoreError" and readable and all(readable):
+            yield f"a load was refused, with only one disk harmed: {load}"
         if load.succeeded:
             source = next((x for x in own if x.begin["token"] == load.end["token"]), None)
             if source is None or source.span[0] > end:
@@ -179,7 +183,7 @@ def recovers(history: History) -> Iterator[str]:
     for call in history.calls:
         job, faults = call.begin["job"], history.during(call)
         promised = job == "recover" or (call.begin["automatic"] and job != "open")
-        excused = any(fault["beyond"] or fault["harm"] == "interrupt" for fault in faults)
+        excused = any(fault["beyond"] for fault in faults)
         failed = call.end.get("raised") == "MeshError" and _REPLACED not in call.end["message"]
         if promised and failed and not excused:
             yield f"it did not recover: {call}"

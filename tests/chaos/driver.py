@@ -8,6 +8,7 @@ Start several, with one store. On SIGTERM it loads every name once more, and end
 import argparse
 import contextlib
 import faulthandler
+import itertools
 import json
 import logging
 import random
@@ -23,12 +24,11 @@ from tests.chaos import jobs
 from tests.chaos.record import Writer
 
 SHARED_NAMES = "shared/a", "shared/b"  # every driver saves over these
-_LONGEST_REST = 1.0
+_LONGEST_REST = 0.5
 
 
-class Driver(logging.Handler):
+class Driver:
     def __init__(self, options: argparse.Namespace) -> None:
-        super().__init__(logging.WARNING)
         self.options, self.rng = options, random.Random(f"{options.seed} {time.time()}")
         self.settings = {"shard_above": 0, "memory_limit": 2**30} | json.loads(options.mesh)
         self.automatic = self.settings.get("on_failure") == "recover"
@@ -36,14 +36,16 @@ class Driver(logging.Handler):
         self.mesh: sk.Mesh | None = None
         self.residents: jobs.Residents | None = None
         self.inside = self.stopping = False
+        self.turns = itertools.count()
         self.workers: list[Any] = []
         self.lasting: list[str] = []  # names that are saved once, and never again
 
-    def emit(self, record: logging.LogRecord) -> None:
+    def overhear(self, record: logging.LogRecord) -> bool:
         text = record.getMessage()
         self.write("noticed" if "recovering the mesh" in text else "logged", message=text[:600])
         if "is back" in text:
             self.note_workers()
+        return False
 
     def note_workers(self) -> None:
         if (workers := self.mesh.workers if self.mesh else []) != self.workers:
@@ -74,6 +76,8 @@ class Driver(logging.Handler):
             self.write("end", raised=type(error).__name__, message=str(error)[:900], trace=trace)
             return type(error)("")  # its traceback would keep the job's arrays alive
         self.write("end", raised=None, **found)
+        if job is jobs.save and arguments["name"] not in SHARED_NAMES:
+            self.lasting.append(arguments["name"])
         self.note_workers()
         return None
 
@@ -124,16 +128,16 @@ class Driver(logging.Handler):
         options, rng = self.options, self.rng
         seed, shared = rng.randrange(10**9), rng.choice(SHARED_NAMES)
         if len(self.lasting) < 4 and rng.random() < (0.02 if self.lasting else 1):
-            self.lasting.append(f"lasting/{seed}")
-            return jobs.save, {"name": self.lasting[-1], "token": seed}
+            return jobs.save, {"name": f"lasting/{seed}", "token": seed}
+        if next(self.turns) % 3 == 0:  # a lane waits for a load before it goes on
+            return jobs.load, {"name": rng.choice([shared, *self.lasting]), "seed": seed}
         choices = [
             (10, jobs.random_program, {"seed": seed}),
             (2, jobs.partials, {"seed": seed}),
             (1, jobs.too_big, {"seed": seed}),
             (6, self.residents.step, {"seed": seed}),
             (6, jobs.save, {"name": shared, "token": seed}),
-            (4, jobs.load, {"name": shared, "seed": seed}),
-            (5, jobs.load, {"name": rng.choice(self.lasting), "seed": seed}),
+            (2, jobs.load, {"name": shared, "seed": seed}),
             (0.8, jobs.redistribution, {"seed": seed, "shard": options.shard_mib * 2**20}),
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
             (0.3, self.settle, {"seed": seed}),
@@ -142,9 +146,9 @@ class Driver(logging.Handler):
         return rng.choices(choices, [weight for weight, _, _ in choices])[0][1:]
 
     def run(self) -> None:
-        logging.getLogger("skerry").addHandler(self)
+        logging.getLogger("skerry").addFilter(self.overhear)
         signal.signal(signal.SIGINT, self.interrupt)
-        signal.signal(signal.SIGALRM, self.interrupt)
+        signal.signal(signal.SIGALRM, lambda *_: signal.raise_signal(signal.SIGINT))
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "stopping", True))
         while not self.stopping:
             self.prepare()

@@ -19,6 +19,7 @@ class Effect(NamedTuple):
     doomed: Sequence[str] = ()  # the drivers whose meshes must fail
     asleep: Sequence[psutil.Process] = ()  # these cannot be expected to end
     harmless: bool = False  # nothing may fail
+    readable: bool = False  # no load may be refused, even at first
     loadable: bool = True  # while it lasts, every driver must manage a load
     repair: bool = False  # the store must be repaired before the next
     seconds: float = 0.0  # the least that it lasts
@@ -127,7 +128,7 @@ def old_disk(at: Target) -> Iterator[Effect]:
 
 def pause_disk_server(at: Target) -> Iterator[Effect]:
     with paused(at.rng.sample(at.world.disk_servers(), 1)):
-        yield Effect(repair=True, seconds=3)
+        yield Effect(readable=True, repair=True, seconds=3)
 
 
 def fill_disk(at: Target) -> Iterator[Effect]:
@@ -137,7 +138,7 @@ def fill_disk(at: Target) -> Iterator[Effect]:
             with contextlib.suppress(OSError):
                 while True:
                     os.posix_fallocate(file.fileno(), ballast.stat().st_size, size)
-    yield Effect(repair=True, seconds=3)
+    yield Effect(readable=True, repair=True, seconds=3)
     ballast.unlink()
 
 
@@ -146,7 +147,7 @@ def stick_disk(at: Target) -> Iterator[Effect]:
     mount = at.world.disks[at.machine].mount
     subprocess.run(["fsfreeze", "--freeze", mount], check=True)
     try:
-        yield Effect(loadable=False, repair=True, seconds=40)
+        yield Effect(readable=True, repair=True, seconds=35)
     finally:
         subprocess.run(["fsfreeze", "--unfreeze", mount], check=True)
 
@@ -167,12 +168,12 @@ def _damage(at: Target, machine: int, pattern: str) -> None:
 
 def corrupt_chunks(at: Target) -> Iterator[Effect]:
     _damage(at, at.machine, "versions/*/*/c*")
-    yield Effect(harmless=False, repair=True)
+    yield Effect(readable=True, repair=True)
 
 
 def corrupt_records(at: Target) -> Iterator[Effect]:
     _damage(at, at.machine, "records/*")
-    yield Effect(repair=True)
+    yield Effect(readable=True, repair=True)
 
 
 def swap_chunks(at: Target) -> Iterator[Effect]:
@@ -184,7 +185,7 @@ def swap_chunks(at: Target) -> Iterator[Effect]:
                 first, second = a.read_bytes(), b.read_bytes()
                 a.write_bytes(second)
                 b.write_bytes(first)
-    yield Effect(repair=True)
+    yield Effect(readable=True, repair=True)
 
 
 def kill_driver(at: Target) -> Iterator[Effect]:
@@ -195,10 +196,10 @@ def kill_driver(at: Target) -> Iterator[Effect]:
 
 
 def interrupt(at: Target) -> Iterator[Effect]:
-    for _ in range(5):
+    for _ in range(12):
         at.world.drivers[at.driver].send_signal(signal.SIGINT)
-        time.sleep(at.rng.uniform(0.05, 0.4))
-    yield Effect()
+        time.sleep(at.rng.uniform(0.01, 0.2))
+    yield Effect(harmless=True)
 
 
 def lose_two_disks(at: Target) -> Iterator[Effect]:

@@ -18,13 +18,14 @@ from tests.chaos.checker import PATIENCE, PROMISE
 from tests.chaos.record import Event, Writer
 from tests.chaos.worlds import Cluster, World
 
+_EXPECTED = "doomed", "harmless", "readable"
+
 
 class Plan(NamedTuple):
     cluster: bool
     deadline: float | None  # None leaves the default
     seed: int
-    faults: int  # at most
-    seconds: float  # after which no new fault begins
+    faults: int  # in all the lanes together
     only: tuple[str, ...] = ()  # these harms in this order, instead of the deck
 
 
@@ -34,14 +35,14 @@ class Lane:
         self.write = Writer(world.folder / "faults.jsonl")
 
     def run(self) -> None:
-        plan, world, began = self.plan, self.world, time.time()
+        plan, world = self.plan, self.world
         for mode, shape in zip(("raise", "recover"), self.rng.sample(world.shapes, 2)):
             mesh = {"shape": shape, "on_failure": mode}
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
             world.add_driver(mode, mesh, f"--seed={plan.seed}")
-        going = self.await_loads(began)
-        for number, harm in zip(range(plan.faults), self.deal()):
-            if not going or time.time() - began > plan.seconds:
+        going = self.await_loads(0)
+        for number, harm in enumerate(self.deal()):
+            if not going or self.faults_so_far() >= plan.faults:
                 break
             if number % 6 == 0:
                 for disk in world.disks:
@@ -53,6 +54,10 @@ class Lane:
             driver.terminate()
         _until(lambda: all(x.poll() is not None for x in world.drivers.values()), PATIENCE)
         self.write("over", exits={name: x.poll() for name, x in world.drivers.items()})
+
+    def faults_so_far(self) -> int:
+        records = self.world.folder.parent.glob("*/faults.jsonl")
+        return sum(path.read_text().count('"kind": "fault"') for path in records)
 
     def deal(self) -> Iterator[harms.Harm]:
         while self.plan.only:
@@ -73,7 +78,7 @@ class Lane:
         self.write("fault", harm=harm.__name__, machine=machine, target=driver, beyond=beyond)
         with contextlib.contextmanager(harm)(target) as effect:
             struck = time.time()
-            self.write("struck", doomed=effect.doomed, harmless=effect.harmless)
+            self.write("struck", **{key: getattr(effect, key) for key in _EXPECTED})
             ending = {p for name in effect.doomed for p in workers[name]} - set(effect.asleep)
             _until(lambda: not any(map(_is_alive, ending)), PROMISE + 1)
             if ending:
