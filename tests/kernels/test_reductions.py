@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skerry.kernels.base import Wanted
-from skerry.kernels.reductions import Reduce
+from skerry.kernels.reductions import Reduce, Scan
 
 
 @pytest.mark.parametrize(
@@ -17,3 +17,11 @@ def test_every_way_of_reducing_a_tile_gives_numpys_answer(shape):
             for monoid, want in ("sum", x.sum(axes)), ("min", x.min(axes)), ("all", x.all(axes)):
                 (got,) = Reduce(monoid, axes)([x], [Wanted(want.shape, want.dtype)])
                 np.testing.assert_array_equal(got, want, strict=True)
+
+
+@pytest.mark.parametrize("shape", [(300, 700), (3, 90, 20, 30), (70_000, 2)])
+def test_every_way_of_scanning_a_tile_gives_numpys_bits(shape):
+    x = np.random.default_rng(shape).standard_normal(shape)
+    for axis in range(len(shape)):
+        (got,) = Scan("sum", axis)([x], [Wanted(shape, x.dtype)])
+        np.testing.assert_array_equal(got, x.cumsum(axis), strict=True)

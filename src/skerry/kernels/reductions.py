@@ -14,7 +14,7 @@ from skerry.kernels.lazy import Lazy, Local, read, read_contiguous, stored
 from skerry.kernels.tiles import Box, inside, sides, tiles
 from skerry.layout import MONOIDS
 
-_SHORT, _FEW_ROWS = 12, 64
+_SHORT, _FEW_ROWS, _WIDE = 12, 64, 512
 
 
 @dataclass(frozen=True)
@@ -94,7 +94,10 @@ class Scan(Kernel):
                 combine(before, first, out=first)
             elif carry.size:
                 combine(carry[_collapse(box, (axis,))], first, out=first)
-            if tile.shape[axis] > 1:
+            if math.prod(tile.shape[axis + 1 :]) >= _WIDE:  # NumPy would go down each column
+                for above, row in itertools.pairwise(np.moveaxis(tile, axis, 0)):
+                    combine(above, row, out=row)
+            elif tile.shape[axis] > 1:
                 combine.accumulate(tile, axis, out.dtype, tile)
         return [out]
 
