@@ -4,8 +4,10 @@ import importlib
 import pkgutil
 from collections import defaultdict
 
+import numpy as np
+
 import skerry as sk
-from skerry import api
+from skerry import api, diagnostics
 
 NAMESPACES = ("fft", "lib", "linalg", "random")
 
@@ -24,3 +26,7 @@ def test_namespaces_can_be_imported_like_numpys():
     for name in NAMESPACES:
         assert importlib.import_module(f"skerry.{name}") is getattr(sk, name) is getattr(api, name)
     assert importlib.import_module("skerry.lib.stride_tricks") is api.lib.stride_tricks
+
+
+def test_no_diagnostic_hides_one_of_numpys_names():
+    assert not set(diagnostics.__all__) & set(dir(np))

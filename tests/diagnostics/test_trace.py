@@ -27,7 +27,7 @@ def perfetto():
 
 def test_perfetto_opens_a_trace_and_finds_the_users_lines(mesh, page, perfetto, tmp_path):
     x, before = sk.ones((1200, 1200)), mesh.stats().bytes_moved
-    with sk.trace(tmp_path / "run.json"):
+    with sk.record_trace(tmp_path / "run.json"):
         turned = x + x.T
         total = (turned * turned).sum()
     assert float(total) == 4 * x.size
@@ -58,7 +58,7 @@ def test_perfetto_opens_a_trace_and_finds_the_users_lines(mesh, page, perfetto, 
 
 def test_a_failure_leaves_the_drivers_part_and_its_own_error(tmp_path):
     path = tmp_path / "run.json.gz"
-    with sk.Mesh(2) as mesh, pytest.raises(sk.MeshError, match="killed"), sk.trace(path):
+    with sk.Mesh(2) as mesh, pytest.raises(sk.MeshError, match="killed"), sk.record_trace(path):
         x = sk.asarray(np.arange(9))
         os.kill(mesh.workers[1].pid, signal.SIGKILL)
         x.to_numpy()

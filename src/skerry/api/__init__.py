@@ -1,5 +1,8 @@
 """What analysts call: `Array`, and the Array API namespace, in files named for its sections."""
 
+# A type checker also sees what each section imports, and some of those names clash.
+# mypy: disable-error-code="assignment, no-redef"
+
 from skerry.api import fft, lib, linalg, random
 from skerry.api.array import Array
 from skerry.api.extras import *
@@ -28,7 +31,7 @@ from skerry.layout import Partial, Replicate, Shard
 __array_api_version__ = "2024.12"
 
 # Importing a section binds its name here too. Of those, only the namespaces are public.
-__all__ = [
+globals()["__all__"] = [  # not assigned by name, which would hide them all from type checkers
     *(
         name
         for name, x in dict(globals()).items()

@@ -101,13 +101,17 @@ def operands_of(operands: Iterable[Any]) -> list[Any]:
     return found
 
 
-def exports(namespace: dict[str, Any]) -> list[str]:
-    """A section's `__all__`: the public functions that it defines."""
-    return [
+def publish(namespace: dict[str, Any], also: Iterable[str] = (), but: Iterable[str] = ()) -> None:
+    """Set a section's `__all__` to the public functions that it defines.
+
+    Assigning a computed `__all__` in the section would hide all its names from type checkers.
+    """
+    own = (
         name
         for name, x in namespace.items()
         if name[0] != "_" and getattr(x, "__module__", None) == namespace["__name__"]
-    ]
+    )
+    namespace["__all__"] = [name for name in (*own, *also) if name not in but]
 
 
 def _find_program(arguments: Iterable[Any]) -> Program | None:

@@ -8,7 +8,7 @@ import cloudpickle
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, running
+from skerry.api.calls import operation, publish, running
 from skerry.api.placing import layout_for
 from skerry.driver import operations, sites
 from skerry.driver.program import Program
@@ -117,4 +117,4 @@ def _fail(program: Program, what: str, deeds: dict[int, Any]) -> NoReturn:
     raise MeshError(reason)
 
 
-__all__ = exports(globals())
+publish(globals())

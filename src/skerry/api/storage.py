@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, running, value_of
+from skerry.api.calls import operation, publish, running, value_of
 from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations, saving
 from skerry.driver.mesh import Mesh
@@ -53,4 +53,4 @@ def load(
     return found.get(None, found)
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -55,7 +55,7 @@ def run(arguments: argparse.Namespace) -> int:
         if arguments.dashboard is not None:
             print(f"The live page is at {mesh.dashboard(arguments.dashboard)}", file=sys.stderr)
         try:
-            with sk.trace(arguments.trace) if arguments.trace else contextlib.nullcontext():
+            with sk.record_trace(arguments.trace) if arguments.trace else contextlib.nullcontext():
                 _scripts.run(arguments)
         except Exception as error:
             _scripts.report(error)

@@ -2,6 +2,6 @@
 
 from skerry.diagnostics.explaining import Explanation, explain
 from skerry.diagnostics.limits import movement_limit
-from skerry.diagnostics.tracing import trace
+from skerry.diagnostics.tracing import record_trace
 
-__all__ = ["Explanation", "explain", "movement_limit", "trace"]
+__all__ = ["Explanation", "explain", "movement_limit", "record_trace"]

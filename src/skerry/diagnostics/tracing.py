@@ -26,7 +26,7 @@ Event = dict[str, Any]
 
 
 @contextlib.contextmanager
-def trace(
+def record_trace(
     path: str | os.PathLike[str], *, mesh: Mesh | None = None, ranks: Iterable[int] | None = None
 ) -> Iterator[None]:
     """Write a timeline of a block to `path`, to open at ui.perfetto.dev. The block ends by waiting.

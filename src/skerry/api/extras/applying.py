@@ -17,7 +17,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation, running
+from skerry.api.calls import operation, publish, running
 from skerry.api.extras.padding import pad
 from skerry.api.standard.manipulation import broadcast_arrays, expand_dims, moveaxis
 from skerry.driver import operations
@@ -231,4 +231,4 @@ def _noting(note: str) -> Iterator[None]:
         raise
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -7,7 +7,7 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.extras.diagonals import diagonal
 from skerry.api.extras.shaping import atleast_2d
 from skerry.api.standard.elementwise import clip, conj, sqrt, unless
@@ -113,4 +113,4 @@ def _along(weights: Array, x: Array, axis: Axis) -> Array:
     return ordered[tuple(slice(None) if d in axes else None for d in range(x.ndim))]
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation, running
+from skerry.api.calls import operation, publish, running
 from skerry.api.extras.padding import pad
 from skerry.api.extras.shaping import atleast_1d, stretch
 from skerry.api.lib.stride_tricks import sliding_window_view
@@ -155,4 +155,4 @@ def _standing(line: Array, axis: int, ndim: int) -> Array:
     return line[(slice(None), *(None,) * (ndim - 1 - axis))]
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operands_of, operation
+from skerry.api.calls import operands_of, operation, publish
 from skerry.api.standard.elementwise import isnan, round, trunc, where
 from skerry.driver import operations
 from skerry.kernels.functions import Bound
@@ -108,4 +108,4 @@ def _call(function: Any, *operands: Any) -> Array:
     return Array(operations.elementwise(function, operands_of(operands)))
 
 
-__all__ = [*exports(globals()), "around"]
+publish(globals(), also=["around"])

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.extras.diagonals import diagonal
 from skerry.api.standard.elementwise import conj
 from skerry.api.standard.manipulation import moveaxis, permute_dims, stack
@@ -181,4 +181,4 @@ def _contracted(a: _Factor, b: _Factor, needed: set[str], dtype: np.dtype) -> _F
     return _summed(_Factor(x * y, labels), needed, dtype)
 
 
-__all__ = exports(globals())
+publish(globals())

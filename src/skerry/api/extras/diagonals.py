@@ -5,7 +5,7 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation, running
+from skerry.api.calls import operation, publish, running
 from skerry.api.extras.padding import pad
 from skerry.api.handle import View
 from skerry.api.standard.creation import eye
@@ -59,4 +59,4 @@ def identity(n: int, dtype: DTypeLike | None = None) -> Array:
     return eye(n, dtype=dtype)
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.extras.comparing import select
 from skerry.api.extras.shaping import stretch
 from skerry.api.indexing.taking import along, take
@@ -73,4 +73,4 @@ def _within(index: Array, length: int, mode: str = "raise") -> Array:
     return unless(index, wrong, ValueError, f"an index is out of bounds for length {length}")
 
 
-__all__ = exports(globals())
+publish(globals())

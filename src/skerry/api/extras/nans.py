@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, value_of
+from skerry.api.calls import operation, publish, value_of
 from skerry.api.standard import statistics
 from skerry.api.standard.elementwise import isnan, sqrt, unless, where
 from skerry.api.standard.manipulation import expand_dims
@@ -170,4 +170,4 @@ def _position(find: Any, fill: float, x: Array, axis: int | None, keepdims: bool
     return unless(found, nothing, ValueError, "All-NaN slice encountered")
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation, running
+from skerry.api.calls import operation, publish, running
 from skerry.api.extras.shaping import stretch
 from skerry.api.standard.elementwise import floor, rint
 from skerry.api.standard.manipulation import broadcast_to, concat, flip
@@ -119,4 +119,4 @@ def _pairs(option: Any, ndim: int) -> Any:
     return np.broadcast_to(np.asarray(option), (ndim, 2)) if ndim else []
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.linalg.norms import vector_norm
 from skerry.api.linalg.solving import pinv
 from skerry.api.standard.creation import zeros_like
@@ -46,4 +46,4 @@ def polyfit(x: Array, y: Array, /, deg: int, rcond: float | None = None, *, w: A
     return (fit if w is None else fit * w) @ y
 
 
-__all__ = exports(globals())
+publish(globals())

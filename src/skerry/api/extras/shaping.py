@@ -9,7 +9,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.standard.manipulation import concat, flip, swapaxes
 
 Sections = int | Sequence[int]
@@ -135,4 +135,4 @@ def _needing(least: int, x: Array) -> Array:
     return x
 
 
-__all__ = [name for name in exports(globals()) if name != "stretch"]
+publish(globals(), but=["stretch"])

@@ -1,6 +1,7 @@
 """Fourier transforms, along split dimensions too."""
 
+from skerry.api.calls import publish
 from skerry.api.fft import transforms
 from skerry.api.fft.transforms import *
 
-__all__ = transforms.__all__
+publish(globals(), also=vars(transforms)["__all__"])

@@ -8,7 +8,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.fft.lines import transform
 from skerry.api.standard.creation import arange
 from skerry.api.standard.elementwise import where
@@ -108,4 +108,4 @@ def _shifted(x: Array, axes: Axes | None, sign: int) -> Array:
     return roll(x, [sign * (shape[d] // 2) for d in chosen], chosen)
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, value_of
+from skerry.api.calls import operation, publish, value_of
 from skerry.api.indexing import advanced
 from skerry.api.standard.creation import arange, asarray, ones
 from skerry.api.standard.manipulation import concat
@@ -138,4 +138,4 @@ def _key_along(x: Array, indices: Array, axis: int) -> tuple[Array, ...]:
     )
 
 
-__all__ = [name for name in exports(globals()) if name != "along"]
+publish(globals(), but=["along"])

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.handle import View
 from skerry.api.standard.manipulation import Axes
 from skerry.driver.windows import sliding
@@ -40,4 +40,4 @@ def sliding_window_view(x: Array, /, window_shape: Axes, axis: Axes | None = Non
     )
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -4,16 +4,12 @@ longer than it is wide, either way up, is factorised where it lies. A large squa
 
 from numpy.linalg import LinAlgError
 
+from skerry.api.calls import publish
 from skerry.api.linalg import factorisations, norms, solving, tensors
 from skerry.api.linalg.factorisations import *
 from skerry.api.linalg.norms import *
 from skerry.api.linalg.solving import *
 from skerry.api.linalg.tensors import *
 
-__all__ = [
-    *factorisations.__all__,
-    *norms.__all__,
-    *solving.__all__,
-    *tensors.__all__,
-    "LinAlgError",
-]
+_sections = factorisations, norms, solving, tensors
+publish(globals(), also=["LinAlgError", *(name for s in _sections for name in vars(s)["__all__"])])

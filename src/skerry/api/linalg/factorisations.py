@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
 from skerry.api.standard.creation import eye, triu
 from skerry.api.standard.manipulation import stack
@@ -155,4 +155,4 @@ def _long_svd(x: Array) -> list[Array]:
     return [Array(tree.q_times(u._get())), s, vh]
 
 
-__all__ = exports(globals())
+publish(globals())

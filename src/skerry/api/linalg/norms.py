@@ -6,7 +6,7 @@ from typing import Any
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.linalg.factorisations import svdvals
 from skerry.api.linalg.solving import inv
 from skerry.api.standard.elementwise import nan_to_num, sqrt
@@ -78,4 +78,4 @@ def _floating(x: Any) -> Array:
     return found if found.dtype.kind in "fc" else found.astype(float)
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.linalg import LinAlgError
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.extras.applying import apply_gufunc
 from skerry.api.linalg.factorisations import svd, svdvals
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
@@ -102,4 +102,4 @@ def _each_column(a: Array, b: Array) -> Array:
     return found
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.extras import contracting, diagonals
 from skerry.api.extras.contracting import cross
 from skerry.api.linalg.matrices import side
@@ -53,4 +53,4 @@ def matrix_power(x: Array, n: int, /) -> Array:
     return half @ half @ x if n % 2 else half @ half
 
 
-__all__ = [*exports(globals()), "cross", "matmul", "matrix_transpose", "tensordot", "vecdot"]
+publish(globals(), also=["cross", "matmul", "matrix_transpose", "tensordot", "vecdot"])

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, value_of
+from skerry.api.calls import operation, publish, value_of
 from skerry.api.indexing.advanced import ufunc_at
 from skerry.api.standard.creation import asarray, zeros
 from skerry.api.standard.manipulation import stack, unstack
@@ -141,4 +141,4 @@ def _counts(samples: Sequence[Array], edges: Sequence[np.ndarray], weights: Arra
     return Array(operations.resolve(found))
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, value_of
+from skerry.api.calls import operation, publish, value_of
 from skerry.api.indexing.taking import take
 from skerry.api.ordering.sorting import argsort
 from skerry.api.standard.creation import asarray
@@ -92,4 +92,4 @@ def _line(x: Any, name: str) -> Value:
     return found
 
 
-__all__ = exports(globals())
+publish(globals())

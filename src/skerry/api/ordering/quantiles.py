@@ -9,7 +9,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, value_of
+from skerry.api.calls import operation, publish, value_of
 from skerry.api.indexing.basic import rearranged
 from skerry.api.standard.creation import full
 from skerry.api.standard.statistics import Axis
@@ -86,4 +86,4 @@ median, nanmedian = _median(np.median), _median(np.nanmedian)
 quantile, nanquantile = _quantile(np.quantile, 1), _quantile(np.nanquantile, 1)
 percentile, nanpercentile = _quantile(np.percentile, 100), _quantile(np.nanpercentile, 100)
 
-__all__ = exports(globals())
+publish(globals())

@@ -3,7 +3,7 @@
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, value_of
+from skerry.api.calls import operation, publish, value_of
 from skerry.api.indexing import advanced
 from skerry.api.indexing.basic import select
 from skerry.driver import operations
@@ -37,4 +37,4 @@ def _truth(x: Array) -> Value:
     return operations.cast(value_of(x), np.dtype(bool))
 
 
-__all__ = exports(globals())
+publish(globals())

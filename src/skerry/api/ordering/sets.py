@@ -7,7 +7,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, running, value_of
+from skerry.api.calls import operation, publish, running, value_of
 from skerry.api.indexing.advanced import ufunc_at
 from skerry.api.ordering.lookups import isin, searchsorted
 from skerry.api.ordering.sorting import sort
@@ -139,4 +139,4 @@ def _flat_index(like: Array) -> Array:
     return Array(operations.generate(running(), spec, generators.flat_index, strides))
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -3,7 +3,7 @@
 from typing import Any
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation
+from skerry.api.calls import operation, publish
 from skerry.api.indexing.taking import along, take_along_axis
 from skerry.driver.routed import order
 
@@ -59,4 +59,4 @@ def argpartition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
     return argsort(x, axis)
 
 
-__all__ = exports(globals())
+publish(globals())

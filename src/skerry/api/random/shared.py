@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 from skerry.api.array import Array
-from skerry.api.calls import exports
+from skerry.api.calls import publish
 from skerry.api.random.generator import Generator
 
 _shared = [Generator()]
@@ -42,4 +42,4 @@ def randn(*shape: int, **place: Any) -> Array:
     return standard_normal(shape, **place)
 
 
-__all__ = exports(globals())
+publish(globals())

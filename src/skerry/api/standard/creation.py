@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, running, unmasked, value_of
+from skerry.api.calls import operation, publish, running, unmasked, value_of
 from skerry.api.placing import Placements, layout_for
 from skerry.api.standard.elementwise import where
 from skerry.api.standard.manipulation import broadcast_to, stack
@@ -291,4 +291,4 @@ def _holds_arrays(items: Sequence[Any]) -> bool:
     )
 
 
-__all__ = [name for name in exports(globals()) if name != "generated"]
+publish(globals(), but=["generated"])

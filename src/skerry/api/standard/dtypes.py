@@ -27,13 +27,7 @@ from numpy import (
 )
 
 from skerry.api.array import Array
-
-__all__ = [
-    *("bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64"),
-    *("float16", "float32", "float64", "complex64", "complex128"),
-    *("e", "inf", "nan", "newaxis", "pi"),
-    *("can_cast", "finfo", "iinfo", "isdtype", "result_type"),
-]
+from skerry.api.calls import publish
 
 
 def _dtype_of(x: Any) -> Any:
@@ -54,3 +48,13 @@ def iinfo(type: Any, /) -> Any:
 
 def result_type(*arrays_and_dtypes: Any) -> np.dtype:
     return np.result_type(*map(_dtype_of, arrays_and_dtypes))
+
+
+publish(
+    globals(),
+    also=[
+        *("bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64"),
+        *("float16", "float32", "float64", "complex64", "complex128"),
+        *("e", "inf", "nan", "newaxis", "pi", "isdtype"),
+    ],
+)

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operands_of, operation, value_of
+from skerry.api.calls import operands_of, operation, publish, value_of
 from skerry.api.handle import View
 from skerry.api.indexing.subscripts import write_result
 from skerry.api.ordering import searching
@@ -193,6 +193,4 @@ def power_operator(x1: Any, x2: Any) -> Any:
     return pow(x1, x2)
 
 
-__all__ = [
-    name for name in exports(globals()) if name not in ("apply_ufunc", "power_operator", "unless")
-]
+publish(globals(), but=["apply_ufunc", "power_operator", "unless"])

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import exports, operation, value_of
+from skerry.api.calls import operation, publish, value_of
 from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.value import Value
@@ -225,4 +225,4 @@ def _full_shape(shape: Axes, size: int) -> tuple[int, ...]:
     return found
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, value_of
+from skerry.api.calls import operation, publish, value_of
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.rules import signatures
@@ -68,4 +68,4 @@ def labelled_product(a: Value, b: Value, left: Labels, right: Labels, output: La
     return Array(operations.cast(result, dtype))
 
 
-__all__ = [name for name in exports(globals()) if name != "labelled_product"]
+publish(globals(), but=["labelled_product"])

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, value_of
+from skerry.api.calls import operation, publish, value_of
 from skerry.api.indexing.basic import rearranged
 from skerry.api.indexing.taking import along
 from skerry.driver import operations
@@ -62,4 +62,4 @@ def _stretched(x: Value, times: Sequence[Any], inner: bool) -> Value:
     return found
 
 
-__all__ = exports(globals())
+publish(globals())

@@ -9,7 +9,7 @@ from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array
-from skerry.api.calls import exports, operation, running, value_of
+from skerry.api.calls import operation, publish, running, value_of
 from skerry.api.standard import elementwise
 from skerry.api.standard.creation import full_like
 from skerry.api.standard.manipulation import broadcast_to, concat
@@ -250,4 +250,4 @@ def scan(monoid: str, x: Value, axis: int | None, dtype: _DType, include_initial
     return Array(operations.follow(scan_plan, x, monoid, axis, final))
 
 
-__all__ = [name for name in exports(globals()) if name != "scan"]
+publish(globals(), but=["scan"])
