@@ -12,31 +12,29 @@ import sys
 import time
 import traceback
 from concurrent.futures import ProcessPoolExecutor
-from functools import cache, partial
+from functools import partial
 
 import skerry as sk
 from skerry.units import GiB
 from tests.support.programs import Program, assert_same_bits, check, generate, run, shrink
 
 SHAPES = [(2, 3), (3,), (2, 2), (1, 4), (2, 2, 2), (5,), (1,)]
-_CHUNK = 50
+_CHUNK = 125
 
 
-@cache
 def twins(shape: tuple[int, ...]) -> tuple[sk.Mesh, sk.Mesh]:
     """Two meshes that differ in all that must not change a bit."""
     return sk.Mesh(shape, fuse=False), sk.Mesh(shape, machines=min(2, max(shape)))
 
 
-def examine(shape: tuple[int, ...], program: Program) -> None:
-    first, second = twins(shape)
+def examine(meshes: tuple[sk.Mesh, sk.Mesh], program: Program) -> None:
+    first, second = meshes
     reads = _read_all if program.seed % 8 == 1 else None
     try:
         assert_same_bits(check(program, first), run(program, second, reads))
     except sk.MeshError:
-        first.close()
-        second.close()
-        twins.cache_clear()
+        first.recover()
+        second.recover()
         raise
 
 
@@ -47,6 +45,7 @@ def _read_all(arrays: dict[str, sk.Array]) -> None:
 
 def failures_among(seeds: range) -> list[str]:
     shape, found = SHAPES[seeds.start // _CHUNK % len(SHAPES)], []
+    meshes = twins(shape)
     for seed in seeds:
         try:
             program = generate(seed)
@@ -54,11 +53,13 @@ def failures_among(seeds: range) -> list[str]:
             found.append(f"The generator needs mending for seed {seed}: {error}")
             continue
         try:
-            examine(shape, program)
+            examine(meshes, program)
         except Exception as error:
             error.__notes__ = [note.partition("\n")[0] for note in getattr(error, "__notes__", [])]
             story = "".join(traceback.format_exception(error, limit=-2))[-1200:]
-            found.append(f"On {shape}:\n{shrink(program, partial(examine, shape))}\n{story}")
+            found.append(f"On {shape}:\n{shrink(program, partial(examine, meshes))}\n{story}")
+    for mesh in meshes:
+        mesh.close()
     return found
 
 
@@ -78,7 +79,7 @@ def main() -> None:
             failed += len(failures)
             for failure in failures:
                 print(failure, flush=True)
-            if not done % 100:
+            if not done % 8:
                 print(f"{done * _CHUNK} done, {failed} failed", flush=True)
     print(f"{len(seeds)} programs in {time.time() - start:.0f} s, {failed} failed")
     sys.exit(failed > 0)
