@@ -132,11 +132,11 @@ def _reply(worker: Any, shards: list[np.ndarray]) -> None:
     worker.reply = np.array(shards[0])
 
 
-def assert_matches(got: Any, want: Any, *, exact: bool = False) -> None:
+def assert_matches(got: Any, want: Any, *, exact: bool = False, signed_zeros: bool = True) -> None:
     """Shapes and dtypes must be NumPy's. `exact` asks for its bits too, NaN payloads aside."""
     if isinstance(want, (tuple, list)):
         for own, theirs in zip(got, want, strict=True):
-            assert_matches(own, theirs, exact=exact)
+            assert_matches(own, theirs, exact=exact, signed_zeros=signed_zeros)
         return
     want = np.asarray(want)
     assert (got.shape, got.dtype) == (want.shape, want.dtype)
@@ -146,7 +146,7 @@ def assert_matches(got: Any, want: Any, *, exact: bool = False) -> None:
         np.testing.assert_allclose(got, want, rtol=eps, atol=eps)
         return
     np.testing.assert_array_equal(got, want)
-    if want.dtype.kind == "f":
+    if want.dtype.kind == "f" and signed_zeros:
         np.testing.assert_array_equal(
             np.signbit(got) | np.isnan(got), np.signbit(want) | np.isnan(want)
         )

@@ -78,13 +78,13 @@ class Checker:
                 attempt(sk, 0).to_numpy()
             return
         # The sign of a zero that comes of reducing a partial depends on the order of its terms.
-        exact = case.exact and not any(x._spec.layout.partial for x, _ in pairs)
+        signed = not any(x._spec.layout.partial for x, _ in pairs)
         # Round k gives each of the case's operations its k-th legal plan, until all have had all.
         first = 0 if most_plans == math.inf else int(self.rng.integers(60))
         for k in itertools.count(first):
             with self._forcing(k) as counts:
                 try:
-                    self._compare(lambda: attempt(sk, 0), want, exact)
+                    self._compare(lambda: attempt(sk, 0), want, case.exact, signed)
                 except sk.PlanError:
                     if self.mesh._program.policy.large > 64:
                         raise
@@ -99,12 +99,12 @@ class Checker:
             if k + 1 - first >= min(most_plans, max(counts, default=0)):
                 return
 
-    def _compare(self, compute: Callable[[], Any], want: Any, exact: bool) -> None:
+    def _compare(self, compute: Callable[[], Any], want: Any, exact: bool, signed: bool) -> None:
         ledger = self.mesh._program.ledger
         counted, predicted = self.mesh.stats().bytes_moved, ledger.moved
         bounds = ledger.bounds
         got = compute()
-        assert_matches(got, want, exact=exact)
+        assert_matches(got, want, exact=exact, signed_zeros=signed)
         for x in got if isinstance(got, (tuple, list)) else [got]:
             _assert_well_formed(x)
         counted, predicted = self.mesh.stats().bytes_moved - counted, ledger.moved - predicted
