@@ -4,20 +4,16 @@ The aim: at 8 GiB, from opening the Zarr to the saved result, each of `examples/
 as tuned xarray with Dask and flox on the same cores, in less memory. `make bench-analyses` runs the
 comparison, tries four settings of Dask for each, and checks every element of the results.
 
-**It has not yet been timed at 8 GiB on a quiet machine, so the aim is not shown to be met.**
+On an otherwise idle 32-core AMD EPYC VM, with LZ4 on both sides. One run each, and all answers
+agreed. Memory is the peak of all processes together.
 
-## What is known
+| 8 GiB | Skerry | Dask's fastest | Faster by |
+|---|---|---|---|
+| Climatology | 7.16 s, 3.5 GiB | 19.32 s, 15.1 GiB | 2.70 |
+| Percentiles | 3.62 s, 12.4 GiB | 8.91 s, 16.3 GiB | 2.46 |
+| EOFs | 4.71 s, 11.2 GiB | 9.40 s, 14.3 GiB | 1.99 |
 
-At 1.5 GiB on 8 cores of a busy machine, where times mean little but memory does not depend on the
-load, all answers agreed. Dask used its threaded scheduler.
-
-| Peak, all processes | Skerry | Dask |
-|---|---|---|
-| Climatology | 1.0 GiB | 1.9 GiB |
-| EOFs | 2.4 GiB | 3.2 GiB |
-| Percentiles | 2.5 GiB | 3.5 GiB |
-
-With other settings Dask needed as little as 1.3, 2.9 and 2.5 GiB.
+The EOFs are on the line, not clearly over it.
 
 ## Where the time goes
 
