@@ -142,7 +142,7 @@ def product(d: Draw):
     shape, dtype = d[x].shape, d.choice([d[x].dtype.str[1:], d.dtype("f")])
     other = d.fresh((shape[-1], *d.choice([(), (1,), (3,), (6,)])), dtype)
     texts = [f"{x} @ {other}", f"xp.vecdot({x}, {x})"]
-    if len(shape) > 1 and min(shape) > 1:  # or else NumPy's may take 0 times infinity for 0
+    if shape[-1] != 1:  # with a matrix of one element, NumPy's takes 0 times infinity for 0
         texts.append(f"xp.tensordot({x}, {other}, 1)")
     if len(shape) > 1 and shape[-1] <= 4 * shape[-2]:
         texts.append(f"{x}.mT @ {x}")

@@ -117,9 +117,10 @@ def _terms(line: Line, scope: Scope) -> Any:
 
 
 def _count(line: Line, scope: Scope) -> int:
-    """At least as many terms as any one result has."""
+    """About as many terms as any one result has."""
     result = scope[line.names[0]]
-    return max([max(scope[name].size for name in line.names) // max(1, result.size), *result.shape])
+    scanned = result.shape if "cum" in line.text else ()
+    return max([max(scope[name].size for name in line.names) // max(1, result.size), *scanned])
 
 
 def _assert_close(got: np.ndarray, want: np.ndarray, terms: Any, count: int) -> None:
