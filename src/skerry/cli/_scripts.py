@@ -13,7 +13,10 @@ from skerry.cli import _options
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("script", type=Path, help="a Python file that uses skerry")
     parser.add_argument(
-        "arguments", nargs="*", help="the script's own; put -- before any that start with a dash"
+        "arguments",
+        nargs="*",
+        default=[],
+        help="the script's own; put -- before any that start with a dash",
     )
     parser.add_argument(
         "--mesh", type=shape, required=True, metavar="RxC", help="the grid of workers, as 16x32"

@@ -28,7 +28,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--recover", action="store_true", help="carry on after losing a worker")
     parser.add_argument(
         "--dashboard",
-        type=int,
+        type=_options.port,
         nargs="?",
         const=0,
         metavar="PORT",

@@ -5,6 +5,7 @@ import os
 from collections.abc import Sequence
 
 from skerry.cli import _options
+from skerry.errors import MeshError
 from skerry.units import format_bytes
 
 
@@ -25,7 +26,12 @@ def run(arguments: argparse.Namespace) -> int:
 
     os.environ[secret.VARIABLE] = str(arguments.secret_file)
     address = arguments.cluster or arguments.named or "auto"
-    status = Finder(address).status(patience=3.0)
+    try:
+        status = Finder(address).status(patience=3.0)
+    except MeshError as error:
+        if address != "auto":
+            raise
+        raise MeshError(f"no cluster found here; give its head's ADDRESS.\n({error})") from None
     running = [mesh for mesh in status.meshes if mesh.cores]
     waiting = [mesh for mesh in status.meshes if not mesh.cores]
     print(f"Head: {status.head}")

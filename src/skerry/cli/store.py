@@ -1,5 +1,7 @@
 """List, verify, repair and remove saved arrays.
 
+The actions are:
+
     skerry store ls STORE            the names, their sizes and the state of their copies
     skerry store verify STORE        read every copy of every chunk; fails if any is bad or missing
     skerry store repair STORE        make lost copies again, and clear away abandoned saves
@@ -12,6 +14,7 @@ A cluster repairs those without being asked, and nothing here needs a mesh to st
 import argparse
 import contextlib
 import os
+import sys
 import time
 from typing import TYPE_CHECKING
 
@@ -29,8 +32,8 @@ _SILENCE = 5.0  # seconds, after which `repair` takes a save for abandoned
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("action", choices=("ls", "verify", "repair", "rm"))
-    add("words", nargs="*", metavar="STORE [NAME]", help="by default, every name")
+    add("action", choices=("ls", "verify", "repair", "rm"), help="as above")
+    add("words", nargs="*", default=[], metavar="STORE [NAME]", help="by default, every name")
     add("--store", help="another way to give STORE")
     add("--cluster", metavar="ADDRESS", help="in place of STORE: the disks of this cluster")
     _options.add_secret_file(parser)
@@ -56,6 +59,8 @@ def run(arguments: argparse.Namespace) -> int:
         if arguments.action == "repair":
             _repair(store, catalog, arguments.forget)
         versions = [catalog.find(name) for name in names] or catalog.versions()
+        if not versions:
+            print("nothing is saved in this store", file=sys.stderr)
         short = False
         for version in versions:
             with contextlib.suppress(NotSavedError):  # it was removed meanwhile

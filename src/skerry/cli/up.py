@@ -32,7 +32,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="DIR",
         help="machine k keeps saved arrays in DIR/machine-k (default: ~/.skerry/data)",
     )
-    add("--port", type=count, default=7400, help=f"the first; each machine takes {_PORTS_EACH}")
+    add(
+        "--port",
+        type=_options.port,
+        default=7400,
+        help=f"the first; each machine takes {_PORTS_EACH}",
+    )
     _options.add_secret_file(parser)
 
 

@@ -65,6 +65,8 @@ class Config:
 
 def claim(data: Path) -> None:
     """Two nodes with one folder would pass off one disk as two. The lock lasts as long as we do."""
+    if data.is_file():
+        raise ValueError(f"--data must be a folder, and {data} is a file")
     data.mkdir(parents=True, exist_ok=True)
     try:
         fcntl.flock(os.open(data / ".node", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX | fcntl.LOCK_NB)
