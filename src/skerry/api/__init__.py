@@ -3,7 +3,9 @@
 # A type checker also sees what each section imports, and some of those names clash.
 # mypy: disable-error-code="assignment, no-redef"
 
-from skerry.api import fft, lib, linalg, random
+import numpy as _np
+
+from skerry.api import docstrings, fft, lib, linalg, random
 from skerry.api.array import Array
 from skerry.api.extras import *
 from skerry.api.files import *
@@ -41,3 +43,10 @@ globals()["__all__"] = [  # not assigned by name, which would hide them all from
     "__array_namespace_info__",
     "__array_api_version__",
 ]
+
+docstrings.describe(globals(), _np, "numpy")
+docstrings.describe(vars(linalg), _np.linalg, "numpy.linalg")
+docstrings.describe(vars(fft), _np.fft, "numpy.fft")
+docstrings.describe(vars(random), _np.random, "numpy.random")
+docstrings.describe(dict(vars(random.Generator)), _np.random.Generator, "numpy.random.Generator")
+docstrings.describe(dict(vars(Array)), _np.ndarray, "numpy.ndarray")

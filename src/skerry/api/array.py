@@ -109,6 +109,7 @@ class Array(Handle):
 
     @property
     def nbytes(self) -> int:
+        """The size of the whole array, counting each element once."""
         return self._spec.nbytes
 
     @property
@@ -119,6 +120,7 @@ class Array(Handle):
 
     @property
     def mesh(self) -> Mesh:
+        """The mesh that it lies on. `device` is the same."""
         mesh: Mesh = self._program.owner
         return mesh
 
@@ -172,6 +174,7 @@ class Array(Handle):
         return _find("protocols.array_function")(func, args, kwargs)
 
     def to_device(self, device: Mesh, /, *, stream: None = None) -> Array:
+        """For the Array API. It accepts only this array's own mesh."""
         if stream is not None:
             raise ValueError("a mesh has no streams; leave out stream=")
         result: Array = _find("asarray")(self, device=device)
@@ -196,6 +199,7 @@ class Array(Handle):
         return np.empty(0).__dlpack_device__()
 
     def tolist(self) -> Any:
+        """Wait for the elements, up to 64 MiB of them, and read them as nested lists."""
         return np.asarray(self).tolist()
 
     def fill(self, value: Any) -> None:
@@ -211,6 +215,7 @@ class Array(Handle):
         return round(self.item(), ndigits)
 
     def item(self) -> Any:
+        """Wait for the only element, and read it as a Python scalar."""
         if self.size != 1:
             raise ValueError("can only convert an array of size 1 to a Python scalar")
         return self.to_numpy().item()

@@ -149,6 +149,7 @@ class Mesh:
 
     @property
     def memory_limit(self) -> int | None:
+        """Bytes of arrays that each worker may hold. None in a dry run that was given none."""
         return self._program.ledger.limit
 
     @property

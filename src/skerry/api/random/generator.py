@@ -185,6 +185,7 @@ class Generator:
 
 
 def default_rng(seed: Any = None) -> Generator:
+    """A generator. A seed gives the same arrays on every mesh, though not NumPy's."""
     return seed if isinstance(seed, Generator) else Generator(seed)
 
 

@@ -11,6 +11,7 @@ _shared = [Generator()]
 
 
 def seed(seed: Any = None) -> None:
+    """Start the shared generator again, from this seed."""
     _shared[0] = Generator(seed)
 
 

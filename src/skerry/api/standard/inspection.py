@@ -29,4 +29,5 @@ class NamespaceInfo:
 
 
 def __array_namespace_info__() -> NamespaceInfo:
+    """The Array API's account of capabilities, devices and dtypes."""
     return NamespaceInfo()
