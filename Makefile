@@ -29,6 +29,25 @@ lint: setup
 docs: setup
 	$(BIN)/python docs/write_rules.py
 
+# Builds site/index.html, and runs every example in it. See docs/writing-docs.md.
+.PHONY: site
+site: setup
+	$(BIN)/pip install --quiet --constraint constraints.txt --editable ".[docs]"
+	rm -rf site build/site
+	$(BIN)/sphinx-build --quiet --fail-on-warning -c docs/tools -d build/site . site
+	$(BIN)/pytest -q -n $(JOBS) docs/tools
+
+# The batch script under a real Slurm, which needs root. It gets a network of loopback alone, with a
+# second address because Slurm resolves no name on a machine that has only 127.0.0.1.
+SLURM := slurmctld slurmd slurm-client munge systemd iproute2
+.PHONY: deploy
+deploy: setup
+	@[ "$$(id -u)" = 0 ] || { echo "Slurm's daemons need root: run this in a container"; exit 1; }
+	@dpkg -s $(SLURM) >/dev/null 2>&1 || \
+		{ apt-get update -qq && apt-get install -qq -y --no-install-recommends $(SLURM) >/dev/null; }
+	unshare --net sh -c 'ip link set lo up && ip address add 127.0.0.2/8 dev lo && \
+		exec $(BIN)/pytest -q deploy/tests'
+
 test:
 	@$(MAKE) --no-print-directory -j2 lint tools
 	$(PYTEST) -n $(JOBS)

@@ -20,7 +20,7 @@ TEMPLATE = """\
 
 <!-- Written by docs/write_rules.py. Do not edit: run `make docs`. -->
 
-[placements.md](placements.md) explains how rules become plans. Operations that are not named here
+[Placements](placements.md) explains how rules become plans. Operations that are not named here
 are built from those that are, or are algorithms of their own.
 
 | Rule | Defined in | Covers |

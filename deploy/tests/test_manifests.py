@@ -1,0 +1,36 @@
+"""What can be checked of the systemd unit and the KubeRay manifest without running them."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import yaml
+from kubernetes_validate import validate
+
+from skerry import cli
+
+DEPLOY = Path(__file__).parents[1]
+KUBERNETES = "1.34"
+
+
+def test_systemd_accepts_the_unit(tmp_path):
+    text = (DEPLOY / "skerry-node.service").read_text()
+    unit = tmp_path / "skerry-node.service"
+    unit.write_text(text.replace("/opt/skerry", sys.prefix))
+    done = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
+    assert done.returncode == 0 and unit.name not in done.stderr, done.stderr
+    (command,) = re.findall(r"ExecStart=\S+ (.*) \$SKERRY_OPTIONS", text)
+    assert cli._parser().parse_args(command.split()).command == "node"
+
+
+def test_the_manifest_fits_the_schemas_of_kubernetes():
+    job, policy = yaml.safe_load_all((DEPLOY / "kuberay.yaml").read_text())
+    cluster = job["spec"]["rayClusterSpec"]
+    (workers,) = cluster["workerGroupSpecs"]
+    validate(policy, KUBERNETES, strict=True)
+    for group in (cluster["headGroupSpec"], workers):
+        validate({"apiVersion": "v1", "kind": "Pod", **group["template"]}, KUBERNETES, strict=True)
+    rows, columns = cli._parser().parse_args(job["spec"]["entrypoint"].split()[1:]).mesh
+    cores = workers["template"]["spec"]["containers"][0]["resources"]["limits"]["cpu"]
+    assert rows * columns <= workers["replicas"] * int(cores)

@@ -1,0 +1,49 @@
+"""Sphinx's settings. The source is the whole repository, so that the same links work in both."""
+
+import sys
+from pathlib import Path
+
+import skerry
+
+sys.path.insert(0, str(Path(__file__).parents[2]))
+
+project = html_title = "Skerry"
+release = skerry.__version__
+extensions = [
+    "myst_nb",
+    "sphinx.ext.autodoc",
+    "sphinx.ext.napoleon",
+    "sphinx_copybutton",
+    "sphinxarg.ext",
+    "docs.tools.navigation",
+    "docs.tools.notebooks",
+    "docs.tools.reference",
+]
+
+root_doc = "docs/index"
+include_patterns = ["README.md", "docs/*", "examples/README.md", "journal/*.md"]
+myst_heading_anchors = 4
+myst_enable_extensions = ["deflist"]
+highlight_language = "text"
+
+nb_execution_mode = "force"
+nb_execution_in_temp = True
+nb_execution_raise_on_error = True
+nb_execution_show_tb = True
+nb_execution_timeout = 600
+nb_merge_streams = True
+
+default_role = "code"  # docstrings quote code as Markdown does
+add_module_names = False
+autodoc_typehints = "none"
+autodoc_preserve_defaults = True
+maximum_signature_line_length = 100
+toc_object_entries_show_parents = "hide"
+
+html_theme = "furo"
+html_static_path = ["static"]
+html_css_files = ["site.css"]
+templates_path = ["templates"]
+html_additional_pages = {"index": "front.html"}
+html_show_copyright = False
+html_copy_source = False

@@ -1,0 +1,47 @@
+"""The order of the pages, and links to folders."""
+
+from pathlib import Path
+
+from docutils import nodes
+
+# A page that is not named here is listed under "More", and a name with no page is passed over.
+SECTIONS = {
+    "Start here": "../README tutorial pictures from-dask from-dtensor ../examples/README",
+    "Analysing": "data xarray numpy-functions indexing-and-sorting saving local-map",
+    "Seeing what it does": "placements explain watching memory",
+    "Running it": "deployment clusters transports security recovery troubleshooting",
+    "The promises": "reliability accuracy failures scaling",
+    "Reference": "api api-numpy commands array-api rules",
+    "Contributing": "architecture adding-an-operation writing-docs journal",
+}
+
+
+def add_contents(app, page, source):
+    if page != app.config.root_doc:
+        return
+    found = {
+        name.removeprefix("docs/") if name.startswith("docs/") else f"../{name}"
+        for name in app.env.found_docs
+        if name != page and not name.startswith("journal/")
+    }
+    sections = {title: names.split() for title, names in SECTIONS.items()}
+    sections["More"] = sorted(found.difference(*sections.values()))
+    for title, names in sections.items():
+        names = [name for name in names if name in found]
+        entries = "\n".join("Overview <../README>" if x == "../README" else x for x in names)
+        if entries:
+            source[0] += f"\n```{{toctree}}\n:caption: {title}\n:hidden:\n\n{entries}\n```\n"
+
+
+def unlink_folders(app, tree):
+    """A folder of the repository has no page. Its name stays, if it exists, without the link."""
+    here = Path(app.env.doc2path(app.env.docname)).parent
+    for link in list(tree.findall(nodes.Element)):
+        target = link.get("reftarget")
+        if link.get("reftype") == "myst" and target and (here / target).is_dir():
+            link.replace_self(link.children)
+
+
+def setup(app):
+    app.connect("source-read", add_contents)
+    app.connect("doctree-read", unlink_folders)

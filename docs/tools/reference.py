@@ -1,0 +1,62 @@
+"""Fills in docs/api-numpy.md from the namespace, so that no public function can be left out."""
+
+import inspect
+import re
+from collections import defaultdict
+from pathlib import Path
+
+import skerry as sk
+
+# By the name of the module that defines them. Any other module's name is its own title.
+TITLES = {
+    "averages": "statistics",
+    "comparing": "elementwise",
+    "contracting": "products",
+    "diagonals": "creation",
+    "editing": "indexing",
+    "histograms": "counting and looking up",
+    "lookups": "counting and looking up",
+    "nans": "statistics that skip NaN",
+    "padding": "manipulation",
+    "quantiles": "statistics",
+    "repeating": "manipulation",
+    "shaping": "manipulation",
+    "taking": "indexing",
+}
+
+
+def sections():
+    """The functions that docs/api.md does not describe."""
+    own = re.findall(r":: skerry\.(\w+)", (Path(__file__).parents[1] / "api.md").read_text())
+    found = defaultdict(list)
+    for name in dir(sk):
+        if name[0] != "_" and name not in own and inspect.isfunction(x := getattr(sk, name)):
+            module = x.__module__.rpartition(".")[2] if "skerry" in x.__module__ else "dtypes"
+            title = TITLES.get(module, module)
+            found[title[0].upper() + title[1:]].append(name)
+    yield from ((title, sk, names) for title, names in sorted(found.items()))
+    for module in (sk.linalg, sk.fft, sk.random, sk.lib.stride_tricks):
+        names = [name for name, _ in inspect.getmembers(module, inspect.isfunction)]
+        public = [name for name in names if name in getattr(module, "__all__", names)]
+        yield f"`{module.__name__.replace('skerry.api', 'sk')}`", module, public
+
+
+def fill(app, page, source):
+    if page != "docs/api-numpy":
+        return
+    for title, module, names in sections():
+        lines = [f"\n## {title}\n", "```{eval-rst}", f".. currentmodule:: {module.__name__}\n"]
+        lines += [f".. autofunction:: {name}" for name in names]
+        if module is sk.random:
+            lines.append(".. autoclass:: Generator\n   :members:\n   :undoc-members:")
+        source[0] += "\n".join([*lines, "```\n"])
+
+
+def require_docstring(app, what, name, obj, options, lines):
+    if not any(lines):
+        raise ValueError(f"{name} is public, and has no docstring")
+
+
+def setup(app):
+    app.connect("source-read", fill)
+    app.connect("autodoc-process-docstring", require_docstring)
