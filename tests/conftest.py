@@ -21,7 +21,7 @@ def thorough(request: pytest.FixtureRequest) -> bool:
 
 @pytest.fixture(scope="session")
 def meshes() -> Iterator[Callable[[tuple[int, ...]], sk.Mesh]]:
-    """Meshes that shard everything, shared between tests. None of them is the default mesh."""
+    """Meshes that shard everything, shared between tests. None of them is entered."""
     started: dict[tuple[int, ...], sk.Mesh] = {}
 
     def get(shape: tuple[int, ...]) -> sk.Mesh:

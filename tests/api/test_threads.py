@@ -41,3 +41,13 @@ def test_each_thread_has_its_own_default_mesh(meshes):
 
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(work, [meshes((3,)), meshes((2, 3))]))
+
+
+def test_outside_any_block_the_newest_open_mesh_is_the_default(meshes):
+    meshes((1,))
+    older = sk.ones(3).mesh
+    newer = sk.Mesh(1)  # as in a notebook, where a block cannot span cells
+    sk.Mesh((16, 32), dry_run=True)
+    assert sk.ones(3).mesh is newer
+    newer.close()
+    assert sk.ones(3).mesh is older

@@ -47,15 +47,18 @@ class Stats(NamedTuple):
 
 
 class Mesh:
-    """Worker processes arranged as a grid of `shape`. In a `with` block, it is the default mesh.
+    """Worker processes arranged as a grid of `shape`.
+
+    New arrays go to the mesh of the innermost `with` block. Outside any, they go to the newest mesh
+    that is open and is not a dry run.
 
     Args:
         cluster: `HOST[:PORT]` of a Ray cluster's head, or the list given to `skerry node --head`.
             By default the workers are local processes.
         machines: How many stand-in machines to spread the workers over, with TCP between them.
             On a cluster, the fewest real ones to use.
-        store: Where `save` and `load` keep arrays: a folder, or a file:// or s3:// URL. With
-            several stand-in machines, each has its own disk at `<store>/machine-<k>`.
+        store: Where `save` and `load` keep arrays: a folder, or a `file://` or `s3://` URL.
+            With several stand-in machines, each has its own disk at `<store>/machine-<k>`.
             On a cluster, the default is the machines' own disks.
         workers_per_core: Above 1, the mesh takes fewer of a cluster's cores than it has workers.
         queue_timeout: Seconds to wait for a cluster's cores before raising. By default, no limit.
@@ -144,6 +147,7 @@ class Mesh:
             program.keeper = Keeper(program, self._supervisor, shelve)
             threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
             atexit.register(self.close)
+            _open[self] = None
             if self._store:
                 self._store.watch()
 
@@ -218,6 +222,7 @@ class Mesh:
         self._program.closed = True
         self._closing.set()
         atexit.unregister(self.close)
+        _open.pop(self, None)
         if self._program.session:
             self._program.session.close()
         if self._program.keeper:
@@ -280,17 +285,20 @@ class Mesh:
 
 _entered: list[Mesh] = []
 entered_here: ContextVar[tuple[Mesh, ...]] = ContextVar("meshes", default=())
-_automatic: list[Mesh] = []
+_open: dict[Mesh, None] = {}  # those with workers, oldest first
 _starting = threading.Lock()
 
 
 def default_mesh() -> Mesh:
-    """This thread's innermost `with` block, or any thread's, or a mesh sized to the machine."""
+    """This thread's innermost `with` block, or any thread's, or the newest mesh that is open.
+
+    With none, it starts one sized to the machine.
+    """
     if entered := entered_here.get() or _entered:
         return entered[-1]
     with _starting:
-        if not _automatic or _automatic[0]._program.closed:
-            cores = len(os.sched_getaffinity(0))
-            rows = max(n for n in range(1, math.isqrt(cores) + 1) if cores % n == 0)
-            _automatic[:] = [Mesh((rows, cores // rows))]
-        return _automatic[0]
+        if own := [mesh for mesh in list(_open) if mesh._pid == os.getpid()]:
+            return own[-1]
+        cores = len(os.sched_getaffinity(0))
+        rows = max(n for n in range(1, math.isqrt(cores) + 1) if cores % n == 0)
+        return Mesh((rows, cores // rows))
