@@ -133,3 +133,10 @@ def test_a_movement_limit_refuses_only_what_was_not_asked_for(mesh, tmp_path):
             np.multiply(x, y)
     with sk.movement_limit(needed):
         np.testing.assert_array_equal(x + y, 2 * DATA)
+
+
+def test_numpys_functions_go_by_their_own_names():
+    with sk.Mesh((2, 2), dry_run=True):
+        x = sk.ones((4, 4))
+        assert " nanmean " in sk.explain(lambda: np.nanmean(x), show=False).text()
+        assert sk.trace(x).shape == ()  # no name of ours may hide one of NumPy's

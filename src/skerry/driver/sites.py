@@ -37,14 +37,19 @@ def place_of(site: int) -> tuple[str, int]:
 def describe(site: int) -> str:
     filename, line = place_of(site)
     text = linecache.getline(filename, line).strip()
-    return f"{filename}:{line}" + (f": {text}" if text else "")
+    return f"{_shown(filename)}:{line}" + (f": {text}" if text else "")
 
 
 def brief(site: int) -> str:
-    """Without the folder, or the made-up file name of a notebook's cell."""
+    """Without the folder."""
     filename, line = place_of(site)
-    name = "cell" if "ipykernel_" in filename else Path(filename).name
+    name = Path(_shown(filename)).name
     return f"{name}:{line}  {linecache.getline(filename, line).strip()}".strip()
+
+
+def _shown(filename: str) -> str:
+    """A notebook's cell has a made-up file name."""
+    return "cell" if "ipykernel_" in filename else filename
 
 
 @lru_cache(maxsize=4096)

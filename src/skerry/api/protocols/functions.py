@@ -58,7 +58,6 @@ def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Functi
     kinds = [parameter.kind for parameter in ours.values()]
     leading = list(theirs.parameters)[: kinds.count(inspect.Parameter.POSITIONAL_ONLY)]
 
-    @operation
     def adapted(*args: Any, **kwargs: Any) -> Any:
         given = theirs.bind(*args, **kwargs).arguments
         positional = [given.pop(key) for key in leading if key in given]
@@ -80,7 +79,8 @@ def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Functi
             raise ValueError(f"out has shape {np.shape(out)}, and the result {result.shape}")
         return result if out is None else write_result(out, result)
 
-    return adapted
+    adapted.__name__ = name.rpartition(".")[2]  # for explain and traces
+    return operation(adapted)
 
 
 def _is_among(value: Any, settings: tuple[Any, ...]) -> bool:
