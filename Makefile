@@ -29,19 +29,23 @@ lint: setup
 docs: setup
 	$(BIN)/python docs/write_rules.py
 
-# Builds site/index.html, and runs every example in it. See docs/writing-docs.md.
+# An extra that only one target needs.
+.venv/.extra-%: .venv/.installed
+	$(BIN)/pip install --quiet --constraint constraints.txt --editable ".[$*]"
+	touch $@
+
+# Builds build/site/index.html, and runs every example in it. See docs/writing-docs.md.
 .PHONY: site
-site: setup
-	$(BIN)/pip install --quiet --constraint constraints.txt --editable ".[docs]"
-	rm -rf site build/site
-	$(BIN)/sphinx-build --quiet --fail-on-warning -c docs/tools -d build/site . site
+site: .venv/.extra-docs
+	rm -rf build/site build/doctrees
+	$(BIN)/sphinx-build --quiet --fail-on-warning -c docs/tools -d build/doctrees . build/site
 	$(BIN)/pytest -q -n $(JOBS) docs/tools
 
 # The batch script under a real Slurm, which needs root. It gets a network of loopback alone, with a
 # second address because Slurm resolves no name on a machine that has only 127.0.0.1.
 SLURM := slurmctld slurmd slurm-client munge systemd iproute2
 .PHONY: deploy
-deploy: setup
+deploy: .venv/.extra-deploy
 	@[ "$$(id -u)" = 0 ] || { echo "Slurm's daemons need root: run this in a container"; exit 1; }
 	@dpkg -s $(SLURM) >/dev/null 2>&1 || \
 		{ apt-get update -qq && apt-get install -qq -y --no-install-recommends $(SLURM) >/dev/null; }

@@ -48,6 +48,7 @@ class Slurm:
             "SLURM_CONF": str(folder / "slurm.conf"),
             "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}:/usr/sbin",
             "SKERRY_SECRET_FILE": str(folder / "secret"),
+            "TMPDIR": str(folder),  # for what a killed node leaves
             "SKERRY_PORT_STEP": "1000",
         }
 

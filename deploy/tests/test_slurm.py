@@ -87,10 +87,15 @@ def test_an_error_in_the_script_fails_the_job(slurm, tmp_path):
     assert "could not be broadcast" in job.log
 
 
-def test_nodes_that_cannot_start_are_named(slurm, tmp_path):
+def test_if_no_node_can_start_the_job_says_why(slurm, tmp_path):
+    job = Job(slurm, tmp_path, JOB, SKERRY_FIRST_PORT="65000")
+    job.ends_as("FAILED")
+    assert "--ports must be" in job.log and "n1 n2 n3" in job.log
+
+
+def test_a_node_that_never_joins_is_named(slurm, tmp_path):
     job = Job(slurm, tmp_path, JOB, SKERRY_PORT_STEP="40000", SKERRY_JOIN_SECONDS="10")
     job.ends_as("FAILED")
-    assert "--ports must be" in job.log
     assert any("did not join" in line and "n3" in line for line in job.log.splitlines())
 
 

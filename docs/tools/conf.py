@@ -14,7 +14,6 @@ extensions = [
     "sphinx.ext.autodoc",
     "sphinx.ext.napoleon",
     "sphinx_copybutton",
-    "sphinxarg.ext",
     "docs.tools.navigation",
     "docs.tools.notebooks",
     "docs.tools.reference",
@@ -23,7 +22,7 @@ extensions = [
 root_doc = "docs/index"
 include_patterns = ["README.md", "docs/*", "examples/README.md", "journal/*.md"]
 myst_heading_anchors = 4
-myst_enable_extensions = ["deflist"]
+smartquotes = False  # it would turn --mesh into a dash
 highlight_language = "text"
 
 nb_execution_mode = "force"
@@ -36,7 +35,6 @@ nb_merge_streams = True
 default_role = "code"  # docstrings quote code as Markdown does
 add_module_names = False
 autodoc_typehints = "none"
-autodoc_preserve_defaults = True
 maximum_signature_line_length = 100
 toc_object_entries_show_parents = "hide"
 

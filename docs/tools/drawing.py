@@ -11,7 +11,7 @@ CELL, GAP, TITLE = 25, 22, 18
 
 def draw(x):
     layout, (rows, columns) = x._spec.layout, x.mesh.shape
-    width, height = x.shape[1] * CELL + GAP, x.shape[0] * CELL + TITLE + GAP // 2
+    width, height = max(x.shape[1], 4) * CELL + GAP, x.shape[0] * CELL + TITLE + GAP // 2
     marks = []
     for rank, shard in shards_of(x).items():
         left, top = rank % columns * width, rank // columns * height + TITLE

@@ -1,14 +1,19 @@
-"""Fills in docs/api-numpy.md from the namespace, so that no public function can be left out."""
+"""Fills in the lists of functions and commands from the code, so that none can be left out."""
 
 import inspect
+import pkgutil
 import re
+import subprocess
+import sys
 from collections import defaultdict
 from pathlib import Path
 
 import skerry as sk
+from skerry import cli
 
 # By the name of the module that defines them. Any other module's name is its own title.
 TITLES = {
+    "applying": "manipulation",
     "averages": "statistics",
     "comparing": "elementwise",
     "contracting": "products",
@@ -41,7 +46,15 @@ def sections():
         yield f"`{module.__name__.replace('skerry.api', 'sk')}`", module, public
 
 
-def fill(app, page, source):
+def add_commands(app, page, source):
+    if page != "docs/commands":
+        return
+    for name in sorted(m.name for m in pkgutil.iter_modules(cli.__path__) if m.name[0] != "_"):
+        text = subprocess.check_output([sys.executable, "-m", "skerry", name, "--help"], text=True)
+        source[0] += f"\n## skerry {name}\n\n```text\n{text}```\n"
+
+
+def add_functions(app, page, source):
     if page != "docs/api-numpy":
         return
     for title, module, names in sections():
@@ -58,5 +71,6 @@ def require_docstring(app, what, name, obj, options, lines):
 
 
 def setup(app):
-    app.connect("source-read", fill)
+    app.connect("source-read", add_commands)
+    app.connect("source-read", add_functions)
     app.connect("autodoc-process-docstring", require_docstring)

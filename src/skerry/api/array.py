@@ -89,6 +89,7 @@ class Array(Handle):
 
     @property
     def shape(self) -> tuple[int, ...]:
+        """Known at once, without waiting for the workers."""
         return self._spec.layout.shape
 
     @property
@@ -203,9 +204,11 @@ class Array(Handle):
         return np.asarray(self).tolist()
 
     def fill(self, value: Any) -> None:
+        """Set every element."""
         self[...] = value
 
     def flatten(self) -> Array:
+        """A copy with one dimension."""
         return self.reshape(-1, copy=True)
 
     def __contains__(self, value: Any) -> bool:
@@ -274,6 +277,7 @@ class Array(Handle):
         _find("indexing.subscripts.set_item")(self, key, value)
 
     def copy(self, order: str = "C") -> Array:
+        """The same as `sk.copy(self)`."""
         result: Array = _find("copy")(self, order)
         return result
 
@@ -287,17 +291,21 @@ class Array(Handle):
         raise TypeError("an array on a mesh cannot be pickled; use sk.save, or to_numpy()")
 
     def reshape(self, *shape: Any, copy: bool | None = None) -> Array:
+        """The same as `sk.reshape(self, shape)`."""
         result: Array = _find("reshape")(self, shape[0] if len(shape) == 1 else shape, copy=copy)
         return result
 
     def transpose(self, *axes: Any) -> Array:
+        """The same as `sk.transpose(self, axes)`."""
         result: Array = _find("transpose")(self, (axes[0] if len(axes) == 1 else axes) or None)
         return result
 
     def sort(self, axis: int = -1, kind: str | None = None, *, stable: bool | None = None) -> None:
+        """Sort in place."""
         self[...] = _find("sort")(self, operator.index(axis))
 
     def compress(self, condition: Any, axis: int | None = None) -> Array:
+        """The same as `sk.compress(condition, self, axis)`."""
         result: Array = _find("compress")(condition, self, axis)
         return result
 

@@ -1,16 +1,19 @@
-"""A function named after one of NumPy's needs no docstring, unless it has something to add."""
+"""The docstring of a function named after one of NumPy's says only what it has to add."""
 
-from types import FunctionType
+import inspect
 from typing import Any
+
+_UNLIKE = ("save", "load")
 
 
 def describe(ours: dict[str, Any], theirs: Any, prefix: str) -> None:
-    """Give each public function that has no docstring the summary from its namesake's."""
+    """Begin each public function's docstring with the summary from its namesake's."""
     for name, function in ours.items():
-        if name[0] == "_" or type(function) is not FunctionType or function.__doc__:
+        if name[0] == "_" or name in _UNLIKE or not inspect.isfunction(function):
             continue
-        if namesake := getattr(theirs, name, None):
+        own = inspect.cleandoc(function.__doc__ or "")
+        if "`numpy." not in own and (namesake := getattr(theirs, name, None)):
             paragraphs = (" ".join(x.split()) for x in (namesake.__doc__ or "").split("\n\n"))
-            summary = next((x for x in paragraphs if x and f"{name}(" not in x), "")
-            summary = summary.partition(". ")[0].removesuffix(".")
-            function.__doc__ = f"{summary}.\n\nAs `{prefix}.{name}`, on a mesh."
+            first = next((x for x in paragraphs if x and f"{name}(" not in x), "")
+            summary = first.partition(". ")[0].removesuffix(".")
+            function.__doc__ = f"{summary}. As `{prefix}.{name}`.\n\n{own}".strip()

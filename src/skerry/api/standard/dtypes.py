@@ -47,7 +47,7 @@ def iinfo(type: Any, /) -> Any:
 
 
 def result_type(*arrays_and_dtypes: Any) -> np.dtype:
-    """The dtype that NumPy's promotion gives for these arrays, dtypes and scalars."""
+    """The dtype that `numpy.result_type` gives for these arrays, dtypes and scalars."""
     return np.result_type(*map(_dtype_of, arrays_and_dtypes))
 
 
