@@ -39,7 +39,7 @@ docs: setup
 site: .venv/.extra-docs
 	rm -rf build/site build/doctrees
 	$(BIN)/sphinx-build --quiet --fail-on-warning -c docs/tools -d build/doctrees . build/site
-	$(BIN)/pytest -q -n $(JOBS) docs/tools
+	$(PYTEST) -n $(JOBS) docs/tools
 
 # The batch script under a real Slurm, which needs root. It gets a network of loopback alone, with a
 # second address because Slurm resolves no name on a machine that has only 127.0.0.1.
@@ -47,10 +47,10 @@ SLURM := slurmctld slurmd slurm-client munge systemd iproute2
 .PHONY: deploy
 deploy: .venv/.extra-deploy
 	@[ "$$(id -u)" = 0 ] || { echo "Slurm's daemons need root: run this in a container"; exit 1; }
-	@dpkg -s $(SLURM) >/dev/null 2>&1 || \
-		{ apt-get update -qq && apt-get install -qq -y --no-install-recommends $(SLURM) >/dev/null; }
+	@dpkg -s $(SLURM) >/dev/null 2>&1 || { apt-get update -qq && \
+		DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(SLURM) >/dev/null; }
 	unshare --net sh -c 'ip link set lo up && ip address add 127.0.0.2/8 dev lo && \
-		exec $(BIN)/pytest -q deploy/tests'
+		exec $(PYTEST) deploy/tests'
 
 test:
 	@$(MAKE) --no-print-directory -j2 lint tools
