@@ -31,5 +31,5 @@ job that succeeded. They now stop when their input closes.
   first array silently started a second, local mesh. The newest open mesh is now the default. Dry runs
   are left out, since nobody closes them.
 - `sk.trace`, for timelines, hid NumPy's `trace`, and given a matrix returned a context manager. It is
-  now `sk.profile`.
+  now `sk.record_trace`.
 - `explain` called every function that came through NumPy "adapted".
