@@ -45,7 +45,8 @@ def assert_survives(mesh, fault, load=faults.everything):
         (1, 1, signal.SIGSTOP, "has been stopped"),
     ],
 )
-def test_a_lost_worker_is_named_and_replaced(options, rank, machines, number, words):
+def test_a_lost_worker_is_named_and_replaced(options, rank, machines, number, words, monkeypatch):
+    monkeypatch.delenv("HOME", raising=False)  # as in a system service
     with sk.Mesh((2, 2), machines=machines, **options) as mesh:
         earlier = launcher_of(mesh)
         message = assert_survives(mesh, lambda: os.kill(mesh.workers[rank].pid, number))
