@@ -146,6 +146,7 @@ class Driver:
         return rng.choices(choices, [weight for weight, _, _ in choices])[0][1:]
 
     def run(self) -> None:
+        faulthandler.enable()
         logging.getLogger("skerry").addFilter(self.overhear)
         signal.signal(signal.SIGINT, self.interrupt)
         signal.signal(signal.SIGALRM, lambda *_: signal.raise_signal(signal.SIGINT))

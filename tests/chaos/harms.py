@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import psutil
 
-from tests.chaos.worlds import World, runs
+from tests.chaos.worlds import Cluster, World, runs
 from tests.support.faults import paused, signal_all
 
 
@@ -99,6 +99,29 @@ def cut_off(at: Target) -> Iterator[Effect]:
 
 def cut_one_way(at: Target) -> Iterator[Effect]:
     yield from _cut(at, at.rng.choice(["in", "out"]))
+
+
+def cut_pair(at: Target) -> Iterator[Effect]:
+    """Everyone else still hears both machines."""
+    assert isinstance(at.world, Cluster)
+    at.world.cut_pair(*at.rng.sample(range(at.world.machines), 2))
+    yield Effect(loadable=False, repair=True, seconds=at.deadline + 10)
+    at.world.heal()
+
+
+def cut_drivers(at: Target) -> Iterator[Effect]:
+    assert isinstance(at.world, Cluster)
+    at.world.cut_drivers()
+    yield Effect(list(at.world.drivers), loadable=False, repair=True, seconds=at.deadline + 5)
+    at.world.heal()
+
+
+def kill_daemon(at: Target) -> Iterator[Effect]:
+    """One of Ray's processes, the broker or a disk's server. The node must put it right."""
+    _, *own = at.world.processes(at.machine)
+    daemons = [p for p in own if any(runs(p, x) for x in ("gcs_server", "raylet", "node.run_"))]
+    signal_all(at.rng.sample(daemons, 1), signal.SIGKILL)
+    yield Effect(repair=True, seconds=at.deadline + 10)
 
 
 def _restart(at: Target, change: Callable[[], None]) -> Iterator[Effect]:
@@ -218,3 +241,4 @@ DECK: list[Harm] = [
     *(empty_disk, old_disk, old_disk, fill_disk, pause_disk_server),
     *(corrupt_chunks, corrupt_records, swap_chunks, interrupt, interrupt),
 ]
+ON_A_CLUSTER: list[Harm] = [cut_pair, cut_drivers, kill_daemon, kill_daemon]

@@ -62,10 +62,11 @@ class Lane:
     def deal(self) -> Iterator[harms.Harm]:
         while self.plan.only:
             yield from (getattr(harms, name) for name in self.plan.only)
-        deck = harms.DECK + [harms.stick_disk] * self.world.disks[0].can_freeze
+        usual = harms.DECK + harms.ON_A_CLUSTER * self.world.is_cluster
+        deck = usual + [harms.stick_disk] * self.world.disks[0].can_freeze  # once, as it is slow
         while True:
             yield from self.rng.sample(deck, len(deck))
-            deck = harms.DECK
+            deck = usual
 
     def strike(self, harm: harms.Harm, beyond: bool = False) -> bool:
         """Returns whether the world got over it."""

@@ -166,6 +166,14 @@ class Cluster(World):
             if "in" in directions:
                 network.drop(f"to {address}", theirs)
 
+    def cut_pair(self, a: int, b: int) -> None:
+        network.drop(f"to {self._hosts[b][0]}", self._hosts[a][1])
+
+    def cut_drivers(self) -> None:
+        for address, inside in self._hosts:
+            network.drop(f"to {address}")
+            network.drop("to 10.9.0.254", inside)
+
     def heal(self) -> None:
         for inside in ((), *(inside for _, inside in self._hosts)):
             network.heal(inside)
