@@ -18,7 +18,9 @@ PATIENCE = 120.0  # seconds after which anything counts as hung, even a recovery
 _FLOOR = 4 * 2**20  # of buffers, from docs/memory.md
 _REFUSALS = "MeshError", "StoreError", "NotSavedError"
 _UNKNOWN = {"doomed": (), "harmless": False, "readable": False, "until": math.inf}  # of a fault
-_REPLACED = "replaced or removed"  # recovery may refuse an array whose saved version has gone
+# Recovery may refuse an array whose saved version has gone, or that a function does not give
+# again, as the one that reads a worker's memory does not.
+_REPLACED, _MEASURED = "replaced or removed", "gave another result when it was run again"
 
 
 class Violation(NamedTuple):
@@ -184,8 +186,9 @@ def recovers(history: History) -> Iterator[str]:
         job, faults = call.begin["job"], history.during(call)
         promised = job == "recover" or (call.begin["automatic"] and job != "open")
         excused = any(fault["beyond"] for fault in faults)
-        failed = call.end.get("raised") == "MeshError" and _REPLACED not in call.end["message"]
-        if promised and failed and not excused:
+        message = call.end.get("message", "")
+        excused |= _REPLACED in message or (job == "redistribution" and _MEASURED in message)
+        if promised and call.end.get("raised") == "MeshError" and not excused:
             yield f"it did not recover: {call}"
 
 
