@@ -191,7 +191,7 @@ def _damage(at: Target, machine: int, pattern: str) -> None:
 
 def corrupt_chunks(at: Target) -> Iterator[Effect]:
     _damage(at, at.machine, "versions/*/*/c*")
-    yield Effect(readable=True, repair=True)
+    yield Effect(readable=True, repair=True, seconds=2)
 
 
 def corrupt_records(at: Target) -> Iterator[Effect]:
@@ -208,7 +208,7 @@ def swap_chunks(at: Target) -> Iterator[Effect]:
                 first, second = a.read_bytes(), b.read_bytes()
                 a.write_bytes(second)
                 b.write_bytes(first)
-    yield Effect(readable=True, repair=True)
+    yield Effect(readable=True, repair=True, seconds=2)
 
 
 def kill_driver(at: Target) -> Iterator[Effect]:

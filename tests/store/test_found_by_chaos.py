@@ -41,24 +41,31 @@ def in_memory():
         yield Path(folder)
 
 
-def test_a_save_does_without_a_disk_that_is_stuck(in_memory, monkeypatch):
+@pytest.mark.parametrize("machines", [1, 3])
+def test_a_stuck_disk_is_done_without_or_refused_in_time(in_memory, monkeypatch, machines):
     """Opening a pipe that nobody reads blocks in the kernel, as a write to a stuck disk does."""
     begin, pipes = Draft.begin, []
+    disk = in_memory / ("machine-0" if machines > 1 else ".skerry")
 
     def begin_and_stick(draft, metadata):
         begin(draft, metadata)
         if not pipes:
-            (saved,), disk = draft.version.arrays.values(), in_memory / "machine-0"
+            (saved,) = draft.version.arrays.values()
             pipes.extend(disk / "versions" / saved.key(index) for index in saved.indices())
             for path in (*pipes, disk / "probe"):
                 os.mkfifo(path)
 
     monkeypatch.setattr(Draft, "begin", begin_and_stick)
-    with sk.Mesh(3, machines=3, store=in_memory, shard_above=0, deadline=5):
-        began = time.monotonic()
-        sk.save(sk.asarray(field(0)), "x")
+    store = in_memory if machines > 1 else f"file://{in_memory}"
+    with sk.Mesh(3, machines=machines, store=store, shard_above=0, deadline=5):
+        began, x = time.monotonic(), sk.asarray(field(0))
+        if machines == 1:
+            with pytest.raises(sk.StoreError, match="stuck"):
+                sk.save(x, "x")
+        else:
+            sk.save(x, "x")
         assert pipes and time.monotonic() - began < 30
-        assert same_bits(sk.load("x"), field(0))
+        assert same_bits(sk.load("x") if machines > 1 else x, field(0))
 
 
 def test_a_version_that_is_saved_over_is_not_reported_lost(tmp_path, monkeypatch, capsys):

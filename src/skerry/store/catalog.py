@@ -223,7 +223,9 @@ class Draft:
     def failure(self, causes: Sequence[tuple[str, OSError]]) -> StoreError:
         """The error to raise, given some disks' own."""
         lines = sorted({f"\n  {disk}: {error}" for disk, error in causes})[:8]
-        kind = StoreError if any(error.errno in _LASTING for _, error in causes) else Interrupted
+        codes = {error.errno for _, error in causes}
+        is_only_disk_stuck = errno.ETIMEDOUT in codes and len(self.disks) == 1
+        kind = StoreError if codes & _LASTING or is_only_disk_stuck else Interrupted
         return kind(
             f"cannot save {self.version.name!r}; any earlier version is unharmed{''.join(lines)}"
         )

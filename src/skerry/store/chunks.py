@@ -21,7 +21,6 @@ from skerry.worker.context import Slot, Worker
 
 THREADS = 2  # chunks that one worker has in hand, so that it works while a disk does
 BUFFERS = THREADS + 2  # of a chunk's size
-_SUSPICIOUS = 3.0  # seconds for one chunk, after which the own disk is looked into
 _LONGEST_WAIT = 150.0  # seconds for one chunk
 
 
@@ -67,7 +66,7 @@ def write(
             tasks += [(saved, codec, shard, box, index) for index in saved.indices(box)]
     with contextlib.closing(Fleet(disks.addresses, disks.own.get(worker.rank))) as fleet:
         try:
-            _for_each(worker, fleet, put, tasks)
+            _for_each(worker, put, tasks)
             worker.reply = Written(checksums, [])
         except OSError:
             if not fleet.errors:
@@ -100,8 +99,8 @@ def read(
     targets, failure = [(mine, out), *spare.values()], None
     with contextlib.closing(Fleet(disks.addresses, own)) as fleet:
         try:
-            _for_each(worker, fleet, get, list(saved.indices(stage.box(rank))))
-        except OSError as error:
+            _for_each(worker, get, list(saved.indices(stage.box(rank))))
+        except StoreError as error:
             failure = str(error)  # the neighbours must not be left waiting
     worker.transfer(*([(peer, x) for peer, (_, x) in side.items()] for side in (spare, lacking)))
     if failure:
@@ -151,9 +150,7 @@ def _sound_copy(
     )
 
 
-def _for_each(
-    worker: Worker, fleet: Fleet, function: Callable[[Any], None], tasks: Sequence[Any]
-) -> None:
+def _for_each(worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any]) -> None:
     """Waiting for a disk counts as progress, but not for ever. The first failure ends it."""
     failures: list[OSError] = []
     last = time.monotonic()
@@ -168,15 +165,9 @@ def _for_each(
         last = time.monotonic()
         worker.board[Slot.PROGRESS] += 1
 
-    def beat() -> None:
+    def waiting() -> None:
         if time.monotonic() - last < _LONGEST_WAIT:
             worker.board[Slot.PROGRESS] += 1
-
-    def waiting() -> None:
-        beat()
-        slow = time.monotonic() - last > _SUSPICIOUS
-        if slow and (error := in_parallel(Fleet.check_own, [fleet], waiting=beat)[0]):
-            raise error
 
     in_parallel(attempt, tasks, THREADS, waiting)
     if failures:

@@ -1,17 +1,22 @@
 """All of a store's disks, asked at once."""
 
+import contextlib
 import errno
+import itertools
 import queue
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import Any, TypeVar
 
 from skerry.store.disks.link import DiskAddress
+from skerry.store.disks.stalls import STUCK_AFTER, stuck
 from skerry.store.protocol.terms import Procedure
 
 _T = TypeVar("_T")
 _THREADS = 128  # they only wait, and a thousand disks should not take many turns
+_SUSPICIOUS = 3  # seconds that a direct call waits between looks at its disk
 
 Call = tuple[Any, ...]  # a disk's name, a method, and its arguments
 
@@ -25,39 +30,23 @@ class Fleet:
         self._own = own
         self._open: dict[str, Any] = {}
         self._silent: set[str] = set()
-        self._at_home: set[int] = set()  # the threads that are using the own disk
 
     def call(self, disk: str, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         if disk not in self.addresses:
             raise ConnectionError("it is not among the machines")
         if disk in self._silent:
             raise TimeoutError("it does not answer")
-        if disk == self._own:
-            self._at_home.add(threading.get_ident())
         try:
             if disk not in self._open:
                 self._open.setdefault(disk, self.addresses[disk].open(own=disk == self._own))
-            return self._open[disk].call(method, *arguments, into=into)
+            call = partial(self._open[disk].call, method, *arguments, into=into)
+            is_direct = disk == self._own or not self.addresses[disk].server
+            return _unless_stuck(call, self.addresses[disk]) if is_direct else call()
         except OSError as error:
             self.errors[disk] = error.with_traceback(None)
             if isinstance(error, TimeoutError):
                 self._silent.add(disk)
             raise
-        finally:
-            self._at_home.discard(threading.get_ident())
-
-    def check_own(self) -> None:
-        """Raise if a call waits on the own disk, which has no time limit, and that is stuck."""
-        if self._own and self._at_home:
-            link = self.addresses[self._own].open()
-            try:
-                link.call("probe")
-            except OSError as error:
-                if error.errno == errno.ETIMEDOUT and self._at_home:
-                    self.errors[self._own] = error
-                    raise
-            finally:
-                link.close()
 
     def each(self, calls: Sequence[Call]) -> list[Any]:
         """The result of each call, or its `OSError`."""
@@ -85,11 +74,43 @@ class Fleet:
             disk.close()
 
 
+def _unless_stuck(call: Callable[[], _T], address: DiskAddress) -> _T:
+    """A call on a folder has no time limit. So while it lasts, see that a tiny write ends."""
+
+    def probe() -> None:
+        with contextlib.closing(address.open()) as disk:
+            disk.call("probe")
+
+    def give_up() -> None:
+        raise stuck()
+
+    def look() -> None:
+        try:
+            if address.server:  # which knows more, and sets its own limit
+                probe()
+            else:
+                _attended(probe, give_up, every=int(STUCK_AFTER))
+        except OSError as error:
+            if error.errno == errno.ETIMEDOUT:
+                raise
+
+    return _attended(call, look, every=_SUSPICIOUS)
+
+
+def _attended(call: Callable[[], _T], look: Callable[[], None], every: int) -> _T:
+    """Make a call, and `look` every few seconds until it ends. If that raises, leave it behind."""
+    seconds = itertools.count(1)
+    (result,) = in_parallel(lambda _: call(), [0], 1, lambda: next(seconds) % every or look())
+    if isinstance(result, OSError):
+        raise result
+    return result
+
+
 def in_parallel(
     function: Callable[[Any], Any],
     items: Iterable[Any],
     threads: int = _THREADS,
-    waiting: Callable[[], None] = lambda: None,
+    waiting: Callable[[], object] = lambda: None,
 ) -> list[Any]:
     """Each item's result or `OSError`. `waiting` is called every second, and may raise.
 
