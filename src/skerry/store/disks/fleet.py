@@ -97,7 +97,7 @@ def _unless_stuck(call: Callable[[], _T], address: DiskAddress) -> _T:
     return _attended(call, look, every=_SUSPICIOUS)
 
 
-def _attended(call: Callable[[], _T], look: Callable[[], None], every: int) -> _T:
+def _attended(call: Callable[[], _T], look: Callable[[], object], every: int) -> _T:
     """Make a call, and `look` every few seconds until it ends. If that raises, leave it behind."""
     seconds = itertools.count(1)
     (result,) = in_parallel(lambda _: call(), [0], 1, lambda: next(seconds) % every or look())
