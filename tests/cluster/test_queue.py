@@ -103,3 +103,12 @@ def test_a_spare_takes_the_lost_machines_ranks_and_the_rest_keep_theirs():
     seats = [share.machine.id for share in answer(again, cluster(9)).shares]
     assert seats[2] not in former
     assert [*seats[:2], "m4", *seats[3:]] == list(former)
+
+
+@pytest.mark.parametrize("wish", [{"machines": 3}, {"avoid": frozenset({"m1", "m2"})}])
+def test_a_recovering_mesh_does_not_wait_for_ever_beside_free_cores(wish):
+    machines = cluster(3)
+    machines[0] = machines[0]._replace(busy=4)
+    recovering = ticket(4, least=2, **wish)
+    assert isinstance(answer(recovering, machines), Waiting)
+    assert isinstance(answer(recovering, machines, now=31.0), Granted)

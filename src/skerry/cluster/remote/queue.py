@@ -18,6 +18,7 @@ HANDICAP = 60.0  # seconds, for a mesh that needs the whole cluster
 LONG_RUNNING = 60.0  # seconds, after which a mesh is not expected to end soon
 # A recovering mesh first waits for its old cores to be freed, then for machines to rejoin.
 _SHRINK_AFTER, _SHRINK_FURTHER_AFTER = 1.0, 15.0
+_FORGIVE_AFTER = 30.0  # and at last takes machines that it once blamed, but that answer now
 _SPARE_AFTER = 6.0  # if the cluster could hold it whole: crowded cores would slow all the rest
 
 
@@ -52,12 +53,16 @@ def schedule(tickets: Sequence[Ticket], machines: Sequence[Machine], now: float)
     for index, ticket in enumerate(order):
         if isinstance(ticket.answer, (Granted, Refused)):
             continue
-        request = ticket.request
+        request, waited = ticket.request, now - ticket.arrived
+        if waited > _FORGIVE_AFTER:
+            request = request._replace(avoid=frozenset())
         usable, instruction_set, objections = _usable(request, machines)
         capacity = sum(machine.cores for machine in usable)
-        need = _need(request, capacity, now - ticket.arrived)
+        need = _need(request, capacity, waited)
         spread = request.machines if request.least is None else min(request.machines, len(usable))
         room = {machine.id: free[machine.id] for machine in usable if free[machine.id]}
+        if request.least is not None and waited >= _SPARE_AFTER:
+            spread = max(1, min(spread, len(room)))  # others may have filled some machines
         cores = min(request.cores, sum(room.values()), allowance)
         if capacity < need or len(usable) < spread:
             ticket.answer = _too_few(request, usable, objections)
