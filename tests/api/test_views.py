@@ -101,3 +101,10 @@ def test_reading_a_view_does_not_change_where_it_later_lies(mesh):
         return y.placements
 
     assert placements(read=True) == placements(read=False)
+
+
+def test_a_write_to_a_reshaped_broadcast_of_transposed_data_says_why_it_is_refused(mesh):
+    x = sk.ones((3, 4)).T + 1
+    flat = sk.broadcast_to(x, (2, 4, 3)).reshape(24)
+    with pytest.raises(ValueError, match="cannot be told"):
+        flat[:] = 0

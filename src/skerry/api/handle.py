@@ -15,6 +15,11 @@ import numpy as np
 from skerry.driver import operations
 from skerry.driver.value import Value
 
+_DOUBTFUL = (
+    "this array is linked to another by a reshape of transposed data, and whether NumPy would "
+    "show the write in both cannot be told; copy() one of them first"
+)
+
 
 class View(NamedTuple):
     key: Hashable  # equal keys are the same view
@@ -121,6 +126,8 @@ class Handle:
     def _write(self, new: Value, through: View | None = None) -> None:
         """Replace this array's elements, or those of one more view of it."""
         if self._read_only:
+            if any(view.doubtful for view in self._chain):
+                raise ValueError(_DOUBTFUL)  # NumPy's reshape may have made a writable copy
             raise ValueError("assignment destination is read-only; write to a copy() of it")
         if self._family and len(self._family.members) == 1:
             self._get()  # as a read would have, or reads would change the layout that it gets
@@ -133,10 +140,7 @@ class Handle:
             and family.doubtful
             and any(v.doubtful for m in self._relatives() for v in m._chain)
         ):
-            raise ValueError(
-                "this array is linked to another by a reshape of transposed data, and whether "
-                "NumPy would show the write in both cannot be told; copy() one of them first"
-            )
+            raise ValueError(_DOUBTFUL)
         for view in chain[:-1]:
             wholes.append(view.take(wholes[-1]))
         for view in reversed(chain):
