@@ -119,9 +119,21 @@ array-api: setup
 		ARRAY_API_TESTS_VERSION=2024.12 $(CURDIR)/$(BIN)/python -m pytest -q -n $(JOBS) -rf \
 		--tb=no -W ignore --disable-deadline --derandomize array_api_tests; done; true
 
+# The main job beside its peers, and the README's chart. About half an hour on 32 cores, with
+# 80 GiB of memory. For a quick look: make bench-main-job TRIALS=small
+.PHONY: bench bench-main-job
+bench: bench-main-job bench-analyses
+bench-main-job: setup .venv-peers/.installed
+	$(BIN)/python benchmarks/compare.py $(TRIALS)
+	$(BIN)/python benchmarks/chart.py
+
+.venv-peers/.installed: benchmarks/peers/requirements.txt
+	$(PYTHON) -m venv .venv-peers
+	.venv-peers/bin/pip install --quiet --requirement $<
+	touch $@
+
 # The three examples against xarray with Dask and flox. It needs about 32 GiB of memory and of disk.
-.PHONY: bench bench-analyses
-bench: bench-analyses
+.PHONY: bench-analyses
 bench-analyses: setup
 	$(BIN)/python benchmarks/analyses.py --gib 8
 

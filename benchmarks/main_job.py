@@ -45,6 +45,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--store", help="inputs found here are reused; by default, a new folder")
     parser.add_argument("--no-check", action="store_true", help="if no machine can hold the job")
     parser.add_argument("--dashboard", action="store_true", help="with the live page being read")
+    parser.add_argument("--warm", action="store_true", help="then time a second run, and check it")
     parser.add_argument("--prepare", action="store_true", help="only save the inputs")
     return parser.parse_args(argv)
 
@@ -97,16 +98,27 @@ def measure(options: argparse.Namespace) -> None:
         real = resident(mesh, "VmHWM") - idle if options.cluster is None else 0
         ensemble = 8 * math.prod(shape_of(options.size))
         del inputs, results
-        verdict = "not checked" if options.no_check else check(options)
+        verdict = "not checked"
+        if not options.no_check:
+            verdict = check(options, sk.load(name_of(options, "results")))
+        total = sum(times.values())
+        if options.warm:
+            inputs = sk.load(name_of(options, "inputs"))
+            with timed("warm run"):
+                results = reanalysis.run(sk, **inputs)
+                mesh.wait()
+            if not options.no_check:
+                check(options, results)
 
     print(f"size {options.size}, mesh {options.mesh}, seed {options.seed}: {verdict}")
     print(f"bytes moved {stats.bytes_moved}")
     print(f"peak memory {stats.peak_bytes} bytes of arrays on one worker")
     if real:
         print(f"peak memory {real} bytes added by all workers, {real / ensemble:.2f} ensembles")
+        print(f"idle memory {idle} bytes in all workers, shared pages counted in each")
     for phase, seconds in times.items():
         print(f"{phase} {seconds:.3f} s")
-    print(f"total {sum(times.values()):.3f} s")
+    print(f"total {total:.3f} s")
 
 
 def resident(mesh: sk.Mesh, field: str) -> int:
@@ -115,9 +127,9 @@ def resident(mesh: sk.Mesh, field: str) -> int:
     return sum(1024 * int(words[words.index(f"{field}:") + 1]) for words in statuses)
 
 
-def check(options: argparse.Namespace) -> str:
+def check(options: argparse.Namespace, results: dict[str, sk.Array]) -> str:
     source, expected = reference(shape_of(options.size), options.seed)
-    results, worst = sk.load(name_of(options, "results")), 0.0
+    worst = 0.0
     if results.keys() != expected.keys():
         raise SystemExit(f"WRONG: the results are {sorted(results)}")
     for name, want in expected.items():
