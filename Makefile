@@ -120,7 +120,7 @@ array-api: setup
 		--tb=no -W ignore --disable-deadline --derandomize array_api_tests; done; true
 
 # The main job beside its peers, and the README's chart. About half an hour on 32 cores, with
-# 80 GiB of memory. For a quick look: make bench-main-job TRIALS=small
+# 128 GiB of memory. For a quick look: make bench-main-job TRIALS=small
 .PHONY: bench bench-main-job
 bench: bench-main-job bench-analyses
 bench-main-job: setup .venv-peers/.installed

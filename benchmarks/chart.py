@@ -24,6 +24,7 @@ ROWS = [
 def draw(axes: plt.Axes, title: str, record: dict) -> None:
     for row, (_, system, phase) in enumerate(ROWS):
         if not (runs := record["runs"].get(system)):
+            axes.text(0, row, "  not measured", va="center", style="italic")
             continue
         seconds = [run[phase] for run in runs]
         middle, ours = statistics.median(seconds), system == "skerry"

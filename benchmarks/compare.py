@@ -25,6 +25,7 @@ import reanalysis
 
 HERE = Path(__file__).resolve().parent
 RESULTS = HERE / "results.json"
+PEER_MEMORY_GIB = 0.85 * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30
 Figures = dict[str, float]
 
 
@@ -39,7 +40,7 @@ def output_of(*command: object, seed: int) -> str:
 def peer_report(arguments: str, seed: int) -> dict:
     python = HERE.parent / ".venv-peers/bin/python"
     command = python, HERE / "peers/run.py", *arguments.split(), "--time-limit", 1800
-    return json.loads(output_of(*command, seed=seed))
+    return json.loads(output_of(*command, "--memory-limit", PEER_MEMORY_GIB, seed=seed))
 
 
 def peer(arguments: str, seed: int) -> Figures:
