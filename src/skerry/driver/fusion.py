@@ -5,12 +5,14 @@ be slower or hungrier than storing everything at once.
 """
 
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from skerry.driver.value import Value
+from skerry.plan.exchange import Exchange, over_patchwork
 from skerry.plan.steps import Step
 
 _LONGEST = 48  # steps in one formula
+_DEEPEST = 8  # steps in a patchwork that another is made from, which bounds their patches
 _MOST_WAITING = 64  # lazy arrays in the user's hands, which bounds the cost of looking them over
 _CHEAP_READS = 3  # how often a formula as cheap as reading its result is worked out again
 
@@ -45,8 +47,16 @@ class Fusion:
                 yield value
 
 
+def form_for(step: Step, operands: Sequence[Value]) -> Step:
+    """`step`, or a form of it that spares storing an operand."""
+    spares = type(step) is Exchange and any(map(_is_passing_patchwork, operands))
+    return over_patchwork(step) if spares else step
+
+
 def can_stay_lazy(operand: Value, step: Step) -> bool:
     """Whether `step` will work out each element of `operand` just once, by a short formula."""
+    if step.reads_patchwork:
+        return _is_passing_patchwork(operand)
     if not step.reads_lazy or operand.lazy > _LONGEST:
         return False
     if not step.lazy:
@@ -74,6 +84,11 @@ def hoards(value: Value) -> bool:
     kept = _memory(value)
     wanted = {id(x) for part in kept if part.in_use and not part.lazy for x in _memory(part)}
     return 2 * sum([x.holds for x in kept if id(x) not in wanted]) > 3 * value.spec.shard_bytes
+
+
+def _is_passing_patchwork(value: Value) -> bool:
+    """Whether it is one stage of an operation such as `pad`, which the user never sees."""
+    return value.patched and 0 < value.lazy <= _DEEPEST and not value.public
 
 
 def _is_cheap(value: Value) -> bool:

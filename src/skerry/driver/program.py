@@ -118,6 +118,7 @@ class Program:
         for operand in operands:
             names.append(operand.id)
             plain = plain and not (operand.lazy or operand.permuted)
+        step = step if plain else fusion.form_for(step, operands)
         instruction = step, tuple(names), first, arguments, self.site
         holds = step.holds if plain else self._prepare(instruction, operands)
         taken, freed = sum(holds), operands[-1].holds if spends else 0

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from skerry.layout import Layout, Spec
+from skerry.plan.exchange import Exchange
 from skerry.plan.steps import Step
 from skerry.units import KiB
 
@@ -28,6 +29,7 @@ class Value:
     # For a value that is not stored, what `fusion` goes by.
     lazy = 0  # how many steps it takes to work out
     computes = False  # it is a formula, and not only a patchwork of stored values
+    patched = False  # it is such a patchwork
     costly = False  # its arithmetic takes longer than reading it from memory would
     urgent = False  # working it out may raise, and the error must name the right line
     flows = False  # it is cheap to read only in C order
@@ -48,7 +50,7 @@ class Value:
         if step.lazy:
             self.pins, self.lazy = tuple(operands), 1
             self.computes, self.costly, self.urgent = step.reads_lazy, step.costly, step.urgent
-            self.flows = step.flows
+            self.flows, self.patched = step.flows, type(step) is Exchange
             for operand in operands:
                 self.repeats |= operand.repeats
                 if operand.lazy:
@@ -56,6 +58,8 @@ class Value:
                     self.costly |= operand.costly
                     self.urgent |= operand.urgent
                     self.flows |= operand.flows
+                    if self.patched:  # it keeps these even if the operand is stored
+                        self.pins += operand.pins
         elif step.view and not self.holds:
             self.pins = tuple(x for v in operands for x in (v.pins if not v.holds else (v,)))
             self.dense = step.keeps_dense and operands[0].dense

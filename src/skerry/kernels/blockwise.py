@@ -28,11 +28,12 @@ class WithOptions:
 class Blockwise(Kernel):
     """Calls `function` on a few of the batch at a time. Dimensions labelled None are whole."""
 
-    function: Callable[..., Any]
+    function: Callable[..., Any] | None  # None: it is the instruction's argument
     inputs: tuple[Labels, ...]
     outputs: tuple[Labels, ...]
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        function: Any = self.function or shards.pop()
         outs = [memory.empty(*result) for result in wanted]
         arrays = list(zip((*self.inputs, *self.outputs), (*shards, *outs), strict=True))
         batch, core = {}, 1
@@ -44,7 +45,7 @@ class Blockwise(Kernel):
         for box in tiles(list(batch.values()), max(1, 4 * TILE // core)):
             sides = dict(zip(batch, box, strict=True))
             boxes = [_select(sides, labels, array.shape) for labels, array in arrays]
-            results = self.function(*map(read_contiguous, shards, boxes))
+            results = function(*map(read_contiguous, shards, boxes))
             results = results if isinstance(results, tuple) else (results,)
             for out, place, result in zip(outs, boxes[len(shards) :], results, strict=True):
                 if (got := getattr(result, "shape", ())) != out[place].shape:

@@ -3,7 +3,7 @@
 import pickle
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import cached_property
 from typing import Any, Self
 
 import cloudpickle
@@ -34,15 +34,17 @@ class Captured:
 
     def __call__(self, *operands: Any) -> Any:
         try:
-            return _loaded(self.blob)(*operands)
+            return self._loaded(*operands)
         except SystemExit as error:  # which would end the worker
             raise RuntimeError(f"{self.name} raised {error!r}") from None
 
+    def __reduce__(self) -> Any:
+        return type(self), (self.name, self.blob)
 
-@lru_cache(maxsize=16)
-def _loaded(blob: bytes) -> Callable[..., Any]:
-    function: Callable[..., Any] = pickle.loads(blob)
-    return function
+    @cached_property
+    def _loaded(self) -> Callable[..., Any]:
+        function: Callable[..., Any] = pickle.loads(self.blob)
+        return function
 
 
 @dataclass(frozen=True)

@@ -62,6 +62,15 @@ class Patchwork(Lazy):
                 out[relative(common, box)] = patch[relative(common, place)]
         return out
 
+    def within(self, box: Box, at: Box) -> list[tuple[Box, np.ndarray]]:
+        """The patches that make up `box`, placed as they are if it is moved to `at`."""
+        origin = tuple(slice(a.start - b.start, None) for a, b in zip(box, at, strict=True))
+        return [
+            (relative(common, origin), patch[relative(common, place)])
+            for place, patch in self.patches
+            if (common := intersect(place, box))
+        ]
+
     def store(self) -> np.ndarray:
         out = memory.empty(self.shape, self.dtype)
         for place, patch in self.patches:

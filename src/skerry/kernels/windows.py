@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -87,15 +87,15 @@ class RollingMoment(Kernel):
 
 @dataclass(frozen=True)
 class Overlapped(Kernel):
-    """Calls `function` on blocks with `depths` more on each side, and keeps each one's middle."""
+    """Calls its argument on blocks with `depths` more on each side, and keeps each one's middle."""
 
-    function: Callable[..., Any]
     depths: tuple[tuple[int, int], ...]
     # For each dimension: 0 if the operands are padded; else its length, where the blocks stop.
     ends: tuple[int, ...]
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         out, ndim = memory.empty(*wanted[0]), len(self.depths)
+        function: Any = shards.pop()
         arrays, positions = shards[:-ndim], [stored(x) for x in shards[-ndim:]]
         for box, wider in _blocks(out.shape, tuple(map(sum, self.depths)), 8 * TILE):
             given, middle = [], []
@@ -108,7 +108,7 @@ class Overlapped(Kernel):
                 given.append(slice(wide.start + front, wide.stop - back))
                 middle.append(slice(before - front, before - front + side.stop - side.start))
             blocks = [read_contiguous(x, tuple(given)) for x in arrays]
-            (result,) = self.function(*blocks)
+            (result,) = function(*blocks)
             if result.shape != blocks[0].shape:
                 raise ValueError(
                     f"the function returned shape {result.shape}, not {blocks[0].shape}"

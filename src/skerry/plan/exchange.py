@@ -1,5 +1,6 @@
 """The steps that move data, and exactly how much they move."""
 
+import copy
 import math
 from dataclasses import dataclass
 from functools import lru_cache
@@ -62,8 +63,9 @@ class Exchange(Step):
         self.moved, self.most_received = int(received.sum()), int(received.max())
         shard = max(target.largest, *(s.layout.largest for s in self.sources)) * dtype.itemsize
         if self.in_place and self._is_boxes():
-            patches = sum(
-                math.prod(len(m.segments) for m in source.maps if m) for source in self.sources
+            patches = sum(  # a halo's map has a segment for each worker, who sees only its own
+                math.prod(min(2, len(m.segments)) for m in source.maps if m)
+                for source in self.sources
             )
             self.view = not self.moved and patches == 1
             mostly_here = 2 * self.most_received <= self.results[0].shard_bytes
@@ -109,6 +111,18 @@ class Exchange(Step):
         if set(target.replicas) > set(layout.replicas):
             return "all-gather"
         return "halo" if self.lazy and not self.panel else "all-to-all"
+
+
+@lru_cache(maxsize=1024)
+def over_patchwork(step: Exchange) -> Exchange:
+    """A form of `step` that makes a patchwork of patchworks without storing them, if it has one."""
+    runs = (run for _, maps in step.sources for m in maps if m for run in m.segments)
+    if not (step.lazy or step.view) or step.rounds > 1 or any(r.source.step != 1 for r in runs):
+        return step
+    found = copy.copy(step)
+    found.view, found.lazy, found.reads_patchwork = False, True, True
+    found.holds = (step.most_received,)
+    return found
 
 
 @dataclass(eq=False)

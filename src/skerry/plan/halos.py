@@ -64,8 +64,8 @@ def halo_plan(source: Spec, results: Layout, policy: Policy) -> Plan:
         for dim, wide, own in zip(layout.dims, target.dims, maps, strict=True)
     )
     slot = plan.chain(route(source, ready, policy), 0)
-    step = Exchange((Source(ready, maps),), (Spec(target, source.dtype),), policy.floor)
-    return plan.returning(plan.add(step, slot))
+    sources, spec = (Source(ready, maps),), Spec(target, source.dtype)
+    return plan.returning(plan.add(Exchange(sources, (spec,), policy.floor, in_place=True), slot))
 
 
 def _with_halo(results: Layout, reach: tuple[int, ...]) -> Layout:

@@ -27,6 +27,7 @@ class Step:
     costly = False  # working the lazy result out takes longer than reading it would
     urgent = False  # working it out may raise, so it must be stored on its own line
     reads_lazy = False  # operands need not be stored first
+    reads_patchwork = False  # it takes a patchwork's patches as they are; see `over_patchwork`
     flows = False  # the lazy result is cheap to read only in C order, and need never fit whole
     may_fault = False  # it is local, so an error in it can be carried by its results
     replies = False  # it is the last of its batch, and the driver waits for its answer

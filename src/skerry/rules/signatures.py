@@ -95,7 +95,7 @@ def diagonal(operands: Operands) -> Operation:
 def batched(
     operands: Operands,
     name: str,
-    function: Callable[..., Any],
+    function: Callable[..., Any] | None,
     cores: tuple[int, ...],
     results: tuple[Wanted, ...],
 ) -> Operation:

@@ -85,7 +85,9 @@ class Exchanger:
         patches, targets = [], []
         for piece in self._incoming:
             assert piece.target.box is not None
-            if piece.peer == self._rank:
+            if piece.peer == self._rank and isinstance(own := shards[piece.operand], Patchwork):
+                patches += own.within(piece.source.stretch, piece.target.box)
+            elif piece.peer == self._rank:
                 patches.append((piece.target.box, piece.source.of(shards[piece.operand])))
             else:
                 patches.append((piece.target.box, memory.empty(piece.target.shape, self._dtype)))

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
+from skerry.kernels.lazy import Patchwork
 from skerry.kernels.tiles import Box, inside
 from skerry.layout import Dim, DimMap, Layout
 from skerry.layout.layout import parts_by_rank
@@ -30,7 +31,14 @@ class Window:
                 slice(a, b if b >= 0 else None, None if s == 1 else s) for a, b, s in ends
             )
 
-    def of(self, shard: np.ndarray) -> np.ndarray:
+    @property
+    def stretch(self) -> Box:
+        """The box, for a window with no gaps."""
+        return tuple(slice(start, start + n) for start, _, (n,) in self.sides)
+
+    def of(self, shard: np.ndarray | Patchwork) -> np.ndarray:
+        if isinstance(shard, Patchwork):
+            return shard.read(self.stretch)
         if self.box is not None:
             return inside(shard, self.box)
         corner = shard[tuple(slice(start, None) for start, _, _ in self.sides)]

@@ -21,6 +21,7 @@ from skerry.api.calls import operation, publish, running
 from skerry.api.extras.padding import pad
 from skerry.api.standard.manipulation import broadcast_arrays, expand_dims, moveaxis
 from skerry.driver import operations
+from skerry.driver.value import Value
 from skerry.kernels.base import Wanted
 from skerry.kernels.captured import Captured, Guarded, as_results
 from skerry.kernels.windows import Overlapped
@@ -85,8 +86,7 @@ def apply_gufunc(
         raise ValueError(f"{signature} has {len(outputs)} results, and {len(dtypes)} dtypes")
     dtypes = tuple(operations.checked_dtype(np.dtype(dtype)) for dtype in dtypes)
     wanted = tuple(Wanted(tuple(sizes[n] for n in core), t) for core, t in zip(outputs, dtypes))
-    params = name, Guarded(captured, dtypes), tuple(map(len, inputs)), wanted
-    values = operations.apply(signatures.batched, [x._get() for x in arrays], *params)
+    values = _batched(Guarded(captured, dtypes), arrays, tuple(map(len, inputs)), wanted)
     results = []
     for x, own in zip(map(Array, values), places[len(inputs) :], strict=True):
         x = expand_dims(x, _last(len(own))) if keepdims else x
@@ -112,8 +112,7 @@ def apply_along_axis(
         (first,) = as_results(one(np.asarray(lines[(0,) * (x.ndim - 1)])), 1)
     wanted = Wanted(first.shape, operations.checked_dtype(first.dtype))
     each = Captured.of(functools.partial(np.apply_along_axis, one, -1), name)
-    params = name, Guarded(each, (wanted.dtype,)), (1,), (wanted,)
-    (found,) = operations.apply(signatures.batched, [lines._get()], *params)
+    (found,) = _batched(Guarded(each, (wanted.dtype,)), [lines], (1,), (wanted,))
     return moveaxis(Array(found), _last(first.ndim), range(axis, axis + first.ndim))
 
 
@@ -157,8 +156,16 @@ def map_overlap(
     values = [operations.follow(halo_plan, operands.pop(0)._get(), layout) for _ in arrays]
     values += [operations.indices(program, layout, d) for d in range(len(shape))]
     ends = tuple(n if own is None else 0 for n, own in zip(shape, boundaries, strict=True))
-    kernel = Overlapped(Guarded(captured, (dtype,)), depths, ends)
-    return Array(program.emit(Compute(kernel, (Spec(layout, dtype),)), values)[0])
+    step = Compute(Overlapped(depths, ends), (Spec(layout, dtype),))
+    return Array(program.emit(step, values, (Guarded(captured, (dtype,)),))[0])
+
+
+def _batched(
+    guarded: Guarded, arrays: Sequence[Array], cores: tuple[int, ...], wanted: tuple[Wanted, ...]
+) -> list[Value]:
+    """The function is an argument: plans and steps are remembered, and a closure may be large."""
+    values, params = [x._get() for x in arrays], (guarded.function.name, None, cores, wanted)
+    return operations.apply(signatures.batched, values, *params, arguments=(guarded,))
 
 
 def _cores(signature: str, operands: int) -> list[list[list[str]]]:

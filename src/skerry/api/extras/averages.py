@@ -1,5 +1,6 @@
 """Weighted means, ranges and correlations."""
 
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -7,7 +8,7 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish
+from skerry.api.calls import operation, publish, running
 from skerry.api.extras.diagonals import diagonal
 from skerry.api.extras.shaping import atleast_2d
 from skerry.api.standard.elementwise import clip, conj, sqrt, unless
@@ -63,20 +64,20 @@ def cov(
         raise ValueError("cov needs arrays of at most 2 dimensions")
     dtype = np.result_type(*(x.dtype for x in given), np.float64) if dtype is None else dtype
     rows = [x.T if not rowvar and x.ndim == 2 else atleast_2d(x) for x in given]
-    x = (concat(rows) if len(rows) > 1 else rows[0]).astype(dtype, copy=False)
+    count = rows[0].shape[1]
     ddof = int(not bias) if ddof is None else ddof
     weights: Any = None
     for own in (as_array(w).astype(float) for w in (fweights, aweights) if w is not None):
-        if own.shape != x.shape[1:]:
+        if own.shape != (count,):
             raise RuntimeError("incompatible numbers of samples and weights")
         own = unless(own, own < 0, ValueError, "weights cannot be negative")
         weights = own if weights is None else weights * own
-    gap = x - average(x, 1, weights, keepdims=True).astype(dtype, copy=False)
+    products = _centred_products(rows, weights, np.dtype(dtype))
     if weights is None:
-        return ((gap @ _adjoint(gap)) / float(max(x.shape[1] - ddof, 0))).squeeze()
+        return (products / float(max(count - ddof, 0))).squeeze()
     total = weights.sum()
     freedom = total - ddof * (1 if aweights is None else (weights * aweights).sum() / total)
-    return ((gap @ _adjoint(gap * weights)) / clip(freedom, 0)).squeeze()
+    return (products / clip(freedom, 0)).squeeze()
 
 
 @operation
@@ -91,6 +92,31 @@ def corrcoef(
     if found.dtype.kind == "c":
         return clip(found.real, -1, 1) + 1j * clip(found.imag, -1, 1)
     return clip(found, -1, 1)
+
+
+def _centred_products(rows: list[Array], weights: Any, dtype: np.dtype) -> Array:
+    """A centred copy must be stored, so a large one is made for every few samples in turn."""
+
+    def joined(parts: Iterable[Array]) -> Array:
+        first, *others = (x.astype(dtype, copy=False) for x in parts)
+        return concat([first, *others]) if others else first
+
+    def products(turn: slice) -> Array:
+        gap = joined(x[:, turn] for x in rows) - means
+        return (gap if weights is None else gap * weights[turn]) @ _adjoint(gap)
+
+    if len({x.shape[1] for x in rows}) > 1:
+        raise ValueError(f"the numbers of samples differ: {[x.shape[1] for x in rows]}")
+    means = joined(average(joined([x]), 1, weights, keepdims=True) for x in rows)
+    program, variables = running(), sum(map(len, rows))
+    copy = variables * rows[0].shape[1] * dtype.itemsize
+    # Each turn has a result of its own, which must not cost more than the turns save.
+    worthwhile = copy > max(program.policy.large, 16 * variables**2 * dtype.itemsize)
+    turns = -(-2 * copy // max(x.nbytes for x in rows)) if worthwhile else 1
+    found = products(slice(0, None, turns))
+    for first in range(1, turns):
+        found = found + products(slice(first, None, turns))
+    return found
 
 
 def _adjoint(x: Array) -> Array:

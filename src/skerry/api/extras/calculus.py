@@ -17,6 +17,8 @@ from skerry.api.standard.manipulation import broadcast_to, concat, roll
 from skerry.api.standard.reducing import Axis
 from skerry.driver import operations
 
+_ORDERS_AT_ONCE = 4  # each one more doubles the length of the formula
+
 
 @operation
 def diff(x: Array, /, n: int = 1, axis: int = -1, prepend: Any = None, append: Any = None) -> Array:
@@ -32,9 +34,8 @@ def diff(x: Array, /, n: int = 1, axis: int = -1, prepend: Any = None, append: A
         edge = (*x.shape[:axis], 1, *x.shape[axis + 1 :])
         parts = [as_array(part) for part in (prepend, x, append) if part is not None]
         x = concat([part if part.ndim else broadcast_to(part, edge) for part in parts], axis=axis)
-    for _ in range(n):
-        later, earlier = stretch(x, axis, 1, None), stretch(x, axis, None, -1)
-        x = later != earlier if x.dtype.kind == "b" else later - earlier
+    for done in range(0, n, _ORDERS_AT_ONCE):
+        x = _differences(x, axis, min(n - done, _ORDERS_AT_ONCE))
     return x
 
 
@@ -103,6 +104,18 @@ def unwrap(p: Array, /, discont: Any = None, axis: int = -1, *, period: float = 
     short = where((short == -half) & (steps > 0), half, short)
     jumps = where(abs(steps) < (half if discont is None else discont), 0, short - steps)
     return p + pad(jumps.cumsum(axis), {axis: (1, 0)})
+
+
+def _differences(x: Array, axis: int, order: int) -> Array:
+    """One formula of shifted slices, since to slice a lower order's would be to store it."""
+    count = max(0, x.shape[axis] - order)
+    terms = [stretch(x, axis, k, k + count) for k in range(order + 1)]
+    if order > 1:
+        layout = operations.resolve(terms[order // 2]._get()).layout
+        terms = [Array(operations.align(term._get(), layout)) for term in terms]
+    for _ in range(order):
+        terms = [b != a if x.dtype.kind == "b" else b - a for a, b in itertools.pairwise(terms)]
+    return terms[0]
 
 
 def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
