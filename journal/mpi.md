@@ -18,6 +18,9 @@ stand-in machines cannot each have a daemon; they share one, and use MPI's TCP. 
 ports, the launcher listens on every one of them, which left none for the ranks, who reported only
 "Unreachable". It now gets one. A rank that loses a peer may be ended by MPI with exit code 14,
 which hid the real cause; under MPI an exit code now ranks below a signal or a cut.
+One shell both guarded the launcher and removed its folder, and folders were left in `/dev/shm`;
+the sweeper is now a process apart, started with the folder. A failing launcher was once seen to say
+nothing, which 90 direct runs did not repeat; a silent one is run again, and its exit code is given.
 
 ## Waiting
 
@@ -30,7 +33,25 @@ MPI moves only while it is called, so a thread keeps calling it for 2 s after a 
 
 ## Comparison
 
-`benchmarks/transports.py` runs both in turn. **It has not yet been run on a quiet machine, or on
-real machines,** so there are no timings here. Both gave the same bits for the main job at "tiny".
-Across machines, MPI has run only on a Ray cluster of three network namespaces, with a cut and a
-recovery. No RDMA fabric was available. `earlier-measurements.md` is from before either was built.
+`benchmarks/transports.py --stop` runs both in turn, on a 4x8 mesh, with the main job at "medium".
+Seconds: the median of three runs, and the range. Both gave the same bits in every run.
+
+**Eight machines** of four cores, with the driver on a ninth. They are virtual, and their network is
+tunnelled and uses their own cores, so MPI also ran over TCP. No RDMA fabric was available.
+
+| | TCP | MPI |
+|---|---|---|
+| Start-up | 1.16 (0.65-1.27) | 2.30 (2.20-2.50) |
+| Main job | 5.81 (5.73-6.25) | 7.15 (7.01-7.24) |
+| Transposing 2 GiB, the first time | 0.75 (0.75-0.95) | 1.25 (1.22-1.27) |
+| And again | 0.76 (0.59-2.58) | 0.95 (0.91-1.00) |
+| 1,000 sums, each read | 4.90 (3.68-5.29) | 5.18 (4.79-5.30) |
+| 1,000 sums in a chain | 4.16 (3.65-4.44) | 5.59 (5.18-6.05) |
+| Error after a worker is killed | 0.04 (0.03-0.05) | 0.06 (0.05-0.10) |
+| Error after one is stopped (one run) | 15.8 | 15.4 |
+| Recovery | 1.19 (0.91-1.37) | 2.94 (2.51-3.12) |
+
+The sums are timed over 200. We had expected MPI to win the transposition, as its bulk transfers did
+on one machine in `earlier-measurements.md`. It did not, though TCP had the single worst run.
+
+**One machine:** not yet timed on a quiet one.

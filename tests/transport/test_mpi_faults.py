@@ -11,6 +11,7 @@ import pytest
 
 import skerry as sk
 from skerry.cluster.remote import secret
+from skerry.transport.mpi.runtime import Runtime
 from tests.support import faults, network
 from tests.support.clusters import command, has, wait_for
 from tests.support.faults import strike
@@ -55,6 +56,15 @@ def test_a_lost_worker_is_named_and_replaced(options, rank, machines, number, wo
     for processes, folder in (earlier, later):
         assert_all_end(processes)
         assert not folder.exists()
+
+
+def test_the_folder_goes_even_if_the_launcher_and_its_guard_were_killed(options):
+    with sk.Mesh(2, **options) as mesh:
+        processes, folder = launcher_of(mesh)
+        placeholder = next(x for x in processes if x.name() == "cat")
+        os.killpg(os.getpgid(placeholder.ppid()), signal.SIGKILL)
+    assert_all_end(processes)
+    assert not folder.exists()
 
 
 def cut_mpi_alone(options):
@@ -102,12 +112,18 @@ def test_on_a_ray_cluster_with_a_cut_between_two_machines(tmp_path, options):
     network.run_isolated(on_ray, str(tmp_path), options)
 
 
-def test_a_launcher_that_fails_gives_an_error(monkeypatch):
+def test_a_launcher_that_fails_is_quoted(monkeypatch):
     monkeypatch.setenv("PRTE_MCA_prte_if_include", "no-such-interface")
     start = time.monotonic()
-    with pytest.raises(sk.MeshError, match="mpiexec did not start the job"):
+    with pytest.raises(sk.MeshError, match=r"(?s)did not start the job.*network interfaces"):
         sk.Mesh(2, transport="mpi")
     assert time.monotonic() - start < faults.PROMISE
+
+
+def test_a_launcher_that_ends_in_silence_is_run_again(tmp_path):
+    script = f"[ -e {tmp_path}/ran ] && echo why; : >{tmp_path}/ran; exit 3"
+    with pytest.raises(sk.MeshError, match=r"ended with code 3\. why"):
+        Runtime("127.0.0.1", None, 20).join(script, [0], lambda: None)
 
 
 def test_an_unknown_transport_is_refused():

@@ -17,7 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from skerry.errors import MeshError, misuse
@@ -29,8 +29,11 @@ _PLACEHOLDER = (
     'to="$SKERRY_MPI_FOLDER/$PMIX_RANK"; env -0 >"$to.part" && mv "$to.part" "$to.env" '
     '&& exec cat "$SKERRY_MPI_FOLDER/alive"'
 )
-# Its input closes when the worker ends, however that happens, so nothing is ever left behind.
-_GUARD = '{ (eval "$1"); : >"$0/ended"; } </dev/null & read _; rm -rf "$0"; kill -KILL 0'
+# The inputs of these two close when the worker ends, however that happens. They are apart because
+# a launcher that aborts may kill its guard, and may be writing to the folder until it is killed.
+_GUARD = '{ (eval "$1"); echo $? >"$0/ended"; } </dev/null & read _; kill -KILL 0'
+_SWEEPER = 'read _; for s in 0.05 0.2 1 5; do rm -rf "$0"; sleep $s; [ -e "$0" ] || exit; done'
+_TRIES = 4  # a launcher that fails may end before it has printed why
 _INSTALL = 'transport="mpi" needs mpi4py and an MPI on every machine: pip install "skerry[mpi]"'
 
 
@@ -69,6 +72,7 @@ class Runtime:
         memory = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
         self.folder = Path(tempfile.mkdtemp(prefix="skerry-mpi-", dir=memory))
         self._guards: list[subprocess.Popen[bytes]] = []
+        self._start(_SWEEPER, "", os.environ | {"SKERRY_MPI_FOLDER": str(self.folder)})
         os.mkfifo(self.folder / "alive")
         os.open(self.folder / "alive", os.O_RDWR)  # placeholders end when this closes
         self._environment = {
@@ -94,41 +98,53 @@ class Runtime:
         names = [f"skerry-machine-{k}" for k in range(len(counts))]
         (self.folder / "agent").write_text(_AGENT)
         hosts = ",".join(f"{name}:{count}" for name, count in zip(names, counts))
-        self._run(shlex.join([*start, "--host", hosts, *ranks]), {})
-        commands = self._collect([f"{name}.command" for name in names], on_wait)
+        launcher = shlex.join([*start, "--host", hosts, *ranks])
+        commands = self._run(launcher, [f"{name}.command" for name in names], on_wait)
         return [command.decode().replace("--daemonize", "") for command in commands]
 
     def join(
         self, command: str, ranks: Sequence[int], on_wait: Callable[[], None]
     ) -> list[dict[str, str]]:
         """Start this machine's daemon. Returns the environment that it gives each of `ranks`."""
-        self._run(command, {"SKERRY_MPI_FOLDER": str(self.folder)})
-        found = self._collect([f"{rank}.env" for rank in ranks], on_wait)
+        found = self._run(command, [f"{rank}.env" for rank in ranks], on_wait)
         return [dict(x.split("=", 1) for x in os.fsdecode(own).split("\0") if x) for own in found]
 
-    def _run(self, command: str, extra: dict[str, str]) -> None:
+    def _run(self, command: str, names: Sequence[str], on_wait: Callable[[], None]) -> list[bytes]:
+        """Start a command, and return the files that it is expected to write."""
+        ended, give_up = self.folder / "ended", time.monotonic() + self._patience
+        for _ in range(_TRIES):
+            ended.unlink(missing_ok=True)
+            self._start(_GUARD, command, self._environment | os.environ | self._own_settings())
+            left = [self.folder / name for name in names]
+            while not ended.exists() and time.monotonic() < give_up:
+                if not (left := [path for path in left if not path.exists()]):
+                    return [(self.folder / name).read_bytes() for name in names]
+                on_wait()
+                time.sleep(0.005)
+            time.sleep(0.1)  # for its last words
+            said = (self.folder / "log").read_text(errors="replace")[-2000:].strip()
+            if said or not ended.exists():
+                break
+        how = f"within {self._patience:.0f} s"
+        if ended.exists():
+            how = f"and ended with code {ended.read_text().strip()}"
+        raise MeshError(f"{self._mpiexec} did not start the job {how}. {said or 'It said nothing'}")
+
+    def _own_settings(self) -> dict[str, str]:
+        found = {"TMPDIR": str(self.folder), "SKERRY_MPI_FOLDER": str(self.folder)}
         if self._ports:  # given a range, the launcher would take every port in it
             with listen("", self._ports) as free:
-                extra["PRTE_MCA_oob_tcp_dynamic_ipv4_ports"] = str(free.getsockname()[1])
+                found["PRTE_MCA_oob_tcp_dynamic_ipv4_ports"] = str(free.getsockname()[1])
+        return found
+
+    def _start(self, script: str, command: str, environment: Mapping[str, str]) -> None:
         with open(self.folder / "log", "ab") as log:
             guard = subprocess.Popen(
-                ["/bin/sh", "-c", _GUARD, self.folder, command],
+                ["/bin/sh", "-c", script, self.folder, command],
                 stdin=subprocess.PIPE,
                 stdout=log,
                 stderr=log,
-                env=self._environment | os.environ | {"TMPDIR": str(self.folder)} | extra,
+                env=environment,
                 start_new_session=True,
             )
         self._guards.append(guard)
-
-    def _collect(self, names: Sequence[str], on_wait: Callable[[], None]) -> list[bytes]:
-        give_up = time.monotonic() + self._patience
-        for name in names:
-            while not (self.folder / name).exists():
-                if (self.folder / "ended").exists() or time.monotonic() > give_up:
-                    time.sleep(0.1)  # for its last words
-                    said = (self.folder / "log").read_text(errors="replace")[-2000:].strip()
-                    raise MeshError(f"{self._mpiexec} did not start the job. {said}".strip())
-                on_wait()
-                time.sleep(0.005)
-        return [(self.folder / name).read_bytes() for name in names]
