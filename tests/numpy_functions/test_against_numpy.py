@@ -88,9 +88,22 @@ np.linalg.pinv(t), np.linalg.matrix_power(s / 4, -3), np.linalg.matrix_rank(x[:,
 np.linalg.lstsq(x, t[0]), np.linalg.lstsq(x[:, [0, 0]], x[:, 1])[:3]
 np.linalg.inv(s * 0)
 np.fft.rfft2(t), np.fft.irfftn(z, axes=(0, 1)), np.fft.hfft(z, 6, 0)
+np.sum(v[0], 0), np.max(v[0, ...], -1, keepdims=True), np.argmin(v[0, ...], 0), np.any(v[0], 0)
+np.mean(v[0, ...], 0)
+np.var(z, 0, "f8"), np.std(z, dtype="f4"), np.zeros_like(x, shape=3), np.full_like(i, 2, shape=())
+np.add.reduceat(x, [1, 1, 4, 6]), np.maximum.reduceat(h, [0, 2], 1), np.add.reduceat(i > 0, [3], -1)
+np.add.reduceat(x, [7])
+np.unique(i[:, :2] // 6, True, True, True, 0), np.unique(t > 9, axis=2), np.unique(i[:0], axis=0)
+np.unique(h[[0, 2, 0, 2]], axis=0), np.unique(i[:, :0], return_counts=True, axis=0)
+[np.histogram(y, b) for y in (t, i, i * 0) for b in ("auto", "fd", "scott", "rice", "sqrt")]
+np.histogram(x, "sturges", (0, 1)), np.histogram_bin_edges(x, "auto", (8, 9))
+np.linspace(v, 2, 4), np.linspace(i, x, 3, False), np.linspace(x.min(), 1), np.linspace(h, 1, 1)
+np.linspace(v * 0, i[0], 7, dtype=int), np.diff(x, 6, 0), np.diff(i > 0, 2), np.diff(v, 7)
 np.fft.fftshift(x), np.fft.ifftn(h[:1])
 """.strip().splitlines()
-DEPEND_ON_DATA = r"lstsq|gradient|apply_along|where\(i|extract|:0|delete|1d|polyfit"
+DEPEND_ON_DATA = (
+    r"lstsq|gradient|apply_along|where\(i|extract|:0|delete|1d|polyfit|uniq|histog|linspace\(v, 2"
+)
 
 
 def evaluated(line, data):
@@ -169,7 +182,12 @@ def test_plain_answers(mesh):
     for y in (i, own):
         np.putmask(y, y > 4, [1, 2, 3])
         np.fill_diagonal(y, 50)
+        np.place(y, y < -2, [20, 21, 22])
+        np.put(y.T, [3, -1, 3, 9], [30, 31, 32])
+        y.put([99, -40], 40, mode="clip")
         y.sort(0)
+    assert_matches(i, own)
+    assert sk.Mesh(np.array([2, 3]), dry_run=True).shape == (2, 3)
     assert_matches(i.compress([0, 1, 1], 1), own.compress([0, 1, 1], 1))
     assert x.tolist() == np.nan_to_num(DATA["h"], nan=7).tolist()
 
@@ -181,7 +199,7 @@ def test_plain_answers(mesh):
         "np.linalg.tensorinv(x)",
         "np.emath.sqrt(x)",
         "np.reshape(x, -1, order='F')",
-        "np.add.reduceat(x, [0, 2])",
+        "np.add.reduceat(x, [2, 0])",
         "np.sum(x, 0, out=np.empty(5))",
     ],
 )

@@ -321,7 +321,7 @@ class Array(Handle):
     )
     astype, squeeze, ravel = map(_method, ("astype", "squeeze", "ravel"))
 
-    take, repeat, nonzero = map(_method, ("take", "repeat", "nonzero"))
+    take, put, repeat, nonzero = map(_method, ("take", "put", "repeat", "nonzero"))
     argsort, searchsorted = map(_method, ("argsort", "searchsorted"))
     conjugate, dot, swapaxes = map(_method, ("conjugate", "dot", "swapaxes"))
     diagonal, trace, choose = map(_method, ("diagonal", "trace", "choose"))

@@ -16,6 +16,8 @@ from functools import partial
 from importlib import import_module
 from typing import Literal, NamedTuple, Self
 
+import numpy as np
+
 from skerry.cluster.launchers import choose_launcher, choose_store
 from skerry.cluster.session import Session
 from skerry.driver import hooks, progress, saving, sites
@@ -95,7 +97,7 @@ class Mesh:
         transport: Literal["tcp", "mpi"] = "tcp",
         dry_run: bool = False,
     ) -> None:
-        self.shape = tuple(map(operator.index, shape if isinstance(shape, Sequence) else (shape,)))
+        self.shape = tuple(map(operator.index, shape if np.iterable(shape) else (shape,)))
         self.size, self.ndim = math.prod(self.shape), len(self.shape)
         if not self.shape or min(self.shape) < 1:
             raise ValueError(

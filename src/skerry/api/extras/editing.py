@@ -9,10 +9,11 @@ from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.extras.comparing import select
 from skerry.api.extras.shaping import stretch
-from skerry.api.indexing.taking import along, take
+from skerry.api.indexing.taking import along, take, unravel_index
 from skerry.api.standard.creation import arange, eye
 from skerry.api.standard.elementwise import unless, where
 from skerry.api.standard.manipulation import broadcast_to, concat, moveaxis
+from skerry.driver.routed import tasks
 
 
 @operation
@@ -29,6 +30,35 @@ def putmask(a: Array, /, mask: Any, values: Any) -> None:
         values = take(values, arange(a.size) % values.size)
     shape = () if values.size == 1 else a.shape
     a[...] = where(as_array(mask).reshape(a.shape), values.reshape(shape), a)
+
+
+@operation
+def place(arr: Array, /, mask: Any, vals: Any) -> None:
+    chosen = as_array(mask).astype(bool, copy=False).reshape(arr.shape)
+    values = as_array(vals).reshape(-1)
+    if values.size == 1:
+        arr[chosen] = values[0]
+    elif count := int(tasks.read_size(chosen.sum()._get(), arr.size)):
+        if not values.size:
+            raise ValueError("Cannot insert from an empty array!")
+        arr[chosen] = _cycled(values, count)
+
+
+@operation
+def put(a: Array, /, ind: Any, v: Any, mode: str = "raise") -> None:
+    index, values = as_array(ind).reshape(-1), as_array(v).reshape(-1)
+    if mode not in ("raise", "wrap", "clip"):
+        raise ValueError(f"mode must be one of 'raise', 'wrap' or 'clip'; got {mode!r}")
+    if not index.size or not values.size:
+        return
+    if not a.size:
+        raise IndexError("cannot replace elements of an empty array")
+    if mode == "raise":
+        wrong = (index < -a.size) | (index >= a.size)
+        index = unless(index, wrong, IndexError, f"an index is out of bounds for size {a.size}")
+    target = a if a.ndim else a[None]
+    flat = _within(index, a.size, "clip" if mode == "clip" else "wrap")
+    target[unravel_index(flat, target.shape)] = _cycled(values, index.size)
 
 
 @operation
@@ -61,6 +91,12 @@ def insert(arr: Array, /, obj: Any, values: Any, axis: int | None = None) -> Arr
         parts += [stretch(x, axis, start, int(places[k])), stretch(new, axis, k, k + 1)]
         start = int(places[k])
     return concat([*parts, stretch(x, axis, start, None)], axis=axis)
+
+
+def _cycled(values: Array, count: int) -> Array:
+    if values.size == 1 or values.size >= count:
+        return values[:count]
+    return take(values, arange(count) % values.size)
 
 
 def _within(index: Array, length: int, mode: str = "raise") -> Array:

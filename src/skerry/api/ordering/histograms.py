@@ -2,6 +2,7 @@
 
 import builtins
 import functools
+import math
 import operator
 from collections.abc import Sequence
 from typing import Any
@@ -11,6 +12,7 @@ import numpy as np
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish, value_of
 from skerry.api.indexing.advanced import ufunc_at
+from skerry.api.ordering.quantiles import percentile
 from skerry.api.standard.creation import asarray, zeros
 from skerry.api.standard.manipulation import stack, unstack
 from skerry.driver import operations
@@ -26,7 +28,7 @@ def histogram(
     x: Array, /, bins: Any = 10, range: Any = None, density: bool | None = None, weights: Any = None
 ) -> tuple[Array, Array]:
     x, weights = Array(value_of(x)), None if weights is None else asarray(weights)
-    edges = _edges(x, bins, range)
+    edges = _edges(x, bins, range, weights)
     counts = _counts([x], [edges], weights)
     if weights is not None:
         counts = counts.astype(weights.dtype, copy=False)
@@ -39,7 +41,7 @@ def histogram(
 def histogram_bin_edges(
     x: Array, /, bins: Any = 10, range: Any = None, weights: Any = None
 ) -> Array:
-    return asarray(_edges(Array(value_of(x)), bins, range))
+    return asarray(_edges(Array(value_of(x)), bins, range, weights))
 
 
 @operation
@@ -105,10 +107,38 @@ def bincount(x: Array, /, weights: Any = None, minlength: int = 0) -> Array:
     return counts
 
 
-def _edges(x: Array, bins: Any, ends: Any) -> np.ndarray:
+def _edges(x: Array, bins: Any, ends: Any, weights: Any) -> np.ndarray:
     if isinstance(bins, str):
-        raise TypeError(f"bins={bins!r} is not supported; give a number of bins, or their edges")
+        np.histogram_bin_edges([0], bins, weights=None if weights is None else [1])  # its errors
+        if x.mesh.dry_run:
+            raise PlanError(f"a dry run cannot tell how many bins={bins!r} makes; give a number")
+        bins = _estimated(x, bins, ends)
     return np.histogram_bin_edges(_extremes(x, bins, ends), _known(bins), _known(ends))
+
+
+def _estimated(x: Array, rule: str, ends: Any) -> int:
+    """The number of bins that one of NumPy's rules gives."""
+    x = x.astype(np.uint8) if x.dtype == bool else x
+    low, high = _edges(x, 1, ends, None)
+    x = x if ends is None else x[(x >= low) & (x <= high)]
+    width = _width(x, rule, float(x.max()) - float(x.min())) if x.size else 0
+    least = 1 if x.dtype.kind in "iu" else 0
+    return math.ceil(float(high - low) / builtins.max(width, least)) if width else 1
+
+
+def _width(x: Array, rule: str, span: float) -> float:
+    n = x.size
+    if rule == "auto":
+        fd, root, sturges = (_width(x, own, span) for own in ("fd", "sqrt", "sturges"))
+        return builtins.min(builtins.max(fd, root / 2), sturges)
+    if rule == "fd":
+        return 2 * float(np.subtract(*percentile(x, [75, 25]).to_numpy())) * n ** (-1 / 3)
+    if rule == "scott":
+        return float((24 * math.sqrt(math.pi) / n) ** (1 / 3) * float(x.std()))
+    counts = {"sqrt": math.sqrt(n), "sturges": math.log2(n) + 1, "rice": 2 * n ** (1 / 3)}
+    if rule not in counts:
+        raise TypeError(f"bins={rule!r} is not available on a mesh; use 'auto', or a number")
+    return float(span / counts[rule])
 
 
 def _known(given: Any) -> Any:

@@ -1,5 +1,6 @@
 """Distinct values. They come sorted, and then any NaNs, in the order in which they occur."""
 
+import itertools
 import math
 from typing import Any, NamedTuple
 
@@ -10,10 +11,10 @@ from skerry.api.array import Array
 from skerry.api.calls import operation, publish, running, value_of
 from skerry.api.indexing.advanced import ufunc_at
 from skerry.api.ordering.lookups import isin, searchsorted
-from skerry.api.ordering.sorting import sort
+from skerry.api.ordering.sorting import lexsort, sort
 from skerry.api.standard import elementwise
-from skerry.api.standard.creation import full, zeros
-from skerry.api.standard.manipulation import concat
+from skerry.api.standard.creation import arange, full, ones, zeros
+from skerry.api.standard.manipulation import concat, moveaxis
 from skerry.api.standard.statistics import count_nonzero, cumsum
 from skerry.driver import operations
 from skerry.driver.routed import order, tasks
@@ -74,7 +75,10 @@ def unique(
 ) -> Any:
     x = Array(operations.resolve(value_of(x)))
     if axis is not None and (normalize_axis_index(axis, x.ndim), x.ndim) != (0, 1):
-        raise TypeError("unique along an axis is not supported; combine each row into one number")
+        wanted = (True, return_index, return_inverse, return_counts)
+        slices = _distinct_slices(x, normalize_axis_index(axis, x.ndim))
+        found = list(itertools.compress(slices, wanted))
+        return tuple(found) if len(found) > 1 else found[0]
     numbers = values = Array(order.distinct(x._get()))
     nans = _count_nans(x)
     if nans:
@@ -124,6 +128,19 @@ def setdiff1d(x1: Array, x2: Array, /, assume_unique: bool = False) -> Array:
 @operation
 def setxor1d(ar1: Any, ar2: Any, /) -> Any:
     return sort(concat([setdiff1d(ar1, ar2), setdiff1d(ar2, ar1)]))
+
+
+def _distinct_slices(x: Array, axis: int) -> _All:
+    """It takes a sort for each element of a slice, so they should be short."""
+    length = x.shape[axis]
+    rows = moveaxis(x, axis, 0).reshape(length, x.size // max(length, 1))
+    ranking = lexsort(list(rows.T)[::-1]) if rows.size else arange(length)
+    rows = rows[ranking]
+    new = concat([ones(min(length, 1), bool), (rows[1:] != rows[:-1]).any(1)])
+    (starts,), inverse = new.nonzero(), zeros(length, _INTP)
+    inverse[ranking] = cumsum(new) - 1
+    firsts, ends = ranking[starts], concat([starts, full(1, length, _INTP)])
+    return _All(x[(*[slice(None)] * axis, firsts)], firsts, inverse, ends[1:] - starts)
 
 
 def _count_nans(x: Array) -> int:

@@ -13,9 +13,11 @@ from skerry.api.extras.applying import apply_gufunc
 from skerry.api.extras.nans import nanmax, nanmin
 from skerry.api.indexing import advanced
 from skerry.api.indexing.subscripts import write_result
+from skerry.api.ordering.lookups import searchsorted
 from skerry.api.standard import elementwise, products, statistics
+from skerry.api.standard.creation import arange, full_like
 from skerry.api.standard.manipulation import expand_dims
-from skerry.api.standard.reducing import reduce
+from skerry.api.standard.reducing import prepared, reduce, widened
 from skerry.driver import operations
 from skerry.kernels.captured import Captured
 from skerry.kernels.functions import Output
@@ -36,8 +38,6 @@ def array_ufunc(
 ) -> Any:
     if method == "at":
         return advanced.ufunc_at(ufunc, *inputs)
-    if method not in _METHODS:
-        raise TypeError(f"{ufunc.__name__}.{method} is not available for arrays on a mesh")
     if method == "__call__" and not options and not ufunc.signature and ufunc.nout == 1:
         return Array(operations.elementwise(_portable(ufunc), operands_of(inputs)))
     options = {key: x for key, x in options.items() if key not in ("order", "subok")}
@@ -115,6 +115,27 @@ def _accumulate(ufunc: np.ufunc, x: Any, axis: int = 0, dtype: Any = None) -> Ar
     return _lines(ufunc.accumulate, "(n)->(n)", x, axis, dtype)
 
 
+def _reduceat(ufunc: np.ufunc, x: Any, indices: Any, axis: int = 0, dtype: Any = None) -> Array:
+    """Each element is combined into its stretch's result. The indices are read on the driver."""
+    x, starts = as_array(x), np.asarray(indices, None if np.size(indices) else np.intp)
+    axis, starts = normalize_axis_index(axis, x.ndim), starts.astype(np.intp, casting="same_kind")
+    if starts.ndim != 1 or ((starts < 0) | (starts >= x.shape[axis])).any():
+        raise IndexError(f"the indices must be a list of integers from 0 to {x.shape[axis] - 1}")
+    if ufunc not in _MONOIDS or (np.diff(starts) < 0).any():
+        raise TypeError("on a mesh, reduceat needs an associative ufunc and indices that ascend")
+    monoid, terms, final = prepared(_MONOIDS[ufunc], x._get(), dtype)
+    before, work = (slice(None),) * axis, widened(final)
+    firsts = x[(*before, starts)].astype(final, copy=False)
+    if not starts.size:
+        return firsts
+    found = full_like(firsts, MONOIDS[monoid].identity(work), work)
+    stretches = searchsorted(as_array(starts), arange(starts[0], x.shape[axis]), side="right") - 1
+    rest = Array(terms)[(*before, slice(starts[0], None))].astype(work, copy=False)
+    advanced.ufunc_at(MONOIDS[monoid].combine, found, (*before, stretches), rest)
+    empty = np.append(np.diff(starts) == 0, False).reshape(-1, *[1] * (x.ndim - axis - 1))
+    return elementwise.where(empty, firsts, found.astype(final, copy=False))
+
+
 def _lines(method: Callable[..., Any], signature: str, x: Array, axis: int, dtype: Any) -> Array:
     """With no monoid to split the work by, each line is brought whole to one worker."""
     function = functools.partial(method, axis=-1, dtype=dtype)
@@ -128,4 +149,5 @@ _METHODS: dict[str, Callable[..., Any]] = {
     "outer": _outer,
     "reduce": _reduce,
     "accumulate": _accumulate,
+    "reduceat": _reduceat,
 }

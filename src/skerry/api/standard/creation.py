@@ -11,7 +11,7 @@ from numpy.typing import DTypeLike
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish, running, unmasked, value_of
 from skerry.api.placing import Placements, layout_for
-from skerry.api.standard.elementwise import where
+from skerry.api.standard.elementwise import floor, where
 from skerry.api.standard.manipulation import broadcast_to, stack
 from skerry.driver import operations, transfers
 from skerry.driver.mesh import Mesh
@@ -111,14 +111,17 @@ def full_like(
     fill_value: Any,
     dtype: _DType = None,
     *,
+    shape: Shape | None = None,
     device: _Device = None,
     placements: Placements = None,
 ) -> Array:
     """By default the result lies where `x` does, so that the two combine without moving."""
     like = x if isinstance(x, Array) else np.asarray(x)
     dtype = like.dtype if dtype is None else dtype
-    if placements is not None or not isinstance(x, Array) or not np.isscalar(fill_value):
-        return full(like.shape, fill_value, dtype, device=device, placements=placements)
+    shape = like.shape if shape is None else _shape(shape)
+    free = placements is not None or shape != like.shape
+    if free or not isinstance(x, Array) or not np.isscalar(fill_value):
+        return full(shape, fill_value, dtype, device=device, placements=placements)
     _check_device(device)
     fill, value = np.full((), fill_value, dtype), x._get()
     spec = Spec(value.layout.with_partial(()), operations.checked_dtype(fill.dtype))
@@ -137,9 +140,15 @@ def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[.
         return full(shape, fill, np.dtype(dtype), device=device, placements=placements)
 
     def like(
-        x: Array, /, dtype: _DType = None, *, device: _Device = None, placements: Placements = None
+        x: Array,
+        /,
+        dtype: _DType = None,
+        *,
+        shape: Shape | None = None,
+        device: _Device = None,
+        placements: Placements = None,
     ) -> Array:
-        return full_like(x, fill, dtype, device=device, placements=placements)
+        return full_like(x, fill, dtype, shape=shape, device=device, placements=placements)
 
     new.__name__ = new.__qualname__ = name
     like.__name__ = like.__qualname__ = f"{name}_like"
@@ -163,9 +172,7 @@ def arange(
     placements: Placements = None,
 ) -> Array:
     start, stop = (0, start) if stop is None else (start, stop)
-    start, stop, step = (
-        x.to_numpy()[()] if isinstance(x, Array) else x for x in (start, stop, step)
-    )
+    start, stop, step = map(_read, (start, stop, step))
     dtype = (
         np.result_type(np.intp, *map(np.asarray, (start, stop, step))) if dtype is None else dtype
     )
@@ -182,8 +189,8 @@ def arange(
 
 @operation
 def linspace(
-    start: complex,
-    stop: complex,
+    start: Any,
+    stop: Any,
     /,
     num: int = 50,
     *,
@@ -192,6 +199,11 @@ def linspace(
     endpoint: bool = True,
     placements: Placements = None,
 ) -> Array:
+    if np.ndim(start) or np.ndim(stop):
+        found = _between(start, stop, num, endpoint)
+        found = floor(found) if np.dtype(dtype).kind in "iu" else found
+        return asarray(found, dtype, device=device, placements=placements)
+    start, stop = _read(start), _read(stop)
     ends = np.array([start, stop], np.linspace(start, stop, 0).dtype)
     dtype, shape = np.dtype(ends.dtype if dtype is None else dtype), _shape(num)
     arguments = ends, shape[0], endpoint, dtype.kind in "iu"
@@ -268,6 +280,23 @@ def generated(
 
 def _like(x: Any, value: Value) -> Array:
     return Array(value)._as_scalar(isinstance(x, Array) and x._is_scalar)
+
+
+def _read(number: Any) -> Any:
+    return number.to_numpy()[()] if isinstance(number, Array) else number
+
+
+def _between(start: Any, stop: Any, num: int, endpoint: bool) -> Array:
+    """`linspace` between arrays, along a new first axis."""
+    kinds = (x if np.isscalar(x) else asarray(x).dtype for x in (start, stop))
+    dtype = np.result_type(*kinds, 1.0)
+    start, stop = asarray(start, dtype), asarray(stop, dtype)
+    span, gaps = stop - start, num - endpoint
+    index = arange(_shape(num)[0]).reshape(num, *[1] * span.ndim)
+    steps, step = index.astype(dtype), span / max(gaps, 1)
+    # A step too small to represent is reached in two stages.
+    found = where((step == 0).any(), steps / max(gaps, 1) * span, steps * step) + start
+    return where(index == num - 1, stop, found) if endpoint and num > 1 else found
 
 
 def _shape(shape: Shape) -> tuple[int, ...]:

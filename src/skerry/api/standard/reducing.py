@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 from functools import lru_cache
+from numbers import Integral
 from typing import Any
 
 import numpy as np
@@ -36,7 +37,7 @@ def reduce(
     where: Any = True,
 ) -> Array:
     """Combine the elements of `x`, or `term(x)` for an elementwise `term`."""
-    axes = axes_of(x, axis)
+    axes = axes_of(x, lenient(x, axis))
     needs_one = monoid in ("max", "min") and initial is None
     if needs_one and (where is not True or not _count(x, axes)):
         raise ValueError(
@@ -104,6 +105,11 @@ def _masked(monoid: str, x: Value, mask: Any) -> Value:
 def axes_of(x: Value, axis: Axis) -> tuple[int, ...]:
     ndim = len(x.shape)
     return tuple(range(ndim) if axis is None else sorted(normalize_axis_tuple(axis, ndim)))
+
+
+def lenient(x: Value, axis: Any) -> Any:
+    """NumPy's ufuncs, and `argmax`, let an array of no dimensions have an axis 0."""
+    return None if not x.shape and isinstance(axis, Integral) and axis in (0, -1) else axis
 
 
 def _count(x: Value, axis: Axis) -> int:

@@ -16,6 +16,7 @@ from skerry.api.standard.manipulation import broadcast_to, concat
 from skerry.api.standard.reducing import (
     Axis,
     axes_of,
+    lenient,
     over_windows,
     prepared,
     reduce,
@@ -139,6 +140,8 @@ def var(
     own = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
     final = np.finfo(own).dtype if dtype is None else np.dtype(dtype)
     work = widened(np.result_type(own, final))
+    if own.kind == "c" and dtype is not None and final.kind != "c":
+        work = np.finfo(work).dtype  # NumPy too warns, and measures from the real part's mean
     moment = RollingMoment, False, correction or ddof
     if where is True and (found := over_windows(value, axis, keepdims, final, *moment)) is not None:
         return found
@@ -211,7 +214,7 @@ def _number_of(x: Value, axis: Axis, keepdims: bool, where: Any) -> Any:
 
 def _position_of(monoid: str, value: Value, axis: int | None, keepdims: bool) -> Array:
     """The lowest index at which the extreme is found. A NaN counts as the extreme, as in NumPy."""
-    value = operations.resolve(value)
+    value, axis = operations.resolve(value), lenient(value, axis)
     x, axes = Array(value), axes_of(value, None if axis is None else (axis,))
     found = x == reduce(monoid, value, axes, keepdims=True)
     if x.dtype.kind in "fc":
