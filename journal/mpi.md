@@ -19,8 +19,9 @@ ports, the launcher listens on every one of them, which left none for the ranks,
 "Unreachable". It now gets one. A rank that loses a peer may be ended by MPI with exit code 14,
 which hid the real cause; under MPI an exit code now ranks below a signal or a cut.
 One shell both guarded the launcher and removed its folder, and folders were left in `/dev/shm`;
-the sweeper is now a process apart, started with the folder. A failing launcher was once seen to say
-nothing, which 90 direct runs did not repeat; a silent one is run again, and its exit code is given.
+the sweeper is now a process apart, started with the folder. A failing `mpiexec` often ends before
+it has printed why: 23 times in 30 on a busy machine, and never in 30 when held to one core. Simply
+running it again was not enough, so a silent one is run again on one core.
 
 ## Waiting
 

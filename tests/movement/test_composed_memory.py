@@ -1,6 +1,7 @@
 """Promise 5 for operations that are built from several others, on real memory."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -26,11 +27,10 @@ def mean_of_three(block: np.ndarray) -> np.ndarray:
 def test_it_stores_no_whole_temporary(roomy: sk.Mesh, name: str) -> None:
     data = np.random.default_rng(3).random(SHAPE)
     x = sk.asarray(data, placements=(sk.Shard(0), sk.Shard(0)))
+    stencil = partial(sk.map_overlap, mean_of_three, depth=(1, 0), boundary="wrap")
+    stencil(sk.ones((9, 9)))  # the workers import this module, which is no array's memory
     with Footprint(roomy) as cost:
-        if name in OPERATIONS:
-            result = OPERATIONS[name](x)
-        else:
-            result = sk.map_overlap(mean_of_three, x, depth=(1, 0), boundary="wrap")
+        result = OPERATIONS.get(name, stencil)(x)
         roomy._program.store_all()
     assert cost.added < shard_bytes(result) + 0.75 * shard_bytes(x)
     expected = OPERATIONS.get(name, mean_of_three)(data)

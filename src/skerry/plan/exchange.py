@@ -117,7 +117,7 @@ class Exchange(Step):
 def over_patchwork(step: Exchange) -> Exchange:
     """A form of `step` that makes a patchwork of patchworks without storing them, if it has one."""
     runs = (run for _, maps in step.sources for m in maps if m for run in m.segments)
-    if not (step.lazy or step.view) or step.rounds > 1 or any(r.source.step != 1 for r in runs):
+    if not (step.lazy or step.view) or any(r.source.step != 1 for r in runs):
         return step
     found = copy.copy(step)
     found.view, found.lazy, found.reads_patchwork = False, True, True

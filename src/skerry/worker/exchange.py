@@ -86,7 +86,7 @@ class Exchanger:
         for piece in self._incoming:
             assert piece.target.box is not None
             if piece.peer == self._rank and isinstance(own := shards[piece.operand], Patchwork):
-                patches += own.within(piece.source.stretch, piece.target.box)
+                patches += own.within(piece.source.stretch(), piece.target.box)
             elif piece.peer == self._rank:
                 patches.append((piece.target.box, piece.source.of(shards[piece.operand])))
             else:
@@ -112,7 +112,7 @@ class Exchanger:
         """Send and receive one chunk of every piece. Returns the bytes newly written."""
         sends, receives, copies, written = [], [], [], 0
         for operand, window, peers in self._outgoing:
-            for view in self._chunk(window.of(shards[operand]), index):
+            for view in self._to_send(window, shards[operand], index):
                 if not view.flags.c_contiguous:
                     view = memory.meter.count(view.copy())
                 sends += [(peer, view) for peer in peers]
@@ -140,6 +140,12 @@ class Exchanger:
                 into[...] = own
             written += into.nbytes if first else 0
         return written
+
+    def _to_send(self, window: pieces.Window, shard: Any, index: int) -> list[np.ndarray]:
+        if isinstance(shard, Patchwork):
+            parts = pieces.chunk(window.shape, index, self._step.rounds)
+            return [shard.read(window.stretch(part)) for part in parts]
+        return self._chunk(window.of(shard), index)
 
     def _chunk(self, view: np.ndarray, index: int) -> list[np.ndarray]:
         if self._step.rounds == 1:

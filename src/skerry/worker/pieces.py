@@ -9,8 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
-from skerry.kernels.lazy import Patchwork
-from skerry.kernels.tiles import Box, inside
+from skerry.kernels.tiles import Box, inside, whole
 from skerry.layout import Dim, DimMap, Layout
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import Run, flat_boxes, overlap
@@ -31,14 +30,12 @@ class Window:
                 slice(a, b if b >= 0 else None, None if s == 1 else s) for a, b, s in ends
             )
 
-    @property
-    def stretch(self) -> Box:
-        """The box, for a window with no gaps."""
-        return tuple(slice(start, start + n) for start, _, (n,) in self.sides)
+    def stretch(self, part: Box = ()) -> Box:
+        """Where a window with no gaps lies in the shard, or some `part` of it."""
+        sides = zip(self.sides, part + whole(self.shape)[len(part) :], strict=True)
+        return tuple(slice(start + own.start, start + own.stop) for (start, _, _), own in sides)
 
-    def of(self, shard: np.ndarray | Patchwork) -> np.ndarray:
-        if isinstance(shard, Patchwork):
-            return shard.read(self.stretch)
+    def of(self, shard: np.ndarray) -> np.ndarray:
         if self.box is not None:
             return inside(shard, self.box)
         corner = shard[tuple(slice(start, None) for start, _, _ in self.sides)]

@@ -17,7 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from skerry.errors import MeshError, misuse
@@ -62,6 +62,17 @@ def interface_of(address: str) -> str:
                 if socket.inet_ntoa(answer[20:24]) == address:
                     return name
     return f"{address}/32"
+
+
+@contextlib.contextmanager
+def _on_one_core() -> Iterator[None]:
+    """There, the launcher's thread that prints errors did not lose its race with the exit."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {min(cores)})
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cores)
 
 
 class Runtime:
@@ -112,9 +123,10 @@ class Runtime:
     def _run(self, command: str, names: Sequence[str], on_wait: Callable[[], None]) -> list[bytes]:
         """Start a command, and return the files that it is expected to write."""
         ended, give_up = self.folder / "ended", time.monotonic() + self._patience
-        for _ in range(_TRIES):
+        for attempt in range(_TRIES):
             ended.unlink(missing_ok=True)
-            self._start(_GUARD, command, self._environment | os.environ | self._own_settings())
+            with _on_one_core() if attempt else contextlib.nullcontext():
+                self._start(_GUARD, command, self._environment | os.environ | self._own_settings())
             left = [self.folder / name for name in names]
             while not ended.exists() and time.monotonic() < give_up:
                 if not (left := [path for path in left if not path.exists()]):
@@ -122,7 +134,7 @@ class Runtime:
                 on_wait()
                 time.sleep(0.005)
             time.sleep(0.1)  # for its last words
-            said = (self.folder / "log").read_text(errors="replace")[-2000:].strip()
+            said = (self.folder / "log").read_text(errors="replace")[-2000:].strip("-\n ")
             if said or not ended.exists():
                 break
         how = f"within {self._patience:.0f} s"
