@@ -53,11 +53,10 @@ def main() -> None:
     panels[0].set_yticks(range(len(ROWS)), [label for label, *_ in ROWS])
     panels[0].invert_yaxis()
     machines = " and ".join(dict.fromkeys(results[size]["machine"] for size in PANELS))
-    figure.supxlabel(
-        f"The main job on {machines}. Bars are medians, and ticks are single runs."
-        "  * Extrapolated from fewer cycles.",
-        fontsize=8.5,
-    )
+    note = f"The main job on {machines}. Bars are medians, and ticks are single runs."
+    if "extrapolated_from" in json.dumps(results):
+        note += "  * Extrapolated from fewer cycles."
+    figure.supxlabel(note, fontsize=8.5)
     target = sys.argv[1] if sys.argv[1:] else HERE.parent / "docs/images/main-job.svg"
     figure.savefig(target, transparent=True, metadata={"Date": None})
 

@@ -33,7 +33,7 @@ def output_of(*command: object, seed: int) -> str:
     env = os.environ | {"PEERS_SEED": str(seed)}
     done = subprocess.run(list(map(str, command)), env=env, capture_output=True, text=True)
     if done.returncode:
-        raise SystemExit(f"{command} failed:\n{done.stderr[-2000:]}{done.stdout[-2000:]}")
+        raise ChildProcessError(f"{command} failed:\n{done.stderr[-2000:]}{done.stdout[-2000:]}")
     return done.stdout
 
 
@@ -138,15 +138,23 @@ def main() -> None:
 
     earlier = json.loads(options.results.read_text()) if options.results.exists() else {}
     results: dict[str, dict] = {}
+    failed = []
     with tempfile.TemporaryDirectory(prefix="skerry-compare-") as folder:
         os.environ["TMPDIR"] = options.cache or folder
         for name in chosen * options.rounds:
-            figures = {key: round(value, 3) for key, value in TRIALS[name](options.seed).items()}
+            try:
+                figures = {key: round(x, 3) for key, x in TRIALS[name](options.seed).items()}
+            except ChildProcessError as error:  # a peer out of memory must not cost the rest
+                print(error, file=sys.stderr)
+                failed.append(name)
+                continue
             print(name, json.dumps(figures), flush=True)
             group, _, system = name.partition("/")
             blank = {"machine": machine(), "seed": options.seed, "runs": {}}
             results.setdefault(group, blank)["runs"].setdefault(system, []).append(figures)
     options.results.write_text(json.dumps(earlier | results, indent=1) + "\n")
+    if failed:
+        raise SystemExit(f"Failed, and left out of {options.results}: {', '.join(failed)}")
 
 
 if __name__ == "__main__":
