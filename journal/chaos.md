@@ -1,0 +1,42 @@
+# What the campaigns of faults found
+
+**Problem.** Every fault had a test, written by whoever wrote the code, with one driver and one
+fault on a fresh mesh. Nothing ran drivers side by side through a long series of them.
+docs/reliability.md describes the harness, and has the last counts.
+
+## Found in the library
+
+| What | How it showed | Mended by | Test |
+|---|---|---|---|
+| Two sound chunks under each other's names **loaded as a wrong array** | Suspected from reading; with the mend taken out, a lane reports wrong values | The commit record holds the start of each chunk's checksum | `test_found_by_chaos.py` |
+| A stuck disk held a save for two minutes; a stuck shared folder, **for ever** | The first was a known limit, and the second came of reading it | See below | The same |
+| A recovery **waited beside free cores** until the cut healed, 135 s | Once in the 80 faults of the first clusters. The other mesh had recovered first and filled a machine, and `machines=3` still held | A recovering mesh gives up its spread after 6 s, and its grudges against machines after 30 | `test_queue.py` |
+| Ctrl-C **cost the mesh and its arrays** | 5 of the first 29 landed while a batch was pickled, and `recover()` then refused | Ctrl-C is held back for that moment | `test_ctrl_c.py`, which can try every point of an expression |
+| `skerry store verify` called an array **LOST** that was being saved over | In most lanes | It looks again if the version has changed | `test_found_by_chaos.py` |
+| A write to a reshaped broadcast of transposed data was refused for the wrong reason | One random program in 5,000 | The right message | `test_views.py` |
+
+**Misplaced chunks.** Mixing the chunk's name into its CRC costs nothing, but the file is then no
+longer Zarr. A file of checksums beside the chunks would have to be repaired too. The record is
+already replicated, so the marks go there: all 32 bits up to 65,536 chunks, and fewer beyond, down to
+8. At 3 TB that is about 1.5 MB of record, and misses one misplaced chunk in 256.
+
+**Stuck or slow?** A time limit on each chunk would fail a sound disk that 64 writers share. So a
+disk is stuck only if nothing at all is written for 15 s, by the kernel's count. Its server then
+refuses everything, so that it counts as absent and the save's second attempt does without it.
+The first version watched only a worker's own disk; watching every direct call was shorter, and
+covers a shared folder. There the evidence is a write of an empty file.
+
+## Found in the tests
+
+- The generator of random programs could loop for ever, when none of its few entries fitted. It
+  stopped four of the first twelve lanes, and looked like a hang in the library.
+- It held `(a + b - a) * c` to a few eps when `a` and `b` were partials. Those may be added before
+  they are reduced (docs/accuracy.md), and the product magnifies that. The tolerance stayed as it was;
+  a formula no longer begins with `+`, and single additions of partials are still drawn.
+- The harness reads memory with `local_map`, whose result differs when replayed. Recovery rightly
+  refuses that, and the checker excuses that one message in that one job.
+
+## Wrong guesses
+
+Ctrl-C in the middle of the driver's bookkeeping, replay of formulas and opened files, and work after
+a refusal all looked fragile. None gave a wrong value. Nor did the commit protocol lose a save.
