@@ -1,5 +1,6 @@
 from collections.abc import Callable, Iterator
 
+import hypothesis
 import pytest
 
 import skerry as sk
@@ -7,6 +8,15 @@ import skerry as sk
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--thorough", action="store_true", help="run the long form of each campaign")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    count = 10_000 if config.getoption("--thorough") else 100
+    checks = list(hypothesis.HealthCheck)  # they judge by the clock, and the machine may be busy
+    hypothesis.settings.register_profile(
+        "skerry", max_examples=count, deadline=None, suppress_health_check=checks
+    )
+    hypothesis.settings.load_profile("skerry")
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:

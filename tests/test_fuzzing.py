@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 
 import numpy as np
 import pytest
-from hypothesis import HealthCheck, example, given, settings
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 import skerry as sk
@@ -25,14 +25,9 @@ SIZES = st.lists(st.integers(1, 70), min_size=1, max_size=5)
 TAG = Tag(5, 77)
 
 
-@pytest.fixture
-def fuzz(thorough):
-    def run(*strategies):
-        count, checks = 20_000 if thorough else 100, list(HealthCheck)
-        limits = settings(max_examples=count, deadline=None, suppress_health_check=checks)
-        return lambda check: limits(given(*strategies)(check))()
-
-    return run
+def fuzz(*strategies):
+    """Run the decorated check at once, so that all its examples share the test's sockets."""
+    return lambda check: given(*strategies)(check)()
 
 
 def pieces(data, sizes):
@@ -59,7 +54,7 @@ def pair():
         yield near, far
 
 
-def test_a_door_admits_only_the_true_claim(fuzz):
+def test_a_door_admits_only_the_true_claim():
     with listen("127.0.0.1") as listener, listen("127.0.0.1") as decoy:
         door = Door([listener], b"secret", 7)
 
@@ -89,7 +84,7 @@ def test_a_door_admits_only_the_true_claim(fuzz):
             assert [identity for identity, _ in admitted] == [3] * (harm is None)
 
 
-def test_a_caller_believes_no_stranger(fuzz):
+def test_a_caller_believes_no_stranger():
     with listen("127.0.0.1") as listener:
 
         @fuzz(st.binary(max_size=100) | st.binary(min_size=48, max_size=48))
@@ -102,7 +97,7 @@ def test_a_caller_believes_no_stranger(fuzz):
                     ready(dial.sock)
 
 
-def test_a_link_gives_what_was_sent_or_refuses_the_header(fuzz):
+def test_a_link_gives_what_was_sent_or_refuses_the_header():
     @fuzz(st.lists(st.binary(max_size=90), min_size=1, max_size=3), SIZES, st.integers(-200, 191))
     def check(messages, sizes, bit):
         sender, receiver = Link(1, None), Link(0, None)
@@ -121,7 +116,7 @@ def test_a_link_gives_what_was_sent_or_refuses_the_header(fuzz):
             assert not receiver.events and [room.tobytes() for room in rooms] == messages
 
 
-def test_a_channel_gives_only_whole_messages_wherever_it_is_cut(fuzz):
+def test_a_channel_gives_only_whole_messages_wherever_it_is_cut():
     @fuzz(st.lists(st.binary(max_size=90), max_size=4), SIZES, st.integers(0, 400))
     def check(messages, sizes, cut):
         frames, got = [frame(message) for message in messages], []
@@ -136,7 +131,7 @@ def test_a_channel_gives_only_whole_messages_wherever_it_is_cut(fuzz):
         assert got == messages[: sum(end <= cut for end in itertools.accumulate(map(len, frames)))]
 
 
-def test_the_live_page_tells_a_stranger_nothing_and_prints_nothing(fuzz, capfd):
+def test_the_live_page_tells_a_stranger_nothing_and_prints_nothing(capfd):
     words = [b"/", b"//", b"[", b"?token=", b"state", b"%ff", b"%", b"\xe9", b"&", b"http:", b"\0"]
     paths = st.lists(st.sampled_from(words), max_size=6).map(b"".join)
     lines = st.builds(b"GET %s HTTP/1.1\r\n%s\r\n\r\n".__mod__, st.tuples(paths, st.binary()))

@@ -51,7 +51,7 @@ def test_a_stranger_gets_nothing(served):
         wire.receive(sock)
 
 
-@settings(max_examples=300, deadline=None)
+@settings(max_examples=3 * settings().max_examples)
 @given(method=METHODS, arguments=st.lists(JSON, max_size=3), data=st.none() | st.binary())
 def test_no_request_reaches_outside_the_disk(served, method, arguments, data):
     root, address = served
@@ -63,7 +63,6 @@ def test_no_request_reaches_outside_the_disk(served, method, arguments, data):
     assert (root / "bait").read_text() == "untouched"
 
 
-@settings(deadline=None)
 @given(text=st.binary(max_size=40) | st.just(b"[" * 9000), extra=st.integers(-3, 2**31 - 1))
 def test_a_message_is_a_list_or_a_broken_connection(text, extra):
     near, far = socket.socketpair()

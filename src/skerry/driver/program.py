@@ -1,6 +1,5 @@
 """One mesh's instruction stream. Everything that the library does is a call to `emit`."""
 
-import copy
 import os
 import threading
 import weakref
@@ -182,7 +181,8 @@ class Program:
         replies = self.wait()
         faults = [(r.sequence, rank) for rank, r in replies.items() if isinstance(r, Fault)]
         if faults:
-            raise _located(replies[min(faults)[1]])
+            first = replies[min(faults)[1]]
+            raise sites.located(first.error, first.site)
         return replies
 
     def wait(self, parcels: Sequence[Parcel] = ()) -> dict[int, Any]:
@@ -285,16 +285,6 @@ class Program:
             name, nbytes = self.dropped.popleft()
             self._outbox.drops.add(name)
             self.ledger.held -= nbytes
-
-
-def _located(fault: Fault) -> Exception:
-    """The same kind of error, naming the line that caused it."""
-    error, where = copy.copy(fault.error), f"caused by {sites.describe(fault.site)}"
-    if len(error.args) == 1 and isinstance(error.args[0], str):
-        error.args = (f"{error.args[0]}\n  {where}",)
-    else:
-        error.add_note(where)
-    return error
 
 
 _programs: weakref.WeakSet[Program] = weakref.WeakSet()

@@ -1,5 +1,6 @@
 """The user's lines, numbered so that every instruction can carry one cheaply."""
 
+import copy
 import linecache
 import os
 import sysconfig
@@ -55,3 +56,13 @@ def _shown(filename: str) -> str:
 @lru_cache(maxsize=4096)
 def is_library(filename: str) -> bool:
     return filename.startswith(_LIBRARIES)
+
+
+def located(original: Exception, site: int) -> Exception:
+    """The same kind of error, naming the line that caused it."""
+    error, where = copy.copy(original), f"caused by {describe(site)}"
+    if len(error.args) == 1 and isinstance(error.args[0], str):
+        error.args = (f"{error.args[0]}\n  {where}",)
+    else:
+        error.add_note(where)
+    return error
