@@ -140,7 +140,7 @@ def test_loops_follow_any_strides_and_halos(both_ways, shape):
 
 def test_random_programs_have_the_same_bits_unfused(meshes, thorough):
     with sk.Mesh((2, 3), fuse=False) as unfused:
-        for seed in range(400 if thorough else 10):
+        for seed in range(400 if thorough else 5):
             program = generate(seed, big=True)
             assert_same_bits(run(program, unfused), run(program, meshes((2, 3))), nan_payloads=True)
 

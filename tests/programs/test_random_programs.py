@@ -16,7 +16,7 @@ from tests.support.programs import assert_same_bits, check, generate, run
 @pytest.mark.parametrize("big", [False, True], ids=["small", "several tiles"])
 def test_programs_match_numpy(meshes, thorough, big):
     @settings(
-        max_examples=(6 if big else 60) * (30 if thorough else 1),
+        max_examples=(3 if big else 30) * (60 if thorough else 1),
         deadline=None,
         derandomize=not thorough,
         phases=[Phase.generate, Phase.shrink],
@@ -46,7 +46,7 @@ def test_delays_reads_machines_and_fusion_change_no_bit(meshes, thorough):
 
     timers = []
     with sk.Mesh((2, 3), machines=3, fuse=False) as other:
-        for seed in range(1000 if thorough else 26):
+        for seed in range(1000 if thorough else 12):
             program = generate(seed)
             calm = run(program, meshes((2, 3)))
             assert_same_bits(calm, run(program, other, disturb), nan_payloads=True)

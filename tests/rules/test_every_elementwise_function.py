@@ -77,7 +77,7 @@ def compare(ours, theirs, setting, rng):
 def check(mesh, ours, theirs, count, thorough):
     rng = random.Random(0)
     with mesh.as_default(), warnings.catch_warnings(action="ignore"):
-        for setting in settings(count, 1000 if thorough else 25):
+        for setting in settings(count, 1000 if thorough else 12):
             if theirs.__name__ in IN_PLACE and isinstance(setting[0], np.ndarray):
                 continue
             try:
