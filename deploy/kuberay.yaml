@@ -11,6 +11,9 @@ spec:
   ttlSecondsAfterFinished: 600 # time to read the logs
   submissionMode: HTTPMode # the operator submits it, so there is no other pod to let in
   rayClusterSpec:
+    rayVersion: "2.61.0" # CHANGE: the image's
+    authOptions:
+      mode: token # the operator makes one, and gives it to every pod
     headGroupSpec:
       rayStartParams:
         num-cpus: "0" # the script runs here, and no worker
@@ -47,7 +50,7 @@ spec:
                 resources:
                   limits: {cpu: "32", memory: 128Gi}
 ---
-# Whoever reaches Ray's ports can run code on it.
+# Ray's token travels in the clear, and other pods have no business here.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:
