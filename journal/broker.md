@@ -40,8 +40,8 @@ With the head's process killed or its power cut, a mesh answered again 4 to 6 s 
   node, `sin`, `cos` and `pow` differed under the same NumPy. The sample worked at start caught it.
 
 **The queue** knows no running times, so it cannot promise a start time and fill in around it. It
-uses a handicap for size, then caps what later meshes may hold (`cluster/remote/queue.py`). This is
-tested on a simulated clock only; forty real drivers have not been run.
+uses a handicap for size, then caps what later meshes may hold (`cluster/remote/queue.py`). [Sharing](sharing.md)
+has the options and the runs.
 
 **Still weak.** Every node asks the head for news each second, and its repair thread fetches the
 whole list of machines from the broker. Neither has been run beyond 8 machines.

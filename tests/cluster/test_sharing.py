@@ -1,11 +1,14 @@
 """People who share a cluster, and misbehave."""
 
+import contextlib
 import os
 import re
 import signal
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +20,8 @@ from skerry.cluster import session
 from skerry.cluster.remote import secret
 from skerry.driver.recovery.janitor import CHECKPOINTS
 from skerry.store.places import open_store
-from tests.support.clusters import command, free_ports, has, wait_for
+from tests.support.clusters import command, family, free_ports, has, wait_for
+from tests.support.faults import signal_all
 from tests.support.processes import assert_all_end, script
 
 SPLIT = (sk.Shard(0),)
@@ -101,6 +105,42 @@ def test_a_mesh_that_recovers_also_survives_its_first_start(monkeypatch):
     monkeypatch.setattr(session.Relay, "connect", connect)
     with sk.Mesh(1, on_failure="recover"):
         assert int(sk.arange(5).sum()) == 10
+
+
+@pytest.mark.long
+def test_a_recovery_queues_for_the_memory_that_it_needs(tmp_path):
+    first = free_ports(100)
+    head = f"127.0.0.1:{first}"
+    words = f"--data={tmp_path}/disk", f"--ports={first}-{first + 99}", "--memory=400MiB"
+    with command("node", f"--head={head}", "--name=a", "--cores=2", *words):
+        wait_for(head, has("a"))
+        with sk.Mesh(2, cluster=head) as mesh:
+            x = sk.arange(2**25)  # two shards of it are too much for one core's share
+            mesh.wait()
+            os.kill(mesh.workers[0].pid, signal.SIGKILL)
+            with sk.Mesh(1, cluster=head) as other:
+                threading.Timer(10, other.close).start()
+                mesh.recover()
+            assert int(x[-1]) == 2**25 - 1
+
+
+@pytest.mark.long
+def test_a_queueing_mesh_follows_the_cluster_to_its_next_head(tmp_path):
+    first = free_ports(200)
+    heads = f"127.0.0.1:{first},127.0.0.1:{first + 100}"
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as pool:
+        nodes = []
+        for k, name in enumerate("ab"):
+            words = f"--data={tmp_path / name}", f"--ports={first + 100 * k}-{first + 100 * k + 99}"
+            words = "node", f"--head={heads}", f"--name={name}", "--cores=1", *words
+            nodes.append(stack.enter_context(command(*words)))
+        wait_for(heads, has(*"ab"))
+        with sk.Mesh(2, cluster=heads):
+            queued = pool.submit(sk.Mesh, 1, cluster=heads, on_failure="recover", queue_timeout=90)
+            wait_for(heads, lambda status: any(mesh.reason for mesh in status.meshes))
+            signal_all(family(nodes[0]), signal.SIGKILL)
+            with queued.result() as mesh:
+                assert mesh.workers[0].machine == "b"
 
 
 @pytest.mark.long

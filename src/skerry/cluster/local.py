@@ -80,7 +80,7 @@ class HostProcess:
 
 class LocalLauncher:
     preload: tuple[str, ...] = ()
-    lease = math.inf
+    lease, memory_needed = math.inf, 0
 
     def __init__(self, ranks: int, machines: int, instruction_set: str | None = None) -> None:
         self._shares = [

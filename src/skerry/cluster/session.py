@@ -25,11 +25,12 @@ _FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
 
 
 class FalseStart(MeshError):
-    """A machine or a worker was lost while the mesh started. Another attempt may do without it."""
+    """A worker, a machine or the head was lost before the mesh was ready. It can be tried again."""
 
 
 class Launcher(Protocol):
     lease: float  # see `Request`
+    memory_needed: int  # by each worker so far, which a recovery should not go below
     preload: tuple[str, ...]  # see `HostSettings`
     memory_per_worker: int  # known once started
     instruction_set: str | None

@@ -129,6 +129,7 @@ class Mesh:
             )
 
             def start() -> Session:
+                launcher.memory_needed = ledger.peak
                 session = Session(
                     self.shape, launcher, deadline, sites.describe, progress.job, transport
                 )

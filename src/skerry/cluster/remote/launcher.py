@@ -43,7 +43,7 @@ class RemoteLauncher:
     """
 
     preload: tuple[str, ...] = ()
-    lease = math.inf
+    lease, memory_needed = math.inf, 0
 
     def __init__(
         self,
@@ -74,6 +74,7 @@ class RemoteLauncher:
         self._evicted = False
         request = self._request._replace(
             lease=self.lease,
+            least=self._fewest_cores(),
             instruction_set=self.instruction_set,
             age=0.0 if self._request.least is None else began - self._born,
             secret=secret,
@@ -87,7 +88,7 @@ class RemoteLauncher:
             channel.sock.setblocking(False)
             grant, hosts = self._await_hosts(channel, began)
         except OSError as error:
-            raise MeshError(self._lost(error)) from None
+            raise FalseStart(self._lost(error)) from None
         self._check_numerics(hosts, grant.instruction_set)
         self.instruction_set, cores = grant.instruction_set, [s.cores for s in grant.shares]
         former = tuple(share.machine.id for share in grant.shares)
@@ -120,6 +121,15 @@ class RemoteLauncher:
         if channel:
             with channel.sock, contextlib.suppress(OSError):
                 channel.sock.shutdown(socket.SHUT_RDWR)
+
+    def _fewest_cores(self) -> int | None:
+        """Memory goes with cores, so on a busy cluster it waits rather than take too few."""
+        request = self._request
+        if request.least is None:
+            return None
+        each = min(share.memory // share.cores for share in self.shares)
+        enough = -(-request.workers * self.memory_needed // each)
+        return max(request.least, min(enough, request.cores))
 
     def _await_hosts(self, channel: Channel, began: float) -> tuple[Granted, Sequence[HostInfo]]:
         ticker, poller, grant = health.Ticker(), select.poll(), None
