@@ -64,7 +64,8 @@ can leave rubbish, if it dies too, but cannot remove a living driver's data.
 ## What else broke
 
 - *A lost head failed everyone in the queue*: 17 of 375 jobs, on one computer, although they had
-  `on_failure="recover"` and had not begun. That option now covers the first start. On real machines
-  the same retry saved a job that was placed on a machine just as it was cut off.
+  `on_failure="recover"` and had not begun. That option now covers the first start, and 376 of 376
+  came right. On real machines the same retry saved a job that was placed on a machine just as it
+  was cut off.
 - *A recovery on a busy cluster took too few cores.* After 6 s it settled for what was free, found
   that their memory was too small, and told the user to add a machine. It now queues for enough.
