@@ -39,3 +39,21 @@ def test_it_adds_its_result_and_under_one_shard(roomy: sk.Mesh, name: str) -> No
     with Footprint(roomy) as cost:
         result = OPERATIONS[name](x, index)
     assert cost.added < shard_bytes(result) + shard_bytes(x)
+
+
+def test_unique_of_a_narrow_type_makes_no_whole_array_of_positions(
+    roomy: sk.Mesh, thorough: bool
+) -> None:
+    data = np.random.default_rng(5).integers(
+        50_000, size=(8 if thorough else 2, N // 2), dtype="i4"
+    )
+    x = sk.asarray(data)
+    with Footprint(roomy) as cost:
+        values, firsts, counts = (y.to_numpy() for y in sk.unique(x, True, return_counts=True))
+    assert (
+        cost.added < shard_bytes(x) + 8 * 2**20
+    )  # at this size, routing's buffers are at their floor
+    expected = np.full(50_000, data.size)
+    np.minimum.at(expected, data.ravel(), np.arange(data.size))
+    assert (values == np.arange(50_000)).all() and (firsts == expected).all()
+    assert (counts == np.bincount(data.ravel())).all()

@@ -84,25 +84,28 @@ def unique(
     if nans:
         tail = full(1, np.nan, x.dtype) if equal_nan else x[elementwise.isnan(x)]
         values = concat([numbers, tail])
-    found, few = [values], numbers.size <= TILE
-    if return_index or return_inverse or (return_counts and not few):
-        inverse = searchsorted(numbers, x)
+    inverse, few = None, numbers.size <= TILE
+    if return_inverse or (nans > 1 and not equal_nan and (return_index or not few)):
+        inverse = searchsorted(numbers, x)._as_scalar(False)
         if nans > 1 and not equal_nan:
             earlier = cumsum(elementwise.isnan(x)).reshape(x.shape) - 1
             inverse = elementwise.where(elementwise.isnan(x), inverse + earlier, inverse)
-    if return_index:
-        found.append(full(values.size, x.size, _INTP))
-        ufunc_at(np.minimum, found[-1], inverse, _flat_index(inverse))
-    if return_inverse:
-        found.append(inverse._as_scalar(False))
+    firsts = full(values.size, x.size, _INTP) if return_index else None
+    counts = zeros(values.size, _INTP) if return_counts and not few else None
+    for turn in _turns(x) if firsts is not None or counts is not None else ():
+        places = searchsorted(numbers, x[turn]) if inverse is None else inverse[turn]
+        if firsts is not None:
+            ufunc_at(np.minimum, firsts, places, _flat_index(x, turn, places))
+        if counts is not None:
+            ufunc_at(np.add, counts, places, 1)
+        del places
     if return_counts and few:
         params = lookups.occurrences, 1, Wanted(numbers.shape, _INTP)
-        (counts,) = operations.apply(signatures.tally, [numbers._get(), x._get()], *params)
+        (tally,) = operations.apply(signatures.tally, [numbers._get(), x._get()], *params)
         rest = full(values.size - numbers.size, nans if equal_nan else 1, _INTP)
-        found.append(concat([Array(operations.resolve(counts)), rest]))
-    elif return_counts:
-        found.append(zeros(values.size, _INTP))
-        ufunc_at(np.add, found[-1], inverse, 1)
+        counts = concat([Array(operations.resolve(tally)), rest])
+    results = (values, firsts, inverse if return_inverse else None, counts)
+    found = [result for result in results if result is not None]
     return tuple(found) if len(found) > 1 else values
 
 
@@ -150,10 +153,25 @@ def _count_nans(x: Array) -> int:
     return int(tasks.read_size(count_nonzero(elementwise.isnan(x))._get(), 0))
 
 
-def _flat_index(like: Array) -> Array:
-    strides = tuple(math.prod(like.shape[d + 1 :]) for d in range(like.ndim))
+def _turns(x: Array) -> list[tuple[Any, ...]]:
+    """Keys for every few elements of `x`, so that two arrays of positions take half a shard."""
+    if x.size * _INTP.itemsize <= running().policy.large:
+        return [(...,)]
+    axis, count = int(np.argmax(x.shape)), max(1, 4 * _INTP.itemsize // x.itemsize)
+    return [(*[slice(None)] * axis, slice(first, None, count)) for first in range(count)]
+
+
+def _flat_index(x: Array, turn: tuple[Any, ...], like: Array) -> Array:
+    """Where each element of `x[turn]` is in the flattened `x`."""
+    strides, start = [math.prod(x.shape[d + 1 :]) for d in range(x.ndim)], 0
+    if isinstance(own := turn[-1], slice):
+        start = own.start * strides[len(turn) - 1]
+        strides[len(turn) - 1] *= own.step
     spec = Spec(like._get().layout, _INTP)
-    return Array(operations.generate(running(), spec, generators.flat_index, strides))
+    found: Array = (
+        Array(operations.generate(running(), spec, generators.flat_index, tuple(strides))) + start
+    )
+    return found
 
 
 publish(globals())
