@@ -99,10 +99,18 @@ np.unique(h[[0, 2, 0, 2]], axis=0), np.unique(i[:, :0], return_counts=True, axis
 np.histogram(x, "sturges", (0, 1)), np.histogram_bin_edges(x, "auto", (8, 9))
 np.linspace(v, 2, 4), np.linspace(i, x, 3, False), np.linspace(x.min(), 1), np.linspace(h, 1, 1)
 np.linspace(v * 0, i[0], 7, dtype=int), np.diff(x, 6, 0), np.diff(i > 0, 2), np.diff(v, 7)
+np.reshape(t, (5, -1), order="F"), x.ravel("F"), x.T.flatten("F"), x.sum(0, out=v * 0), t.flat[-9]
+np.rollaxis(t, 2), np.rollaxis(t, 0, 3), np.block([[x, i], [v, v]]), np.block([v, 1]), x.T.flat[::4]
+np.resize(x, (9, 9)), np.resize(v, 2), np.resize(v[:1], 3), np.ediff1d(x, 1, [2]), np.ediff1d(i)
+i.flat == 3, i.flat != 3
+np.piecewise(x, [x < 0, x > 1], [abs, lambda a: a * a, 7]), np.logspace(0, x.max(), 4, base=2)
+np.stack([x, i], dtype="f4"), np.concatenate([i], dtype=float), i.astype("i2", casting="same_kind")
+np.concatenate([x, x], dtype=int)
 np.fft.fftshift(x), np.fft.ifftn(h[:1])
 """.strip().splitlines()
 DEPEND_ON_DATA = (
-    r"lstsq|gradient|apply_along|where\(i|extract|:0|delete|1d|polyfit|uniq|histog|linspace\(v, 2"
+    r"lstsq|gradient|apply_along|where\(i|extract|:0|delete|1d|polyfit|piecewise|unique|histogram"
+    r"|linspace\(x.min"
 )
 
 
@@ -170,6 +178,22 @@ def test_every_shared_name_has_numpys_defaults():
     assert different == {("sort", "stable"), ("argsort", "stable"), ("cross", "axis")}
 
 
+def test_a_small_result_can_be_written_into_a_numpy_array(mesh):
+    found = []
+    for place in (sk.asarray, np.array):
+        x, i, h = (place(DATA[name]) for name in "xih")
+        total = np.ones(10)
+        view = total[::2]
+        view += x.max(0)
+        np.add.at(total, abs(i), 1)
+        np.nan_to_num(h, copy=False)
+        np.multiply(h[0], 2, out=total[5:], where=i[0] > 0)
+        found.append(total)
+    assert found[0].tolist() == found[1].tolist()
+    with sk.Mesh(2, dry_run=True), pytest.raises(sk.PlanError, match="limit"):
+        np.negative(sk.ones(2**24), out=np.empty(2**24))
+
+
 def test_plain_answers(mesh):
     x = sk.asarray(DATA["h"])
     assert (np.shape(x), np.ndim(x), np.size(x, 1), np.iscomplexobj(x)) == ((7, 5), 2, 5, False)
@@ -185,6 +209,7 @@ def test_plain_answers(mesh):
         np.place(y, y < -2, [20, 21, 22])
         np.put(y.T, [3, -1, 3, 9], [30, 31, 32])
         y.put([99, -40], 40, mode="clip")
+        y.T.flat[::8], y.flat[[1, -2]] = [60, 61], 62
         y.sort(0)
     assert_matches(i, own)
     assert sk.Mesh(np.array([2, 3]), dry_run=True).shape == (2, 3)
@@ -195,12 +220,12 @@ def test_plain_answers(mesh):
 @pytest.mark.parametrize(
     "line",
     [
-        "np.piecewise(x, [x > 0], [1])",
+        "np.packbits(x > 0)",
         "np.linalg.tensorinv(x)",
         "np.emath.sqrt(x)",
-        "np.reshape(x, -1, order='F')",
+        "np.reshape(x, -1, order='A')",
         "np.add.reduceat(x, [2, 0])",
-        "np.sum(x, 0, out=np.empty(5))",
+        "np.sum(x, 0, out=np.ma.empty(5))",
     ],
 )
 def test_what_we_lack_raises_and_never_gathers(mesh, line, monkeypatch):

@@ -38,7 +38,9 @@ def _forms() -> ModuleType:
 
 def _method(name: str) -> Callable[..., Array]:
     def method(self: Array, *args: Any, **kwargs: Any) -> Array:
-        result: Array = _find(name)(self, *args, **kwargs)
+        # NumPy's function of that name is ours with more of NumPy's arguments.
+        function = getattr(np, name) if "out" in kwargs else _find(name)
+        result: Array = function(self, *args, **kwargs)
         return result
 
     method.__name__, method.__doc__ = name, f"The same as `sk.{name}(self, ...)`."
@@ -207,9 +209,9 @@ class Array(Handle):
         """Set every element."""
         self[...] = value
 
-    def flatten(self) -> Array:
+    def flatten(self, order: str = "C") -> Array:
         """A copy with one dimension."""
-        return self.reshape(-1, copy=True)
+        return self.reshape(-1, order=order, copy=True)
 
     def __contains__(self, value: Any) -> bool:
         return bool((self == value).any())
@@ -290,9 +292,11 @@ class Array(Handle):
     def __reduce__(self) -> Any:
         raise TypeError("an array on a mesh cannot be pickled; use sk.save, or to_numpy()")
 
-    def reshape(self, *shape: Any, copy: bool | None = None) -> Array:
+    def reshape(self, *shape: Any, order: str = "C", copy: bool | None = None) -> Array:
         """The same as `sk.reshape(self, shape)`."""
-        result: Array = _find("reshape")(self, shape[0] if len(shape) == 1 else shape, copy=copy)
+        result: Array = _find("reshape")(
+            self, shape[0] if len(shape) == 1 else shape, order, copy=copy
+        )
         return result
 
     def transpose(self, *axes: Any) -> Array:
@@ -313,6 +317,7 @@ class Array(Handle):
     mT = property(_method("matrix_transpose"))
     real = property(_method("real"))
     imag = property(_method("imag"))
+    flat = property(lambda self: _find("indexing.flat.Flat")(self))
 
     all, any, sum, prod, min, max = map(_method, ("all", "any", "sum", "prod", "min", "max"))
     mean, var, std, argmin, argmax = map(_method, ("mean", "var", "std", "argmin", "argmax"))
@@ -322,7 +327,7 @@ class Array(Handle):
     astype, squeeze, ravel = map(_method, ("astype", "squeeze", "ravel"))
 
     take, put, repeat, nonzero = map(_method, ("take", "put", "repeat", "nonzero"))
-    argsort, searchsorted = map(_method, ("argsort", "searchsorted"))
+    argsort, argpartition, searchsorted = map(_method, ("argsort", "argpartition", "searchsorted"))
     conjugate, dot, swapaxes = map(_method, ("conjugate", "dot", "swapaxes"))
     diagonal, trace, choose = map(_method, ("diagonal", "trace", "choose"))
 

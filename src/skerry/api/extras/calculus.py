@@ -40,6 +40,13 @@ def diff(x: Array, /, n: int = 1, axis: int = -1, prepend: Any = None, append: A
 
 
 @operation
+def ediff1d(ary: Array, /, to_end: Any = None, to_begin: Any = None) -> Array:
+    x = as_array(ary).reshape(-1)
+    parts = [as_array(p).reshape(-1) for p in (to_begin, x[1:] - x[:-1], to_end) if p is not None]
+    return concat(parts, dtype=x.dtype) if len(parts) > 1 else parts[0]
+
+
+@operation
 def gradient(f: Array, /, *varargs: Any, axis: Axis = None, edge_order: int = 1) -> Any:
     f = as_array(f)
     axes = tuple(range(f.ndim)) if axis is None else normalize_axis_tuple(axis, f.ndim)

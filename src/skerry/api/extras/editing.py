@@ -1,5 +1,8 @@
 """NumPy's shorthands for picking, replacing and adding elements."""
 
+import functools
+import math
+import operator
 from collections.abc import Sequence
 from typing import Any
 
@@ -10,7 +13,7 @@ from skerry.api.calls import operation, publish
 from skerry.api.extras.comparing import select
 from skerry.api.extras.shaping import stretch
 from skerry.api.indexing.taking import along, take, unravel_index
-from skerry.api.standard.creation import arange, eye
+from skerry.api.standard.creation import arange, eye, full, zeros_like
 from skerry.api.standard.elementwise import unless, where
 from skerry.api.standard.manipulation import broadcast_to, concat, moveaxis
 from skerry.driver.routed import tasks
@@ -21,6 +24,35 @@ def choose(a: Array, /, choices: Sequence[Any], *, mode: str = "raise") -> Array
     options = list(choices)
     index = _within(as_array(a), len(options), mode)
     return select([index == k for k in range(len(options))], options, options[0])
+
+
+@operation
+def piecewise(x: Array, /, condlist: Any, funclist: Sequence[Any], *args: Any, **kw: Any) -> Array:
+    """As in NumPy, each function is given the elements that its condition picks."""
+    x = as_array(x)
+    several = isinstance(condlist, (list, tuple)) and (not x.ndim or np.ndim(condlist[0]))
+    masks = [as_array(mask).astype(bool) for mask in (condlist if several else [condlist])]
+    if len(funclist) == len(masks) + 1:
+        masks.append(~functools.reduce(operator.or_, masks))
+    if len(funclist) != len(masks):
+        raise ValueError("there must be a function for each condition, and at most one more")
+    found = zeros_like(x)
+    for mask, piece in zip(masks, funclist, strict=True):
+        if not callable(piece):
+            found[mask] = piece
+        elif (chosen := x[mask]).size:
+            found[mask] = piece(chosen, *args, **kw)
+    return found
+
+
+@operation
+def resize(a: Array, /, new_shape: Any) -> Array:
+    a, shape = as_array(a), tuple(np.atleast_1d(new_shape).tolist())
+    if min(shape, default=0) < 0:
+        raise ValueError("all elements of `new_shape` must be non-negative")
+    if a.size < 2:
+        return full(shape, a.reshape(()) if a.size else 0, a.dtype)
+    return _cycled(a.reshape(-1), math.prod(shape)).reshape(shape, copy=True)
 
 
 @operation

@@ -10,7 +10,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
-from skerry.api.standard.manipulation import concat, flip, swapaxes
+from skerry.api.standard.manipulation import concat, flip, moveaxis, swapaxes
 
 Sections = int | Sequence[int]
 
@@ -28,6 +28,31 @@ def size(x: Any, /, axis: int | Sequence[int] | None = None) -> int:
     return math.prod(
         own if axis is None else (own[d] for d in normalize_axis_tuple(axis, len(own)))
     )
+
+
+@operation
+def rollaxis(a: Array, /, axis: int, start: int = 0) -> Array:
+    a = as_array(a)
+    axis = normalize_axis_index(axis, a.ndim)
+    start = start if start == a.ndim else normalize_axis_index(start, a.ndim)
+    return moveaxis(a, axis, start - (axis < start))
+
+
+@operation
+def block(arrays: Any, /) -> Array:
+    leaves, depth = [arrays], 0
+    while leaves and all(isinstance(x, list) and x for x in leaves):
+        leaves, depth = [x for own in leaves for x in own], depth + 1
+    if any(isinstance(x, (list, tuple)) for x in leaves):
+        raise ValueError("the blocks must be in lists that are not empty, all nested equally deep")
+    rank = max(depth, *map(ndim, leaves))
+
+    def joined(part: Any, level: int) -> Array:
+        if not level:
+            return as_array(part)[(*[None] * (rank - ndim(part)), ...)]
+        return concat([joined(x, level - 1) for x in part], axis=-level)
+
+    return joined(arrays, depth) if depth else as_array(arrays).copy()
 
 
 def stretch(x: Array, axis: int, start: int | None, stop: int | None, step: int = 1) -> Array:

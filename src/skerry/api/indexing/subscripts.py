@@ -34,12 +34,15 @@ def set_item(x: Array, key: Any, new: Any) -> None:
 
 
 @operation
-def write_result(out: Array, result: Array) -> Array:
+def write_result(out: Any, result: Array) -> Any:
     """Finish an in-place operator or an `out=` argument."""
+    if type(out) is np.ndarray:  # as in `total += x.mean(0)`. A large implicit read is refused.
+        np.copyto(out, np.asarray(result))
+        return out
     if not isinstance(out, Array):
         raise TypeError(
-            "a result on a mesh cannot be written into a NumPy array; write `a = a + x`, "
-            "or read it first with to_numpy()"
+            f"a result on a mesh cannot be written into a {type(out).__name__}; write "
+            f"`a = a + x`, or read it first with to_numpy()"
         )
     if not np.can_cast(result.dtype, out.dtype, "same_kind"):
         raise TypeError(

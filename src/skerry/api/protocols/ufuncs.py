@@ -36,6 +36,10 @@ _PRODUCTS: dict[str, Callable[..., Array]] = {
 def array_ufunc(
     ufunc: np.ufunc, method: str, inputs: tuple[Any, ...], options: dict[str, Any]
 ) -> Any:
+    if method == "at" and type(inputs[0]) is np.ndarray:
+        advanced.ufunc_at(ufunc, copy := as_array(inputs[0]), *inputs[1:])
+        write_result(inputs[0], copy)
+        return None
     if method == "at":
         return advanced.ufunc_at(ufunc, *inputs)
     if method == "__call__" and not options and not ufunc.signature and ufunc.nout == 1:
@@ -46,7 +50,7 @@ def array_ufunc(
     found = _METHODS[method](ufunc, *inputs, **options)
     results = []
     for result, out in zip(found if ufunc.nout > 1 else [found], targets, strict=True):
-        if isinstance(out, Array):
+        if isinstance(out, (Array, np.ndarray)):
             casting = options.get("casting", "same_kind" if method == "__call__" else "unsafe")
             if not np.can_cast(result.dtype, out.dtype, casting):
                 raise TypeError(

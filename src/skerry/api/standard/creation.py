@@ -65,12 +65,20 @@ def from_dlpack(x: Any, /, *, device: _Device = None, copy: bool | None = None) 
 
 
 @operation
-def astype(x: Array, dtype: DTypeLike, /, *, copy: bool = True, device: _Device = None) -> Array:
+def astype(
+    x: Array,
+    dtype: DTypeLike,
+    /,
+    *,
+    copy: bool = True,
+    casting: Any = "unsafe",
+    device: _Device = None,
+) -> Array:
     _check_device(device)
     value, dtype = value_of(x), operations.checked_dtype(np.dtype(dtype))
     if dtype == value.dtype and not copy:
         return x if isinstance(x, Array) else Array(value)
-    np.empty(0, value.dtype).astype(dtype)  # for NumPy's warning, if an imaginary part is lost
+    np.empty(0, value.dtype).astype(dtype, casting=casting)  # for NumPy's errors and warnings
     # Values never change, so a copy can share one, unless that would keep a larger one alive.
     same = dtype == value.dtype and value.dense
     return _like(x, value if same else operations.elementwise(Cast(dtype), [value]))
@@ -208,6 +216,20 @@ def linspace(
     dtype, shape = np.dtype(ends.dtype if dtype is None else dtype), _shape(num)
     arguments = ends, shape[0], endpoint, dtype.kind in "iu"
     return generated(shape, dtype, device, placements, generators.evenly_spaced, *arguments)
+
+
+@operation
+def logspace(
+    start: Any,
+    stop: Any,
+    /,
+    num: int = 50,
+    endpoint: bool = True,
+    base: float = 10.0,
+    *,
+    dtype: _DType = None,
+) -> Array:
+    return asarray(base ** linspace(start, stop, num, endpoint=endpoint), dtype)
 
 
 @operation

@@ -158,9 +158,15 @@ def round(x: Array, /, decimals: int = 0) -> Array:
 
 
 @operation
-def nan_to_num(x: Array, /, *, nan: float = 0.0, posinf: Any = None, neginf: Any = None) -> Array:
+def nan_to_num(
+    x: Array, /, copy: bool = True, *, nan: float = 0.0, posinf: Any = None, neginf: Any = None
+) -> Array:
     function = Bound(np.nan_to_num, ("nan", "posinf", "neginf"))
-    return Array(operations.elementwise(function, [value_of(x), nan, posinf, neginf]))
+    found = Array(operations.elementwise(function, [value_of(x), nan, posinf, neginf]))
+    if copy or not isinstance(x, Array) or x._is_scalar:
+        return found
+    x[...] = found
+    return x
 
 
 @operation

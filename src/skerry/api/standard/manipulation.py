@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish, value_of
@@ -18,9 +19,11 @@ Axes = int | Sequence[int]
 
 
 @operation
-def reshape(x: Array, /, shape: Axes, *, copy: bool | None = None) -> Array:
+def reshape(x: Array, /, shape: Axes, order: str = "C", *, copy: bool | None = None) -> Array:
     x = as_array(x)
     old, new = x.shape, _full_shape(shape, x.size)
+    if _is_fortran(order):
+        return transpose(reshape(transpose(x), new[::-1], copy=copy))
     view = View(
         ("reshape", new),
         lambda whole: operations.reshape(whole, new),
@@ -43,8 +46,8 @@ def reshape(x: Array, /, shape: Axes, *, copy: bool | None = None) -> Array:
 
 
 @operation
-def ravel(x: Array, /) -> Array:
-    x = as_array(x)
+def ravel(x: Array, /, order: str = "C") -> Array:
+    x = transpose(x) if _is_fortran(order) else as_array(x)
     return reshape(
         x, -1, copy=None if x._root_is_permuted() or x._mimic().flags.c_contiguous else True
     )
@@ -156,8 +159,10 @@ def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
 
 
 @operation
-def concat(arrays: Sequence[Array], /, axis: int | None = 0) -> Array:
-    values = [value_of(x) for x in arrays]
+def concat(
+    arrays: Sequence[Array], /, axis: int | None = 0, *, dtype: DTypeLike | None = None
+) -> Array:
+    values = _all_as(arrays, dtype)
     if not values:
         raise ValueError("need at least one array to concatenate")
     if axis is None:
@@ -186,8 +191,8 @@ concatenate = concat
 
 
 @operation
-def stack(arrays: Sequence[Array], /, axis: int = 0) -> Array:
-    found = [Array(value_of(x)) for x in arrays]
+def stack(arrays: Sequence[Array], /, axis: int = 0, *, dtype: DTypeLike | None = None) -> Array:
+    found = list(map(Array, _all_as(arrays, dtype)))
     if len(shapes := dict.fromkeys(x.shape for x in found)) != 1:
         raise ValueError(f"need one or more arrays of the same shape to stack; got {list(shapes)}")
     return concat([expand_dims(x, axis) for x in found], axis=axis)
@@ -198,6 +203,20 @@ def unstack(x: Array, /, *, axis: int = 0) -> tuple[Array, ...]:
     if not (x := as_array(x)).ndim:
         raise ValueError("Input array must be at least 1-d.")
     return tuple(moveaxis(x, axis, 0))
+
+
+def _is_fortran(order: str | None) -> bool:
+    if order not in (None, "C", "F"):
+        raise TypeError(f"arrays on a mesh have no order in memory; use 'C' or 'F', not {order!r}")
+    return order == "F"
+
+
+def _all_as(arrays: Sequence[Array], dtype: DTypeLike | None) -> list[Value]:
+    values = [value_of(x) for x in arrays]
+    if dtype is None:
+        return values
+    np.concatenate([np.empty(0, x.dtype) for x in values], dtype=dtype)  # for NumPy's errors
+    return [operations.cast(x, operations.checked_dtype(np.dtype(dtype))) for x in values]
 
 
 def _transposed(x: Value, order: tuple[int, ...]) -> Value:

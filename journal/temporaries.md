@@ -1,0 +1,30 @@
+# Temporaries in operations built from others
+
+**Problem.** An exchange could read only stored shards. So each axis of a `pad`, each order of a
+`diff` and the halo of `map_overlap` stored the stage before it: one shard beyond the result, where
+the promise is *under* one. Figures are shards beyond the results, as real memory on a 2x2 mesh.
+
+| | Before | After | How |
+|---|---|---|---|
+| `pad` along two or three axes | 0.97-1.02 | 0.00-0.03 | A patchwork of patchworks |
+| `map_overlap` | 1.04-1.11 | 0.10 | The same, and its halo is left beside the source |
+| `diff`, `n` of 2 or 3, or with `prepend` | 0.98 | 0.00 | One formula of `n + 1` slices |
+| `cov` | 0.99-2.00 | 0.47-0.76 | Centred for every few samples in turn |
+| `unique` of `int32`, with counts or indices | 2.3-3.9 | 0.71-0.85 | Positions for every few elements in turn |
+
+**Patchworks.** Slicing or joining boxes of arrays gives boxes of arrays, so an exchange that would
+leave its data in place now takes a patchwork's patches as they are. It does so only within one
+operation, and to a fixed depth. In a user's loop the patches would multiply without end. Letting
+exchanges read formulas too was not tried, as a stencil's five slices would work one out five times.
+
+**Turns.** A slice with a step leaves every worker an even share and moves nothing, which a block
+of rows does not. It suits sums and counts. It does not suit assignment, where the last write wins.
+
+**What failed.** At first only exchanges of one round could read a patchwork. That passed every test
+on real workers, and the dry run of 3 TB showed the old figure, as its halos take several rounds.
+
+**Users' functions** were part of the step, and so stayed in the plan cache and in every worker's
+table. They are now the instruction's argument, and go with it.
+
+**Not done.** Each stage of a long Fourier transform is made from a whole earlier one. To get under a
+shard they would have to work in place. `docs/memory.md` lists these and the rest.

@@ -1,0 +1,44 @@
+"""`x.flat`: the elements, numbered in C order."""
+
+from typing import Any
+
+import numpy as np
+
+from skerry.api.array import Array
+from skerry.api.extras.editing import put
+from skerry.api.standard.creation import arange, asarray
+
+
+class Flat:
+    def __init__(self, base: Array) -> None:
+        self.base = base
+
+    def __len__(self) -> int:
+        return self.base.size
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
+        return np.asarray(self.base, dtype).reshape(-1)
+
+    def __eq__(self, other: object) -> Any:
+        return self.base.reshape(-1) == other
+
+    def __ne__(self, other: object) -> Any:
+        return self.base.reshape(-1) != other
+
+    def __iter__(self) -> Any:
+        return iter(np.asarray(self))
+
+    def __getitem__(self, key: Any) -> Array:
+        if isinstance(key, (int, np.integer)):
+            return self.base[np.unravel_index(range(len(self))[key], self.base.shape)]
+        return self.base.reshape(-1)[key].copy()
+
+    def __setitem__(self, key: Any, values: Any) -> None:
+        if key is Ellipsis or isinstance(key, slice):
+            ends = (slice(None) if key is Ellipsis else key).indices(len(self))
+            places = arange(*ends, device=self.base.mesh)
+        else:
+            places = asarray(key, device=self.base.mesh)
+        if places.dtype == bool and places.shape != (len(self),):
+            raise IndexError(f"a mask of shape {places.shape} cannot index {len(self)} elements")
+        put(self.base, places.nonzero()[0] if places.dtype == bool else places, values)
