@@ -38,9 +38,8 @@ def tensordot(x1: Array, x2: Array, /, axes: int | Sequence[Any] = 2) -> Array:
     right = tuple(
         left[own[theirs.index(d)]] if d in theirs else f"b{d}" for d in range(len(b.shape))
     )
-    return labelled_product(
-        a, b, left, right, tuple(x for x in left + right if (x in left) != (x in right))
-    )
+    kept = tuple(x for x in left + right if (x in left) != (x in right))
+    return labelled_product(a, b, left, right, kept)._as_scalar(False)  # unlike dot's, in NumPy
 
 
 @operation
