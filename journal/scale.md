@@ -21,6 +21,15 @@ for 1,000 and 220 ms for 4,000; it no longer searches until the last one.
 Left as they are: each worker gets every endpoint (linear), and a large all-to-all or sort links every
 pair of the ranks that it spans, as it must unless data is relayed.
 
+## 256 machines, and not 1,000
+
+256 were clean at the first attempt: all had joined about 12 s after the last node was started, and
+Ray's head process then used a tenth of a core. The run on 1,000 did not fit in the time for which we
+had the machines, so the slower polling, and Ray's head, are untried at that size. The control tree
+has two levels up to 1,056 machines, and the all-reduce gains a fourth at 513. One thing to watch: a
+sample of the head just after a save showed one of our own processes, probably the repair's look at
+every disk, at 58% of a core.
+
 ## The spare machine
 
 The queue listed a recovering mesh's machines by name, so a spare that sorted first moved many
