@@ -28,6 +28,7 @@ SCRIPTS = [
     "x = x * 1j; y = x.imag.ravel(); y[1] = 7; z = x.real.reshape(-1); z[2] = 7",
     "x[0], x[1] = x[1], x[0]",
     "y = x[2]; xp.add(x, 1, out=x)",
+    "y = xp.tensordot(x[0], x[1], 1); z = y.reshape(1, 1); z[0, 0] = -1",
     # Scalars are not views, and are never changed in place.
     "y = x[1, 1]; x[1, 1] = -1",
     "y = x[1, 1]; y += 1",
