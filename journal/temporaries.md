@@ -11,6 +11,7 @@ the promise is *under* one. Figures are shards beyond the results, as real memor
 | `diff`, `n` of 2 or 3, or with `prepend` | 0.98 | 0.00 | One formula of `n + 1` slices |
 | `cov` | 0.99-2.00 | 0.47-0.76 | Centred for every few samples in turn |
 | `unique` of `int32`, with counts or indices | 2.3-3.9 | 0.71-0.85 | Positions for every few elements in turn |
+| Assignment by an index split both ways | 2.9 | 0.46 | A sixteenth of the index at a time |
 
 **Patchworks.** Slicing or joining boxes of arrays gives boxes of arrays, so an exchange that would
 leave its data in place now takes a patchwork's patches as they are. It does so only within one
@@ -18,7 +19,7 @@ operation, and to a fixed depth. In a user's loop the patches would multiply wit
 exchanges read formulas too was not tried, as a stencil's five slices would work one out five times.
 
 **Turns.** A slice with a step leaves every worker an even share and moves nothing, which a block
-of rows does not. It suits sums and counts. It does not suit assignment, where the last write wins.
+of rows does not. It suits sums and counts. Assignment, where the last write wins, goes by blocks.
 
 **What failed.** At first only exchanges of one round could read a patchwork. That passed every test
 on real workers, and the dry run of 3 TB showed the old figure, as its halos take several rounds.

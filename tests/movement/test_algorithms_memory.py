@@ -57,3 +57,19 @@ def test_unique_of_a_narrow_type_makes_no_whole_array_of_positions(
     np.minimum.at(expected, data.ravel(), np.arange(data.size))
     assert (values == np.arange(50_000)).all() and (firsts == expected).all()
     assert (counts == np.bincount(data.ravel())).all()
+
+
+def test_assignment_by_an_index_that_is_split_both_ways(roomy: sk.Mesh, thorough: bool) -> None:
+    side = 6000 if thorough else 3000
+    data, both = (
+        np.random.default_rng(6).integers(side**2, size=(side, side)),
+        (sk.Shard(0), sk.Shard(1)),
+    )
+    index, x = sk.asarray(data, placements=both), sk.zeros(side**2, int)
+    values = sk.arange(side**2).reshape(side, side).redistribute(both[::-1])
+    with Footprint(roomy) as cost:
+        x[index] = values
+    assert cost.added < 2 * shard_bytes(x)
+    expected = np.zeros(side**2, int)
+    expected[data.ravel()] = np.arange(side**2)
+    assert (x.to_numpy() == expected).all()

@@ -1,6 +1,7 @@
 """Keys that hold arrays: NumPy's advanced indexing, and `ufunc.at`."""
 
 import math
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,7 @@ _MOST_KNOWN = 2**18  # indices that the driver will sort
 _ARRAYS = (Array, np.ndarray, list, tuple, range, bool, np.bool_)
 _BASIC = (slice, type(None), type(Ellipsis))
 _SHORT = 2**16
+_TURNS = 16
 
 
 def is_advanced(key: Any) -> bool:
@@ -149,7 +151,10 @@ def set_item(x: Array, items: Any, new: Any) -> None:
         key.write(x, counts.assign(part, counted, key.place, values))
     else:
         found, shape = key.integers()
-        key.write(x, indices.put(part, key.dims, found, key.place, fitted(new, x, shape)))
+        values = fitted(new, x, shape)
+        for own, some in _in_turns(found, values, key.place):
+            part = indices.put(part, key.dims, own, key.place, some)
+        key.write(x, part)
 
 
 @operation
@@ -192,6 +197,30 @@ def in_bounds(index: Index, axis: int, size: int) -> Index:
     index = index.astype(np.intp)
     index[index < 0] += size
     return index
+
+
+def _in_turns(found: list[Index], values: Value, place: int) -> Iterator[tuple[list[Index], Value]]:
+    """A large assignment, in order, in pieces if its indices or values must first be moved."""
+    shape = np.broadcast_shapes(*(index.shape for index in found))
+    held = [x.layout.dims for x in found if isinstance(x, Value) and x.shape == shape]
+    split = [sum(bool(dim.axes) for dim in dims) for dims in held]
+    own = values.layout.dims[place : place + len(shape)]
+    varies = any(dim.size > 1 for dim in own)
+    stays = max(split, default=0) < 2 and all(dims == own for dims in held)
+    if stays or not varies or 8 * math.prod(shape) <= values.program.policy.large:
+        yield found, values
+        return
+
+    def cut(x: Any, axis: int, side: slice) -> Any:
+        if axis < 0 or x.shape[axis] == 1:
+            return x
+        key = (*[slice(None)] * axis, side)
+        return select(key, x.shape).take(x) if isinstance(x, Value) else x[key]
+
+    step = -(-shape[0] // _TURNS)
+    for start in range(0, shape[0], step):
+        side = slice(start, start + step)
+        yield [cut(x, len(x.shape) - len(shape), side) for x in found], cut(values, place, side)
 
 
 def _take(x: Value, dims: tuple[int, ...], chosen: list[Index], place: int) -> Value:
