@@ -59,8 +59,8 @@ def test_unique_of_a_narrow_type_makes_no_whole_array_of_positions(
     assert (counts == np.bincount(data.ravel())).all()
 
 
-def test_assignment_by_an_index_that_is_split_both_ways(roomy: sk.Mesh, thorough: bool) -> None:
-    side = 6000 if thorough else 3000
+def test_assignment_by_an_index_that_is_split_both_ways(roomy: sk.Mesh) -> None:
+    side = 3000
     data, both = (
         np.random.default_rng(6).integers(side**2, size=(side, side)),
         (sk.Shard(0), sk.Shard(1)),

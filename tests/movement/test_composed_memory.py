@@ -23,7 +23,10 @@ def mean_of_three(block: np.ndarray) -> np.ndarray:
     return (np.roll(block, 1, 0) + block + np.roll(block, -1, 0)) / 3
 
 
-@pytest.mark.parametrize("name", [*OPERATIONS, "map_overlap"])
+LONG = [pytest.param(name, marks=pytest.mark.long) for name in ("pad", "diff")]
+
+
+@pytest.mark.parametrize("name", [*LONG, "cov", "map_overlap"])
 def test_it_stores_no_whole_temporary(roomy: sk.Mesh, name: str) -> None:
     data = np.random.default_rng(3).random(SHAPE)
     x = sk.asarray(data, placements=(sk.Shard(0), sk.Shard(0)))
