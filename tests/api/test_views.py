@@ -37,7 +37,9 @@ SCRIPTS = [
     "y = x.max(); y += x[0]",
     "y = x.sum(); z = y[None]; z[0] = 0",
     "x[1, 1] += 0.5",
+    "y = xp.dot(x[0], x[0]); z = y; z += 0.5",
     # Arrays without dimensions are.
+    "y = xp.tensordot(x, x); z = y; z += 1",
     "y = x[1, 1, ...]; y += 1",
     "y = xp.zeros(()); z = y; z += x.sum()",
     "y = xp.asarray(x.sum()); z = y; z += 1",

@@ -64,13 +64,13 @@ def einsum(*operands: Any, dtype: DTypeLike | None = None, optimize: Any = False
 @operation
 def dot(a: Any, b: Any, /) -> Array:
     a, b = as_array(a), as_array(b)
-    return tensordot(a, b, (-1, max(b.ndim - 2, 0))) if a.ndim and b.ndim else a * b
+    return _dotted(a, b, (-1, max(b.ndim - 2, 0))) if a.ndim and b.ndim else a * b
 
 
 @operation
 def inner(a: Any, b: Any, /) -> Array:
     a, b = as_array(a), as_array(b)
-    return tensordot(a, b, (-1, -1)) if a.ndim and b.ndim else a * b
+    return _dotted(a, b, (-1, -1)) if a.ndim and b.ndim else a * b
 
 
 @operation
@@ -78,7 +78,7 @@ def vdot(a: Any, b: Any, /) -> Array:
     a, b = as_array(a), as_array(b)
     if a.shape != b.shape:
         a, b = a.reshape(-1), b.reshape(-1)
-    return tensordot(conj(a) if a.dtype.kind == "c" else a, b, a.ndim)
+    return _dotted(conj(a) if a.dtype.kind == "c" else a, b, a.ndim)
 
 
 @operation
@@ -182,3 +182,9 @@ def _contracted(a: _Factor, b: _Factor, needed: set[str], dtype: np.dtype) -> _F
 
 
 publish(globals())
+
+
+def _dotted(a: Array, b: Array, axes: int | tuple[int, int]) -> Array:
+    """Like `tensordot`, but a result with no dimensions is a scalar."""
+    result = tensordot(a, b, axes)
+    return result if result.ndim else result[()]
