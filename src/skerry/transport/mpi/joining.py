@@ -38,7 +38,6 @@ def join(
     on_work: Callable[[], None],
 ) -> Any:
     """Every rank calls this together. Returns mpi4py's `MPI` module, initialised."""
-    os.environ.setdefault("HOME", os.path.expanduser("~"))  # Open MPI will not start without it
     computers, patience = _computers(endpoints), 25 + len(endpoints) / 16
     near, address = next(ranks for ranks in computers if rank in ranks), endpoints[rank].tcp[0]
     leaders, commands, environments = [ranks[0] for ranks in computers], [], []

@@ -79,6 +79,7 @@ class Runtime:
     """It lasts as long as the process that made it."""
 
     def __init__(self, address: str, ports: range | None, patience: float) -> None:
+        os.environ.setdefault("HOME", os.path.expanduser("~"))  # Open MPI will not start without it
         self._mpiexec, self._ports, self._patience = find_mpiexec(), ports, patience
         memory = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
         self.folder = Path(tempfile.mkdtemp(prefix="skerry-mpi-", dir=memory))
