@@ -10,9 +10,10 @@ docs/reliability.md describes the harness, and has the last counts.
 |---|---|---|---|
 | Two sound chunks under each other's names **loaded as a wrong array** | Suspected from reading; with the mend taken out, a lane reports wrong values | The commit record holds the start of each chunk's checksum | `test_found_by_chaos.py` |
 | A stuck disk held a save for two minutes; a stuck shared folder, **for ever** | The first was a known limit, and the second came of reading it | See below | The same |
-| A recovery **waited beside free cores** until the cut healed, 135 s | Once in the 80 faults of the first clusters. The other mesh had recovered first and filled a machine, and `machines=3` still held | A recovering mesh gives up its spread after 6 s, and its grudges against machines after 30 | `test_queue.py` |
+| A recovery **waited beside free cores** until the cut healed, 135 s | Three times in the first six clusters. The other mesh had recovered first and filled a machine, and `machines=3` still held | A recovering mesh gives up its spread after 6 s, and its grudges against machines after 30 | `test_queue.py` |
 | Ctrl-C **cost the mesh and its arrays** | 5 of the first 29 landed while a batch was pickled, and `recover()` then refused | Ctrl-C is held back for that moment | `test_ctrl_c.py`, which can try every point of an expression |
 | `skerry store verify` called an array **LOST** that was being saved over | In most lanes | It looks again if the version has changed | `test_found_by_chaos.py` |
+| `tensordot` down to no dimensions gave a scalar, so `+=` changed its **dtype** | One random program in 3,000 | It is an array, as in NumPy | `test_views.py` |
 | A write to a reshaped broadcast of transposed data was refused for the wrong reason | One random program in 5,000 | The right message | `test_views.py` |
 
 **Misplaced chunks.** Mixing the chunk's name into its CRC costs nothing, but the file is then no
