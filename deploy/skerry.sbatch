@@ -58,4 +58,5 @@ while missing=$(absent) && [[ $missing ]]; do
     sleep 1
 done
 
-skerry run --cluster "$head" --store "$PWD/skerry-store" "$@" 3>&-
+# No more nodes are coming, so a mesh that does not fit must not use up the job's time by queueing.
+skerry run --cluster "$head" --store "$PWD/skerry-store" --queue-timeout 120 "$@" 3>&-

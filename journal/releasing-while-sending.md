@@ -49,4 +49,6 @@ of three runs' medians, with NumPy and Dask run between them.
   multiplied into a fresh temporary and then added. Calling NumPy's own `gemm` with beta = 1 on
   blocks in place, and reusing panels' pages, left under 6,000. That reached 61-66% of NumPy.
 - **Column panels are gathered as rows,** so that pieces land in place and a panel takes one round,
-  and panels may take half a shard. This came after the table above, and has not been timed.
+  and panels may take half a shard. This came after the table above. In three later runs the product
+  took 2.25, 2.00 and 1.96 s, and NumPy 1.64, 1.63 and 1.59 s between them: 73, 81 and 81%. It
+  now adds 1.82 shards.

@@ -85,6 +85,14 @@ with sk.Mesh(1, cluster={address!r}) as mesh:
                 signal_all(both, signal.SIGKILL)
                 assert has_ray == "False"
 
+        (job := tmp_path / "job.py").write_text("import skerry as sk; print(int(sk.ones(7).sum()))")
+        monkeypatch.setattr(sys, "path", list(sys.path))
+        run = ["run", str(job), "--mesh=2x3", f"--cluster={address}"]
+        assert cli.main([*run, "--queue-timeout=1"]) == 1
+        assert "gave up" in capsys.readouterr().err
+        assert cli.main([*run, "--workers-per-core=2"]) == 0
+        assert capsys.readouterr().out == "7\n"
+
         monkeypatch.setenv(secret.VARIABLE, str(tmp_path / "another"))
         secret.read_or_create(secret.location())
         with pytest.raises(sk.MeshError, match="refused the secret"):

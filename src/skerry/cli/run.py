@@ -25,6 +25,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="the fewest machines to use; without a cluster, stand-in machines",
     )
+    parser.add_argument(
+        "--workers-per-core",
+        type=_options.positive,
+        default=1,
+        metavar="N",
+        help="on a cluster, for a mesh with more workers than there are cores",
+    )
+    parser.add_argument(
+        "--queue-timeout",
+        type=_options.positive,
+        metavar="SECONDS",
+        help="give up if the cluster has no room by then; by default, wait",
+    )
+    parser.add_argument("--transport", choices=("tcp", "mpi"), default="tcp", help="for array data")
     parser.add_argument("--recover", action="store_true", help="carry on after losing a worker")
     parser.add_argument(
         "--dashboard",
@@ -48,6 +62,9 @@ def run(arguments: argparse.Namespace) -> int:
         arguments.mesh,
         cluster=arguments.cluster,
         machines=arguments.machines,
+        workers_per_core=arguments.workers_per_core,
+        queue_timeout=arguments.queue_timeout,
+        transport=arguments.transport,
         store=arguments.store,
         memory_limit=arguments.memory_limit,
         on_failure="recover" if arguments.recover else "raise",
