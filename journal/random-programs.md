@@ -22,3 +22,11 @@ length widened the tolerance of every line, so `exp` of 100,000 elements could b
 
 | Commit | Seeds | Programs | Failed |
 |---|---|---|---|
+| 4532f86 | From 1,000,000 | 30,000, on seven mesh shapes | 6 |
+
+That is short of the 100,000 that we want. Three failures were a `tensordot` with no dimensions, which
+we took for a scalar, and one was a refused write that gave the wrong reason. In one, we took
+`einsum`'s result to be in C order. Those are mended.
+
+**Still failing:** seed 1008575. A product that is partial over two mesh axes and its transpose are
+reduced by different plans, and differ in the last bit. The cure is one order of adding for all plans.

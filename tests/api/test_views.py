@@ -47,6 +47,7 @@ SCRIPTS = [
 ]
 # Whether these reshapes are views depends on how NumPy happened to lay out a result.
 DOUBTFUL = [
+    "y = xp.einsum('ab,z->bz', x, x[0]); z = y.reshape(-1); y[0] = -1",
     "x = xp.copy(x.T); y = x.reshape(-1); y[3] = -1",
     "x = xp.tril(x.T); y = x.reshape(-1); y[3] = -1",
     "x = xp.tile(x.T, 1); y = x.reshape(-1); y[3] = -1",
