@@ -55,4 +55,19 @@ tunnelled and uses their own cores, so MPI also ran over TCP. No RDMA fabric was
 The sums are timed over 200. We had expected MPI to win the transposition, as its bulk transfers did
 on one machine in `earlier-measurements.md`. It did not, though TCP had the single worst run.
 
-**One machine:** not yet timed on a quiet one.
+**One machine** of 32 cores, running nothing else, on a later commit. Six runs. Here "TCP" copies
+directly between processes, and MPI uses shared memory.
+
+| | TCP | MPI |
+|---|---|---|
+| Start-up | 0.27 (0.24-0.33) | 0.63 (0.57-0.70) |
+| Main job | 8.93 (8.09-9.82) | 8.84 (8.08-9.39) |
+| Transposing 2 GiB, the first time | 0.27 (0.23-0.70) | 0.18 (0.17-0.21) |
+| And again | 0.27 (0.22-0.31) | 0.18 (0.16-0.21) |
+| 1,000 sums, each read | 2.51 (2.15-2.89) | 2.48 (2.14-2.72) |
+| 1,000 sums in a chain | 1.44 (1.36-1.62) | 1.51 (1.23-1.94) |
+| Error after a worker is killed | 0.06 (0.05-0.07) | 0.04 (0.04-0.05) |
+| Error after one is stopped (one run) | 16.0 | 15.6 |
+| Recovery | 0.40 (0.33-0.44) | 0.70 (0.67-0.76) |
+
+MPI transposes about 1.5 times as fast, but the main job moves too little for that to show.
