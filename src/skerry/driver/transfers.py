@@ -10,7 +10,7 @@ from skerry.cluster.session import Parcel
 from skerry.driver import operations, progress
 from skerry.driver.program import Program
 from skerry.driver.value import Value
-from skerry.errors import PlanError
+from skerry.errors import MeshError, PlanError
 from skerry.kernels.tiles import Box, inside, tiles
 from skerry.layout import Layout, Spec
 from skerry.plan.movement import readable, redistribution
@@ -51,6 +51,8 @@ def download(value: Value) -> np.ndarray:
     def read_next() -> int:
         nonlocal index
         replies, index = value.program.ask(step, [value], (index,)), index + 1
+        if missing and not replies:
+            raise MeshError("no worker sent the rest of this array, which is a bug in Skerry")
         for rank, (box, tile) in replies.items():
             inside(out, layout.box(rank))[box] = tile
         return sum([tile.size for _, tile in replies.values()])

@@ -1,5 +1,6 @@
 """What has been sent to the workers, and which part of it the live values need."""
 
+import itertools
 import pickle
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -39,7 +40,7 @@ class Script:
 
     instructions: list[Pending]
     given: set[int]  # values that are needed, and that no instruction here makes
-    asks: bool  # the last instruction's replies are wanted
+    question: Pending | None  # the instruction whose replies are wanted
 
 
 class Record:
@@ -139,8 +140,10 @@ class Record:
     def question(self, last_batch: bytes) -> Pending | None:
         """The instruction whose replies that batch was to bring, if there is one."""
         self.unpack()
-        asks = pickle.loads(last_batch).instructions and self._instructions[-1][0].replies
-        return self._instructions[-1] if asks else None
+        # It need not be the last: formulas are stored as a batch leaves.
+        count = len(pickle.loads(last_batch).instructions)
+        newest = itertools.islice(reversed(self._instructions), count)
+        return next((instruction for instruction in newest if instruction[0].replies), None)
 
     def script(self, given: set[int], question: Pending | None = None) -> Script:
         """What makes the live values and asks `question`, if the `given` values are at hand.
@@ -164,7 +167,7 @@ class Record:
                 made.update(names)
         # A value is stored where it was the first time, which keeps memory and speed as they were.
         kept = [p for p in reversed(backwards) if type(p[0]) is not Store or p[2] in made]
-        return Script(kept, wanted - made, question is not None)
+        return Script(kept, wanted - made, question)
 
     def compact(self) -> None:
         """Forget what no live value can need."""

@@ -50,6 +50,7 @@ def replay(
     """Each value is dropped at its last use, which is never later than in the first run."""
     instructions, missing = script.instructions, set(script.given)
     last_use: dict[int, int] = {}
+    replies: dict[int, Any] = {}
     for index, (step, operands, first, _, _) in enumerate(instructions):
         last_use.update(dict.fromkeys((*operands, *range(first, first + step.outputs)), index))
 
@@ -68,7 +69,7 @@ def replay(
 
     for index, instruction in enumerate(instructions):
         step, operands, first, _, _ = instruction
-        if script.asks and index == len(instructions) - 1:
+        if instruction is script.question:
             for name in sorted(missing):
                 fetch(name)
             program.wait()  # so that no earlier reply is taken for this one's
@@ -79,11 +80,13 @@ def replay(
         program.repeat(
             instruction, [x for x in used if last_use[x] == index and x not in record.live]
         )
-        if index % _BATCH_LENGTH == _BATCH_LENGTH - 1 and index < len(instructions) - 1:
+        if instruction is script.question:
+            replies = program.wait()
+        elif index % _BATCH_LENGTH == _BATCH_LENGTH - 1 and index < len(instructions) - 1:
             program.flush()
     for name in sorted(missing):
         fetch(name)
-    replies = program.wait()
+    program.wait()
     _check_files(program, [program.borrow(name, spec) for name, spec in record.live.items()])
     return replies
 

@@ -1,0 +1,26 @@
+"""A read that a failure interrupts must get its answer, wherever it stands in its batch."""
+
+import os
+import signal
+import threading
+
+import pytest
+
+import skerry as sk
+from skerry.driver.fusion import Fusion
+
+
+@pytest.mark.timeout(60)
+def test_a_read_that_is_not_last_in_its_batch_is_asked_again(monkeypatch):
+    with sk.Mesh(2, shard_above=0, on_failure="recover") as mesh, mesh._program.lock:
+        x, pid = sk.arange(100_000), mesh.workers[0].pid
+        total = x.sum()
+        mesh.wait()
+        formula = x * 2 + 1
+        # As a batch leaves, formulas may be stored, and that can come after the read.
+        monkeypatch.setattr(Fusion, "before_sending", lambda _: [formula._value])
+        assert formula._value.lazy
+        os.kill(pid, signal.SIGSTOP)
+        threading.Timer(0.5, os.kill, (pid, signal.SIGKILL)).start()
+        assert int(total) == 4_999_950_000
+        assert mesh.recoveries == 1 and int(formula[-1]) == 199_999
