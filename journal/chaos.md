@@ -11,6 +11,7 @@ docs/reliability.md describes the harness, and has the last counts.
 | Two sound chunks under each other's names **loaded as a wrong array** | Suspected from reading; with the mend taken out, a lane reports wrong values | The commit record holds the start of each chunk's checksum | `test_found_by_chaos.py` |
 | A stuck disk held a save for two minutes; a stuck shared folder, **for ever** | The first was a known limit, and the second came of reading it | See below | The same |
 | A recovery **waited beside free cores** until the cut healed, 135 s | Three times in the first six clusters. The other mesh had recovered first and filled a machine, and `machines=3` still held | A recovering mesh gives up its spread after 6 s, and its grudges against machines after 30 | `test_queue.py` |
+| Under `"recover"`, a read **hung for ever** after a recovery | Once in about 1,900 faults, and after a campaign had passed. A formula was stored after the read in its batch, and only a batch's last instruction was asked again | The replay asks the batch's last question, wherever it stands | `test_resumed_reads.py` |
 | Ctrl-C **cost the mesh and its arrays** | 5 of the first 29 landed while a batch was pickled, and `recover()` then refused | Ctrl-C is held back for that moment | `test_ctrl_c.py`, which can try every point of an expression |
 | `skerry store verify` called an array **LOST** that was being saved over | In most lanes | It looks again if the version has changed | `test_found_by_chaos.py` |
 | `tensordot` down to no dimensions gave a scalar, so `+=` changed its **dtype** | One random program in 3,000 | It is an array, as in NumPy | `test_views.py` |
@@ -36,6 +37,14 @@ covers a shared folder. There the evidence is a write of an empty file.
   a formula no longer begins with `+`, and single additions of partials are still drawn.
 - The harness reads memory with `local_map`, whose result differs when replayed. Recovery rightly
   refuses that, and the checker excuses that one message in that one job.
+
+## The campaigns
+
+Five of full size came before the last, with 369, 511, 517, 513 and 507 faults. Only the third was
+clean, and the fourth found the hung read, so one clean campaign proves little. In the fifth, one
+driver was ended by SIGHUP while the harness had it stopped, in the second in which the shell that had
+started the campaign exited. Skerry sends no such signal, so that campaign was run again in a session
+of its own, on the same commit.
 
 ## Wrong guesses
 
