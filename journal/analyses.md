@@ -13,7 +13,8 @@ agreed. Memory is the peak of all processes together.
 | Percentiles | 3.62 s, 12.4 GiB | 8.91 s, 16.3 GiB | 2.46 |
 | EOFs | 4.71 s, 11.2 GiB | 9.40 s, 14.3 GiB | 1.99 |
 
-The EOFs are on the line, not clearly over it.
+**The EOFs miss the aim.** Three more runs, on a new seed at 6eda889, took 5.20, 4.67 and 4.81 s
+against Dask's 9.06, 8.75 and 8.70: 1.74, 1.87 and 1.81 times as fast.
 
 ## Where the time goes
 

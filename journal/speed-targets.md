@@ -35,6 +35,18 @@ compiling (1.3 s at "small", 1.9 s at "medium") is left out, and so is Numba's.
 Skerry's peak is the sum of the workers' high-water marks over load, run and save, less their size
 when idle (1.06 GiB, with shared pages counted in each). The peers' is sampled over `run`.
 
+## 512 workers on 32 cores
+
+`python benchmarks/compare.py workers --seed 5209`, at "medium", at 6eda889.
+
+| Seconds | 16x32 | Against | Limit | Ratio | |
+|---|---|---|---|---|---|
+| First `run` | 15.5, 14.9, 15.8 | 4x8: 9.06, 9.07, 10.54 | 2 | 1.50-1.72 | Holds |
+| Second `run` | 13.0, 13.1, 12.8 | 4x8: 8.57, 8.51, 8.84 | 2 | 1.45-1.54 | Holds |
+| Start-up | 1.41, 1.33, 1.29 | 512 bare processes: 2.14, 2.08, 1.89 | 2 | 0.64-0.68 | Holds |
+
+The 512 workers' peak is 13 GiB, twice that of 32. These figures are not in `results.json`.
+
 ## Latency, on 4x8
 
 Microseconds; each figure is the median of three within a round.
@@ -57,6 +69,5 @@ The third row is mostly the round trip to 32 workers, which DTensor's figure doe
   a round, which was set from the Xeon's figures. On the Xeon it was behind JAX, at 53 s.
 - **DTensor at "medium"** passed 70 GiB within three cycles. The limit is now 85% of the machine's
   memory, which has not been tried, and a failed trial no longer ends the comparison.
-- **Not measured here:** "medium" on 16x32 against 4x8, starting 512 workers against 512 bare
-  processes, and the whole job against the first version (3baf1ff). The command is
-  `python benchmarks/compare.py workers --baseline CHECKOUT`.
+- **The whole job against the first version** (3baf1ff) was timed in another sitting: 91.7 to 97.4 s
+  then, and 11.9 to 13.2 s now. `compare.py workers --baseline CHECKOUT` repeats that.
