@@ -29,4 +29,6 @@ against Dask's 9.06, 8.75 and 8.70: 1.74, 1.87 and 1.81 times as fast.
   with time left first. Undoing the transpose of a file that is still unread would be free. It has
   not been done.
 - **EOFs** leave the field split by time, so each round sums and then copies the patterns: 2 GiB
-  moved a round at 8 GiB on 32 workers, by a dry run. Splitting by space first would move 8 GiB once.
+  moved a round at 8 GiB on 32 workers, by a dry run. Splitting by space first moves 8 GiB once,
+  and is slower: with a `redistribute` added by hand it took 8.47, 8.43 and 8.51 s, against 6.68, 4.54
+  and 4.68 s without. So the planner's choice stands.
