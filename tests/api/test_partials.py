@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from tests.support.arrays import assert_matches, random_array
+from skerry.layout import Layout
+from tests.support.arrays import all_placements, assert_matches, place, random_array
 
 USES = [
     *("p + 1", "1.5 - p", "p * 3", "p * xp.inf", "p / 0.0", "p // 2", "p**2", "-p", "abs(p)"),
@@ -37,6 +38,21 @@ def test_a_partial_gives_numpys_answer(mesh, monoid, dtype):
             except TypeError:
                 continue
         assert_matches(eval(use, {"xp": sk}, ours), want)
+
+
+@pytest.mark.parametrize("shape", [(2, 3), (2, 2, 2), (10,)])
+@pytest.mark.parametrize("rows", [3, 130])  # reduced by a tree, and by an exchange
+def test_every_plan_adds_the_terms_in_one_order(meshes, shape, rows):
+    mesh = meshes(shape)
+    terms = np.random.default_rng(0).standard_normal((mesh.size, rows, 70))
+    with mesh.as_default():
+        y = place(mesh, terms, Layout.of(shape, (rows, 70), [sk.Partial()] * len(shape)))
+        total = y.to_numpy()
+        np.testing.assert_allclose(total, terms.sum(0), atol=1e-13)
+        assert_matches(y.T, total.T, exact=True)
+        assert_matches(y[1], total[1], exact=True)
+        for placements in all_placements(shape, 2, "f8"):
+            assert_matches(y.redistribute(placements), total, exact=True)
 
 
 def test_every_kind_of_read_reduces(mesh):

@@ -5,10 +5,10 @@ from typing import Any
 
 import numpy as np
 
+from skerry.layout.folding import relatives
 from skerry.layout.layout import peers
 from skerry.transport.base import Message
 from skerry.worker.context import Worker
-from skerry.worker.tree import relatives
 
 _FAN_IN = 8
 _RADIX = 8  # no member talks to more peers than this in one hop
@@ -33,7 +33,7 @@ class Group:
     def all_reduce(self, term: np.ndarray, combine: Callable[[Any, Any], Any]) -> np.ndarray:
         """Combine up a fixed tree, in the members' order, and pass the total back down."""
         total = np.ascontiguousarray(term)
-        parent, levels = relatives(range(self.size), self.own, _FAN_IN)
+        parent, levels = relatives([self.size], self.own, _FAN_IN)
         with self._worker.uncounted():
             for children in levels:
                 terms = [(child, np.empty_like(total)) for child in children]

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.layout import Dim, DimMap, Layout, Spec
+from skerry.layout.folding import FAN_IN
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import overlap
 from skerry.plan.steps import Step
@@ -33,7 +34,7 @@ class Source(NamedTuple):
         return (*self.layout.replicas, *(a for a in self.layout.partial if a in target.partial))
 
     def folded(self, target: Layout) -> tuple[int, ...]:
-        """Mesh axes whose terms are combined on arrival, in coordinate order."""
+        """Mesh axes whose terms are combined on arrival; see `layout.folding`."""
         return tuple(a for a in self.layout.partial if a not in target.partial)
 
     def embedded(self, target: Layout) -> tuple[int, ...]:
@@ -133,7 +134,6 @@ class AllReduce(Step):
     monoid: str
     results: tuple[Spec, ...]
     to_all: bool = True  # else only the first copy is right, which is all that a read takes
-    fan_in = 8
 
     def __post_init__(self) -> None:
         ((layout, dtype),) = self.results
@@ -141,7 +141,7 @@ class AllReduce(Step):
         copies = math.prod(layout.mesh[axis] for axis in layout.replicas + layout.partial) // ways
         self.moved = (1 + self.to_all) * (ways - 1) * copies * layout.size * dtype.itemsize
         self.most_received = self.results[0].shard_bytes * min(ways - 1, 2)
-        self.scratch = self.results[0].shard_bytes * min(ways - 1, self.fan_in)
+        self.scratch = self.results[0].shard_bytes * min(ways - 1, FAN_IN)
         self.lag = self.results[0].shard_bytes
 
     @property
@@ -163,7 +163,7 @@ class TreeGather(Step):
         copies = math.prod(layout.mesh[axis] for axis in layout.replicas + layout.partial) // ways
         self.moved = 2 * (ways - 1) * copies * layout.size * dtype.itemsize
         self.lag = self.results[0].shard_bytes
-        self.most_received, self.scratch = 2 * self.lag, (1 + AllReduce.fan_in) * self.lag
+        self.most_received, self.scratch = 2 * self.lag, (1 + FAN_IN) * self.lag
 
     @property
     def name(self) -> str:

@@ -6,6 +6,7 @@ from functools import lru_cache
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import scattered
+from skerry.layout.folding import must_fold
 from skerry.layout.overlap import can_overlap
 from skerry.plan.exchange import AllReduce, Exchange, Source, TreeGather
 from skerry.plan.plans import Plan
@@ -64,8 +65,7 @@ def route(source: Spec, target: Layout, policy: Policy, in_place: bool = True) -
         results = (Spec(target, dtype),)
         return (Exchange((Source.all_of(layout),), results, policy.floor, in_place=in_place),)
 
-    kept = target.partial if target.monoid == layout.monoid else ()
-    folded = tuple(axis for axis in layout.partial if axis not in kept)
+    folded = must_fold(source, target)
     if folded and source.shard_bytes <= policy.tiny:
         total = Spec(layout.with_partial(set(layout.partial) - set(folded)), dtype)
         tree = AllReduce(folded, str(layout.monoid), (total,))
@@ -76,7 +76,7 @@ def route(source: Spec, target: Layout, policy: Policy, in_place: bool = True) -
         middle = scattered(layout, folded)
         if middle is target:
             return direct()
-        if target.partial and target.monoid != layout.monoid:
+        if target.partial and (target.monoid != layout.monoid or {*folded} & {*target.partial}):
             return by_way_of(middle)
         return min(direct(), by_way_of(middle), key=lambda steps: sum(s.moved for s in steps))
     small = Spec(target, dtype).shard_bytes <= 4 * policy.tiny

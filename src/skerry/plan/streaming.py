@@ -13,6 +13,7 @@ from typing import NamedTuple
 from skerry.kernels.views import Transpose
 from skerry.layout import Dim, DimMap, Spec
 from skerry.layout.defaults import scattered
+from skerry.layout.folding import must_fold
 from skerry.layout.overlap import can_overlap
 from skerry.plan.choices import Choice
 from skerry.plan.exchange import Exchange, Source
@@ -122,7 +123,9 @@ def _is_direct(x: Spec, need: Spec, policy: Policy) -> bool:
     """Whether an operand can go straight to its panels, and not by way of another layout."""
     dims = zip(x.layout.dims, need.layout.dims, strict=True)
     tiny_partial = x.layout.partial and x.shard_bytes <= policy.tiny
-    return not tiny_partial and all(can_overlap(old, new, None) for old, new in dims)
+    if tiny_partial or {*must_fold(x, need.layout)} & {*need.layout.partial}:
+        return False
+    return all(can_overlap(old, new, None) for old, new in dims)
 
 
 def _panels(dim: Dim, others: Sequence[Dim], count: int) -> list[tuple[Dim, DimMap]]:

@@ -24,6 +24,8 @@ class Exchanger:
         self._shape = layout.local_shape(worker.rank)
         self._incoming = pieces.incoming(step.sources, layout, worker.rank)
         self._outgoing = pieces.outgoing(step.sources, layout, worker.rank) if step.moved else []
+        ways = [layout.mesh[axis] for axis in step.sources[0].folded(layout)]
+        self._foldings = pieces.foldings(self._incoming, ways) if ways else []
         embedded = step.sources[0].embedded(layout)
         self._is_identity = bool(parts_by_rank(layout.mesh, embedded)[worker.rank])
 
@@ -77,7 +79,7 @@ class Exchanger:
 
     def _needs_small_pages(self, targets: list[tuple[Incoming, np.ndarray]]) -> bool:
         """Pieces that lie apart grow from their own fronts, and a huge page at each adds up."""
-        first = [part for piece, view in targets if piece.first for part in self._chunk(view, 0)]
+        first = [part for piece, view in targets if not piece.term for part in self._chunk(view, 0)]
         return huge_page_overshoot(first) > self._step.results[0].shard_bytes // 5
 
     def _in_place(self, shards: list[Any]) -> Local:
@@ -110,36 +112,40 @@ class Exchanger:
         populate: bool = False,
     ) -> int:
         """Send and receive one chunk of every piece. Returns the bytes newly written."""
-        sends, receives, copies, written = [], [], [], 0
+        sends, receives, terms = [], [], []
+        copies: list[tuple[np.ndarray, np.ndarray]] = []
         for operand, window, peers in self._outgoing:
             for view in self._to_send(window, shards[operand], index):
                 if not view.flags.c_contiguous:
                     view = memory.meter.count(view.copy())
                 sends += [(peer, view) for peer in peers]
-        for piece, target in targets:
+        for number, (piece, target) in enumerate(targets):
             intos = self._chunk(target, index)
-            for into in intos if populate and piece.first else ():
+            for into in intos if populate and not piece.term else ():
                 if into.flags.c_contiguous:
                     memory.populate(into)
             if piece.peer == self._rank:
                 data = self._chunk(piece.source.of(shards[piece.operand]), index)
+                if piece.term and number in dict(self._foldings):
+                    data = [memory.meter.count(part.copy()) for part in data]
             else:
                 data = [
                     into
-                    if piece.first and into.flags.c_contiguous
+                    if not piece.term and into.flags.c_contiguous
                     else memory.empty(into.shape, into.dtype)
                     for into in intos
                 ]
                 receives += [(piece.peer, buffer) for buffer in data]
-            copies += [(piece.first, into, own) for into, own in zip(intos, data, strict=True)]
+            terms.append(data if piece.term else intos)
+            copies += () if piece.term else zip(intos, data, strict=True)
         self._worker.transfer(sends, receives)
-        for first, into, own in copies:
-            if not first:
-                _fold(str(self._step.sources[0].layout.monoid), into, own)
-            elif own is not into:
+        for into, own in copies:
+            if own is not into:
                 into[...] = own
-            written += into.nbytes if first else 0
-        return written
+        for parent, child in self._foldings:
+            for into, term in zip(terms[parent], terms[child], strict=True):
+                _fold(str(self._step.sources[0].layout.monoid), into, term)
+        return sum(into.nbytes for into, _ in copies)
 
     def _to_send(self, window: pieces.Window, shard: Any, index: int) -> list[np.ndarray]:
         if isinstance(shard, Patchwork):

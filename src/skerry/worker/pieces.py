@@ -11,6 +11,7 @@ from numpy.lib.stride_tricks import as_strided
 
 from skerry.kernels.tiles import Box, inside, whole
 from skerry.layout import Dim, DimMap, Layout
+from skerry.layout.folding import folds
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import Run, flat_boxes, overlap
 from skerry.plan.exchange import Source
@@ -56,7 +57,7 @@ class Incoming(NamedTuple):
     peer: int
     source: Window  # in the peer's shard
     target: Window
-    first: bool  # else it is folded into what came before
+    term: int  # of a partial that is folded on arrival. The others go into term 0
 
 
 def outgoing(sources: Sequence[Source], target: Layout, rank: int) -> list[Outgoing]:
@@ -83,7 +84,7 @@ def outgoing(sources: Sequence[Source], target: Layout, rank: int) -> list[Outgo
 
 
 def incoming(sources: Sequence[Source], target: Layout, rank: int) -> list[Incoming]:
-    """In order of rank, which for the terms of a partial is coordinate order."""
+    """In order of rank."""
     found = []
     for operand, source in enumerate(sources):
         if not _takes_part(source, target)[rank]:
@@ -98,8 +99,16 @@ def incoming(sources: Sequence[Source], target: Layout, rank: int) -> list[Incom
         for peer, parts in _matches(source.layout, runs, _tied(source, target, rank)):
             for piece in itertools.product(*(own[p] for own, p in zip(runs, parts, strict=True))):
                 into = Window([(run.target_start, run.target_steps, run.shape) for run in piece])
-                found.append(Incoming(operand, peer, _source_window(piece), into, not terms[peer]))
+                found.append(Incoming(operand, peer, _source_window(piece), into, int(terms[peer])))
     return found
+
+
+def foldings(pieces: Sequence[Incoming], ways: Sequence[int]) -> list[tuple[int, int]]:
+    """Which of `pieces` is folded into which, in order. Every term has the same list of pieces."""
+    by_term: dict[int, list[int]] = {term: [] for term in range(math.prod(ways))}
+    for index, piece in enumerate(pieces):
+        by_term[piece.term].append(index)
+    return [pair for a, b in folds(ways) for pair in zip(by_term[a], by_term[b], strict=True)]
 
 
 @lru_cache(maxsize=4096)

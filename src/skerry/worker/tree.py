@@ -1,26 +1,14 @@
 """All-reduce for tiny shards. One rank computes the total, so replicas are byte-equal."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
+from skerry.layout.folding import relatives
 from skerry.layout.layout import peers
-from skerry.plan.exchange import AllReduce, TreeGather
+from skerry.plan.exchange import TreeGather
 from skerry.worker.context import Worker
-
-
-def relatives(group: Sequence[int], member: int, fan_in: int) -> tuple[int | None, list[list[int]]]:
-    """A member's parent in a group's fixed tree, and its children on each level from the lowest.
-
-    Neighbours share a parent, so the lowest level stays within a machine, and folding level by
-    level keeps the group's order.
-    """
-    own, stride, levels = group.index(member), 1, []
-    while stride < len(group) and own % (stride * fan_in) == 0:
-        levels.append(list(group[own + stride : own + stride * fan_in : stride]))
-        stride *= fan_in
-    return group[own - own % (stride * fan_in)] if own else None, levels
 
 
 class Tree:
@@ -29,7 +17,9 @@ class Tree:
     ) -> None:
         self._worker, self._combine, self._to_all = worker, combine, to_all
         group = peers(worker.mesh, axes, worker.rank)
-        self._parent, self._levels = relatives(group, worker.rank, AllReduce.fan_in)
+        parent, levels = relatives([worker.mesh[axis] for axis in axes], group.index(worker.rank))
+        self._parent = None if parent is None else group[parent]
+        self._levels = [[group[child] for child in level] for level in levels]
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[np.ndarray]:
         total, transfer = np.array(shards[0], order="C"), self._worker.transfer

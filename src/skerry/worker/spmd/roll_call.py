@@ -14,10 +14,10 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.errors import misuse
+from skerry.layout.folding import relatives
 from skerry.transport.base import Message
 from skerry.transport.health import TICK
 from skerry.worker.context import Worker
-from skerry.worker.tree import relatives
 
 _FAN_IN = 32
 _SLACK = 1.5  # seconds more for ranks that cannot tell who is missing, so that one who can is first
@@ -44,7 +44,7 @@ Calls = dict[Call, list[int]]  # and the ranks that made each
 
 class RollCall:
     def __init__(self, worker: Worker) -> None:
-        parent, levels = relatives(range(math.prod(worker.mesh)), worker.rank, _FAN_IN)
+        parent, levels = relatives([math.prod(worker.mesh)], worker.rank, _FAN_IN)
         self._worker, self._parent = worker, [] if parent is None else [parent]
         self._children = [child for level in levels for child in level]
 
