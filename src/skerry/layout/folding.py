@@ -17,7 +17,7 @@ def relatives(
     ways: Sequence[int], term: int, fan_in: int = FAN_IN
 ) -> tuple[int | None, list[range]]:
     """A term's parent, and its children on each level from the lowest. Terms count in C order."""
-    levels = []
+    levels: list[range] = []
     for axis in reversed(range(len(ways))):
         stride, line = math.prod(ways[axis + 1 :]), math.prod(ways[axis:])
         place = term % line
