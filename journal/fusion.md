@@ -13,7 +13,7 @@ An elementwise result is a *formula* and a halo exchange's result is a *patchwor
 tile at a time by whatever comes next. The baseline already had them inside one operation, so that
 `var` makes no temporary. Fusion only stops storing them at the end of each operation.
 
-The driver decides what is stored (`driver/fusion.py`), by sending a `Store` instruction.
+The driver decides what is stored (`driver/stream/fusion.py`), by sending a `Store` instruction.
 DESIGN.md expected the workers to decide. They do not, for two reasons: 512 workers would each
 repeat the same analysis, and a refusal must be made on the user's line, by the driver, with the
 memory that will really be used. Placements and bytes moved never depend on it.

@@ -16,7 +16,7 @@ times, through a gather that transposes, because the window axis comes last and 
   A length of 30 takes 7 passes over a block in cache. It serves every monoid, and a window's bits depend on
   its own elements alone, so they are the same on every mesh.
 
-**Choice.** The view, which remembers what it is a view of (`driver/windows.py`). A reduction over the window
+**Choice.** The view, which remembers what it is a view of (`driver/special/windows.py`). A reduction over the window
 axes goes back to that source. The variance still visits each offset, as it takes distances from each
 window's own mean; the mean of squares would cancel on temperatures in kelvin.
 

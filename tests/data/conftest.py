@@ -1,6 +1,6 @@
 import pytest
 
-from skerry.driver import transfers
+from skerry.driver.data import transfers
 from tests.store.conftest import s3  # noqa: F401
 
 

@@ -7,7 +7,7 @@ import sys
 SCRIPT = """
 import numpy as np, scipy.stats, sklearn, skerry as sk
 from sklearn.decomposition import PCA
-from skerry.driver import transfers
+from skerry.driver.data import transfers
 
 sizes, download = [], transfers.download
 transfers.download = lambda value: sizes.append(value.layout.size) or download(value)

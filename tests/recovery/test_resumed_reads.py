@@ -7,7 +7,7 @@ import threading
 import pytest
 
 import skerry as sk
-from skerry.driver.fusion import Fusion
+from skerry.driver.stream.fusion import Fusion
 
 
 @pytest.mark.timeout(60)

@@ -9,7 +9,7 @@ import pytest
 import zarr
 
 import skerry as sk
-from skerry.driver import saving
+from skerry.driver.data import saving
 from skerry.driver.recovery import checkpoints, record
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")

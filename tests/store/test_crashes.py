@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.driver.saving import _describe
+from skerry.driver.data.saving import _describe
 from skerry.layout import Layout, Spec
 from skerry.store import chunks, repair
 from skerry.store.disks.link import DiskAddress

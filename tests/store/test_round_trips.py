@@ -14,7 +14,7 @@ from zarr.storage import ObjectStore
 
 import skerry as sk
 from skerry.cli import main
-from skerry.driver import saving
+from skerry.driver.data import saving
 from skerry.layout import Layout, Spec
 from skerry.store.format.grids import grid_for, reading_layout
 from tests.store.support import field, same_bits

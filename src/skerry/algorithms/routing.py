@@ -12,7 +12,7 @@ import numpy as np
 
 from skerry.algorithms.group import Group
 from skerry.algorithms.rows import numbers
-from skerry.kernels.sorting import stable_order
+from skerry.kernels.ordering.sorting import stable_order
 
 _SLACK = 2  # a member may be sent this many batches' worth at once
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.kernels.lookups import combine_at
+from skerry.kernels.ordering.lookups import combine_at
 from skerry.kernels.tiles import Box, extent
 from skerry.layout import Dim, Factor
 

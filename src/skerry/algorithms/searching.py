@@ -9,7 +9,7 @@ import numpy as np
 from skerry.algorithms.group import Group
 from skerry.algorithms.routing import Batch, rounds
 from skerry.kernels import memory
-from skerry.kernels.lookups import Lookup
+from skerry.kernels.ordering.lookups import Lookup
 from skerry.kernels.tiles import tiles
 from skerry.layout import Dim
 from skerry.worker.context import Worker

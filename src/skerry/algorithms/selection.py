@@ -10,7 +10,7 @@ import numpy as np
 
 from skerry.algorithms.group import Group
 from skerry.kernels import memory
-from skerry.kernels.quantiles import Quantiles
+from skerry.kernels.ordering.quantiles import Quantiles
 from skerry.kernels.tiles import TILE, tiles
 from skerry.layout import Layout
 from skerry.worker.context import Worker

@@ -15,7 +15,7 @@ import numpy as np
 from skerry.algorithms.group import Group
 from skerry.algorithms.selection import select
 from skerry.kernels import memory
-from skerry.kernels.sorting import sort_in_place, stable_order
+from skerry.kernels.ordering.sorting import sort_in_place, stable_order
 from skerry.kernels.tiles import TILE, tiles
 from skerry.layout import Layout
 from skerry.transport.base import Message

@@ -14,7 +14,7 @@ from numpy.typing import DTypeLike
 
 from skerry.api.calls import operation, value_of
 from skerry.api.handle import Handle
-from skerry.driver import transfers
+from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
 from skerry.layout import Placement

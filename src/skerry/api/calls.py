@@ -10,7 +10,8 @@ from typing import Any, ParamSpec, TypeVar
 import numpy as np
 
 from skerry.api.handle import Handle
-from skerry.driver import hooks, sites, transfers
+from skerry.driver import hooks, sites
+from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh, default_mesh
 from skerry.driver.program import Program
 from skerry.driver.value import Value

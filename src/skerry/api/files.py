@@ -7,7 +7,8 @@ from typing import Any
 from skerry.api.array import Array
 from skerry.api.calls import operation, running, value_of
 from skerry.api.placing import Placements, layout_for
-from skerry.driver import operations, sinks, sources
+from skerry.driver import operations
+from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
 from skerry.formats import netcdf, zarrs
 from skerry.formats.base import File

@@ -6,8 +6,8 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import operation, running
-from skerry.driver import donation
 from skerry.driver.operations import follow
+from skerry.driver.special import donation
 from skerry.layout import MONOIDS, Layout, Placement
 from skerry.layout.defaults import default_layout
 from skerry.plan.movement import redistribution

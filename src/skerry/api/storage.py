@@ -8,7 +8,8 @@ import numpy as np
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish, running, value_of
 from skerry.api.placing import Placements, layout_for
-from skerry.driver import operations, saving
+from skerry.driver import operations
+from skerry.driver.data import saving
 from skerry.driver.mesh import Mesh
 from skerry.layout import Layout
 from skerry.store.format.manifest import Saved

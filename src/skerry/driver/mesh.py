@@ -20,12 +20,13 @@ import numpy as np
 
 from skerry.cluster.launchers import choose_launcher, choose_store
 from skerry.cluster.session import Session
-from skerry.driver import hooks, progress, saving, sites
-from skerry.driver.ledger import Ledger
+from skerry.driver import hooks, progress, sites
+from skerry.driver.data import saving
 from skerry.driver.program import Program
 from skerry.driver.recovery.janitor import Janitor
 from skerry.driver.recovery.keeper import Keeper
 from skerry.driver.recovery.supervisor import Supervisor
+from skerry.driver.stream.ledger import Ledger
 from skerry.errors import MeshError
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report

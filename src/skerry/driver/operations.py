@@ -10,8 +10,8 @@ import numpy as np
 from skerry.driver.deferred import side_by_side
 from skerry.driver.program import Program
 from skerry.driver.value import Value
-from skerry.kernels import generators
 from skerry.kernels.functions import Cast, Function
+from skerry.kernels.generated import generators
 from skerry.kernels.views import Broadcast
 from skerry.layout import Dim, Layout, Spec
 from skerry.plan.engine import plan_for

@@ -8,9 +8,10 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
 from skerry.cluster.session import Parcel, Session
-from skerry.driver import deferred, fusion, hooks, interrupts, sites, sweeps
-from skerry.driver.ledger import Ledger
-from skerry.driver.outbox import Outbox, Pending
+from skerry.driver import deferred, hooks, sites
+from skerry.driver.stream import fusion, interrupts, sweeps
+from skerry.driver.stream.ledger import Ledger
+from skerry.driver.stream.outbox import Outbox, Pending
 from skerry.driver.value import Value
 from skerry.errors import MeshError, PlanError
 from skerry.layout import Spec

@@ -15,7 +15,7 @@ import numpy as np
 
 import skerry
 from skerry.api.array import Array, Unchunked
-from skerry.driver import sinks
+from skerry.driver.data import sinks
 
 sk: Any = skerry  # its names are found at run time
 _Wrapper = Callable[..., Any]

@@ -16,7 +16,8 @@ import skerry
 from skerry.api.array import Array
 from skerry.api.calls import operation
 from skerry.api.files import from_file
-from skerry.driver import operations, sinks
+from skerry.driver import operations
+from skerry.driver.data import sinks
 from skerry.formats import zarrs
 from skerry.interop import adjust_xarray, xarray_files
 from skerry.kernels.tiles import tiles

@@ -8,11 +8,11 @@ import numpy as np
 from skerry.kernels import views
 from skerry.kernels.base import Wanted
 from skerry.kernels.blockwise import Blockwise
-from skerry.kernels.diagonals import Diagonal
 from skerry.kernels.elementwise import Elementwise
 from skerry.kernels.functions import Function, is_exact
-from skerry.kernels.lookups import Tally
-from skerry.kernels.products import Product
+from skerry.kernels.linalg.diagonals import Diagonal
+from skerry.kernels.linalg.products import Product
+from skerry.kernels.ordering.lookups import Tally
 from skerry.kernels.reductions import Reduce, Scan
 from skerry.layout import Spec
 from skerry.rules.operation import Labels, Operation, broadcast_labels, rule

@@ -12,7 +12,7 @@ from skerry.api.extras.shaping import stretch
 from skerry.api.standard.elementwise import floor, rint
 from skerry.api.standard.manipulation import broadcast_to, concat, flip
 from skerry.driver import operations
-from skerry.kernels import generators
+from skerry.kernels.generated import generators
 from skerry.layout import Dim, Spec
 
 _OPTIONS = {

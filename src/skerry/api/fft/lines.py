@@ -13,9 +13,9 @@ from skerry.api.extras.padding import pad
 from skerry.api.standard.manipulation import concat
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.kernels import fourier
 from skerry.kernels.base import Wanted
 from skerry.kernels.blockwise import WithOptions
+from skerry.kernels.generated import fourier
 from skerry.layout import Dim, Layout, Spec
 from skerry.plan.movement import redistribution
 from skerry.rules import signatures

@@ -10,9 +10,9 @@ from skerry.api.array import Array
 from skerry.api.calls import operation, value_of
 from skerry.api.indexing.basic import Selection, fitted, rearranged, select
 from skerry.driver import operations
-from skerry.driver.repeated import repeated
 from skerry.driver.routed import counts, indices
 from skerry.driver.routed.indices import Index
+from skerry.driver.special.repeated import repeated
 from skerry.driver.value import Value
 from skerry.kernels.indices import check_bounds
 from skerry.layout import Layout

@@ -9,7 +9,7 @@ from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.handle import View
 from skerry.api.standard.manipulation import Axes
-from skerry.driver.windows import sliding
+from skerry.driver.special.windows import sliding
 from skerry.kernels.windows import reach_of
 
 

@@ -11,7 +11,7 @@ from skerry.api.calls import operation, publish
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
 from skerry.api.standard.creation import eye, triu
 from skerry.api.standard.manipulation import stack
-from skerry.driver.tall import TallQR
+from skerry.driver.special.tall import TallQR
 
 
 class EigResult(NamedTuple):

@@ -18,8 +18,8 @@ from skerry.api.standard.manipulation import stack, unstack
 from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.errors import PlanError
-from skerry.kernels import lookups
 from skerry.kernels.base import Wanted
+from skerry.kernels.ordering import lookups
 from skerry.rules import signatures
 
 

@@ -15,7 +15,7 @@ from skerry.driver.routed import order
 from skerry.driver.value import Value
 from skerry.kernels.base import Wanted
 from skerry.kernels.blockwise import WithOptions
-from skerry.kernels.lookups import Interpolated, Member, Position, Side, digitize_by
+from skerry.kernels.ordering.lookups import Interpolated, Member, Position, Side, digitize_by
 from skerry.rules import signatures
 
 _INTP = np.dtype(np.intp)

@@ -15,7 +15,7 @@ from skerry.api.standard.creation import full
 from skerry.api.standard.statistics import Axis
 from skerry.driver import operations
 from skerry.driver.routed import order
-from skerry.kernels.quantiles import Quantiles
+from skerry.kernels.ordering.quantiles import Quantiles
 
 
 def _median(reference: Callable[..., Any]) -> Callable[..., Array]:

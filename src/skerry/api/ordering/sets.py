@@ -18,8 +18,9 @@ from skerry.api.standard.manipulation import concat, moveaxis
 from skerry.api.standard.statistics import count_nonzero, cumsum
 from skerry.driver import operations
 from skerry.driver.routed import order, tasks
-from skerry.kernels import generators, lookups
 from skerry.kernels.base import Wanted
+from skerry.kernels.generated import generators
+from skerry.kernels.ordering import lookups
 from skerry.kernels.tiles import TILE
 from skerry.layout import Spec
 from skerry.rules import signatures

@@ -19,7 +19,7 @@ from skerry.api.placing import Placements
 from skerry.api.standard.creation import Shape, asarray, generated
 from skerry.api.standard.elementwise import exp, sqrt, unless
 from skerry.driver import operations
-from skerry.kernels import sampling
+from skerry.kernels.generated import sampling
 from skerry.layout import Partial, Replicate
 
 Size = Shape | None

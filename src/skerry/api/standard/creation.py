@@ -13,11 +13,12 @@ from skerry.api.calls import operation, publish, running, unmasked, value_of
 from skerry.api.placing import Placements, layout_for
 from skerry.api.standard.elementwise import floor, where
 from skerry.api.standard.manipulation import broadcast_to, stack
-from skerry.driver import operations, transfers
+from skerry.driver import operations
+from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.driver.value import Value
-from skerry.kernels import generators
 from skerry.kernels.functions import Cast
+from skerry.kernels.generated import generators
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import scattered
 from skerry.plan.movement import redistribution

@@ -13,7 +13,8 @@ from numpy.typing import DTypeLike
 from skerry.api.array import Array
 from skerry.api.standard import elementwise
 from skerry.api.standard.manipulation import expand_dims
-from skerry.driver import operations, windows
+from skerry.driver import operations
+from skerry.driver.special import windows
 from skerry.driver.value import Value
 from skerry.kernels.base import Kernel
 from skerry.kernels.windows import Rolling

@@ -25,7 +25,7 @@ from skerry.api.standard.reducing import (
 )
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.kernels import generators
+from skerry.kernels.generated import generators
 from skerry.kernels.windows import RollingMoment
 from skerry.layout import MONOIDS, Dim, Spec
 from skerry.plan.scanning import scan_plan

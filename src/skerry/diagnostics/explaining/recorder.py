@@ -4,9 +4,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from skerry.driver.ledger import Ledger
-from skerry.driver.outbox import Outbox, Pending
 from skerry.driver.program import Program
+from skerry.driver.stream.ledger import Ledger
+from skerry.driver.stream.outbox import Outbox, Pending
 from skerry.driver.value import Value
 from skerry.layout import Spec
 from skerry.plan.plans import Plan

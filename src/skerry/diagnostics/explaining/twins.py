@@ -8,9 +8,9 @@ from typing import Any
 from skerry.api.array import Array
 from skerry.api.handle import Family, Handle
 from skerry.diagnostics.explaining.recorder import Recorder
+from skerry.driver.data.sources import Opened
 from skerry.driver.mesh import Mesh
 from skerry.driver.program import Program
-from skerry.driver.sources import Opened
 from skerry.driver.value import Value
 
 

@@ -4,9 +4,9 @@ import contextlib
 from collections.abc import Iterable, Iterator
 
 from skerry.cluster.session import Session
-from skerry.driver.ledger import Ledger
-from skerry.driver.outbox import Outbox, Pending
 from skerry.driver.program import Program
+from skerry.driver.stream.ledger import Ledger
+from skerry.driver.stream.outbox import Outbox, Pending
 from skerry.driver.value import Value
 from skerry.layout import Spec
 

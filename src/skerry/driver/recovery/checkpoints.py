@@ -9,7 +9,7 @@ import math
 from collections.abc import Callable, Container, Iterable
 from functools import lru_cache, partial
 
-from skerry.driver import transfers
+from skerry.driver.data import transfers
 from skerry.driver.program import Program
 from skerry.driver.recovery.aside import Aside
 from skerry.driver.recovery.record import MOST_BYTES, Fetch, Record, Source

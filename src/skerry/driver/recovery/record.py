@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from skerry.driver.outbox import Pending
+from skerry.driver.stream.outbox import Pending
 from skerry.driver.value import Value
 from skerry.layout import Spec
 from skerry.plan.instructions import Batch

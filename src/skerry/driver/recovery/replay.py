@@ -3,9 +3,9 @@
 from typing import Any
 
 from skerry.driver import sites
-from skerry.driver.outbox import Pending
 from skerry.driver.recovery.aside import Aside
 from skerry.driver.recovery.record import Record, Script, Source
+from skerry.driver.stream.outbox import Pending
 from skerry.driver.value import Value
 from skerry.errors import MeshError, misuse
 from skerry.plan.steps import Task

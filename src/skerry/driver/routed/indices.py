@@ -12,10 +12,11 @@ import numpy as np
 
 from skerry.algorithms.indexing import Pull, Push, Side
 from skerry.algorithms.pairings import ByIndex
-from skerry.driver import operations, transfers
+from skerry.driver import operations
+from skerry.driver.data import transfers
 from skerry.driver.routed import tasks
 from skerry.driver.value import Value
-from skerry.kernels import generators
+from skerry.kernels.generated import generators
 from skerry.kernels.indices import InBounds
 from skerry.layout import MONOIDS, Dim, Layout, Spec
 from skerry.layout.defaults import nested, spread

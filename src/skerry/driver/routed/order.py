@@ -16,9 +16,9 @@ from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.driver.value import Value
 from skerry.kernels.base import Wanted
-from skerry.kernels.lookups import Lookup
-from skerry.kernels.quantiles import Quantiles
-from skerry.kernels.sorting import Sort
+from skerry.kernels.ordering.lookups import Lookup
+from skerry.kernels.ordering.quantiles import Quantiles
+from skerry.kernels.ordering.sorting import Sort
 from skerry.layout import Dim, Layout, Spec
 from skerry.rules import signatures
 

@@ -10,7 +10,8 @@ import numpy as np
 
 from skerry.algorithms.indexing import Route, Side
 from skerry.algorithms.pairings import Pairing
-from skerry.driver import operations, sites, transfers
+from skerry.driver import operations, sites
+from skerry.driver.data import transfers
 from skerry.driver.program import Program
 from skerry.driver.value import Value
 from skerry.errors import UpperBoundWarning

@@ -7,10 +7,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from skerry.kernels import blas, memory
+from skerry.kernels import memory
 from skerry.kernels.base import Kernel, Wanted
 from skerry.kernels.fused import writing
 from skerry.kernels.lazy import Local, read
+from skerry.kernels.linalg import blas
 from skerry.kernels.tiles import TILE, Box, extent, tiles
 
 Labels = tuple[Hashable, ...]

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.kernels.generators import Positions, grid
+from skerry.kernels.generated.generators import Positions, grid
 
 
 def twiddles(positions: Positions, length: int, sign: int) -> Any:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from skerry.driver.outbox import Pending
+from skerry.driver.stream.outbox import Pending
 from skerry.plan.steps import Compute
 
 

@@ -6,7 +6,7 @@ from functools import lru_cache
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.kernels.base import Kernel
-from skerry.kernels.tall import Reflect, Triangulate, triangle_rows
+from skerry.kernels.linalg.tall import Reflect, Triangulate, triangle_rows
 from skerry.layout import Dim, Layout, Spec
 from skerry.plan.movement import redistribution
 from skerry.plan.steps import Compute

@@ -1,0 +1,1 @@
+"""Operations that issue their own steps, because no rule describes them."""

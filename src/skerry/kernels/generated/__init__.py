@@ -1,0 +1,1 @@
+"""Functions for the `Generate` step, which make elements from their global positions."""
