@@ -28,6 +28,7 @@ SCRIPTS = [
     "x = x * 1j; y = x.imag.ravel(); y[1] = 7; z = x.real.reshape(-1); z[2] = 7",
     "x[0], x[1] = x[1], x[0]",
     "y = x[2]; xp.add(x, 1, out=x)",
+    "y = x.reshape(6, 4).T + 1; np.einsum('ab->ab', x, out=y); z = x.reshape(-1); z[3] = -1",
     "y = xp.tensordot(x[0], x[1], 1); z = y.reshape(1, 1); z[0, 0] = -1",
     # Scalars are not views, and are never changed in place.
     "y = x[1, 1]; x[1, 1] = -1",
@@ -49,6 +50,7 @@ SCRIPTS = [
 DOUBTFUL = [
     "y = xp.einsum('ab,z->bz', x, x[0]); z = y.reshape(-1); y[0] = -1",
     "x = xp.copy(x.T); y = x.reshape(-1); y[3] = -1",
+    "x = x.T + 1; np.einsum('ab->ab', x, out=x.copy()); y = x.reshape(-1); y[3] = -1",
     "x = xp.tril(x.T); y = x.reshape(-1); y[3] = -1",
     "x = xp.tile(x.T, 1); y = x.reshape(-1); y[3] = -1",
     "x = xp.argwhere(x); y = x.reshape(-1); y[3] = -1",
@@ -59,7 +61,7 @@ DOUBTFUL = [
 
 
 def after(script, xp):
-    scope = {"xp": xp, "x": xp.arange(24).reshape(4, 6).copy()}
+    scope = {"np": np, "xp": xp, "x": xp.arange(24).reshape(4, 6).copy()}
     exec(script, scope)
     return [scope[name] for name in "xyz" if name in scope]
 

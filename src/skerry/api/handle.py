@@ -148,6 +148,8 @@ class Handle:
             new = view.put(wholes.pop(), new)
         if chain and not layout.partial:
             new = operations.align(new, layout)
+        if new.permuted != permuted and not self._program.is_fresh(new):
+            new = operations.copy(new)  # another array may have this value, in its own order
         self._program.settle(new)
         self._program.commit()
         new.permuted = permuted

@@ -77,6 +77,11 @@ def cast(x: Value, dtype: np.dtype) -> Value:
     return x if x.dtype == dtype else elementwise(Cast(dtype), [x])
 
 
+def copy(x: Value) -> Value:
+    """A dense value of its own, which keeps nothing else alive once it is stored."""
+    return elementwise(Cast(x.dtype), [x])
+
+
 def align(x: Value, layout: Layout) -> Value:
     return follow(alignment, x, layout)
 

@@ -72,6 +72,10 @@ class Program:
         """Keep what has been issued so far, even if the operation goes on to raise."""
         self._mark = len(self._outbox.pending), self._next_id, self.ledger.moved, self.ledger.peak
 
+    def is_fresh(self, value: Value) -> bool:
+        """Whether it would be taken back by `abandon`, so that only this operation has seen it."""
+        return value.id >= self._mark[1]
+
     def abandon(self) -> None:
         """Take back the unsent part of an operation that raised, so that it never runs."""
         start, first_id, self.ledger.moved, self.ledger.peak = self._mark

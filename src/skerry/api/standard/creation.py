@@ -91,7 +91,7 @@ def copy(x: Array, /, order: str = "K") -> Array:
     value = value_of(x)
     permuted = order == "F" or (value.permuted and order != "C")
     if value.permuted != permuted or not value.dense:
-        value = operations.elementwise(Cast(value.dtype), [value])
+        value = operations.copy(value)
         value.permuted = permuted
     return _like(x, value)
 
