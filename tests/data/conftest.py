@@ -1,16 +1,19 @@
 import pytest
 
 from skerry.driver.data import transfers
+from skerry.driver.recovery.aside import Aside
 from tests.store.conftest import s3  # noqa: F401
 
 
 @pytest.fixture
 def downloads(monkeypatch: pytest.MonkeyPatch) -> list[int]:
-    """The number of elements in each array that the driver has read."""
+    """The number of elements in each array that the program has read."""
     sizes, download = [], transfers.download
 
     def counted(value):
-        sizes.append(value.layout.size)
+        # The mesh is shared, and may checkpoint earlier tests' small arrays at any moment.
+        if not isinstance(value.program, Aside):
+            sizes.append(value.layout.size)
         return download(value)
 
     monkeypatch.setattr(transfers, "download", counted)
