@@ -29,3 +29,13 @@ def test_expression(mesh, text):
         eval(text, {"np": np, "xp": xp, "x": xp.arange(24).reshape(4, 6) % 7}) for xp in (sk, np)
     )
     assert_matches(got, want)
+
+
+@pytest.mark.parametrize("shape", [(2, 3), (60, 40), (900, 4)])
+def test_a_cumulative_sum_keeps_the_sign_of_zero(mesh, shape):
+    for dtype in ("f8", "c8"):
+        zeros = -np.zeros(shape, dtype)
+        x = sk.asarray(zeros, placements=(sk.Shard(0), sk.Shard(0)))
+        for initial in (False, True):
+            got, want = (np.cumulative_sum(y, axis=0, include_initial=initial) for y in (x, zeros))
+            assert got.to_numpy().tobytes() == want.tobytes()

@@ -23,6 +23,7 @@ class Reduce(Kernel):
 
     monoid: str
     axes: tuple[int, ...]
+    neutral: bool = False  # start from -0.0, as a scan's totals must, and not from `np.sum`'s 0.0
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         reduction = Reduction(self, shards[0], wanted[0])
@@ -39,13 +40,16 @@ class Reduction:
         shape = [1 if d in self.axes else n for d, n in enumerate(x.shape)]
         self._out = memory.empty(shape, wanted.dtype)
         self.result = self._out.reshape(wanted.shape)
+        signed = kernel.neutral and kernel.monoid == "sum" and wanted.dtype.kind in "fc"
+        self._start = {"initial": identity(wanted.dtype)} if signed else {}
         if 0 in x.shape:
-            empty = self._combine.identity
+            empty = self._start.get("initial", self._combine.identity)
             self._out[...] = identity(wanted.dtype) if empty is None else empty
 
     def add(self, box: Box) -> None:
         into = inside(self._out, _collapse(box, self.axes))
-        part = _reduced(self._combine, read_contiguous(self.x, box), self.axes, into.dtype)
+        tile = read_contiguous(self.x, box)
+        part = _reduced(self._combine, tile, self.axes, into.dtype, **self._start)
         if any(box[d].start for d in self.axes):
             self._combine(into, part, out=into, dtype=into.dtype, casting="unsafe")
         else:
@@ -102,7 +106,9 @@ class Scan(Kernel):
         return [out]
 
 
-def _reduced(combine: np.ufunc, tile: np.ndarray, axes: tuple[int, ...], dtype: np.dtype) -> Any:
+def _reduced(
+    combine: np.ufunc, tile: np.ndarray, axes: tuple[int, ...], dtype: np.dtype, **start: Any
+) -> Any:
     """One tile's share. NumPy pays for each row, so short rows are taken many at a time."""
     axes = tuple([d for d in axes if tile.shape[d] > 1])
     if not axes:
@@ -116,14 +122,14 @@ def _reduced(combine: np.ufunc, tile: np.ndarray, axes: tuple[int, ...], dtype: 
         total = combine(terms[0], terms[1], dtype=dtype, casting="unsafe")
         for term in terms[2:]:
             combine(total, term, out=total, dtype=dtype, casting="unsafe")
-        return _reduced(combine, total, rest, dtype)
+        return _reduced(combine, total, rest, dtype, **start)
     if 1 < inner <= _SHORT and count >= 4 * _FEW_ROWS:
         head, tail = np.split(tile, [count - count % _FEW_ROWS], d)
         head = head.reshape(*tile.shape[:d], -1, _FEW_ROWS, *tile.shape[d + 1 :])
         tile = np.concatenate(
-            [combine.reduce(head, d, dtype), tail], d, dtype=dtype, casting="unsafe"
+            [combine.reduce(head, d, dtype, **start), tail], d, dtype=dtype, casting="unsafe"
         )
-    return combine.reduce(tile, axes, dtype, keepdims=True)
+    return combine.reduce(tile, axes, dtype, keepdims=True, **start)
 
 
 def _collapse(box: Box, axes: tuple[int, ...]) -> Box:

@@ -30,7 +30,7 @@ def scan_plan(source: Spec, monoid: str, axis: int, dtype: np.dtype, policy: Pol
 
     # One total for each part; scan those; then each part gets the total of the parts before it.
     totals = Spec(layout.with_dim(axis, Dim.cut(dim.axes, range(dim.parts + 1))), dtype)
-    slot = plan.add(Compute(Reduce(monoid, (axis,)), (totals,)), x)
+    slot = plan.add(Compute(Reduce(monoid, (axis,), neutral=True), (totals,)), x)
     (slot,) = plan.include(plan_for(signatures.scan, (totals,), policy, monoid, axis, dtype), slot)
     before = Dim.cut(dim.axes, (0, *range(dim.parts)))
     drop_last = DimMap([(range(before.size), range(before.size))])

@@ -240,17 +240,17 @@ def scan(monoid: str, x: Value, axis: int | None, dtype: _DType, include_initial
         )
     axis = normalize_axis_index(axis or 0, len(x.shape))
     monoid, x, final = prepared(monoid, x, dtype)
-    if include_initial:
-        lines: Any = Array(x)
-        edge = (
-            lines[(slice(None),) * axis + (slice(1),)]
-            if x.shape[axis]
-            else lines.sum(axis, keepdims=True)
-        )
-        x = concat(
-            [full_like(edge, MONOIDS[monoid].combine.identity, x.dtype), lines], axis=axis
-        )._get()
-    return Array(operations.follow(scan_plan, x, monoid, axis, final))
+    if not include_initial:
+        return Array(operations.follow(scan_plan, x, monoid, axis, final))
+    lines, first = Array(x), (slice(None),) * axis + (slice(1),)
+    edge = lines[first] if x.shape[axis] else lines.sum(axis, keepdims=True)
+    signed = monoid == "sum" and x.dtype.kind in "fc"  # 0.0 would take the sign from a -0.0
+    start = MONOIDS[monoid].identity(x.dtype) if signed else MONOIDS[monoid].combine.identity
+    x = concat([full_like(edge, x.dtype.type(start), x.dtype), lines], axis=axis)._get()
+    found = Array(operations.follow(scan_plan, x, monoid, axis, final))
+    if signed:
+        found[first] = 0
+    return found
 
 
 publish(globals(), but=["scan"])
