@@ -131,3 +131,15 @@ def test_a_failure_is_found_while_the_analyst_is_away(options):
             assert_all_end(ours)
         with pytest.raises(sk.MeshError, match="rank 2 on machine 1"):
             x + 1
+
+
+@pytest.mark.parametrize("pause", [0, 0.5])
+def test_a_worker_killed_while_idle_is_not_blamed_on_a_finished_line(pause):
+    with sk.Mesh(2) as mesh:
+        x = sk.ones(5, placements=(sk.Shard(0),))
+        assert float(x.sum()) == 5
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        time.sleep(pause)
+        with pytest.raises(sk.MeshError, match=r"(?s)rank 1 .*while running .*x\.max") as caught:
+            float(x.max())
+        assert "x.sum" not in str(caught.value)

@@ -85,6 +85,7 @@ def _serve(
                 board[Slot.LEFT] = board[Slot.LENGTH] = len(batch.instructions)
                 board[Slot.FILED], board[Slot.BATCH] = 0, message.number
                 executor.run(batch)
+                board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
                 replies = {} if worker.reply is None else {rank: worker.reply}
                 channel.send(frame(Done(message.number, replies)))
                 worker.parcels, worker.reply, replies = [], None, {}

@@ -67,7 +67,7 @@ class Session:
         mesh: tuple[int, ...],
         launcher: Launcher,
         deadline: float,
-        describe_site: Callable[[int], str],
+        describe_site: Callable[[int | None], str],
         onlooker: Callable[[], AbstractContextManager[Onlooker]],
         transport: str = "tcp",
     ) -> None:
@@ -81,6 +81,7 @@ class Session:
         self.failure: str | None = None
         self.cause: str | None = None  # the same, but not for an orderly close
         self.lasting = False  # the failure would happen again
+        self._failed_idle = False  # no line was running, so errors name the one that hears of it
         self.last_site = 0  # the newest line sent, for a failure that knows of none
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
         try:
@@ -132,7 +133,8 @@ class Session:
 
     def check(self) -> None:
         if self.failure is not None:
-            raise MeshError(self.failure)
+            now = self._failed_idle and f"\n  noticed while running {self._describe_site(None)}"
+            raise MeshError(self.failure + (now or ""))
 
     def fail(self, reason: str, lasting: bool = False) -> None:
         """Stop every rank. Nothing more is ever taken from them."""
@@ -250,5 +252,7 @@ class Session:
             ):
                 cause = quiet[0].lost(f"is silent: it is paused, cut off or lost ({cause.reason})")
             where = f"\n  while running {self._describe_site(site)}" if site else ""
+            if not cause.site and not self.busy and self.failure is None:
+                where, self._failed_idle = "\n  while the mesh was idle", True
             self._launcher.note_failure(cause.suspect)
             self.fail(cause.reason + where, cause.lasting)

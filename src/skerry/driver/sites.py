@@ -3,6 +3,7 @@
 import copy
 import linecache
 import os
+import sys
 import sysconfig
 from functools import lru_cache
 from pathlib import Path
@@ -35,8 +36,9 @@ def place_of(site: int) -> tuple[str, int]:
     return _places.get(site, ("<unknown>", 0))
 
 
-def describe(site: int) -> str:
-    filename, line = place_of(site)
+def describe(site: int | None) -> str:
+    """With None, the user's line that led to this call."""
+    filename, line = place_of(site_of(sys._getframe()) if site is None else site)
     text = linecache.getline(filename, line).strip()
     return f"{_shown(filename)}:{line}" + (f": {text}" if text else "")
 
