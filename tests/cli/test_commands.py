@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from skerry import cli
+from skerry.node.config import claim, lasting_name
 
 
 def test_every_command_has_help(capsys: pytest.CaptureFixture[str]) -> None:
@@ -20,3 +21,16 @@ def test_a_mistake_gives_no_traceback() -> None:
     assert done.returncode == 2
     assert "invalid choice" in done.stderr
     assert "Traceback" not in done.stderr
+
+
+def test_a_driver_needs_no_ray(tmp_path, monkeypatch, capsys) -> None:
+    monkeypatch.setitem(sys.modules, "ray", None)
+    (tmp_path / "job.py").touch()
+    assert cli.main(["run", str(tmp_path / "job.py"), "--mesh=1", "--cluster=no://address"]) == 1
+    assert "is not an address" in capsys.readouterr().err
+
+
+def test_a_disk_remembers_the_name_that_it_was_given(tmp_path) -> None:
+    claim(tmp_path)
+    place = tmp_path, "127.0.0.1", range(7400, 8400)
+    assert lasting_name(*place, "alpha") == lasting_name(*place, None) == "alpha"

@@ -4,6 +4,7 @@ import signal
 import threading
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 
 import pytest
@@ -66,3 +67,10 @@ def test_nothing_is_served_without_the_token(mesh):
             with pytest.raises(urllib.error.HTTPError, match="403"):
                 fetch(address + path + wrong)
     assert b'"workers"' in fetch(f"{address}/state?token={token}").read()
+
+
+def test_the_next_mesh_can_have_the_same_port_at_once(mesh):
+    with sk.Mesh(1) as first:
+        port = urllib.parse.urlsplit(first.dashboard()).port
+    with urllib.request.urlopen(mesh.dashboard(port)) as answer:
+        assert answer.status == 200

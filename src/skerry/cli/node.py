@@ -29,7 +29,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="all that it listens on (default: %(default)s). A head that has another range is "
         "listed as HOST:FIRST",
     )
-    add("--name", help="unique, and the same at every start (default: its host name)")
+    add(
+        "--name",
+        help="unique and lasting (default: the one last used with --data, or the host name)",
+    )
     add("--cores", type=_options.positive, metavar="N", help="cores to offer (default: all)")
     add("--memory", type=_options.size, metavar="SIZE", help="for workers (default: 85%% of all)")
     add(
@@ -62,7 +65,7 @@ def run(arguments: argparse.Namespace) -> int:
     claim(data)
     config = Config(
         heads=heads,
-        name=arguments.name or lasting_name(data, address, ports),
+        name=lasting_name(data, address, ports, arguments.name),
         address=address,
         ports=ports,
         data=data,

@@ -55,8 +55,6 @@ def run(arguments: argparse.Namespace) -> int:
     import skerry as sk
 
     _scripts.check(arguments.script)
-    if arguments.cluster:
-        _options.require_ray()
     sys.path.insert(0, str(arguments.script.resolve().parent))  # workers copy it as they start
     with sk.Mesh(
         arguments.mesh,

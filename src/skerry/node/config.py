@@ -74,20 +74,24 @@ def claim(data: Path) -> None:
         raise ValueError(f"another node is using {data}; each needs a folder of its own") from None
 
 
-def lasting_name(data: Path, address: str, ports: range) -> str:
-    """The store knows a disk by its machine's name, so the disk remembers the first one."""
-    if name := (data / ".node").read_text().strip():
-        return name
+def lasting_name(data: Path, address: str, ports: range, given: str | None) -> str:
+    """The store knows a disk by its machine's name, so the disk remembers it."""
+    remembered = (data / ".node").read_text().strip()
+    name = given or remembered or _default_name(address, ports)
+    if name != remembered:
+        with (data / ".node").open("w") as file:
+            print(name, file=file, flush=True)
+            os.fsync(file.fileno())
+    return name
+
+
+def _default_name(address: str, ports: range) -> str:
     name = address
     with contextlib.suppress(OSError):
         # Containers and network namespaces may share a host name, but never an address.
         if socket.gethostbyname(socket.gethostname()) == address:
             name = socket.gethostname()
-    name += f":{ports[0]}" * (ports[0] != DEFAULT_PORT)
-    with (data / ".node").open("w") as file:
-        print(name, file=file, flush=True)
-        os.fsync(file.fileno())
-    return name
+    return name + f":{ports[0]}" * (ports[0] != DEFAULT_PORT)
 
 
 def parse_ports(text: str) -> range:

@@ -1,7 +1,6 @@
 """Medians, quantiles and percentiles, and their forms that skip NaN. All are exact."""
 
 import math
-import warnings
 from collections.abc import Callable
 from typing import Any
 
@@ -68,7 +67,6 @@ def _reduce(
     rest = [d for d in range(ndim) if d not in axes]
     shape = (*q.shape, *(value.shape[d] for d in rest))
     if not math.prod(value.shape[d] for d in axes):
-        warnings.warn(f"{reference.__name__} of an empty slice", RuntimeWarning, stacklevel=4)
         found = full(shape, np.nan, dtype if dtype.kind in "fc" else float)._get()
     else:
         skip_nan = reference.__name__.startswith("nan")

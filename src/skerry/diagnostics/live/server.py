@@ -6,6 +6,7 @@ import secrets
 import socket
 import threading
 import time
+import weakref
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib import resources
@@ -24,6 +25,7 @@ _HEADERS = {
     "Content-Security-Policy": "default-src 'none'; script-src 'unsafe-inline'; "
     "style-src 'unsafe-inline'; img-src data:; connect-src 'self'; frame-ancestors 'none'",
 }
+_serving: "weakref.WeakValueDictionary[int, _Server]" = weakref.WeakValueDictionary()  # by port
 
 
 def serve(mesh: Mesh, port: int, host: str) -> str:
@@ -32,9 +34,12 @@ def serve(mesh: Mesh, port: int, host: str) -> str:
         return "(a dry run has no live page)"
     if mesh._program.closed:
         mesh._program.check()
+    if (last := _serving.get(port)) and last.mesh._program.closed:
+        last.end()  # it only lingers, and the next mesh wants the same link
     server = _Server(mesh, (host, port))
+    _serving[server.server_address[1]] = server
     threading.Thread(target=server.serve_forever, name="skerry-page", daemon=True).start()
-    threading.Thread(target=server.end_with, args=[mesh], daemon=True).start()
+    threading.Thread(target=server.end_with_mesh, daemon=True).start()
     name = socket.gethostname() if host in ("", "0.0.0.0") else host
     return f"http://{name}:{server.server_address[1]}/?token={server.token}"
 
@@ -47,6 +52,7 @@ class _Server(ThreadingHTTPServer):
         # Derived from the secret, so that a link which gets out cannot be used to run code.
         message = f"skerry live page {self.server_address[1]}".encode()
         self.token = hmac.new(key, message, "sha256").hexdigest()[:32]
+        self.mesh = mesh
         self.snapshots, self.room = Snapshots(mesh), threading.Semaphore(_MOST_CALLERS)
 
     def verify_request(self, *_: object) -> bool:
@@ -61,9 +67,12 @@ class _Server(ThreadingHTTPServer):
         finally:
             self.room.release()
 
-    def end_with(self, mesh: Mesh) -> None:
-        mesh._closing.wait()
+    def end_with_mesh(self) -> None:
+        self.mesh._closing.wait()
         time.sleep(_LINGER)
+        self.end()
+
+    def end(self) -> None:
         self.shutdown()
         self.server_close()
 
