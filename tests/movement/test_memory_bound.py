@@ -13,6 +13,10 @@ import pytest
 from footprint import Footprint, is_numbered, numbered, shard_bytes
 
 import skerry as sk
+from skerry.layout import Layout, Spec
+from skerry.plan.exchange import Exchange
+from skerry.plan.movement import route
+from skerry.plan.policy import Policy
 from skerry.units import GiB, MiB
 
 S0, S1, R, P = sk.Shard(0), sk.Shard(1), sk.Replicate(), sk.Partial("sum")
@@ -58,6 +62,23 @@ def test_three_dimensions_on_an_odd_mesh(machines: int, thorough: bool) -> None:
         for _ in range(100 if thorough else 1):
             old, new = rng.choice(len(placements), 2, replace=False)
             assert_bounded(mesh, (37, 641, 701), placements[old], placements[new])
+
+
+@pytest.mark.parametrize(
+    ("shape", "old", "new"),
+    [
+        ((3, 4, 1801, 1603), (sk.Shard(2), sk.Shard(3)), (S0, S1)),
+        ((3, 4, 1801, 1603), (S0, S1), (sk.Shard(2), sk.Shard(3))),
+        ((5801, 5903), (S0, S0), (S1, S1)),
+    ],
+)
+def test_an_all_to_all_that_goes_a_few_peers_at_a_time(shape: Any, old: Any, new: Any) -> None:
+    source, target = (Layout.of((3, 4), shape, placements) for placements in (old, new))
+    (step,) = route(Spec(source, np.dtype(float)), target, Policy())
+    assert isinstance(step, Exchange) and step.rounds.phases > 2
+    with sk.Mesh((3, 4), machines=3) as mesh:
+        numbered((48, 48, 48, 48), old).redistribute(new)  # makes the links
+        assert_bounded(mesh, shape, old, new)
 
 
 def donated(box: list[sk.Array]) -> sk.Array:

@@ -12,6 +12,7 @@ from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.folding import FAN_IN
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import overlap
+from skerry.plan.rounds import Rounds, in_phases
 from skerry.plan.steps import Step
 from skerry.rules.index_maps import Maps
 from skerry.units import MiB
@@ -46,8 +47,8 @@ class Source(NamedTuple):
 class Exchange(Step):
     """Each worker receives exactly the pieces of its result that it lacks.
 
-    Every piece is cut into `rounds` equal chunks, and a worker finishes one round before it starts
-    the next. That bounds the buffers, and lets a source be released as fast as the result grows.
+    A worker finishes one of the `rounds` before it starts the next. That bounds the buffers, and
+    lets a source be released as fast as the result grows.
     """
 
     sources: tuple[Source, ...]
@@ -77,10 +78,13 @@ class Exchange(Step):
         if self.panel and self._lands_in_place():
             volume = int(sent.max())
         buffer = max(2 * self.floor, min(shard // _BUFFERS_PER_SHARD, _LARGEST_BUFFER))
-        self.rounds = max(1, -(-volume // buffer))
-        self.scratch = -(-volume // self.rounds)
+        slices = max(1, -(-volume // buffer))
+        self.rounds, self.scratch = Rounds(slices), -(-volume // slices)
+        if slices > 1 and self.sources == (Source.all_of(whole := self.sources[0].layout),):
+            phased = in_phases(whole, target, dtype.itemsize, buffer)
+            self.rounds, self.scratch = phased or (self.rounds, self.scratch)
         if not self.onto:
-            self.lag = self.results[0].shard_bytes // min(self.rounds, 4) + 2 * self.floor
+            self.lag = self.results[0].shard_bytes // min(slices, 4) + 2 * self.floor
 
     def _lands_in_place(self) -> bool:
         """Whether every piece is whole rows of the result, and so needs no buffer on arrival."""

@@ -1,5 +1,6 @@
 """Running one exchange: every collective, halo, slice and assignment comes through here."""
 
+import contextlib
 from collections.abc import Iterator
 from typing import Any
 
@@ -7,7 +8,7 @@ import numpy as np
 
 from skerry.kernels import memory
 from skerry.kernels.lazy import Local, Patchwork
-from skerry.kernels.tiles import extent, inside
+from skerry.kernels.tiles import Box, extent, inside
 from skerry.layout import MONOIDS
 from skerry.layout.layout import parts_by_rank
 from skerry.plan.exchange import Exchange
@@ -24,6 +25,9 @@ class Exchanger:
         self._shape = layout.local_shape(worker.rank)
         self._incoming = pieces.incoming(step.sources, layout, worker.rank)
         self._outgoing = pieces.outgoing(step.sources, layout, worker.rank) if step.moved else []
+        self._phase = (
+            step.rounds.phase_by_peer(layout.mesh, worker.rank) if step.rounds.axes else []
+        )
         ways = [layout.mesh[axis] for axis in step.sources[0].folded(layout)]
         self._foldings = pieces.foldings(self._incoming, ways) if ways else []
         embedded = step.sources[0].embedded(layout)
@@ -36,7 +40,7 @@ class Exchanger:
         releases = [
             self._release(shards, index)
             for index in range(len(step.sources))
-            if step.rounds > 1 and memory.is_last_reference(shards, index)
+            if step.rounds.total > 1 and memory.is_last_reference(shards, index)
         ]
         growing = bool(releases) and not step.onto
         out = self._result(shards, growing)
@@ -44,20 +48,21 @@ class Exchanger:
         small_pages = growing and self._needs_small_pages(targets)
         if small_pages:
             memory.use_small_pages(out)
-        for index in range(step.rounds):
-            written = self._round(index, shards, targets, small_pages)
-            for part in self._chunk(out, index) if self._is_identity else ():
-                part[...] = MONOIDS[str(step.results[0].layout.monoid)].identity(self._dtype)
-                written += part.nbytes
-            if growing:
-                memory.meter.adjust(out, written)
-            for release in releases:
-                release.after_round(index)
+        with memory.recycling() if step.rounds.total > 1 else contextlib.nullcontext():
+            for index in range(step.rounds.total):
+                written = self._round(index, shards, targets, small_pages)
+                for part in self._chunk(out, index) if self._is_identity else ():
+                    part[...] = MONOIDS[str(step.results[0].layout.monoid)].identity(self._dtype)
+                    written += part.nbytes
+                if growing:
+                    memory.meter.adjust(out, written)
+                for release in releases:
+                    release.after_round(index)
         return [out]
 
     def _release(self, shards: list[Any], operand: int) -> Release:
         def release() -> Release:
-            rounds = range(self._step.rounds)
+            rounds = range(self._step.rounds.total)
             return Release(shards[operand], [self._reads(shards, operand, k) for k in rounds])
 
         found = release()
@@ -79,7 +84,8 @@ class Exchanger:
 
     def _needs_small_pages(self, targets: list[tuple[Incoming, np.ndarray]]) -> bool:
         """Pieces that lie apart grow from their own fronts, and a huge page at each adds up."""
-        first = [part for piece, view in targets if not piece.term for part in self._chunk(view, 0)]
+        views = [view for piece, view in targets if not piece.term and self._is_due(piece.peer, 0)]
+        first = [part for view in views for part in self._chunk(view, 0)]
         return huge_page_overshoot(first) > self._step.results[0].shard_bytes // 5
 
     def _in_place(self, shards: list[Any]) -> Local:
@@ -94,7 +100,7 @@ class Exchanger:
             else:
                 patches.append((piece.target.box, memory.empty(piece.target.shape, self._dtype)))
                 targets.append((piece, patches[-1][1]))
-        for index in range(self._step.rounds if self._step.moved else 0):
+        for index in range(self._step.rounds.total if self._step.moved else 0):
             self._round(index, shards, targets)
         if len(patches) == 1 and extent(patches[0][0]) == self._shape:
             return patches[0][1]
@@ -111,15 +117,19 @@ class Exchanger:
         targets: list[tuple[Incoming, np.ndarray]],
         populate: bool = False,
     ) -> int:
-        """Send and receive one chunk of every piece. Returns the bytes newly written."""
+        """Send and receive one chunk of each piece that is due. Returns the bytes newly written."""
         sends, receives, terms = [], [], []
         copies: list[tuple[np.ndarray, np.ndarray]] = []
         for operand, window, peers in self._outgoing:
+            if not self._is_due(peers[0], index):
+                continue
             for view in self._to_send(window, shards[operand], index):
                 if not view.flags.c_contiguous:
                     view = memory.meter.count(view.copy())
                 sends += [(peer, view) for peer in peers]
         for number, (piece, target) in enumerate(targets):
+            if not self._is_due(piece.peer, index):
+                continue
             intos = self._chunk(target, index)
             for into in intos if populate and not piece.term else ():
                 if into.flags.c_contiguous:
@@ -149,22 +159,29 @@ class Exchanger:
 
     def _to_send(self, window: pieces.Window, shard: Any, index: int) -> list[np.ndarray]:
         if isinstance(shard, Patchwork):
-            parts = pieces.chunk(window.shape, index, self._step.rounds)
+            parts = self._boxes(window.shape, index)
             return [shard.read(window.stretch(part)) for part in parts]
         return self._chunk(window.of(shard), index)
 
     def _chunk(self, view: np.ndarray, index: int) -> list[np.ndarray]:
-        if self._step.rounds == 1:
+        if self._step.rounds.slices == 1:
             return [view]
-        return [inside(view, box) for box in pieces.chunk(view.shape, index, self._step.rounds)]
+        return [inside(view, box) for box in self._boxes(view.shape, index)]
+
+    def _boxes(self, shape: tuple[int, ...], index: int) -> list[Box]:
+        rounds = self._step.rounds
+        return pieces.chunk(shape, index // rounds.phases, rounds.slices)
+
+    def _is_due(self, peer: int, index: int) -> bool:
+        phases = self._step.rounds.phases
+        return phases == 1 or self._phase[peer] == index % phases
 
     def _reads(self, shards: list[Any], operand: int, index: int) -> Iterator[np.ndarray]:
-        windows = [p.window for p in self._outgoing if p.operand == operand]
-        windows += [
-            p.source for p in self._incoming if (p.operand, p.peer) == (operand, self._rank)
-        ]
-        for window in windows:
-            yield from self._chunk(window.of(shards[operand]), index)
+        sent = [(p.operand, p.peers[0], p.window) for p in self._outgoing]
+        kept = [(p.operand, p.peer, p.source) for p in self._incoming if p.peer == self._rank]
+        for own, peer, window in sent + kept:
+            if own == operand and self._is_due(peer, index):
+                yield from self._chunk(window.of(shards[operand]), index)
 
 
 def _fold(monoid: str, into: np.ndarray, term: np.ndarray) -> None:

@@ -1,0 +1,73 @@
+"""How an exchange is cut into rounds, which bound its buffers and pace its source's release."""
+
+import math
+from typing import NamedTuple
+
+from skerry.layout import Layout
+from skerry.layout.layout import parts_by_rank
+from skerry.units import KiB
+
+_MESSAGE = 512 * KiB  # longer ones cost no less for each byte
+_STRETCH = 128 * KiB  # long enough that the pages at its two ends hardly count
+
+
+class Rounds(NamedTuple):
+    """Every piece is cut into `slices` equal chunks, and each slice is traded in `phases`.
+
+    The ranks along the mesh `axes` form blocks, and a block trades with one other in each phase.
+    So messages need not shrink as the mesh grows, and few links are busy at once.
+    """
+
+    slices: int
+    phases: int = 1
+    axes: tuple[int, ...] = ()
+    block: int = 1  # ranks
+
+    @property
+    def total(self) -> int:
+        return self.slices * self.phases
+
+    def phase_by_peer(self, mesh: tuple[int, ...], rank: int) -> list[int]:
+        blocks = parts_by_rank(mesh, self.axes) // self.block
+        return list(((blocks + blocks[rank]) % self.phases).tolist())
+
+
+def in_phases(old: Layout, new: Layout, itemsize: int, buffer: int) -> tuple[Rounds, int] | None:
+    """The rounds of an even all-to-all of short pieces, and the most that one sends and receives.
+
+    None for any other move: its phases could be lopsided, or its messages are long already.
+    """
+    if not (old.plain and new.plain) or (old.replicas, old.partial) != (new.replicas, new.partial):
+        return None
+    dims = list(zip(old.dims, new.dims, strict=True))
+    axes = tuple(sorted(axis for a, b in dims if a is not b for axis in a.axes))
+    ranks = math.prod(old.mesh[axis] for axis in axes)
+    piece = math.prod(min(a.longest, b.longest) for a, b in dims)
+    if 8 * piece * ranks > 9 * max(old.largest, new.largest):
+        return None
+    piece *= itemsize
+    for slices in range(max(1, -(-piece // _MESSAGE)), 2 * piece * ranks // buffer):
+        chunk = -(-piece // slices)
+        if block := min(buffer // (2 * chunk), ranks):
+            lines = (math.prod(old.mesh[a] for a in axes[k:]) for k in range(len(axes) + 1))
+            block -= block % next(line for line in lines if line <= block)  # whole rows of the mesh
+            # A page that two phases share is held twice over, but only until the slice ends.
+            stretch = min(_stretch(a, b, axes, block) for a, b in ((old, new), (new, old)))
+            if block < ranks and stretch * itemsize * slices >= _STRETCH:
+                return Rounds(slices, -(-ranks // block), axes, block), 2 * chunk * block
+    return None
+
+
+def _stretch(own: Layout, other: Layout, axes: tuple[int, ...], block: int) -> int:
+    """About how many elements in a row of a shard are traded with one block of ranks."""
+    length = 1
+    for ours, theirs in zip(own.dims[::-1], other.dims[::-1], strict=True):
+        length *= min(ours.longest, theirs.longest)
+        if ours is not theirs and ours.parts > 1 < theirs.parts:
+            return length
+        for axis in () if ours is theirs else theirs.axes[::-1]:
+            within = block // math.prod(own.mesh[a] for a in axes if a > axis)
+            if within < own.mesh[axis]:
+                return length * max(1, within)
+            length *= own.mesh[axis]
+    return length
