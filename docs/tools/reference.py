@@ -21,6 +21,7 @@ TITLES = {
     "editing": "indexing",
     "histograms": "counting and looking up",
     "lookups": "counting and looking up",
+    "making": "creation",
     "nans": "statistics that skip NaN",
     "padding": "manipulation",
     "quantiles": "statistics",

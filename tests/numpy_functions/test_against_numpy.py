@@ -106,11 +106,28 @@ i.flat == 3, i.flat != 3
 np.piecewise(x, [x < 0, x > 1], [abs, lambda a: a * a, 7]), np.logspace(0, x.max(), 4, base=2)
 np.stack([x, i], dtype="f4"), np.concatenate([i], dtype=float), i.astype("i2", casting="same_kind")
 np.concatenate([x, x], dtype=int)
+np.nanmean(h, 0, where=i > 0), np.nanstd(h, 1, where=v > 0), np.nansum(h, where=i > 0, initial=2)
+np.nanmax(h, 1, initial=np.nan, where=i > 0), np.nanmin(h, 1, initial=0), np.nanvar(i, where=i > 0)
+np.nanmin(i, 0, initial=3, where=i > 0), np.nanmax(h[:0], 0, initial=1), np.std(x, 0, mean=v[None])
+np.nanmax(h, where=i > 0)
+np.quantile(t, [[0.1, 0.5]], (2, 1), method="inverted_cdf", weights=abs(x.T), keepdims=True), x
+np.percentile(i, 50, method="inverted_cdf", weights=i * 0 + 0.1), x
+np.nanquantile(h, [0.5, 1], 0, method="inverted_cdf", weights=abs(x)), x
+np.quantile(x, 0.5, weights=abs(x))
+np.quantile(x, 0.5, 1, method="inverted_cdf", weights=v * 0 - 1)
+np.polyfit(x[:, 0], i, 2, cov=True), np.polyfit(v, v**3, 1, w=x[0], cov="unscaled")
+np.polyder(v, 2), np.polyder(i[0], 0)
+np.geomspace(abs(x).min(), 9, 3)
+np.polyfit(v, x.T, 2, full=True, w=x[0])[:4], np.polyfit(v, v, 4, full=True)[1]
+x.view("i8"), (x > 0).view("u1"), h.T.view("u4")[1:], x.view(), np.diagflat(x[:2], 1), np.i0(x)
+np.intersect1d(i, i * 2, return_indices=True), np.real_if_close(x + 0j), np.real_if_close(z)
+x[np.triu_indices_from(x, 1)], np.tril_indices_from(x, -1), np.diag_indices_from(s[0])
+np.meshgrid(v, x[0], sparse=True), np.apply_over_axes(np.sum, t, [0, -1]), np.bitwise_count(i)
 np.fft.fftshift(x), np.fft.ifftn(h[:1])
 """.strip().splitlines()
 DEPEND_ON_DATA = (
     r"lstsq|gradient|apply_along|where\(i|extract|:0|delete|1d|polyfit|piecewise|unique|histogram"
-    r"|linspace\(x.min"
+    r"|linspace\(x.min|indices_from"
 )
 
 
@@ -130,6 +147,35 @@ def test_matches_numpy(mesh, line):
             evaluated(line, arrays).to_numpy()
     else:
         assert_matches(evaluated(line, arrays), want)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "xp.array([x, i]), xp.array(v, 'f4', ndmin=3), xp.ascontiguousarray(x.T), xp.tri(4, 6, -1)",
+        "xp.r_[0, h[0], 1], xp.r_[v, 2:5, 0:1:3j], xp.r_[x, i], xp.c_[v, x.T], xp.c_[t, t]",
+        "xp.mgrid[:3, 1:2:0.25], xp.mgrid[0:1:4j], xp.ogrid[:2, :3], xp.indices((2, 3), 'f4')",
+        "xp.indices((2, 3), sparse=True), xp.fromfunction(lambda a, b: a - 2 * b, (3, 4))",
+        "xp.hanning(7), xp.kaiser(5, 2), xp.geomspace(1, abs(x).max(), 4), xp.triu_indices(4, 1)",
+    ],
+)
+def test_what_numpy_cannot_pass_on_is_in_our_namespace(mesh, line):
+    arrays = {name: sk.asarray(x) for name, x in DATA.items()}
+    assert_matches(evaluated(line, {"xp": sk, **arrays}), evaluated(line, {"xp": np, **DATA}))
+
+
+def test_writes_through_attributes_and_views_of_bits(mesh):
+    found = []
+    for place in (sk.asarray, np.array):
+        x, z, i = (place(DATA[name]) for name in "xzi")
+        bits = x[1:].view("i8")
+        bits[::2] &= 2**63 - 1
+        x[-1] = 3
+        z.real, z.imag, i.flat = x, 2, [1, 2, 3]
+        z.imag *= 3
+        i.partition(2)
+        found.append((x, bits, z, i[:, 2], place([x.item(8), x.item(2, 1), x.item((0, 4))])))
+    assert_matches(*found, exact=True)
 
 
 def flattened(found):
@@ -221,6 +267,7 @@ def test_plain_answers(mesh):
     "line",
     [
         "np.packbits(x > 0)",
+        "x.view('f4')",
         "np.linalg.tensorinv(x)",
         "np.emath.sqrt(x)",
         "np.reshape(x, -1, order='A')",

@@ -17,6 +17,12 @@ DRAWS = [
     ("chisquare", (7,), stats.chi2(7)),
     ("standard_t", (3,), stats.t(3)),
     ("beta", (0.5, 4), stats.beta(0.5, 4)),
+    ("weibull", (1.7,), stats.weibull_min(1.7)),
+    ("rayleigh", (3,), stats.rayleigh(0, 3)),
+    ("pareto", (2.5,), stats.lomax(2.5)),
+    ("gumbel", (1, 2), stats.gumbel_r(1, 2)),
+    ("laplace", (1, 2), stats.laplace(1, 2)),
+    ("logistic", (1, 2), stats.logistic(1, 2)),
     ("integers", (-3, 30), stats.randint(-3, 30)),
     ("binomial", (40, 0.3), stats.binom(40, 0.3)),
     ("poisson", (2.5,), stats.poisson(2.5)),
@@ -92,3 +98,10 @@ def test_shuffles_and_the_shared_generator(mesh):
     assert len(set(sk.random.choice(x, 30, replace=False).tolist())) == 30
     sk.random.seed(3)
     assert np.array_equal(first, sk.random.randn(3, 2))
+
+
+def test_correlated_normals(mesh):
+    mean, cov = [1, -2], [[2, -1], [-1, 3]]
+    x = sk.random.default_rng(2).multivariate_normal(mean, cov, 100_000)
+    assert np.allclose(x.mean(0), mean, atol=0.03)
+    assert np.allclose(np.cov(x.T), cov, atol=0.06)

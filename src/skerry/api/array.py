@@ -219,8 +219,14 @@ class Array(Handle):
     def __round__(self, ndigits: int | None = None) -> Any:
         return round(self.item(), ndigits)
 
-    def item(self) -> Any:
-        """Wait for the only element, and read it as a Python scalar."""
+    def __trunc__(self) -> int:
+        return int(self)
+
+    def item(self, *index: Any) -> Any:
+        """Wait for the only element, or the one at `index`, and read it as a Python scalar."""
+        if index:
+            key = index[0] if len(index) == 1 else index
+            return (self[key] if isinstance(key, tuple) else self.flat[key]).item()
         if self.size != 1:
             raise ValueError("can only convert an array of size 1 to a Python scalar")
         return self.to_numpy().item()
@@ -308,6 +314,15 @@ class Array(Handle):
         """Sort in place."""
         self[...] = _find("sort")(self, operator.index(axis))
 
+    def partition(self, kth: Any, axis: int = -1) -> None:
+        """Partition in place."""
+        self[...] = _find("partition")(self, kth, operator.index(axis))
+
+    def view(self, dtype: DTypeLike | None = None) -> Array:
+        """The same elements, or their bits as another dtype of the same size."""
+        result: Array = _find("standard.elementwise.reinterpreted")(self, dtype)
+        return result
+
     def compress(self, condition: Any, axis: int | None = None) -> Array:
         """The same as `sk.compress(condition, self, axis)`."""
         result: Array = _find("compress")(condition, self, axis)
@@ -315,9 +330,12 @@ class Array(Handle):
 
     T = property(_method("transpose"))
     mT = property(_method("matrix_transpose"))
-    real = property(_method("real"))
-    imag = property(_method("imag"))
-    flat = property(lambda self: _find("indexing.flat.Flat")(self))
+    real = property(_method("real"), lambda self, new: self.real.fill(new))
+    imag = property(_method("imag"), lambda self, new: self.imag.fill(new))
+    flat = property(
+        lambda self: _find("indexing.flat.Flat")(self),
+        lambda self, new: self.flat.__setitem__(..., new),
+    )
 
     all, any, sum, prod, min, max = map(_method, ("all", "any", "sum", "prod", "min", "max"))
     mean, var, std, argmin, argmax = map(_method, ("mean", "var", "std", "argmin", "argmax"))

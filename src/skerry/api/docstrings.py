@@ -12,7 +12,7 @@ def describe(ours: dict[str, Any], theirs: Any, prefix: str) -> None:
         if name[0] == "_" or name in _UNLIKE or not inspect.isfunction(function):
             continue
         own = inspect.cleandoc(function.__doc__ or "")
-        if "`numpy." not in own and (namesake := getattr(theirs, name, None)):
+        if "`numpy." not in own and (namesake := getattr(theirs, name, function)) is not function:
             paragraphs = (" ".join(x.split()) for x in (namesake.__doc__ or "").split("\n\n"))
             first = next((x for x in paragraphs if x and f"{name}(" not in x), "")
             summary = first.partition(". ")[0].removesuffix(".")

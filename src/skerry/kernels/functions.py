@@ -32,6 +32,17 @@ class Cast:
 
 
 @dataclass(frozen=True)
+class Bits:
+    """The same bits, as another dtype. A boolean stays 0 or 1, which compiled loops rely on."""
+
+    dtype: np.dtype
+    __name__ = "view"
+
+    def __call__(self, x: np.ndarray) -> np.ndarray:
+        return x != 0 if self.dtype.kind == "b" else x.view(self.dtype).copy()
+
+
+@dataclass(frozen=True)
 class Output:
     """One result of a ufunc that has several."""
 

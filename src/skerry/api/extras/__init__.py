@@ -7,6 +7,7 @@ from skerry.api.extras.comparing import *
 from skerry.api.extras.contracting import *
 from skerry.api.extras.diagonals import *
 from skerry.api.extras.editing import *
+from skerry.api.extras.making import *
 from skerry.api.extras.nans import *
 from skerry.api.extras.padding import *
 from skerry.api.extras.polynomials import *

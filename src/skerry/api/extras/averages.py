@@ -31,7 +31,7 @@ def average(
         found = x.mean(axis, keepdims=keepdims)
         scale = as_array(found.dtype.type(x.size / max(found.size, 1))) if returned else found
     else:
-        weights = _along(as_array(weights), x, axis)
+        weights = aligned_weights(as_array(weights), x, axis)
         dtype = np.result_type(x.dtype, weights.dtype, *["f8"] * (x.dtype.kind in "biu"))
         scale = weights.sum(axis, dtype, keepdims=keepdims)
         scale = unless(scale, scale == 0, ZeroDivisionError, "Weights sum to zero")
@@ -124,7 +124,7 @@ def _adjoint(x: Array) -> Array:
     return found
 
 
-def _along(weights: Array, x: Array, axis: Axis) -> Array:
+def aligned_weights(weights: Array, x: Array, axis: Axis) -> Array:
     """Weights that are given only for the reduced axes, made ready to broadcast."""
     if weights.shape == x.shape:
         return weights
@@ -139,4 +139,4 @@ def _along(weights: Array, x: Array, axis: Axis) -> Array:
     return ordered[tuple(slice(None) if d in axes else None for d in range(x.ndim))]
 
 
-publish(globals())
+publish(globals(), but=["aligned_weights"])

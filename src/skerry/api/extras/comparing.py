@@ -41,6 +41,24 @@ def array_equal(a1: Any, a2: Any, /, equal_nan: bool = False) -> bool:
 
 
 @operation
+def array_equiv(a1: Any, a2: Any, /) -> bool:
+    try:
+        np.broadcast_shapes(np.shape(a1), np.shape(a2))
+    except ValueError:
+        return False
+    return bool((as_array(a1) == a2).all())
+
+
+@operation
+def real_if_close(a: Array, /, tol: float = 100) -> Array:
+    """The dtype depends on the data, so this waits."""
+    if (a := as_array(a)).dtype.kind != "c":
+        return a
+    tol = tol * float(np.finfo(a.dtype).eps) if tol > 1 else tol
+    return a.real if (abs(a.imag) < tol).all() else a
+
+
+@operation
 def select(condlist: Sequence[Any], choicelist: Sequence[Any], /, default: Any = 0) -> Array:
     if len(condlist) != len(choicelist) or not len(condlist):
         raise ValueError("select needs one or more conditions, and as many choices")
@@ -74,6 +92,11 @@ def angle(z: Array, /, deg: bool = False) -> Array:
 @operation
 def sinc(x: Array, /) -> Array:
     return _call(np.sinc, x)
+
+
+@operation
+def i0(x: Array, /) -> Array:
+    return _call(np.i0, x)
 
 
 @operation

@@ -1,5 +1,7 @@
 """Diagonals of matrices."""
 
+from typing import Any
+
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import DTypeLike
@@ -55,8 +57,13 @@ def diag(v: Array, /, k: int = 0) -> Array:
     return where(eye(len(columns), k=k, dtype=bool), columns, np.zeros((), v.dtype))
 
 
-def identity(n: int, dtype: DTypeLike | None = None) -> Array:
-    return eye(n, dtype=dtype)
+@operation
+def diagflat(v: Array, /, k: int = 0) -> Array:
+    return diag(as_array(v).reshape(-1), k)
+
+
+def identity(n: int, dtype: DTypeLike | None = None, **place: Any) -> Array:
+    return eye(n, dtype=dtype, **place)
 
 
 publish(globals())

@@ -9,9 +9,19 @@ from numpy.typing import DTypeLike
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish, value_of
 from skerry.api.standard import statistics
-from skerry.api.standard.elementwise import isnan, sqrt, unless, where
+from skerry.api.standard.elementwise import fmax, fmin, isnan, sqrt, unless
+from skerry.api.standard.elementwise import where as _either
 from skerry.api.standard.manipulation import expand_dims
-from skerry.api.standard.reducing import Axis, Term, axes_of, over_windows, reduce, squared, widened
+from skerry.api.standard.reducing import (
+    Axis,
+    Term,
+    axes_of,
+    masked,
+    over_windows,
+    reduce,
+    squared,
+    widened,
+)
 from skerry.driver import operations
 from skerry.kernels.windows import Rolling, RollingMoment
 
@@ -20,35 +30,75 @@ _DType = DTypeLike | None
 
 @operation
 def nansum(
-    x: Array, /, axis: Axis = None, dtype: _DType = None, *, keepdims: bool = False
+    x: Array,
+    /,
+    axis: Axis = None,
+    dtype: _DType = None,
+    *,
+    keepdims: bool = False,
+    initial: Any = None,
+    where: Any = True,
 ) -> Array:
-    return reduce("sum", _total(x)._get(), axis, keepdims, dtype, _filled(0))
+    return reduce(
+        "sum", _total(x)._get(), axis, keepdims, dtype, _filled(0), initial=initial, where=where
+    )
 
 
 @operation
 def nanprod(
-    x: Array, /, axis: Axis = None, dtype: _DType = None, *, keepdims: bool = False
+    x: Array,
+    /,
+    axis: Axis = None,
+    dtype: _DType = None,
+    *,
+    keepdims: bool = False,
+    initial: Any = None,
+    where: Any = True,
 ) -> Array:
-    return reduce("prod", _total(x)._get(), axis, keepdims, dtype, _filled(1))
+    return reduce(
+        "prod", _total(x)._get(), axis, keepdims, dtype, _filled(1), initial=initial, where=where
+    )
 
 
 @operation
-def nanmax(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
-    return _extreme("max", -np.inf, _total(x), axis, keepdims)
+def nanmax(
+    x: Array,
+    /,
+    axis: Axis = None,
+    *,
+    keepdims: bool = False,
+    initial: Any = None,
+    where: Any = True,
+) -> Array:
+    return _extreme("max", _total(x), axis, keepdims, initial, where)
 
 
 @operation
-def nanmin(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
-    return _extreme("min", np.inf, _total(x), axis, keepdims)
+def nanmin(
+    x: Array,
+    /,
+    axis: Axis = None,
+    *,
+    keepdims: bool = False,
+    initial: Any = None,
+    where: Any = True,
+) -> Array:
+    return _extreme("min", _total(x), axis, keepdims, initial, where)
 
 
 @operation
 def nanmean(
-    x: Array, /, axis: Axis = None, dtype: _DType = None, *, keepdims: bool = False
+    x: Array,
+    /,
+    axis: Axis = None,
+    dtype: _DType = None,
+    *,
+    keepdims: bool = False,
+    where: Any = True,
 ) -> Array:
-    x = _total(x)
+    x = _total(x, where)
     if x.dtype.kind not in "fc":
-        return statistics.mean(x, axis, dtype, keepdims=keepdims)
+        return statistics.mean(x, axis, dtype, keepdims=keepdims, where=where)
     final = _inexact(x, dtype)
     if (found := over_windows(x._get(), axis, keepdims, final, RollingMoment, True)) is not None:
         return found
@@ -66,10 +116,13 @@ def nanvar(
     ddof: float = 0,
     keepdims: bool = False,
     correction: float = 0,
+    where: Any = True,
 ) -> Array:
-    x = _total(x)
+    x = _total(x, where)
     if x.dtype.kind not in "fc":
-        return statistics.var(x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction)
+        return statistics.var(
+            x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction, where=where
+        )
     if correction and ddof:
         raise ValueError("ddof and correction can't be provided simultaneously.")
     final = np.finfo(x.dtype).dtype if dtype is None else _inexact(x, dtype)
@@ -79,7 +132,7 @@ def nanvar(
     work, count = widened(np.result_type(final, x.dtype)), _total(_count(x, axis, keepdims))
     mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
     gap = x - (mean if keepdims else expand_dims(mean, axes_of(x._get(), axis)))
-    total = where(isnan(x), 0, squared(gap)).sum(axis, keepdims=keepdims)
+    total = _either(isnan(x), 0, squared(gap)).sum(axis, keepdims=keepdims)
     freedom = count - (correction or ddof)
     return _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
 
@@ -94,8 +147,11 @@ def nanstd(
     ddof: float = 0,
     keepdims: bool = False,
     correction: float = 0,
+    where: Any = True,
 ) -> Array:
-    found: Array = sqrt(nanvar(x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction))
+    found: Array = sqrt(
+        nanvar(x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction, where=where)
+    )
     return found
 
 
@@ -123,18 +179,24 @@ def nancumprod(x: Array, /, axis: int | None = None, dtype: _DType = None) -> Ar
     return statistics.cumprod(_filled(1)(x.reshape(-1) if axis is None else x), axis, dtype)
 
 
-def _total(x: Any) -> Array:
-    """`x` is read more than once here, and a partial should be reduced only once."""
-    return Array(operations.resolve(value_of(x)))
+def _total(x: Any, where: Any = True) -> Array:
+    """`x` is read more than once here, and a partial should be reduced only once.
+
+    Of floats, those that `where` leaves out become NaN.
+    """
+    value = operations.resolve(value_of(x))
+    return Array(
+        value if where is True or value.dtype.kind not in "fc" else masked(value, where, np.nan)
+    )
 
 
 def _filled(fill: float) -> Term:
-    return lambda x: where(isnan(x), fill, x) if x.dtype.kind in "fc" else x
+    return lambda x: _either(isnan(x), fill, x) if x.dtype.kind in "fc" else x
 
 
 def _nan_where(condition: Array, x: Array) -> Array:
     """Unlike `where` itself, this gives a scalar if there are no dimensions, as reductions do."""
-    return Array(where(condition, np.nan, x)._get())
+    return Array(_either(condition, np.nan, x)._get())
 
 
 def _count(x: Array, axis: Axis, keepdims: bool) -> Array:
@@ -151,7 +213,15 @@ def _inexact(x: Array, dtype: _DType) -> np.dtype:
     return x.dtype if dtype is None else np.dtype(dtype)
 
 
-def _extreme(monoid: str, fill: Any, x: Array, axis: Axis, keepdims: bool) -> Array:
+def _extreme(
+    monoid: str, x: Array, axis: Axis, keepdims: bool, initial: Any = None, where: Any = True
+) -> Array:
+    fill: Any = -np.inf if monoid == "max" else np.inf
+    if initial is not None and x.size and x.dtype.kind in "fc":  # it may be NaN, to be skipped too
+        best = _extreme(monoid, _total(x, where), axis, keepdims)
+        return Array((fmax if monoid == "max" else fmin)(best, x.dtype.type(initial))._get())
+    if initial is not None or where is not True:
+        return reduce(monoid, x._get(), axis, keepdims, initial=initial, where=where)
     skipping = np.fmax if monoid == "max" else np.fmin
     if (found := over_windows(x._get(), axis, keepdims, x.dtype, Rolling, skipping)) is not None:
         return found

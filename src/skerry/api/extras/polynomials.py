@@ -6,9 +6,12 @@ import numpy as np
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
+from skerry.api.extras.shaping import atleast_1d
+from skerry.api.linalg.factorisations import svdvals
 from skerry.api.linalg.norms import vector_norm
-from skerry.api.linalg.solving import pinv
+from skerry.api.linalg.solving import inv, pinv
 from skerry.api.standard.creation import zeros_like
+from skerry.api.standard.reducing import squared
 
 
 @operation
@@ -30,7 +33,16 @@ def vander(x: Array, /, N: int | None = None, increasing: bool = False) -> Array
 
 
 @operation
-def polyfit(x: Array, y: Array, /, deg: int, rcond: float | None = None, *, w: Any = None) -> Array:
+def polyfit(
+    x: Array,
+    y: Array,
+    /,
+    deg: int,
+    rcond: float | None = None,
+    full: bool = False,
+    w: Any = None,
+    cov: bool | str = False,
+) -> Any:
     """All columns of `y` are fitted by one product, so `y` stays where it is."""
     x, y = as_array(x) + 0.0, as_array(y)
     if deg < 0:
@@ -43,7 +55,32 @@ def polyfit(x: Array, y: Array, /, deg: int, rcond: float | None = None, *, w: A
     scale = vector_norm(terms, axis=0)
     rcond = float(len(x) * np.finfo(x.dtype).eps) if rcond is None else rcond
     fit = pinv(terms / scale, rcond) / scale[:, None]
-    return (fit if w is None else fit * w) @ y
+    found = (fit if w is None else fit * w) @ y
+    if not (full or cov):
+        return found
+    gap = vander(x, deg + 1) @ found - y
+    gap = gap if w is None else gap * as_array(w).reshape(-1, *[1] * (y.ndim - 1))
+    residuals, scaled = atleast_1d(squared(gap).sum(0)), terms / scale
+    if full:  # as in NumPy, the shape of the residuals depends on the rank, so this waits
+        singular = svdvals(scaled)
+        rank = (singular > rcond * singular[0]).sum(dtype=np.int32)
+        exact = len(x) <= deg + 1 or (not x.mesh.dry_run and int(rank) <= deg)
+        return found, residuals[:0] if exact else residuals, rank, singular, rcond
+    if cov != "unscaled" and len(x) <= deg + 1:
+        raise ValueError("the number of data points must exceed order to scale the covariance")
+    base = inv(scaled.T @ scaled) / (scale[:, None] * scale)
+    spread = 1 if cov == "unscaled" else residuals / (len(x) - deg - 1)
+    return found, (base if y.ndim == 1 else base[..., None]) * spread
+
+
+@operation
+def polyder(p: Array, /, m: int = 1) -> Array:
+    if m < 0:
+        raise ValueError("Order of derivative must be positive (see polyint)")
+    p = as_array(p)
+    for _ in range(m):
+        p = p[:-1] * np.arange(len(p) - 1, 0, -1)
+    return p
 
 
 publish(globals())

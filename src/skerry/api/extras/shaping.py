@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,7 +10,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
-from skerry.api.standard.manipulation import concat, flip, moveaxis, swapaxes
+from skerry.api.standard.manipulation import concat, expand_dims, flip, moveaxis, swapaxes
 
 Sections = int | Sequence[int]
 
@@ -148,6 +148,15 @@ def rot90(x: Array, /, k: int = 1, axes: Sequence[int] = (0, 1)) -> Array:
     first, second = normalize_axis_tuple(axes, ndim(x))
     turned = flip(x, [(), (second,), (first, second), (first,)][k % 4])
     return swapaxes(turned, first, second) if k % 2 else turned
+
+
+def apply_over_axes(func: Callable[[Array, int], Array], a: Array, /, axes: Any) -> Array:
+    for axis in normalize_axis_tuple(axes, a.ndim, allow_duplicate=True):
+        found = func(a, axis)
+        if a.ndim - found.ndim not in (0, 1):
+            raise ValueError("function is not returning an array of the correct shape")
+        a = found if found.ndim == a.ndim else expand_dims(found, axis)
+    return a
 
 
 def _one_or_all(arrays: list[Array]) -> Any:

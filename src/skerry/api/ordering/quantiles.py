@@ -2,19 +2,22 @@
 
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
-from skerry.api.array import Array
+from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish, value_of
+from skerry.api.extras.applying import apply_gufunc
+from skerry.api.extras.averages import aligned_weights
 from skerry.api.indexing.basic import rearranged
 from skerry.api.standard.creation import full
 from skerry.api.standard.statistics import Axis
 from skerry.driver import operations
 from skerry.driver.routed import order
-from skerry.kernels.ordering.quantiles import Quantiles
+from skerry.kernels.ordering.quantiles import Quantiles, of_weighted_lines
 
 
 def _median(reference: Callable[..., Any]) -> Callable[..., Array]:
@@ -36,8 +39,11 @@ def _quantile(reference: Callable[..., Any], whole: int) -> Callable[..., Array]
         overwrite_input: bool = False,
         method: str = "linear",
         keepdims: bool = False,
+        weights: Any = None,
     ) -> Array:
         q = q.to_numpy() if isinstance(q, Array) else q
+        if weights is not None:
+            return _weighted(reference, as_array(x), q, axis, method, keepdims, as_array(weights))
         shares = np.asarray(q) if whole == 1 else np.true_divide(q, whole)
         own = "lower" if method == "linear" and shares.dtype.kind != "f" else method
         return _reduce(reference, x, (q, None, None, False, method), shares, own, axis, keepdims)
@@ -49,6 +55,32 @@ def _named(function: Callable[..., Array], reference: Callable[..., Any]) -> Cal
     function.__name__ = function.__qualname__ = reference.__name__
     function.__doc__ = f"`numpy.{reference.__name__}`. `overwrite_input` is allowed, and ignored."
     return operation(function)
+
+
+def _weighted(
+    reference: Callable[..., Any],
+    x: Array,
+    q: Any,
+    axis: Axis,
+    method: str,
+    keepdims: bool,
+    weights: Array,
+) -> Array:
+    """NumPy's own function on whole lines, since the last bit of a running weight can decide."""
+    axes = tuple(range(x.ndim) if axis is None else sorted(normalize_axis_tuple(axis, x.ndim)))
+    one = np.ones(1, x.dtype)
+    dtype = reference(one, q, method=method, weights=np.ones(1, weights.dtype)).dtype
+    cores = ",".join(f"n{d}" for d in axes)
+    found = apply_gufunc(
+        partial(of_weighted_lines, reference, np.ravel(q), len(axes)),
+        f"({cores}),({cores})->(q)",
+        *(x, aligned_weights(weights, x, axis)),
+        axes=[axes, axes, (0,)],
+        output_dtypes=dtype,
+        output_sizes={"q": np.size(q)},
+    )
+    kept = [1 if d in axes else n for d, n in enumerate(x.shape)] if keepdims else found.shape[1:]
+    return Array(operations.reshape(found._get(), (*np.shape(q), *kept)))
 
 
 def _reduce(

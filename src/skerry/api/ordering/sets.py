@@ -117,7 +117,12 @@ def union1d(x1: Array, x2: Array, /) -> Array:
 
 
 @operation
-def intersect1d(x1: Array, x2: Array, /, assume_unique: bool = False) -> Array:
+def intersect1d(
+    x1: Array, x2: Array, /, assume_unique: bool = False, return_indices: bool = False
+) -> Any:
+    if return_indices:
+        common, both = intersect1d(x1, x2), (unique(x, return_index=True) for x in (x1, x2))
+        return common, *(firsts[searchsorted(own, common)] for own, firsts in both)
     values, others = unique(x1), Array(value_of(x2))
     found: Array = values[isin(values, others)]
     return found.astype(np.result_type(values.dtype, others.dtype), copy=False)

@@ -17,7 +17,7 @@ from skerry.api.ordering.lookups import searchsorted
 from skerry.api.ordering.sorting import argsort
 from skerry.api.placing import Placements
 from skerry.api.standard.creation import Shape, asarray, generated
-from skerry.api.standard.elementwise import exp, sqrt, unless
+from skerry.api.standard.elementwise import exp, expm1, log, sqrt, unless
 from skerry.driver import operations
 from skerry.kernels.generated import sampling
 from skerry.layout import Partial, Replicate
@@ -105,6 +105,45 @@ class Generator:
     @_distribution
     def beta(self, a: Any, b: Any, size: Size = None, **place: Any) -> Array:
         return self._draw(sampling.beta, size, place, _positive(a), _positive(b))
+
+    @_distribution
+    def weibull(self, a: Any, size: Size = None, **place: Any) -> Array:
+        return self.standard_exponential(_shape(size, a), **place) ** (1 / _positive(a))
+
+    @_distribution
+    def rayleigh(self, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
+        return self.weibull(2.0, _shape(size, scale), **place) * (2**0.5 * _at_least(0, scale))
+
+    @_distribution
+    def pareto(self, a: Any, size: Size = None, **place: Any) -> Any:
+        return expm1(self.standard_exponential(_shape(size, a), **place) / _positive(a))
+
+    @_distribution
+    def gumbel(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Any:
+        waits = self.standard_exponential(_shape(size, loc, scale), **place)
+        return -log(waits + np.finfo(float).tiny) * _at_least(0, scale) + loc
+
+    @_distribution
+    def laplace(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
+        size = _shape(size, loc, scale)
+        return self.exponential(scale, size, **place) - self.exponential(scale, size, **place) + loc
+
+    @_distribution
+    def logistic(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Any:
+        size = _shape(size, loc, scale)
+        return self.gumbel(loc, scale, size, **place) - self.gumbel(0, scale, size, **place)
+
+    @_distribution
+    def multivariate_normal(self, mean: Any, cov: Any, size: Size = None, **place: Any) -> Array:
+        """The covariance is factorised on the driver, so it must be small."""
+        (n,), cov = np.shape(mean), np.asarray(cov, float)
+        if cov.shape != (n, n):
+            raise ValueError("mean and cov must have same length")
+        variances, axes = np.linalg.eigh(cov)
+        if variances[0] < -1e-8 * abs(variances[-1]) or not np.allclose(cov, cov.T):
+            raise ValueError("covariance is not symmetric positive-semidefinite.")
+        root = (axes * np.sqrt(variances.clip(0))) @ axes.T  # unlike the axes, it has no free signs
+        return self.standard_normal((*_shape(size), n), **place) @ root + mean
 
     @_distribution
     def binomial(self, n: Any, p: Any, size: Size = None, **place: Any) -> Array:

@@ -229,8 +229,11 @@ def logspace(
     base: float = 10.0,
     *,
     dtype: _DType = None,
+    device: _Device = None,
+    placements: Placements = None,
 ) -> Array:
-    return asarray(base ** linspace(start, stop, num, endpoint=endpoint), dtype)
+    powers = linspace(start, stop, num, endpoint=endpoint)
+    return asarray(base**powers, dtype, device=device, placements=placements)
 
 
 @operation
@@ -259,19 +262,21 @@ def triu(x: Array, /, k: int = 0) -> Array:
 
 
 @operation
-def meshgrid(*arrays: Array, indexing: str = "xy") -> tuple[Array, ...]:
+def meshgrid(
+    *arrays: Array, indexing: str = "xy", sparse: bool = False, copy: bool = True
+) -> tuple[Array, ...]:
     if indexing not in ("xy", "ij"):
         raise ValueError("Valid values for `indexing` are 'xy' and 'ij'.")
     lines, places = [asarray(x) for x in arrays], list(range(len(arrays)))
     if indexing == "xy":
         places[:2] = places[1::-1]
     shape = tuple(lines[d].size for d in places)
-    return tuple(
-        broadcast_to(
-            line.reshape([line.size if d == own else 1 for d in range(len(shape))]), shape
-        ).copy()
+    grids = (
+        line.reshape([line.size if d == own else 1 for d in range(len(shape))])
         for line, own in zip(lines, places, strict=True)
     )
+    grids = (x if sparse else broadcast_to(x, shape) for x in grids)
+    return tuple(x.copy() if copy else x for x in grids)
 
 
 def _banded(x: Array, low: float, high: float) -> Array:

@@ -13,7 +13,7 @@ from skerry.api.indexing.subscripts import write_result
 from skerry.api.ordering import searching
 from skerry.driver import operations
 from skerry.kernels.captured import Unless
-from skerry.kernels.functions import Bound, Output, WithPart
+from skerry.kernels.functions import Bits, Bound, Output, WithPart
 
 
 @operation
@@ -52,6 +52,7 @@ atan = arctan = _function(np.atan)
 atan2 = arctan2 = _function(np.atan2)
 atanh = arctanh = _function(np.atanh)
 bitwise_and = _function(np.bitwise_and)
+bitwise_count = _function(np.bitwise_count)
 bitwise_invert = bitwise_not = invert = _function(np.bitwise_invert)
 bitwise_left_shift = left_shift = _function(np.bitwise_left_shift)
 bitwise_or = _function(np.bitwise_or)
@@ -181,6 +182,27 @@ def imag(x: Array, /) -> Array:
     return x._view(_part("imag") if x.dtype.kind == "c" else _part("imag")._replace(put=None))
 
 
+@operation
+def reinterpreted(x: Array, dtype: Any) -> Array:
+    """`x.view(dtype)`."""
+    old = x.dtype
+    new = old if dtype is None else np.dtype(dtype)
+    if new == old:
+        return x[...]
+    if new.itemsize != old.itemsize or not new.isnative or operations.checked_dtype(new) != new:
+        raise TypeError(
+            f"on a mesh, a view of {old} needs a native dtype of the same size; got {new}"
+        )
+    return x._view(
+        View(
+            ("view", new),
+            lambda whole: operations.elementwise(Bits(new), [whole]),
+            lambda _, part: operations.elementwise(Bits(old), [part]),
+            lambda array: array,
+        )
+    )
+
+
 def _part(name: str) -> View:
     return View(
         name,
@@ -199,4 +221,4 @@ def power_operator(x1: Any, x2: Any) -> Any:
     return pow(x1, x2)
 
 
-publish(globals(), but=["apply_ufunc", "power_operator", "unless"])
+publish(globals(), but=["apply_ufunc", "power_operator", "reinterpreted", "unless"])

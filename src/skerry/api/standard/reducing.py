@@ -51,7 +51,9 @@ def reduce(
     monoid, terms, final = prepared(monoid, term(Array(terms))._get() if term else terms, dtype)
     work = widened(final) if monoid in ("sum", "prod") else final
     if where is not True:
-        terms = _masked(monoid, terms, where)
+        combine, identity, _ = MONOIDS[monoid]
+        fill = identity(terms.dtype) if combine.identity is None else combine.identity
+        terms = masked(terms, where, fill)
     if rolled:
         terms = rolled.reduce(Rolling(rolled.windows, MONOIDS[monoid].combine), terms, work)
         result = _finished(monoid, terms, axes, keepdims)
@@ -93,13 +95,12 @@ def _finished(monoid: str, x: Value, axes: tuple[int, ...], keepdims: bool) -> V
     return expand_dims(Array(x), axes[len(rest) :])._get() if keepdims else x
 
 
-def _masked(monoid: str, x: Value, mask: Any) -> Value:
+def masked(x: Value, mask: Any, fill: Any) -> Value:
+    """`x`, with `fill` for what a reduction's `where` leaves out."""
     if (mask.dtype if isinstance(mask, Array) else np.asarray(mask).dtype).kind != "b":
         raise TypeError("`where` must be an array of booleans")
     if np.broadcast_shapes(np.shape(mask), x.shape) != x.shape:
         raise ValueError(f"`where` of shape {np.shape(mask)} does not broadcast to {x.shape}")
-    combine, identity, _ = MONOIDS[monoid]
-    fill = identity(x.dtype) if combine.identity is None else combine.identity
     return elementwise.where(mask, Array(x), np.array(fill, x.dtype))._get()
 
 

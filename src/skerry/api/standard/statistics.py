@@ -121,6 +121,9 @@ def mean(
     return (total / _number_of(value, axis, keepdims, where)).astype(final, copy=False)
 
 
+_mean = mean  # `var` has an argument of that name
+
+
 @operation
 def var(
     x: Array,
@@ -132,6 +135,7 @@ def var(
     keepdims: bool = False,
     ddof: float = 0,
     where: Any = True,
+    mean: Any = None,
 ) -> Array:
     """Two passes, since the mean of the squares less the square of the mean can cancel."""
     if correction and ddof:
@@ -143,9 +147,12 @@ def var(
     if own.kind == "c" and dtype is not None and final.kind != "c":
         work = np.finfo(work).dtype  # NumPy too warns, and measures from the real part's mean
     moment = RollingMoment, False, correction or ddof
-    if where is True and (found := over_windows(value, axis, keepdims, final, *moment)) is not None:
+    plain = where is True and mean is None
+    if plain and (found := over_windows(value, axis, keepdims, final, *moment)) is not None:
         return found
-    gap = Array(value) - mean(Array(value), axis, work, keepdims=True, where=where)
+    if mean is None:
+        mean = _mean(Array(value), axis, work, keepdims=True, where=where)
+    gap = Array(value) - mean
     total = sum(squared(gap), axis, keepdims=keepdims, where=where)
     freedom = _number_of(value, axis, keepdims, where) - (correction or ddof)
     freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
@@ -163,9 +170,19 @@ def std(
     keepdims: bool = False,
     ddof: float = 0,
     where: Any = True,
+    mean: Any = None,
 ) -> Array:
     found: Array = elementwise.sqrt(
-        var(x, axis, dtype, correction=correction, keepdims=keepdims, ddof=ddof, where=where)
+        var(
+            x,
+            axis,
+            dtype,
+            correction=correction,
+            keepdims=keepdims,
+            ddof=ddof,
+            where=where,
+            mean=mean,
+        )
     )
     return found
 

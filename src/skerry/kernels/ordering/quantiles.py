@@ -1,5 +1,6 @@
 """Which sorted elements a quantile lies between, for lines of any lengths at once."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -75,3 +76,16 @@ class Quantiles:
         """NaN wherever a line has too few valid elements."""
         bad = valid < (1 if self.skip_nan else length)
         return np.where(bad, np.nan, found) if bad.any() else found
+
+
+def of_weighted_lines(
+    function: Callable[..., np.ndarray],
+    q: np.ndarray,
+    cores: int,
+    x: np.ndarray,
+    weights: np.ndarray,
+) -> np.ndarray:
+    """One of NumPy's functions, over the last `cores` dimensions. Its results for `q` come last."""
+    shape = (*x.shape[: x.ndim - cores], -1)
+    lines, weights = (own.reshape(shape) for own in np.broadcast_arrays(x, weights))
+    return np.moveaxis(function(lines, q, -1, method="inverted_cdf", weights=weights), 0, -1)
