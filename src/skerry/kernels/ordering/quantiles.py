@@ -1,5 +1,6 @@
 """Which sorted elements a quantile lies between, for lines of any lengths at once."""
 
+import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -88,4 +89,6 @@ def of_weighted_lines(
     """One of NumPy's functions, over the last `cores` dimensions. Its results for `q` come last."""
     shape = (*x.shape[: x.ndim - cores], -1)
     lines, weights = (own.reshape(shape) for own in np.broadcast_arrays(x, weights))
-    return np.moveaxis(function(lines, q, -1, method="inverted_cdf", weights=weights), 0, -1)
+    with warnings.catch_warnings(action="ignore"):  # of lines that are all NaN
+        found = function(lines, q, -1, method="inverted_cdf", weights=weights)
+    return np.moveaxis(found, 0, -1)
