@@ -127,7 +127,7 @@ np.fft.fftshift(x), np.fft.ifftn(h[:1])
 """.strip().splitlines()
 DEPEND_ON_DATA = (
     r"lstsq|gradient|apply_along|where\(i|extract|:0|delete|1d|polyfit|piecewise|unique|histogram"
-    r"|linspace\(x.min|indices_from"
+    r"|linspace\(x.min|indices_from|geomspace"
 )
 
 
