@@ -27,7 +27,7 @@ from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 
 _PR_SET_PDEATHSIG = 1
-_SPARES_KEPT = 0.1  # seconds of idleness
+_SPARES_KEPT = 1.0  # seconds of idleness: longer than a read keeps a large mesh waiting
 
 
 def run_rank(

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 PAGE = mmap.PAGESIZE
+HUGE_PAGE = 2**21
 _LARGE = 2**20
 _MADV_POPULATE_WRITE = 23  # before Linux 5.14 it fails, harmlessly
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
@@ -21,6 +22,8 @@ _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
 class _Pages(mmap.mmap):
     """Memory of our own for one large array at a time."""
+
+    kept: int  # while it is a spare: how much of it, from the start, is still in memory
 
 
 class _Block(weakref.ref[np.ndarray]):
@@ -33,7 +36,8 @@ class _Block(weakref.ref[np.ndarray]):
 class Spares:
     """Freed shards, kept while the worker is busy: the system would zero fresh ones first.
 
-    They are let go before they could raise the peak, and whenever the worker is idle or asked.
+    Just enough of them is let go that they never raise the peak, and all of them whenever the
+    worker is idle or asked.
     """
 
     def __init__(self) -> None:
@@ -45,13 +49,25 @@ class Spares:
         for pages in reversed(self.pages):
             if nbytes <= len(pages) <= nbytes + nbytes // 64:  # a stream's panels vary a little
                 self.pages.remove(pages)
-                return pages
-        while meter.held + nbytes + sum(map(len, self.pages)) > self._high:
-            del self.pages[0]
-        pages = _Pages(-1, nbytes, flags=mmap.MAP_PRIVATE)
-        with contextlib.suppress(OSError):
-            pages.madvise(mmap.MADV_HUGEPAGE)
+                break
+        else:
+            pages = _Pages(-1, nbytes, flags=mmap.MAP_PRIVATE)
+            with contextlib.suppress(OSError):
+                pages.madvise(mmap.MADV_HUGEPAGE)
+        self._shed(meter.held + nbytes + sum(spare.kept for spare in self.pages) - self._high)
         return pages
+
+    def _shed(self, excess: int) -> None:
+        """Give back the ends of the oldest. A small array must not cost a whole spare shard."""
+        while excess > 0 and self.pages:
+            oldest = self.pages[0]
+            kept = max(0, oldest.kept - excess) // HUGE_PAGE * HUGE_PAGE
+            excess -= oldest.kept - kept
+            if kept:
+                oldest.kept = kept
+                oldest.madvise(mmap.MADV_DONTNEED, kept)
+            else:
+                del self.pages[0]
 
     def clear(self) -> None:
         self.pages.clear()
@@ -84,6 +100,7 @@ class Meter:
     def _freed(self, block: _Block) -> None:
         self.held -= self._blocks.pop(block.key).nbytes
         if type(block.pages) is _Pages:
+            block.pages.kept = len(block.pages)
             spares.pages.append(block.pages)
 
 

@@ -6,11 +6,9 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from skerry.kernels import memory
-from skerry.units import MiB
 
 _MOST_GRAINS = 2**16
 _SLABS = 16
-_HUGE_PAGE = 2 * MiB
 
 
 class Release:
@@ -63,8 +61,8 @@ def huge_page_overshoot(views: Sequence[np.ndarray]) -> int:
     """At most how far huge pages would run ahead of writes that advance like these."""
     pages: set[int] = set()
     for start, stop in map(byte_bounds, views):
-        pages.update(range(start // _HUGE_PAGE, stop // _HUGE_PAGE + 1))
-    return 2 * (len(pages) * _HUGE_PAGE - sum(view.nbytes for view in views))
+        pages.update(range(start // memory.HUGE_PAGE, stop // memory.HUGE_PAGE + 1))
+    return 2 * (len(pages) * memory.HUGE_PAGE - sum(view.nbytes for view in views))
 
 
 def is_permuted(shard: np.ndarray) -> bool:
