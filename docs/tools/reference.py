@@ -37,7 +37,9 @@ def sections():
     found = defaultdict(list)
     for name in dir(sk):
         if name[0] != "_" and name not in own and inspect.isfunction(x := getattr(sk, name)):
-            module = x.__module__.rpartition(".")[2] if "skerry" in x.__module__ else "dtypes"
+            if "skerry" not in x.__module__:
+                continue  # NumPy's own, such as `issubdtype`
+            module = x.__module__.rpartition(".")[2]
             title = TITLES.get(module, module)
             found[title[0].upper() + title[1:]].append(name)
     yield from ((title, sk, names) for title, names in sorted(found.items()))
