@@ -56,14 +56,14 @@ def can_stream(step: Step) -> bool:
 
 
 def flows(step: Step, operands: Sequence[Value]) -> bool:
-    return step.flows or any(x.lazy and x.flows for x in operands)
+    return step.flows or any(x.flows for x in operands)
 
 
 def ready(operands: Sequence[Value], step: Step) -> list[Value]:
     """The values that the workers are to give to `step`."""
     found = [x.deferred.get(step) if x.deferred else x for x in operands]
     for operand in found:
-        if operand.lazy and operand.flows and not can_stream(step):
+        if operand.flows and not can_stream(step):
             operand.program.store(operand)
     return found
 

@@ -143,21 +143,22 @@ class Program:
 
     def settle(self, value: Value) -> None:
         """`value` is about to be handed to the user."""
-        for chosen in self._fusion.on_return(value) if value.lazy else ():
+        for chosen in self._fusion.on_return(value):
             self.store(chosen, optional=chosen is not value)
 
     def store(self, value: Value, optional: bool = False) -> None:
         """Have the workers work out a lazy value, which frees whatever only it was keeping."""
         instruction, nbytes = (_STORE, (value.id,), value.id, (), self.site), value.spec.shard_bytes
         self._collect()
-        if not value.lazy or (optional and not self.ledger.fits(self.ledger.held + nbytes)):
+        lazy = value.lazy
+        if not lazy or (optional and not self.ledger.fits(self.ledger.held + nbytes)):
             return
-        value.public = False
+        lazy.public = False
         for part in value.pins:
             for chosen in fusion.read_again(part, instruction):
                 self.store(chosen, optional=True)
         # If a reader has yet to be sent, storing ahead of it saves working the value out twice.
-        place, level = self._outbox.find(value.first_reader)
+        place, level = self._outbox.find(lazy.first_reader)
         if level is not None and self.ledger.fits(level + nbytes):
             self._outbox.insert(place, instruction, nbytes)
             self.ledger.peak = max(self.ledger.peak, level + nbytes)
@@ -167,8 +168,7 @@ class Program:
         else:
             self._issue(instruction, (value.spec,), nbytes)
         self.ledger.held += nbytes - value.holds
-        value.holds, value.lazy, value.pins = nbytes, 0, ()
-        value.first_reader = value.last_reader = None
+        value.holds, value.lazy, value.pins = nbytes, None, ()
 
     def store_all(self) -> None:
         """Store every lazy value that the user holds, as far as memory allows."""

@@ -16,27 +16,37 @@ if TYPE_CHECKING:
     from skerry.driver.program import Program
 
 
+class Laziness:
+    """What `stream.fusion` knows of a value that is not stored. It is forgotten once that is."""
+
+    public = False  # the value has been handed to the user
+    reads = 0  # how often it has been worked out since
+    first_reader: object = None
+    last_reader: object = None
+
+    def __init__(self, step: Step) -> None:
+        self.steps = 1  # that it takes to work out
+        self.computes = step.reads_lazy  # it is a formula of other values
+        self.patched = type(step) is Exchange  # it is a patchwork of them
+        self.costly, self.urgent, self.flows = step.costly, step.urgent, step.flows
+
+    def include(self, operand: "Laziness") -> None:
+        self.steps += operand.steps
+        self.costly |= operand.costly
+        self.urgent |= operand.urgent
+        self.flows |= operand.flows
+
+
 class Value:
     """When the last reference to it goes, the workers are told to drop their shards."""
 
     pins: tuple["Value", ...] = ()  # values whose memory this one keeps alive
+    lazy: Laziness | None = None  # set until it is stored
+    deferred: "Deferred | None" = None  # set if it exists only on the driver
     dense = True  # its shards are contiguous
     permuted = False  # NumPy's array in its place might not be in C order
     repeats = False  # it is sliding windows, or a view or formula of them: never meant to be stored
-    deferred: "Deferred | None" = None  # set if it exists only on the driver
     _users: tuple[weakref.ref[Any], ...] = ()  # the arrays that have been given it
-
-    # For a value that is not stored, what `fusion` goes by.
-    lazy = 0  # how many steps it takes to work out
-    computes = False  # it is a formula, and not only a patchwork of stored values
-    patched = False  # it is such a patchwork
-    costly = False  # its arithmetic takes longer than reading it from memory would
-    urgent = False  # working it out may raise, and the error must name the right line
-    flows = False  # it is cheap to read only in C order
-    public = False  # it has been handed to the user
-    reads = 0
-    first_reader: object = None
-    last_reader: object = None
 
     def __init__(self, program: "Program", id: int, spec: Spec, holds: int) -> None:
         self.program, self.id, self.spec = program, id, spec
@@ -48,17 +58,12 @@ class Value:
     def derive(self, step: Step, operands: Sequence["Value"]) -> None:
         """Note what this result of `step` inherits from its operands."""
         if step.lazy:
-            self.pins, self.lazy = tuple(operands), 1
-            self.computes, self.costly, self.urgent = step.reads_lazy, step.costly, step.urgent
-            self.flows, self.patched = step.flows, type(step) is Exchange
+            self.pins, self.lazy = tuple(operands), Laziness(step)
             for operand in operands:
                 self.repeats |= operand.repeats
                 if operand.lazy:
-                    self.lazy += operand.lazy
-                    self.costly |= operand.costly
-                    self.urgent |= operand.urgent
-                    self.flows |= operand.flows
-                    if self.patched:  # it keeps these even if the operand is stored
+                    self.lazy.include(operand.lazy)
+                    if self.lazy.patched:  # it keeps these even if the operand is stored
                         self.pins += operand.pins
         elif step.view and not self.holds:
             self.pins = tuple(x for v in operands for x in (v.pins if not v.holds else (v,)))
@@ -77,6 +82,11 @@ class Value:
     def in_use(self) -> bool:
         """Whether the user still has it, rather than only values made from it."""
         return any((x := ref()) is not None and x._value is self for ref in self._users)
+
+    @property
+    def flows(self) -> bool:
+        """Whether it is a stream; see `deferred`."""
+        return self.lazy is not None and self.lazy.flows
 
     def give_to(self, array: object) -> None:
         others = [ref for ref in self._users if ref() is not None] if self._users else ()

@@ -72,7 +72,7 @@ class Recorder(Program):
 
     def returned(self, value: Value, entry: Entry) -> None:
         if value.lazy and value.id not in self._made_by:
-            self._made_by[value.id], entry.fused = entry, value.computes
+            self._made_by[value.id], entry.fused = entry, value.lazy.computes
 
     def _issue(self, instruction: Pending, results: Sequence[Spec], extra: int) -> None:
         super()._issue(instruction, results, extra)

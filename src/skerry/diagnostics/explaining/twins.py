@@ -65,7 +65,10 @@ class Twins:
             return known
         program = self.program(real.program)
         twin = Value(program, program.new_id(), real.spec, real.holds)
-        vars(twin).update(vars(real) | vars(twin), _users=(), first_reader=None, last_reader=None)
+        vars(twin).update(vars(real) | vars(twin), _users=())
+        if real.lazy:
+            twin.lazy = copy.copy(real.lazy)
+            twin.lazy.first_reader = twin.lazy.last_reader = None
         twin.pins = tuple(map(self._value, real.pins))
         if real.deferred:
             twin.deferred, program.has_deferred = copy.copy(real.deferred), True

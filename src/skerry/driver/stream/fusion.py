@@ -23,11 +23,13 @@ class Fusion:
         self._waiting: dict[int, weakref.ref[Value]] = {}
 
     def on_return(self, value: Value) -> Iterator[Value]:
-        """What to store as the lazy `value` is handed to the user."""
-        if not self.enabled or value.urgent:
+        """What to store as `value` is handed to the user."""
+        if not value.lazy:
+            return
+        if not self.enabled or value.lazy.urgent:
             yield value
             return
-        value.public = True
+        value.lazy.public = True
         self._waiting[value.id] = weakref.ref(value)
         if len(self._waiting) > 2 * _MOST_WAITING:
             yield from self.waiting()[:-_MOST_WAITING]
@@ -42,9 +44,10 @@ class Fusion:
     def before_sending(self) -> Iterator[Value]:
         """What to store while its first reader is still unsent, or to free memory."""
         for value in self.waiting():
-            dear = value.reads and not (value.flows or _is_cheap(value))
-            if value.lazy and (dear or hoards(value)):
-                yield value
+            if lazy := value.lazy:  # storing an earlier one may have stored it
+                dear = lazy.reads and not (lazy.flows or _is_cheap(value))
+                if dear or hoards(value):
+                    yield value
 
 
 def form_for(step: Step, operands: Sequence[Value]) -> Step:
@@ -55,26 +58,29 @@ def form_for(step: Step, operands: Sequence[Value]) -> Step:
 
 def can_stay_lazy(operand: Value, step: Step) -> bool:
     """Whether `step` will work out each element of `operand` just once, by a short formula."""
+    lazy = operand.lazy
+    assert lazy
     if step.reads_patchwork:
         return _is_passing_patchwork(operand)
-    if not step.reads_lazy or operand.lazy > _LONGEST:
+    if not step.reads_lazy or lazy.steps > _LONGEST:
         return False
     if not step.lazy:
         return True
     broadcast = step.results[0].layout.largest > operand.layout.largest
-    return not broadcast and not (operand.public and operand.computes and hoards(operand))
+    return not broadcast and not (lazy.public and lazy.computes and hoards(operand))
 
 
 def read_again(value: Value, reader: object) -> Iterator[Value]:
     """Note that `reader` works out the lazy `value`. Gives the parts that are better stored."""
-    if not value.lazy or value.last_reader is reader:
+    lazy = value.lazy
+    if not lazy or lazy.last_reader is reader:
         return
-    if value.public and value.computes:
-        if value.reads >= (_CHEAP_READS if _is_cheap(value) else 1):
+    if lazy.public and lazy.computes:
+        if lazy.reads >= (_CHEAP_READS if _is_cheap(value) else 1):
             yield value
-        value.reads += 1
-        value.first_reader = value.first_reader or reader
-    value.last_reader = reader
+        lazy.reads += 1
+        lazy.first_reader = lazy.first_reader or reader
+    lazy.last_reader = reader
     for part in value.pins if value.lazy else ():
         yield from read_again(part, reader)
 
@@ -88,13 +94,16 @@ def hoards(value: Value) -> bool:
 
 def _is_passing_patchwork(value: Value) -> bool:
     """Whether it is one stage of an operation such as `pad`, which the user never sees."""
-    return value.patched and 0 < value.lazy <= _DEEPEST and not value.public
+    lazy = value.lazy
+    return lazy is not None and lazy.patched and lazy.steps <= _DEEPEST and not lazy.public
 
 
 def _is_cheap(value: Value) -> bool:
     """Arithmetic is nearly free beside memory traffic, so only the bytes read count."""
+    if value.lazy and value.lazy.costly:
+        return False
     read = sum([min(x.holds, value.spec.shard_bytes) for x in _memory(value)])
-    return not value.costly and 4 * read <= 5 * value.spec.shard_bytes
+    return 4 * read <= 5 * value.spec.shard_bytes
 
 
 def _memory(value: Value) -> set[Value]:
