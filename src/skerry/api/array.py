@@ -124,8 +124,7 @@ class Array(Handle):
     @property
     def mesh(self) -> Mesh:
         """The mesh that it lies on. `device` is the same."""
-        mesh: Mesh = self._program.owner
-        return mesh
+        return self._program.owner
 
     device = mesh
 

@@ -46,7 +46,7 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
         with program.lock:
             program.begin(sites.site_of(sys._getframe(1)))
             try:
-                _running.program, program.depth = program, 1
+                _running.program, program.in_operation = program, True
                 result = function(*args, **kwargs)
                 _settle(program, result)
                 return result
@@ -55,7 +55,7 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
                 _forget_locals(error)
                 raise
             finally:
-                _running.program, program.depth = None, 0
+                _running.program, program.in_operation = None, False
 
     return bracketed
 

@@ -31,7 +31,7 @@ def movement_limit(nbytes: float) -> contextlib.AbstractContextManager[None]:
             nonlocal total
             if outer:
                 outer(program, step)
-            if program.depth:  # else it is a checkpoint or a recovery
+            if program.in_operation:  # else it is a checkpoint or a recovery
                 total += step.moved
             if total > nbytes:
                 raise PlanError(

@@ -8,11 +8,9 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from skerry.driver.value import Value
-from skerry.kernels.elementwise import Elementwise
-from skerry.kernels.reductions import Reduce, Scan
 from skerry.layout import Layout, Spec
 from skerry.layout.chunks import Positions
-from skerry.plan.steps import Compute, Step
+from skerry.plan.steps import Step
 
 if TYPE_CHECKING:
     from skerry.driver.program import Program
@@ -48,13 +46,6 @@ class Deferred(ABC):
         return None
 
 
-def can_stream(step: Step) -> bool:
-    """Whether `step` goes through its operands once, in C order."""
-    if type(step) is Compute:
-        return isinstance(step.kernel, (Elementwise, Reduce, Scan))
-    return getattr(step, "in_order", False)
-
-
 def flows(step: Step, operands: Sequence[Value]) -> bool:
     return step.flows or any(x.flows for x in operands)
 
@@ -63,7 +54,7 @@ def ready(operands: Sequence[Value], step: Step) -> list[Value]:
     """The values that the workers are to give to `step`."""
     found = [x.deferred.get(step) if x.deferred else x for x in operands]
     for operand in found:
-        if operand.flows and not can_stream(step):
+        if operand.flows and not step.in_order:
             operand.program.store(operand)
     return found
 

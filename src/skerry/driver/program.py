@@ -11,7 +11,7 @@ from skerry.cluster.session import Parcel, Session
 from skerry.driver import deferred, hooks, sites
 from skerry.driver.stream import fusion, interrupts, sweeps
 from skerry.driver.stream.ledger import Ledger
-from skerry.driver.stream.outbox import Outbox, Pending
+from skerry.driver.stream.outbox import BATCH_LENGTH, Outbox, Pending
 from skerry.driver.value import Value
 from skerry.errors import MeshError, PlanError
 from skerry.layout import Spec
@@ -21,12 +21,11 @@ from skerry.plan.policy import Policy
 from skerry.plan.steps import Compute, Step, Store
 
 if TYPE_CHECKING:
+    from skerry.driver.mesh import Mesh
     from skerry.driver.recovery.keeper import Keeper
     from skerry.driver.recovery.supervisor import Supervisor
 
 _STORE = Store()
-# The more of the program a batch holds, the earlier its drops come and the less memory it needs.
-_BATCH_LENGTH = 512
 
 
 class Program:
@@ -36,14 +35,15 @@ class Program:
     one made useless, as in `x = x.redistribute(...)`, so the workers can reuse that memory.
     """
 
+    owner: "Mesh"  # which arrays give as their device
+
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
         self.mesh, self.policy, self.ledger = mesh, policy, ledger
         self.session: Supervisor | Session | None = None  # a dry run has none
         self.keeper: Keeper | None = None  # is told where values came from, for recovery
         self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
-        self.owner: Any = None  # the Mesh, which arrays give as their device
         self.lock = threading.RLock()
-        self.depth = 0  # of operations within operations
+        self.in_operation = False  # one of the user's is running
         self.site = 0
         self.closed = False
         self.has_deferred = False  # some value has been, so operands need a second look
@@ -53,13 +53,13 @@ class Program:
         self._outbox = Outbox()
         self._fusion = fusion.Fusion(fuse)
         self._next_id = self._idle_at = 0
-        self._mark = (0, 0, 0, 0)
+        self._mark = (0, 0, 0, 0)  # see `commit`
         self._pid = os.getpid()
         _programs.add(self)
 
     def begin(self, site: int) -> None:
         self.site = site
-        if len(self._outbox.pending) >= _BATCH_LENGTH and not self.closed:
+        if len(self._outbox.pending) >= BATCH_LENGTH and not self.closed:
             self.flush()
         self.check()
         while self.before_next:
@@ -196,7 +196,7 @@ class Program:
         return self.session.wait() if self.session else {}
 
     def flush(self, parcels: Sequence[Parcel] = ()) -> None:
-        if not self.depth:
+        if not self.in_operation:
             self._do_chores()
         for value in self._fusion.before_sending():
             self.store(value, optional=True)

@@ -21,6 +21,7 @@ class Kernel(ABC):
 
     view: ClassVar[bool] = False  # its result shares its operand's memory
     lazy: ClassVar[bool] = False  # its result is lazy, if that is larger than a tile
+    in_order: ClassVar[bool] = False  # it goes through its operands once, in C order
     accumulates: ClassVar[bool] = False  # it can add to an earlier result, given as a last operand
 
     @property

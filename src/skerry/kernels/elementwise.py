@@ -21,7 +21,7 @@ class Elementwise(Kernel):
     order: tuple[int, ...]
     dtype: np.dtype
     exact: bool
-    lazy = True
+    lazy = in_order = True
 
     @property
     def costly(self) -> bool:

@@ -24,6 +24,7 @@ class Reduce(Kernel):
     monoid: str
     axes: tuple[int, ...]
     neutral: bool = False  # start from -0.0, as a scan's totals must, and not from `np.sum`'s 0.0
+    in_order = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         reduction = Reduction(self, shards[0], wanted[0])
@@ -83,6 +84,7 @@ class Scan(Kernel):
 
     monoid: str
     axis: int
+    in_order = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         combine, axis = MONOIDS[self.monoid].combine, self.axis

@@ -15,22 +15,33 @@ class Step:
     """What the driver must know of any step to keep its books. Sizes are in bytes."""
 
     results: tuple[Spec, ...]
+
+    # What it costs.
     moved = 0  # sent between workers, in all
     scratch = 0  # held by one worker while the step runs, results aside
     lag = 0  # how far its results may run ahead of the release of an operand that it spends
-    lazy = False  # the result is not stored, and keeps the operands alive
-    view = False  # the result shares the operands' memory
-    keeps_dense = False  # that view is contiguous if the operand is
-    needs_dense = False  # and is a copy after all if the operand is not
-    permutes = False  # it reorders dimensions, as NumPy's transposes do
-    sweep: Layout | None = None  # it only reduces a large array of this layout; see `sweeps`
-    costly = False  # working the lazy result out takes longer than reading it would
-    urgent = False  # working it out may raise, so it must be stored on its own line
-    reads_lazy = False  # operands need not be stored first
+
+    # How it reads its operands.
+    reads_lazy = False  # they need not be stored first
     reads_patchwork = False  # it takes a patchwork's patches as they are; see `over_patchwork`
-    flows = False  # the lazy result is cheap to read only in C order, and need never fit whole
+    in_order = False  # it goes through them once, in C order, so they may be streams
+    sweep: Layout | None = None  # it only reduces a large array of this layout; see `sweeps`
+
+    # Its result is stored, unless it is a view...
+    view = False  # it shares the operands' memory
+    permutes = False  # the dimensions are reordered, as by NumPy's transposes
+    keeps_dense = False  # it is contiguous if the operand is
+    needs_dense = False  # and is a copy after all if the operand is not
+
+    # ...or lazy.
+    lazy = False  # it is worked out by its readers, and keeps the operands alive
+    costly = False  # that takes longer than reading it would
+    urgent = False  # that may raise, so it must be stored on its own line
+    flows = False  # it is a stream: cheap to read only in C order, and it need never fit whole
+
+    # What the driver hears of it.
     may_fault = False  # it is local, so an error in it can be carried by its results
-    replies = False  # it is the last of its batch, and the driver waits for its answer
+    replies = False  # the driver waits for its answer
 
     @cached_property
     def holds(self) -> tuple[int, ...]:
@@ -56,16 +67,13 @@ class Compute(Step):
     may_fault = True
 
     def __post_init__(self) -> None:
-        self.lazy = self.kernel.lazy and self.results[0].layout.largest > TILE
-        self.view, self.costly, self.urgent = (
-            self.kernel.view,
-            self.kernel.costly,
-            self.kernel.may_raise,
-        )
-        self.reads_lazy = not self.view
-        self.permutes = isinstance(self.kernel, Transpose)
-        if isinstance(self.kernel, Reshape):
-            self.keeps_dense, self.needs_dense = True, self.kernel.may_copy
+        kernel = self.kernel
+        self.lazy = kernel.lazy and self.results[0].layout.largest > TILE
+        self.costly, self.urgent = kernel.costly, kernel.may_raise
+        self.view, self.reads_lazy, self.in_order = kernel.view, not kernel.view, kernel.in_order
+        self.permutes = isinstance(kernel, Transpose)
+        if isinstance(kernel, Reshape):
+            self.keeps_dense, self.needs_dense = True, kernel.may_copy
 
     @property
     def name(self) -> str:

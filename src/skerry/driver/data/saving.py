@@ -199,7 +199,7 @@ def _fetch(version: Version, label: str | None, layout: Layout, program: Program
 
 
 def store_of(program: Program) -> Store:
-    store: Store | None = program.owner._store
+    store = program.owner._store
     if store is None:
         raise StoreError("this mesh has no store; open it as sk.Mesh(shape, store=folder_or_url)")
     return store

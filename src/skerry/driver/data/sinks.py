@@ -43,8 +43,13 @@ def write(value: Value, target: Any, region: tuple[range, ...]) -> None:
         value = operations.align(value, layout)
     block = max(math.prod(grain) * value.dtype.itemsize, min(blocks.BLOCK, value.spec.shard_bytes))
     rows = all(side >= dim.longest for side, dim in zip(grain[1:], layout.dims[1:]))
-    in_order = rows or grain[0] == 1
-    step = Write(blocks.write_shard, (), 0, 3 * block, True, bool(program.session), in_order)
+    step = Write(
+        blocks.write_shard,
+        scratch=3 * block,
+        may_fault=True,
+        replies=bool(program.session),
+        in_order=rows or grain[0] == 1,
+    )
     arguments = value.spec, cloudpickle.dumps(zarrs.portable(target)), region
     (program.ask if program.session else program.emit)(step, [value], arguments)
 

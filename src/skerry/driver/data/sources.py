@@ -14,7 +14,7 @@ import cloudpickle
 import numpy as np
 
 from skerry.driver import operations
-from skerry.driver.deferred import Deferred, Kept, can_stream
+from skerry.driver.deferred import Deferred, Kept
 from skerry.driver.program import Program
 from skerry.driver.routed import indices
 from skerry.driver.value import Value
@@ -173,7 +173,7 @@ class Source(Deferred):
         opened, box, grain = self.opened, self.box, self.opened.file.grain
         roomy = opened.has_room_for(box)
         small = box.largest * opened.dtype.itemsize <= opened.program.policy.large
-        if not can_stream(reader) or not box.dims:
+        if not reader.in_order or not box.dims:
             return False
         if self._stream and self._stream():
             return True

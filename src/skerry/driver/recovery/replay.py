@@ -5,13 +5,11 @@ from typing import Any
 from skerry.driver import sites
 from skerry.driver.recovery.aside import Aside
 from skerry.driver.recovery.record import Record, Script, Source
-from skerry.driver.stream.outbox import Pending
+from skerry.driver.stream.outbox import BATCH_LENGTH, Pending
 from skerry.driver.value import Value
 from skerry.errors import MeshError, misuse
 from skerry.plan.steps import Task
 from skerry.worker import shards
-
-_BATCH_LENGTH = 512
 
 
 class SourceGone(Exception):
@@ -82,7 +80,7 @@ def replay(
         )
         if instruction is script.question:
             replies = program.wait()
-        elif index % _BATCH_LENGTH == _BATCH_LENGTH - 1 and index < len(instructions) - 1:
+        elif index % BATCH_LENGTH == BATCH_LENGTH - 1 and index < len(instructions) - 1:
             program.flush()
     for name in sorted(missing):
         fetch(name)

@@ -9,6 +9,8 @@ import cloudpickle
 from skerry.plan.instructions import Batch, Instruction
 from skerry.plan.steps import Step
 
+# The more of the program a batch holds, the earlier its drops come and the less memory it needs.
+BATCH_LENGTH = 512
 _MOST_STEPS = 8192  # that workers remember; past it the numbering starts again
 
 # step, operand ids, first result id, arguments, site
