@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from skerry.api.array import Array
-from skerry.api.calls import operation, running, value_of
+from skerry.api.calls import operation, publish, running, value_of
 from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
 from skerry.driver.data import sinks, sources
@@ -103,4 +103,4 @@ def from_file(found: File | dict[str, File], placements: Placements, device: Any
     return Array(sources.open_file(running(), found, placements))
 
 
-__all__ = ["open_netcdf", "open_zarr", "to_zarr"]
+publish(globals(), but=["from_file"])

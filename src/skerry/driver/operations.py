@@ -10,6 +10,7 @@ import numpy as np
 from skerry.driver.deferred import side_by_side
 from skerry.driver.program import Program
 from skerry.driver.value import Value
+from skerry.kernels.base import Kernel
 from skerry.kernels.functions import Cast, Function
 from skerry.kernels.generated import generators
 from skerry.kernels.views import Broadcast
@@ -43,6 +44,13 @@ def remap(rule: Callable[..., Remapping], operands: Sequence[Value], *params: Ha
 def follow(planner: Callable[..., Plan], x: Value, *params: Hashable) -> Value:
     """Run the plan that `planner(spec, *params, policy)` makes for one operand."""
     return x.program.run(planner(x.spec, *params, x.program.policy), [x])[0]
+
+
+def compute(
+    kernel: Kernel, operands: Sequence[Value], *results: Spec, spends: bool = False
+) -> list[Value]:
+    """Run a kernel on the operands as they lie, for results that the caller has laid out."""
+    return operands[0].program.emit(_compute(kernel, results), operands, spends=spends)
 
 
 def elementwise(function: Function, operands: Sequence[Any]) -> Value:
@@ -100,7 +108,7 @@ def broadcast_into(x: Value, layout: Layout) -> Value:
     dims = (
         dim if dim.size == n else Dim.whole(1) for dim, n in zip(layout.dims, x.shape, strict=True)
     )
-    return x.program.emit(_broadcast(Spec(layout, x.dtype)), [align(x, layout.with_dims(dims))])[0]
+    return compute(Broadcast(), [align(x, layout.with_dims(dims))], Spec(layout, x.dtype))[0]
 
 
 def generate(program: Program, spec: Spec, function: Callable[..., Any], *arguments: Any) -> Value:
@@ -136,6 +144,6 @@ def _generate(function: Callable[..., Any], spec: Spec) -> Generate:
     return Generate(function, (spec,))
 
 
-@lru_cache(maxsize=1024)
-def _broadcast(spec: Spec) -> Compute:
-    return Compute(Broadcast(), (spec,))
+@lru_cache(maxsize=4096)
+def _compute(kernel: Kernel, results: tuple[Spec, ...]) -> Compute:
+    return Compute(kernel, results)

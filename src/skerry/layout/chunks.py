@@ -93,6 +93,15 @@ def aligned(like: Layout, window: Window, grain: Sequence[int]) -> Layout:
     return next(layout for layout in layouts if layout.largest <= _NEARLY * best)
 
 
+def owned(like: Layout, window: Window, grain: Sequence[int]) -> Layout:
+    """As `aligned`, but each chunk is on exactly one worker, even if there is only one chunk."""
+    layout = aligned(like, window, grain)
+    if not layout.replicas:
+        return layout
+    cuts = (0, *[layout.shape[0]] * math.prod(layout.mesh))
+    return layout.with_dim(0, Dim.cut(range(len(layout.mesh)), cuts))
+
+
 def visits(layout: Layout, window: Window, grain: Sequence[int]) -> float:
     """How many different shards a chunk lies in, on average. Copies of a shard count as one."""
     found = 1.0

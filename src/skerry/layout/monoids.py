@@ -34,3 +34,4 @@ MONOIDS = {
     "any": Monoid(np.logical_or, lambda _: False, "b"),
     "all": Monoid(np.logical_and, lambda _: True, "b"),
 }
+MONOID_OF = {monoid.combine: name for name, monoid in MONOIDS.items()}

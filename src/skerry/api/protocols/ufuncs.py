@@ -21,9 +21,8 @@ from skerry.api.standard.reducing import prepared, reduce, widened
 from skerry.driver import operations
 from skerry.kernels.captured import Captured
 from skerry.kernels.functions import Output
-from skerry.layout import MONOIDS
+from skerry.layout import MONOID_OF, MONOIDS
 
-_MONOIDS = {monoid.combine: name for name, monoid in MONOIDS.items()}
 _PRODUCTS: dict[str, Callable[..., Array]] = {
     "matmul": products.matmul,
     "vecdot": products.vecdot,
@@ -98,8 +97,8 @@ def _reduce(
 ) -> Array:
     x = as_array(x)
     axis = None if not x.ndim else axis
-    if ufunc in _MONOIDS:
-        return reduce(_MONOIDS[ufunc], x._get(), axis, keepdims, dtype, **more)
+    if ufunc in MONOID_OF:
+        return reduce(MONOID_OF[ufunc], x._get(), axis, keepdims, dtype, **more)
     if more:
         raise TypeError(f"{ufunc.__name__}.reduce does not take {', '.join(more)} on a mesh")
     if ufunc in (np.fmax, np.fmin) and dtype is None:
@@ -114,8 +113,8 @@ def _reduce(
 def _accumulate(ufunc: np.ufunc, x: Any, axis: int = 0, dtype: Any = None) -> Array:
     x = as_array(x)
     axis = normalize_axis_index(axis, x.ndim)
-    if ufunc in _MONOIDS:
-        return statistics.scan(_MONOIDS[ufunc], x._get(), axis, dtype, include_initial=False)
+    if ufunc in MONOID_OF:
+        return statistics.scan(MONOID_OF[ufunc], x._get(), axis, dtype, include_initial=False)
     return _lines(ufunc.accumulate, "(n)->(n)", x, axis, dtype)
 
 
@@ -125,9 +124,9 @@ def _reduceat(ufunc: np.ufunc, x: Any, indices: Any, axis: int = 0, dtype: Any =
     axis, starts = normalize_axis_index(axis, x.ndim), starts.astype(np.intp, casting="same_kind")
     if starts.ndim != 1 or ((starts < 0) | (starts >= x.shape[axis])).any():
         raise IndexError(f"the indices must be a list of integers from 0 to {x.shape[axis] - 1}")
-    if ufunc not in _MONOIDS or (np.diff(starts) < 0).any():
+    if ufunc not in MONOID_OF or (np.diff(starts) < 0).any():
         raise TypeError("on a mesh, reduceat needs an associative ufunc and indices that ascend")
-    monoid, terms, final = prepared(_MONOIDS[ufunc], x._get(), dtype)
+    monoid, terms, final = prepared(MONOID_OF[ufunc], x._get(), dtype)
     before, work = (slice(None),) * axis, widened(final)
     firsts = x[(*before, starts)].astype(final, copy=False)
     if not starts.size:

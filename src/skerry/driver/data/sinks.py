@@ -9,9 +9,10 @@ import cloudpickle
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.formats import blocks, zarrs
-from skerry.layout import Dim, Spec, chunks
+from skerry.layout import Spec, chunks
 from skerry.plan.steps import Task
 from skerry.units import MiB
+from skerry.worker.shards import CHECK
 
 _CHUNK = 8 * MiB
 
@@ -36,10 +37,7 @@ def write(value: Value, target: Any, region: tuple[range, ...]) -> None:
     value = operations.resolve(value)
     layout = value.layout
     if not layout.plain or chunks.visits(layout, region, grain) > 1:
-        layout = chunks.aligned(layout.rebalanced(), region, grain)
-        if layout.replicas:  # there is only one chunk, and only its writer needs it
-            cuts = (0, *[layout.shape[0]] * math.prod(layout.mesh))
-            layout = layout.with_dim(0, Dim.cut(range(len(layout.mesh)), cuts))
+        layout = chunks.owned(layout.rebalanced(), region, grain)
         value = operations.align(value, layout)
     block = max(math.prod(grain) * value.dtype.itemsize, min(blocks.BLOCK, value.spec.shard_bytes))
     rows = all(side >= dim.longest for side, dim in zip(grain[1:], layout.dims[1:]))
@@ -59,8 +57,4 @@ def confirm(value: Value) -> None:
     program = value.program
     program.store(value)
     if program.session:
-        program.ask(Task(_nothing, replies=True), [value])
-
-
-def _nothing(*_: object) -> None:
-    pass
+        program.ask(CHECK, [value])

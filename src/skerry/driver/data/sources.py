@@ -224,10 +224,7 @@ def _load(opened: Opened, window: Window, layout: Layout) -> Value:
     """Each chunk is decoded by one worker, and sent on to any others that need it."""
     program, grain, first = opened.program, opened.file.grain, layout
     if not _is_direct(layout, window, grain) and layout.size and layout.dims:
-        first = chunks.aligned(layout, window, grain)
-        if first.replicas:  # there is only one chunk
-            cuts = (0, *[layout.shape[0]] * math.prod(layout.mesh))
-            first = first.with_dim(0, Dim.cut(range(len(layout.mesh)), cuts))
+        first = chunks.owned(layout, window, grain)
     value = opened.read(window, first)
     program.store(value)
     value = operations.follow(redistribution, value, layout)

@@ -6,7 +6,6 @@ others. The indices are spread over the mesh axes that the others leave free.
 
 import math
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
 
 import numpy as np
 
@@ -18,19 +17,16 @@ from skerry.driver.routed import tasks
 from skerry.driver.value import Value
 from skerry.kernels.generated import generators
 from skerry.kernels.indices import InBounds
-from skerry.layout import MONOIDS, Dim, Layout, Spec
+from skerry.layout import MONOID_OF, MONOIDS, Dim, Layout, Spec
 from skerry.layout.defaults import nested, spread
-from skerry.plan.steps import Compute
 
 Index = Value | np.ndarray  # one from NumPy has been checked, and counts from the front
-
-_MONOID_OF = {monoid.combine: name for name, monoid in MONOIDS.items()}
 
 
 def checked(index: Value, axis: int, size: int) -> Value:
     """`index`, with a fault wherever it is out of bounds."""
     index = operations.resolve(index)
-    return index.program.emit(_check(index.spec, axis, size), [index])[0]
+    return operations.compute(InBounds(axis, size), [index], index.spec)[0]
 
 
 def take(x: Value, dims: tuple[int, ...], indices: Sequence[Index], place: int) -> Value:
@@ -69,8 +65,8 @@ def put(
     if values.shape[place : place + len(shape)] == shape and not any(d.axes for d in lead.dims):
         lead = Layout(lead.mesh, values.layout.dims[place : place + len(shape)])
     busy = tuple(axis for dim in lead.dims for axis in dim.axes)
-    if combine in _MONOID_OF and busy and values.dtype == x.dtype:
-        monoid, small = _MONOID_OF[combine], tasks.room(policy, Spec(lead, np.dtype(np.intp)))
+    if combine in MONOID_OF and busy and values.dtype == x.dtype:
+        monoid, small = MONOID_OF[combine], tasks.room(policy, Spec(lead, np.dtype(np.intp)))
         if x.spec.nbytes <= small and x.dtype.kind in MONOIDS[monoid].kinds:
             # Each worker fills a copy of its own, so no skew in the indices can matter.
             layout = Layout(lead.mesh, map(Dim.whole, x.shape), busy, monoid)
@@ -171,8 +167,3 @@ def _placed(x: Value, indices: Sequence[Index], dims: Sequence[Dim]) -> list[Val
             tasks.fitted(transfers.upload(x.program, index, layout.with_dims(plain)), layout)
         )
     return found
-
-
-@lru_cache(maxsize=1024)
-def _check(spec: Spec, axis: int, size: int) -> Compute:
-    return Compute(InBounds(axis, size), (spec,))

@@ -1,15 +1,12 @@
 """The QR of a tall matrix by a tree (TSQR): only triangles of its width ever meet on a worker."""
 
 import itertools
-from functools import lru_cache
 
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.kernels.base import Kernel
 from skerry.kernels.linalg.tall import Reflect, Triangulate, triangle_rows
 from skerry.layout import Dim, Layout, Spec
 from skerry.plan.movement import redistribution
-from skerry.plan.steps import Compute
 
 _FAN_IN = 2  # with more, one worker might hold all of a matrix that is only fairly tall
 
@@ -26,7 +23,7 @@ class TallQR:
             lengths = (triangle_rows(length, columns) for length in rows.lengths)
             above = layout.with_dim(0, Dim.cut(rows.axes, itertools.accumulate(lengths, initial=0)))
             specs = (Spec(above, x.dtype), x.spec)[: 1 + with_q]
-            x, *vectors = x.program.emit(_step(Triangulate(), specs), [x])
+            x, *vectors = operations.compute(Triangulate(), [x], *specs)
             self._levels += [(above, own) for own in vectors]
             if above.size == above.largest == columns**2:
                 break
@@ -37,8 +34,9 @@ class TallQR:
         """Q @ x for a square `x`. The result takes the place of the reflections."""
         while self._levels:
             above, vectors = self._levels.pop()
-            step = _step(Reflect(), (vectors.spec,))
-            (x,) = x.program.emit(step, [operations.align(x, above), vectors], spends=True)
+            (x,) = operations.compute(
+                Reflect(), [operations.align(x, above), vectors], vectors.spec, spends=True
+            )
         x.permuted = False
         return x
 
@@ -60,8 +58,3 @@ def _merged(layout: Layout) -> Layout:
     for index, part in enumerate(holders):
         lengths[holders[index - index % _FAN_IN]] += rows.lengths[part]
     return layout.with_dim(0, Dim.cut(rows.axes, itertools.accumulate(lengths, initial=0)))
-
-
-@lru_cache(maxsize=256)
-def _step(kernel: Kernel, results: tuple[Spec, ...]) -> Compute:
-    return Compute(kernel, results)

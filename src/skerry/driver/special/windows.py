@@ -1,7 +1,6 @@
 """Sliding windows. They are a strided view, and remember what of, so that reducing them need not
 read each element once for every window that it is in."""
 
-from functools import lru_cache
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -13,7 +12,6 @@ from skerry.kernels.base import Kernel
 from skerry.kernels.windows import Windows, WindowView, reach_of
 from skerry.layout import Dim, Layout, Spec
 from skerry.plan.halos import halo_plan, trimmed
-from skerry.plan.steps import Compute
 
 
 class Windowed(NamedTuple):
@@ -24,7 +22,7 @@ class Windowed(NamedTuple):
     def reduce(self, kernel: Kernel, terms: Value, dtype: np.dtype) -> Value:
         """`terms` is `source`, or an elementwise function of it."""
         terms = operations.align(terms, self.source.layout)
-        return terms.program.emit(_step(kernel, Spec(self.layout, dtype)), [terms])[0]
+        return operations.compute(kernel, [terms], Spec(self.layout, dtype))[0]
 
 
 _known: WeakKeyDictionary[Value, Windowed] = WeakKeyDictionary()
@@ -34,8 +32,8 @@ def sliding(x: Value, windows: Windows) -> Value:
     layout = trimmed(x.spec, reach_of(windows, len(x.shape)), x.program.policy)
     source = operations.follow(halo_plan, x, layout)
     dims = (*layout.dims, *(Dim.whole(length) for _, length in windows))
-    step = _step(WindowView(windows), Spec(layout.with_dims(dims), x.dtype))
-    (view,) = x.program.emit(step, [source])
+    spec = Spec(layout.with_dims(dims), x.dtype)
+    (view,) = operations.compute(WindowView(windows), [source], spec)
     view.permuted = view.repeats = True
     _known[view] = Windowed(source, windows, layout)
     return view
@@ -47,8 +45,3 @@ def reduced_over(x: Value, axes: tuple[int, ...]) -> Windowed | None:
     return (
         found if found and set(range(len(found.layout.dims), len(x.shape))) <= set(axes) else None
     )
-
-
-@lru_cache(maxsize=1024)
-def _step(kernel: Kernel, spec: Spec) -> Compute:
-    return Compute(kernel, (spec,))
