@@ -25,6 +25,7 @@ TITLES = {
     "nans": "statistics that skip NaN",
     "padding": "manipulation",
     "quantiles": "statistics",
+    "ranges": "creation",
     "repeating": "manipulation",
     "shaping": "manipulation",
     "taking": "indexing",

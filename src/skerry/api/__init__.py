@@ -23,6 +23,7 @@ from skerry.api.standard.elementwise import *
 from skerry.api.standard.inspection import __array_namespace_info__
 from skerry.api.standard.manipulation import *
 from skerry.api.standard.products import *
+from skerry.api.standard.ranges import *
 from skerry.api.standard.repeating import *
 from skerry.api.standard.statistics import *
 from skerry.api.storage import *

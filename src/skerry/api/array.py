@@ -2,10 +2,9 @@
 
 from __future__ import annotations
 
-import functools
 import importlib
 import operator
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from types import ModuleType
 from typing import Any
 
@@ -14,6 +13,7 @@ from numpy.typing import DTypeLike
 
 from skerry.api.calls import operation, value_of
 from skerry.api.handle import Handle
+from skerry.api.methods import OPERANDS, equality, find, method, operators
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
@@ -21,61 +21,6 @@ from skerry.layout import Placement
 from skerry.units import MiB, format_bytes
 
 _IMPLICIT_READ = 64 * MiB
-_OPERANDS = (Handle, float, int, complex, np.generic, np.ndarray, list, tuple)
-
-
-@functools.cache
-def _find(name: str) -> Callable[..., Any]:
-    """A function of the namespace, which imports this module and so cannot be imported by it."""
-    section, _, name = f"skerry.api.{name}".rpartition(".")
-    function: Callable[..., Any] = getattr(importlib.import_module(section), name)
-    return function
-
-
-def _forms() -> ModuleType:
-    return importlib.import_module("skerry.diagnostics.forms")
-
-
-def _method(name: str) -> Callable[..., Array]:
-    def method(self: Array, *args: Any, **kwargs: Any) -> Array:
-        # NumPy's function of that name is ours with more of NumPy's arguments.
-        function = getattr(np, name) if "out" in kwargs else _find(name)
-        result: Array = function(self, *args, **kwargs)
-        return result
-
-    method.__name__, method.__doc__ = name, f"The same as `sk.{name}(self, ...)`."
-    return method
-
-
-_Operator = Callable[["Array", Any], "Array"]
-
-
-def _operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
-    """The forward, reflected and in-place forms of one operator."""
-
-    def apply(a: Any, b: Any) -> Any:
-        known = isinstance(a, _OPERANDS) and isinstance(b, _OPERANDS)
-        return _find(name)(a, b) if known else NotImplemented
-
-    @operation
-    def in_place(self: Array, other: Any) -> Any:
-        result = apply(self, other)
-        if result is NotImplemented or self._is_scalar:
-            return result
-        return _find("indexing.subscripts.write_result")(self, result)
-
-    in_place.__name__ = f"{name.rpartition('.')[2]} in place"
-    return apply, lambda self, other: apply(other, self), in_place
-
-
-def _equality(name: str) -> _Operator:
-    compare = _operators(name)[0]
-
-    def apply(self: Array, other: Any) -> Array:
-        # Left to Python, `x == None` would be a single False. Nothing equals NaN either.
-        return compare(self, np.nan if other is None else other)
-
-    return apply
 
 
 class Unchunked(tuple[tuple[int, ...], ...]):
@@ -139,8 +84,7 @@ class Array(Handle):
 
     def redistribute(self, placements: Sequence[Placement], *, donate: bool = False) -> Array:
         """The same elements, evenly cut, under `placements`. `donate=True` gives this one up."""
-        result: Array = _find("placing.redistribute")(self, placements, donate)
-        return result
+        return find("placing.redistribute")(self, placements, donate)
 
     @operation
     def to_numpy(self) -> np.ndarray:
@@ -163,24 +107,23 @@ class Array(Handle):
             raise ValueError(f"version {api_version!r} of the Array API standard is not supported")
         return importlib.import_module("skerry")
 
-    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **kwargs: Any) -> Any:
-        if not all(isinstance(x, _OPERANDS) for x in inputs):
+    def __array_ufunc__(self, ufunc: np.ufunc, how: str, *inputs: Any, **kwargs: Any) -> Any:
+        if not all(isinstance(x, OPERANDS) for x in inputs):
             return NotImplemented
-        return _find("protocols.array_ufunc")(ufunc, method, inputs, kwargs)
+        return find("protocols.array_ufunc")(ufunc, how, inputs, kwargs)
 
     def __array_function__(
         self, func: Any, types: Sequence[type], args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Any:
         if not all(issubclass(kind, (Array, np.ndarray)) for kind in types):
             return NotImplemented
-        return _find("protocols.array_function")(func, args, kwargs)
+        return find("protocols.array_function")(func, args, kwargs)
 
     def to_device(self, device: Mesh, /, *, stream: None = None) -> Array:
         """For the Array API. It accepts only this array's own mesh."""
         if stream is not None:
             raise ValueError("a mesh has no streams; leave out stream=")
-        result: Array = _find("asarray")(self, device=device)
-        return result
+        return find("asarray")(self, device=device)
 
     def __dlpack__(
         self,
@@ -260,13 +203,19 @@ class Array(Handle):
         return format(self._scalar(), spec) if spec else repr(self)
 
     def __repr__(self) -> str:
-        return _forms().array_text(self)
+        from skerry.diagnostics import forms
+
+        return forms.array_text(self)
 
     def _repr_html_(self) -> str:
-        return _forms().array_html(self)
+        from skerry.diagnostics import forms
+
+        return forms.array_html(self)
 
     def _repr_inline_(self, max_width: int) -> str:
-        return _forms().array_inline(self, max_width)
+        from skerry.diagnostics import forms
+
+        return forms.array_inline(self, max_width)
 
     def __len__(self) -> int:
         if not self.ndim:
@@ -277,16 +226,14 @@ class Array(Handle):
         return map(self.__getitem__, range(len(self)))
 
     def __getitem__(self, key: Any) -> Array:
-        result: Array = _find("indexing.subscripts.get_item")(self, key)
-        return result
+        return find("indexing.subscripts.get_item")(self, key)
 
     def __setitem__(self, key: Any, value: Any) -> None:
-        _find("indexing.subscripts.set_item")(self, key, value)
+        find("indexing.subscripts.set_item")(self, key, value)
 
     def copy(self, order: str = "C") -> Array:
         """The same as `sk.copy(self)`."""
-        result: Array = _find("copy")(self, order)
-        return result
+        return find("copy")(self, order)
 
     def __copy__(self) -> Array:
         return self.copy("K")
@@ -299,75 +246,67 @@ class Array(Handle):
 
     def reshape(self, *shape: Any, order: str = "C", copy: bool | None = None) -> Array:
         """The same as `sk.reshape(self, shape)`."""
-        result: Array = _find("reshape")(
-            self, shape[0] if len(shape) == 1 else shape, order, copy=copy
-        )
-        return result
+        return find("reshape")(self, shape[0] if len(shape) == 1 else shape, order, copy=copy)
 
     def transpose(self, *axes: Any) -> Array:
         """The same as `sk.transpose(self, axes)`."""
-        result: Array = _find("transpose")(self, (axes[0] if len(axes) == 1 else axes) or None)
-        return result
+        return find("transpose")(self, (axes[0] if len(axes) == 1 else axes) or None)
 
     def sort(self, axis: int = -1, kind: str | None = None, *, stable: bool | None = None) -> None:
         """Sort in place."""
-        self[...] = _find("sort")(self, operator.index(axis))
+        self[...] = find("sort")(self, operator.index(axis))
 
     def partition(self, kth: Any, axis: int = -1) -> None:
         """Partition in place."""
-        self[...] = _find("partition")(self, kth, operator.index(axis))
+        self[...] = find("partition")(self, kth, operator.index(axis))
 
     def view(self, dtype: DTypeLike | None = None) -> Array:
         """The same elements, or their bits as another dtype of the same size."""
-        result: Array = _find("standard.elementwise.reinterpreted")(self, dtype)
-        return result
+        return find("standard.elementwise.reinterpreted")(self, dtype)
 
     def compress(self, condition: Any, axis: int | None = None) -> Array:
         """The same as `sk.compress(condition, self, axis)`."""
-        result: Array = _find("compress")(condition, self, axis)
-        return result
+        return find("compress")(condition, self, axis)
 
-    T = property(_method("transpose"))
-    mT = property(_method("matrix_transpose"))
-    real = property(_method("real"), lambda self, new: self.real.fill(new))
-    imag = property(_method("imag"), lambda self, new: self.imag.fill(new))
+    T = property(method("transpose"))
+    mT = property(method("matrix_transpose"))
+    real = property(method("real"), lambda self, new: self.real.fill(new))
+    imag = property(method("imag"), lambda self, new: self.imag.fill(new))
     flat = property(
-        lambda self: _find("indexing.flat.Flat")(self),
+        lambda self: find("indexing.flat.Flat")(self),
         lambda self, new: self.flat.__setitem__(..., new),
     )
 
-    all, any, sum, prod, min, max = map(_method, ("all", "any", "sum", "prod", "min", "max"))
-    mean, var, std, argmin, argmax = map(_method, ("mean", "var", "std", "argmin", "argmax"))
-    cumsum, cumprod, clip, round, conj = map(
-        _method, ("cumsum", "cumprod", "clip", "round", "conj")
-    )
-    astype, squeeze, ravel = map(_method, ("astype", "squeeze", "ravel"))
+    all, any, sum, prod, min, max = map(method, ("all", "any", "sum", "prod", "min", "max"))
+    mean, var, std, argmin, argmax = map(method, ("mean", "var", "std", "argmin", "argmax"))
+    cumsum, cumprod, clip, round, conj = map(method, ("cumsum", "cumprod", "clip", "round", "conj"))
+    astype, squeeze, ravel = map(method, ("astype", "squeeze", "ravel"))
 
-    take, put, repeat, nonzero = map(_method, ("take", "put", "repeat", "nonzero"))
-    argsort, argpartition, searchsorted = map(_method, ("argsort", "argpartition", "searchsorted"))
-    conjugate, dot, swapaxes = map(_method, ("conjugate", "dot", "swapaxes"))
-    diagonal, trace, choose = map(_method, ("diagonal", "trace", "choose"))
+    take, put, repeat, nonzero = map(method, ("take", "put", "repeat", "nonzero"))
+    argsort, argpartition, searchsorted = map(method, ("argsort", "argpartition", "searchsorted"))
+    conjugate, dot, swapaxes = map(method, ("conjugate", "dot", "swapaxes"))
+    diagonal, trace, choose = map(method, ("diagonal", "trace", "choose"))
 
-    __neg__, __pos__ = _method("negative"), _method("positive")
-    __abs__, __invert__ = _method("abs"), _method("bitwise_invert")
-    __add__, __radd__, __iadd__ = _operators("add")
-    __sub__, __rsub__, __isub__ = _operators("subtract")
-    __mul__, __rmul__, __imul__ = _operators("multiply")
-    __truediv__, __rtruediv__, __itruediv__ = _operators("divide")
-    __floordiv__, __rfloordiv__, __ifloordiv__ = _operators("floor_divide")
-    __mod__, __rmod__, __imod__ = _operators("remainder")
-    __divmod__, __rdivmod__, _ = _operators("divmod")
-    __pow__, __rpow__, __ipow__ = _operators("standard.elementwise.power_operator")
-    __matmul__, __rmatmul__, __imatmul__ = _operators("matmul")
-    __and__, __rand__, __iand__ = _operators("bitwise_and")
-    __or__, __ror__, __ior__ = _operators("bitwise_or")
-    __xor__, __rxor__, __ixor__ = _operators("bitwise_xor")
-    __lshift__, __rlshift__, __ilshift__ = _operators("bitwise_left_shift")
-    __rshift__, __rrshift__, __irshift__ = _operators("bitwise_right_shift")
-    __lt__, __gt__, _ = _operators("less")
-    __le__, __ge__, _ = _operators("less_equal")
-    __eq__ = _equality("equal")  # type: ignore[assignment]
-    __ne__ = _equality("not_equal")  # type: ignore[assignment]
+    __neg__, __pos__ = method("negative"), method("positive")
+    __abs__, __invert__ = method("abs"), method("bitwise_invert")
+    __add__, __radd__, __iadd__ = operators("add")
+    __sub__, __rsub__, __isub__ = operators("subtract")
+    __mul__, __rmul__, __imul__ = operators("multiply")
+    __truediv__, __rtruediv__, __itruediv__ = operators("divide")
+    __floordiv__, __rfloordiv__, __ifloordiv__ = operators("floor_divide")
+    __mod__, __rmod__, __imod__ = operators("remainder")
+    __divmod__, __rdivmod__, _ = operators("divmod")
+    __pow__, __rpow__, __ipow__ = operators("standard.elementwise.power_operator")
+    __matmul__, __rmatmul__, __imatmul__ = operators("matmul")
+    __and__, __rand__, __iand__ = operators("bitwise_and")
+    __or__, __ror__, __ior__ = operators("bitwise_or")
+    __xor__, __rxor__, __ixor__ = operators("bitwise_xor")
+    __lshift__, __rlshift__, __ilshift__ = operators("bitwise_left_shift")
+    __rshift__, __rrshift__, __irshift__ = operators("bitwise_right_shift")
+    __lt__, __gt__, _ = operators("less")
+    __le__, __ge__, _ = operators("less_equal")
+    __eq__ = equality("equal")  # type: ignore[assignment]
+    __ne__ = equality("not_equal")  # type: ignore[assignment]
     del _
 
 

@@ -1,4 +1,4 @@
-"""A grid of worker processes, and which one new arrays go to."""
+"""A grid of worker processes."""
 
 import atexit
 import contextlib
@@ -9,9 +9,8 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextvars import ContextVar
 from functools import partial
 from importlib import import_module
 from typing import Literal, NamedTuple, Self
@@ -20,7 +19,7 @@ import numpy as np
 
 from skerry.cluster.launchers import choose_launcher, choose_store
 from skerry.cluster.session import Session
-from skerry.driver import hooks, progress, sites
+from skerry.driver import current, hooks, progress, sites
 from skerry.driver.data import saving
 from skerry.driver.program import Program
 from skerry.driver.recovery.janitor import Janitor
@@ -125,35 +124,36 @@ class Mesh:
         self._store = choose_store(store, cluster, machines, dry_run)
         self._janitor = Janitor(store, cluster, machines)
         if not dry_run:
-            self._launcher = launcher = choose_launcher(
+            self._launcher = choose_launcher(
                 self.size, cluster, machines, workers_per_core, queue_timeout, instruction_set
             )
+            start = partial(self._new_session, deadline, transport, memory_limit)
+            self._open(start, recovers=on_failure == "recover")
 
-            def start() -> Session:
-                launcher.memory_needed = ledger.peak
-                session = Session(
-                    self.shape, launcher, deadline, sites.describe, progress.job, transport
-                )
-                _log.info("skerry: the workers are ready (%d of them)", self.size)
-                # After a recovery, workers may have to share fewer machines.
-                ledger.limit = int(memory_limit or launcher.memory_per_worker)
-                return session
+    def _open(self, start: Callable[[], Session], recovers: bool) -> None:
+        program, launcher, store = self._program, self._launcher, self._store
+        launcher.lease = self._lease if store else math.inf  # or arrays might be lost
+        launcher.preload += saving.MODULES if store else ()
+        launcher.preload += ("zarr",) if "zarr" in sys.modules else ()  # likely to be wanted
+        with ThreadPoolExecutor(1) as meanwhile:  # the driver needs them too
+            meanwhile.map(import_module, saving.MODULES if store else ())
+            program.session = self._supervisor = Supervisor(program, start, recovers)
+        shelve = partial(saving.shelve, self._janitor.new_name) if store else None
+        program.keeper = Keeper(program, self._supervisor, shelve)
+        threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
+        atexit.register(self.close)
+        current.opened(self)
+        if store:
+            store.watch()
 
-            launcher.lease = self._lease if self._store else math.inf  # or arrays might be lost
-            launcher.preload += saving.MODULES if self._store else ()
-            launcher.preload += ("zarr",) if "zarr" in sys.modules else ()  # likely to be wanted
-            with ThreadPoolExecutor(1) as meanwhile:  # the driver needs them too
-                meanwhile.map(import_module, saving.MODULES if self._store else ())
-                program.session = self._supervisor = Supervisor(
-                    program, start, on_failure == "recover"
-                )
-            shelve = partial(saving.shelve, self._janitor.new_name) if self._store else None
-            program.keeper = Keeper(program, self._supervisor, shelve)
-            threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
-            atexit.register(self.close)
-            _open[self] = None
-            if self._store:
-                self._store.watch()
+    def _new_session(self, deadline: float, transport: str, memory_limit: float | None) -> Session:
+        launcher, ledger = self._launcher, self._program.ledger
+        launcher.memory_needed = ledger.peak
+        session = Session(self.shape, launcher, deadline, sites.describe, progress.job, transport)
+        _log.info("skerry: the workers are ready (%d of them)", self.size)
+        # After a recovery, workers may have to share fewer machines.
+        ledger.limit = int(memory_limit or launcher.memory_per_worker)
+        return session
 
     @property
     def memory_limit(self) -> int | None:
@@ -226,7 +226,7 @@ class Mesh:
         self._program.closed = True
         self._closing.set()
         atexit.unregister(self.close)
-        _open.pop(self, None)
+        current.closed(self)
         if self._program.session:
             self._program.session.close()
         if self._program.keeper:
@@ -242,31 +242,32 @@ class Mesh:
         try:
             yield self
         finally:
-            self._leave()
+            current.leave(self)
 
     def __enter__(self) -> Self:
         self._program.check()
-        _entered.append(self)
-        entered_here.set((*entered_here.get(), self))
+        current.enter(self)
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._leave()
+        current.leave(self)
         self.close()
-
-    def _leave(self) -> None:
-        _entered.remove(self)
-        entered_here.set(entered_here.get()[:-1])
 
     def dashboard(self, port: int = 0, *, host: str = "127.0.0.1") -> str:
         """Serve a live page of the workers until the mesh closes. Returns its secret link."""
-        return import_module("skerry.diagnostics.live").serve(self, port, host)
+        from skerry.diagnostics import live
+
+        return live.serve(self, port, host)
 
     def __repr__(self) -> str:
-        return import_module("skerry.diagnostics.forms").mesh_text(self)
+        from skerry.diagnostics import forms
+
+        return forms.mesh_text(self)
 
     def _repr_html_(self) -> str:
-        return import_module("skerry.diagnostics.forms").mesh_html(self)
+        from skerry.diagnostics import forms
+
+        return forms.mesh_html(self)
 
     def _send_when_idle(self) -> None:
         while not self._closing.wait(_IDLE):
@@ -287,22 +288,16 @@ class Mesh:
                 lock.release()
 
 
-_entered: list[Mesh] = []
-entered_here: ContextVar[tuple[Mesh, ...]] = ContextVar("meshes", default=())
-_open: dict[Mesh, None] = {}  # those with workers, oldest first
 _starting = threading.Lock()
 
 
 def default_mesh() -> Mesh:
-    """This thread's innermost `with` block, or any thread's, or the newest mesh that is open.
-
-    With none, it starts one sized to the machine.
-    """
-    if entered := entered_here.get() or _entered:
-        return entered[-1]
+    """The mesh that new arrays go to. With none, it starts one sized to the machine."""
+    if mesh := current.innermost():
+        return mesh
     with _starting:
-        if own := [mesh for mesh in list(_open) if mesh._pid == os.getpid()]:
-            return own[-1]
+        if mesh := current.newest():
+            return mesh
         cores = len(os.sched_getaffinity(0))
         rows = max(n for n in range(1, math.isqrt(cores) + 1) if cores % n == 0)
         return Mesh((rows, cores // rows))

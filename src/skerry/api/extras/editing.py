@@ -13,9 +13,10 @@ from skerry.api.calls import operation, publish
 from skerry.api.extras.comparing import select
 from skerry.api.extras.shaping import stretch
 from skerry.api.indexing.taking import along, take, unravel_index
-from skerry.api.standard.creation import arange, eye, full, zeros_like
+from skerry.api.standard.creation import eye, full, zeros_like
 from skerry.api.standard.elementwise import unless, where
 from skerry.api.standard.manipulation import broadcast_to, concat, moveaxis
+from skerry.api.standard.ranges import arange
 from skerry.driver.routed import tasks
 
 

@@ -11,8 +11,9 @@ from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.extras.shaping import atleast_1d
 from skerry.api.placing import Placements
-from skerry.api.standard.creation import arange, asarray, generated, linspace, meshgrid
+from skerry.api.standard.creation import asarray, generated
 from skerry.api.standard.manipulation import concat, stack
+from skerry.api.standard.ranges import arange, linspace, meshgrid
 from skerry.driver.mesh import Mesh
 from skerry.kernels.generated import generators
 

@@ -10,9 +10,9 @@ from numpy.typing import DTypeLike
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.fft.lines import transform
-from skerry.api.standard.creation import arange
 from skerry.api.standard.elementwise import where
 from skerry.api.standard.manipulation import Axes, moveaxis, roll
+from skerry.api.standard.ranges import arange
 from skerry.driver.mesh import Mesh
 
 _Ints = Sequence[int] | None

@@ -6,7 +6,8 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.extras.editing import put
-from skerry.api.standard.creation import arange, asarray
+from skerry.api.standard.creation import asarray
+from skerry.api.standard.ranges import arange
 
 
 class Flat:

@@ -9,8 +9,9 @@ from numpy.lib.array_utils import normalize_axis_index
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish, value_of
 from skerry.api.indexing import advanced
-from skerry.api.standard.creation import arange, asarray, ones
+from skerry.api.standard.creation import asarray, ones
 from skerry.api.standard.manipulation import concat
+from skerry.api.standard.ranges import arange
 from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.kernels.blockwise import WithOptions

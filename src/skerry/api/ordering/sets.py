@@ -13,8 +13,9 @@ from skerry.api.indexing.advanced import ufunc_at
 from skerry.api.ordering.lookups import isin, searchsorted
 from skerry.api.ordering.sorting import lexsort, sort
 from skerry.api.standard import elementwise
-from skerry.api.standard.creation import arange, full, ones, zeros
+from skerry.api.standard.creation import full, ones, zeros
 from skerry.api.standard.manipulation import concat, moveaxis
+from skerry.api.standard.ranges import arange
 from skerry.api.standard.statistics import count_nonzero, cumsum
 from skerry.driver import operations
 from skerry.driver.routed import order, tasks

@@ -15,8 +15,9 @@ from skerry.api.indexing import advanced
 from skerry.api.indexing.subscripts import write_result
 from skerry.api.ordering.lookups import searchsorted
 from skerry.api.standard import elementwise, products, statistics
-from skerry.api.standard.creation import arange, full_like
+from skerry.api.standard.creation import full_like
 from skerry.api.standard.manipulation import expand_dims
+from skerry.api.standard.ranges import arange
 from skerry.api.standard.reducing import prepared, reduce, widened
 from skerry.driver import operations
 from skerry.kernels.captured import Captured

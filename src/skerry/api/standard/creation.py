@@ -11,7 +11,7 @@ from numpy.typing import DTypeLike
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish, running, unmasked, value_of
 from skerry.api.placing import Placements, layout_for
-from skerry.api.standard.elementwise import floor, where
+from skerry.api.standard.elementwise import where
 from skerry.api.standard.manipulation import broadcast_to, stack
 from skerry.driver import operations
 from skerry.driver.data import transfers
@@ -105,7 +105,7 @@ def full(
     device: _Device = None,
     placements: Placements = None,
 ) -> Array:
-    shape = _shape(shape)
+    shape = checked_shape(shape)
     if isinstance(fill_value, Array) or np.ndim(fill_value):
         filled = broadcast_to(asarray(fill_value, dtype), shape).copy()
         return asarray(filled, device=device, placements=placements)
@@ -127,7 +127,7 @@ def full_like(
     """By default the result lies where `x` does, so that the two combine without moving."""
     like = x if isinstance(x, Array) else np.asarray(x)
     dtype = like.dtype if dtype is None else dtype
-    shape = like.shape if shape is None else _shape(shape)
+    shape = like.shape if shape is None else checked_shape(shape)
     free = placements is not None or shape != like.shape
     if free or not isinstance(x, Array) or not np.isscalar(fill_value):
         return full(shape, fill_value, dtype, device=device, placements=placements)
@@ -170,73 +170,6 @@ empty, empty_like = _filled_with("empty", 0)  # leftover memory would not be rep
 
 
 @operation
-def arange(
-    start: float,
-    /,
-    stop: float | None = None,
-    step: float = 1,
-    dtype: _DType = None,
-    *,
-    device: _Device = None,
-    placements: Placements = None,
-) -> Array:
-    start, stop = (0, start) if stop is None else (start, stop)
-    start, stop, step = map(_read, (start, stop, step))
-    dtype = (
-        np.result_type(np.intp, *map(np.asarray, (start, stop, step))) if dtype is None else dtype
-    )
-    steps = (stop - start) / step
-    underflowed = steps == 0 and stop != start and math.copysign(1, steps) > 0
-    length = 1 if underflowed else max(0, math.ceil(steps))
-    if np.dtype(dtype).kind == "b" and length > 2:
-        raise TypeError(
-            "arange() is only supported for booleans when the result has at most length 2"
-        )
-    head = np.array([start, start + step][:length], dtype)
-    return generated((length,), head.dtype, device, placements, generators.progression, head)
-
-
-@operation
-def linspace(
-    start: Any,
-    stop: Any,
-    /,
-    num: int = 50,
-    *,
-    dtype: _DType = None,
-    device: _Device = None,
-    endpoint: bool = True,
-    placements: Placements = None,
-) -> Array:
-    if np.ndim(start) or np.ndim(stop):
-        found = _between(start, stop, num, endpoint)
-        found = floor(found) if np.dtype(dtype).kind in "iu" else found
-        return asarray(found, dtype, device=device, placements=placements)
-    start, stop = _read(start), _read(stop)
-    ends = np.array([start, stop], np.linspace(start, stop, 0).dtype)
-    dtype, shape = np.dtype(ends.dtype if dtype is None else dtype), _shape(num)
-    arguments = ends, shape[0], endpoint, dtype.kind in "iu"
-    return generated(shape, dtype, device, placements, generators.evenly_spaced, *arguments)
-
-
-@operation
-def logspace(
-    start: Any,
-    stop: Any,
-    /,
-    num: int = 50,
-    endpoint: bool = True,
-    base: float = 10.0,
-    *,
-    dtype: _DType = None,
-    device: _Device = None,
-    placements: Placements = None,
-) -> Array:
-    powers = linspace(start, stop, num, endpoint=endpoint)
-    return asarray(base**powers, dtype, device=device, placements=placements)
-
-
-@operation
 def eye(
     n_rows: int,
     n_cols: int | None = None,
@@ -247,7 +180,7 @@ def eye(
     device: _Device = None,
     placements: Placements = None,
 ) -> Array:
-    shape = _shape((n_rows, n_rows if n_cols is None else n_cols))
+    shape = checked_shape((n_rows, n_rows if n_cols is None else n_cols))
     return generated(shape, np.dtype(dtype), device, placements, generators.band, k, k)
 
 
@@ -259,24 +192,6 @@ def tril(x: Array, /, k: int = 0) -> Array:
 @operation
 def triu(x: Array, /, k: int = 0) -> Array:
     return _banded(asarray(x), k, math.inf)
-
-
-@operation
-def meshgrid(
-    *arrays: Array, indexing: str = "xy", sparse: bool = False, copy: bool = True
-) -> tuple[Array, ...]:
-    if indexing not in ("xy", "ij"):
-        raise ValueError("Valid values for `indexing` are 'xy' and 'ij'.")
-    lines, places = [asarray(x) for x in arrays], list(range(len(arrays)))
-    if indexing == "xy":
-        places[:2] = places[1::-1]
-    shape = tuple(lines[d].size for d in places)
-    grids = (
-        line.reshape([line.size if d == own else 1 for d in range(len(shape))])
-        for line, own in zip(lines, places, strict=True)
-    )
-    grids = (x if sparse else broadcast_to(x, shape) for x in grids)
-    return tuple(x.copy() if copy else x for x in grids)
 
 
 def _banded(x: Array, low: float, high: float) -> Array:
@@ -310,24 +225,7 @@ def _like(x: Any, value: Value) -> Array:
     return Array(value)._as_scalar(isinstance(x, Array) and x._is_scalar)
 
 
-def _read(number: Any) -> Any:
-    return number.to_numpy()[()] if isinstance(number, Array) else number
-
-
-def _between(start: Any, stop: Any, num: int, endpoint: bool) -> Array:
-    """`linspace` between arrays, along a new first axis."""
-    kinds = (x if np.isscalar(x) else asarray(x).dtype for x in (start, stop))
-    dtype = np.result_type(*kinds, 1.0)
-    start, stop = asarray(start, dtype), asarray(stop, dtype)
-    span, gaps = stop - start, num - endpoint
-    index = arange(_shape(num)[0]).reshape(num, *[1] * span.ndim)
-    steps, step = index.astype(dtype), span / max(gaps, 1)
-    # A step too small to represent is reached in two stages.
-    found = where((step == 0).any(), steps / max(gaps, 1) * span, steps * step) + start
-    return where(index == num - 1, stop, found) if endpoint and num > 1 else found
-
-
-def _shape(shape: Shape) -> tuple[int, ...]:
+def checked_shape(shape: Shape) -> tuple[int, ...]:
     found = tuple(map(operator.index, shape if np.iterable(shape) else (shape,)))
     if min(found, default=0) < 0:
         raise ValueError(f"negative dimensions are not allowed; got {found}")
@@ -348,4 +246,4 @@ def _holds_arrays(items: Sequence[Any]) -> bool:
     )
 
 
-publish(globals(), but=["generated"])
+publish(globals(), but=["checked_shape", "generated"])

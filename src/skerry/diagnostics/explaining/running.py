@@ -11,7 +11,7 @@ from skerry.diagnostics.explaining.recorder import Entry, ValueRead
 from skerry.diagnostics.explaining.report import Explanation
 from skerry.diagnostics.explaining.twins import Twins, arrays_in
 from skerry.driver import hooks, sites
-from skerry.driver.mesh import entered_here
+from skerry.driver.current import entered_here
 from skerry.errors import PlanError
 from skerry.units import format_bytes
 

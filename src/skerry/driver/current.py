@@ -1,0 +1,42 @@
+"""Which meshes are open or entered, and so which one new arrays go to."""
+
+import os
+from contextvars import ContextVar
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from skerry.driver.mesh import Mesh
+
+entered_here: ContextVar[tuple["Mesh", ...]] = ContextVar("meshes", default=())
+_entered: list["Mesh"] = []  # by any thread
+_open: dict["Mesh", int] = {}  # those with workers, oldest first, and the process that has each
+
+
+def opened(mesh: "Mesh") -> None:
+    _open[mesh] = os.getpid()
+
+
+def closed(mesh: "Mesh") -> None:
+    _open.pop(mesh, None)
+
+
+def enter(mesh: "Mesh") -> None:
+    _entered.append(mesh)
+    entered_here.set((*entered_here.get(), mesh))
+
+
+def leave(mesh: "Mesh") -> None:
+    _entered.remove(mesh)
+    entered_here.set(entered_here.get()[:-1])
+
+
+def innermost() -> "Mesh | None":
+    """That of this thread's innermost `with` block, or else of any thread's."""
+    entered = entered_here.get() or _entered
+    return entered[-1] if entered else None
+
+
+def newest() -> "Mesh | None":
+    """The newest open mesh, leaving out those of a process that this one was forked from."""
+    own = [mesh for mesh, pid in list(_open.items()) if pid == os.getpid()]
+    return own[-1] if own else None
