@@ -7,7 +7,6 @@ import threading
 import pytest
 
 import skerry as sk
-from skerry.driver.stream.fusion import Fusion
 
 
 @pytest.mark.timeout(60)
@@ -18,7 +17,7 @@ def test_a_read_that_is_not_last_in_its_batch_is_asked_again(monkeypatch):
         mesh.wait()
         formula = x * 2 + 1
         # As a batch leaves, formulas may be stored, and that can come after the read.
-        monkeypatch.setattr(Fusion, "before_sending", lambda _: [formula._value])
+        monkeypatch.setattr(mesh._program._fusion, "before_sending", lambda: [formula._value])
         assert formula._value.lazy
         os.kill(pid, signal.SIGSTOP)
         threading.Timer(0.5, os.kill, (pid, signal.SIGKILL)).start()
