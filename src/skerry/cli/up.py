@@ -44,7 +44,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     from skerry.cluster.local import machine_memory
     from skerry.cluster.remote import secret
-    from skerry.node.processes import end_with_parent
+    from skerry.linux import end_with_parent
 
     _options.require_ray()
     os.environ[secret.VARIABLE] = str(arguments.secret_file.absolute())

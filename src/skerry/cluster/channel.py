@@ -3,7 +3,6 @@
 import itertools
 import os
 import pickle
-import select
 import socket
 import struct
 import weakref
@@ -43,11 +42,6 @@ class Channel:
                 sent -= len(unsent.popleft())
             if sent:
                 unsent[0] = unsent[0][sent:]
-
-    def is_readable(self, within: float) -> bool:
-        poller = select.poll()
-        poller.register(self.sock, select.POLLIN)
-        return bool(poller.poll(1000 * within))
 
     def receive(self) -> list[Any]:
         """Read once, and return the messages that are now whole."""

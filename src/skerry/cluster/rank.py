@@ -1,7 +1,6 @@
 """The life of one worker process, from its fork to its end."""
 
 import contextlib
-import ctypes
 import os
 import pickle
 import signal
@@ -18,7 +17,7 @@ from skerry.cluster.channel import Channel, frame
 from skerry.cluster.messages import Done, Failed, HostSettings, Start, Stop, Work
 from skerry.errors import MeshError
 from skerry.kernels.memory import spares
-from skerry.transport import direct
+from skerry.linux import allow_descendants_of, end_with_parent, is_readable
 from skerry.transport.base import LinkCut, Transport
 from skerry.transport.mpi.joining import join
 from skerry.transport.mpi.messages import MpiTransport
@@ -26,7 +25,6 @@ from skerry.transport.sockets import SocketTransport
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 
-_PR_SET_PDEATHSIG = 1
 _SPARES_KEPT = 1.0  # seconds of idleness: longer than a read keeps a large mesh waiting
 
 
@@ -39,10 +37,10 @@ def run_rank(
     board: memoryview,
 ) -> None:
     # An idle worker blocks for ever on its host, so the kernel must end it if the host dies.
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+    end_with_parent()
     if os.getppid() != host_pid:
         return
-    direct.allow_descendants_of(host_pid)
+    allow_descendants_of(host_pid)
     with contextlib.suppress(OSError):  # out of memory, the kernel should not pick a daemon
         Path("/proc/self/oom_score_adj").write_text("1000")
     signal.signal(signal.SIGTERM, _interrupt)
@@ -68,7 +66,7 @@ def _serve(
 ) -> None:
     while True:
         enter(board, State.IDLE)
-        if spares.pages and not channel.is_readable(_SPARES_KEPT):
+        if spares.pages and not is_readable(channel.sock, _SPARES_KEPT):
             spares.clear()
         for message in channel.receive():
             enter(board, State.WORKING)

@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 from skerry.cluster.messages import Beat, Failed, Reading
+from skerry.linux import stat_of
 from skerry.transport import health
 from skerry.worker.context import Slot, State
 
@@ -67,7 +68,7 @@ def is_stopped(pid: int) -> bool:
 def _from_kernel(pid: int) -> tuple[str, int, int]:
     """A process's run state, a number that rises as it computes or does I/O, and its memory."""
     try:
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        fields = stat_of(pid)
     except OSError:
         return "X", 0, 0
     work = int(fields[11]) + int(fields[12])

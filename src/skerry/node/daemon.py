@@ -17,6 +17,7 @@ from skerry.cluster.channel import frame
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
 from skerry.cluster.remote.protocol import ANYONE, NODE, NodeStatus
+from skerry.linux import adopt_orphans
 from skerry.node import processes
 from skerry.node.config import Config, Port
 from skerry.node.membership import Membership
@@ -47,7 +48,7 @@ class Node:
         config = self._config
         listener = socket.create_server(config.place(Port.NODE), backlog=1024)
         Door([listener], self._key, NODE).attend(self._answer)
-        processes.adopt_orphans()
+        adopt_orphans()
         ticker, disk = health.Ticker(), self._serve_disk()
         try:
             while True:

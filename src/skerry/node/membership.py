@@ -13,8 +13,8 @@ import skerry
 from skerry.booting import python_command
 from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.protocol import ANYONE, BROKER, NODE_VARIABLE, Place, connect
+from skerry.linux import end_with_parent
 from skerry.node.config import Config, Port
-from skerry.node.processes import end_with_parent
 from skerry.units import MiB
 
 _FIRST_ANSWER = 90.0  # seconds for Ray to start

@@ -1,24 +1,12 @@
-"""Starting and ending a node's own processes, and nobody else's."""
+"""Ending a node's own processes, and nobody else's."""
 
 import contextlib
-import ctypes
 import os
 import signal
 import time
 from collections.abc import Collection
-from pathlib import Path
 
-_prctl = ctypes.CDLL(None).prctl  # looked up now, since it is called just after a fork
-_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
-
-
-def end_with_parent(how: signal.Signals = signal.SIGKILL) -> None:
-    _prctl(_PR_SET_PDEATHSIG, how, 0, 0, 0)
-
-
-def adopt_orphans() -> None:
-    """Whatever this process starts stays its descendant, even if those between them die."""
-    _prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+from skerry.linux import stat_of
 
 
 def reap() -> None:
@@ -41,7 +29,7 @@ def _descendants(spare: Collection[int]) -> list[int]:
     children: dict[int, list[int]] = {}
     for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
         with contextlib.suppress(OSError):
-            parent = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+            parent = int(stat_of(pid)[1])
             if pid not in spare:
                 children.setdefault(parent, []).append(pid)
     found = [os.getpid()]

@@ -5,10 +5,11 @@ import os
 
 import numpy as np
 
+from skerry.linux import allow_descendants_of
+
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.process_vm_readv.restype = ctypes.c_ssize_t
 _Vector = ctypes.c_size_t * 2
-_PR_SET_PTRACER = 0x59616D61
 
 
 def pull(pid: int, address: int, into: np.ndarray) -> None:
@@ -19,11 +20,6 @@ def pull(pid: int, address: int, into: np.ndarray) -> None:
         if count <= 0:
             raise OSError(code := ctypes.get_errno(), os.strerror(code))
         done += count
-
-
-def allow_descendants_of(pid: int) -> None:
-    """Under Yama, a process must name who may read it. Elsewhere this fails harmlessly."""
-    _libc.prctl(_PR_SET_PTRACER, ctypes.c_ulong(pid), 0, 0, 0)
 
 
 def is_allowed() -> bool:

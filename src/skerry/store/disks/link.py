@@ -1,11 +1,11 @@
 """Reaching another machine's disk, over an authenticated connection."""
 
-import select
 import socket
 import zlib
 from collections import deque
 from typing import Any, NamedTuple
 
+from skerry.linux import is_readable
 from skerry.store.disks import wire
 from skerry.store.disks.disk import Disk
 from skerry.transport.auth import Dial
@@ -67,7 +67,7 @@ class Link:
                 sock = self._idle.pop()
             except IndexError:
                 return self._dial()
-            if not _is_readable(sock, 0):
+            if not is_readable(sock, 0):
                 return sock
             sock.close()  # the server has hung up since
 
@@ -76,7 +76,7 @@ class Link:
         assert server
         dial = Dial(server, secret, CLIENT, identity_of(name))
         try:
-            while _is_readable(dial.sock, _SILENCE):
+            while is_readable(dial.sock, _SILENCE):
                 if dial.advance():
                     dial.sock.settimeout(_SILENCE)
                     return dial.sock
@@ -84,9 +84,3 @@ class Link:
         except BaseException:
             dial.sock.close()
             raise
-
-
-def _is_readable(sock: socket.socket, patience: float) -> bool:
-    poller = select.poll()
-    poller.register(sock, select.POLLIN)
-    return bool(poller.poll(1000 * patience))

@@ -1,0 +1,36 @@
+"""What is asked of the kernel, where the standard library has no call for it."""
+
+import ctypes
+import select
+import signal
+import socket
+from pathlib import Path
+
+_prctl = ctypes.CDLL(None).prctl  # looked up now, since it is called just after a fork
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
+
+
+def end_with_parent(how: signal.Signals = signal.SIGKILL) -> None:
+    _prctl(_PR_SET_PDEATHSIG, how, 0, 0, 0)
+
+
+def adopt_orphans() -> None:
+    """Whatever this process starts stays its descendant, even if those between them die."""
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+
+
+def allow_descendants_of(pid: int) -> None:
+    """Under Yama, a process must name who may read it. Elsewhere this fails harmlessly."""
+    _prctl(_PR_SET_PTRACER, ctypes.c_ulong(pid), 0, 0, 0)
+
+
+def stat_of(pid: int) -> list[str]:
+    """The fields of /proc/PID/stat from the run state on. The name before it may have spaces."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+
+
+def is_readable(sock: socket.socket, within: float) -> bool:
+    """Unlike `select.select`, this takes descriptors above 1023, which a large mesh has."""
+    poller = select.poll()
+    poller.register(sock, select.POLLIN)
+    return bool(poller.poll(1000 * within))
