@@ -17,6 +17,13 @@ def job(x, w):
     return smooth.redistribute((Shard(1), Shard(0)))
 
 
+def test_why_shows_the_plans_of_one_line(mesh):
+    found = sk.explain(job, sk.asarray(DATA), sk.asarray(DATA.T), show=False)
+    assert found.why(job.__code__.co_firstlineno + 2).startswith("Plans for product of")
+    with pytest.raises(ValueError, match="line 1 has no operation; these lines do: "):
+        found.why(1)
+
+
 def test_it_predicts_the_bytes_that_workers_then_count_and_runs_nothing(mesh, capsys):
     x, w = sk.asarray(DATA), sk.asarray(DATA.T)
     before, issued = mesh.stats(), mesh._program._next_id

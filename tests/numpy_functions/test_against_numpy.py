@@ -124,6 +124,11 @@ np.intersect1d(i, i * 2, return_indices=True), np.real_if_close(x + 0j), np.real
 x[np.triu_indices_from(x, 1)], np.tril_indices_from(x, -1), np.diag_indices_from(s[0])
 np.meshgrid(v, x[0], sparse=True), np.apply_over_axes(np.sum, t, [0, -1]), np.bitwise_count(i)
 np.fft.fftshift(x), np.fft.ifftn(h[:1])
+np.isposinf(x / (i > 0)), np.iscomplex(z * (i > 0)), np.fft.ifftshift(x), np.fft.ifftshift(t, 1)
+np.linalg.det(s), np.linalg.slogdet(s), np.linalg.eigvalsh(s), np.sort(abs(np.linalg.eigvals(s)))
+np.linalg.diagonal(t, offset=1), np.linalg.trace(s), np.linalg.outer(v, x[0])
+np.partition(x, 2, 0)[2], np.take_along_axis(x, np.argpartition(x, 2, 0), 0)[2]
+np.unique_inverse(i)
 """.strip().splitlines()
 DEPEND_ON_DATA = (
     r"lstsq|gradient|apply_along|where\(i|extract|:0|delete|1d|polyfit|piecewise|unique|histogram"
@@ -261,6 +266,20 @@ def test_plain_answers(mesh):
     assert sk.Mesh(np.array([2, 3]), dry_run=True).shape == (2, 3)
     assert_matches(i.compress([0, 1, 1], 1), own.compress([0, 1, 1], 1))
     assert x.tolist() == np.nan_to_num(DATA["h"], nan=7).tolist()
+
+
+def test_functions_that_no_array_dispatches(mesh):
+    for line in (
+        "xp.identity(4, 'i2'), xp.fft.fftfreq(7, d=2), xp.fft.fftfreq(6), xp.fft.rfftfreq(7, d=2)",
+        "xp.from_dlpack(x), xp.asarray(x).to_device(xp.asarray(x).device)",
+        "xp.asarray(np.from_dlpack(xp.asarray(x))), xp.asarray(list(xp.asarray(x[:2]).T.flat))",
+    ):
+        assert_matches(*(evaluated(line, {"xp": xp, **DATA}) for xp in (sk, np)))
+    for line in (
+        "xp.can_cast(xp.asarray(i).dtype, xp.float32), xp.iinfo(xp.int8).min, xp.isrealobj(z)",
+        "round(xp.asarray(x).max(), 2), round(xp.asarray(x).min())",
+    ):
+        assert evaluated(line, {"xp": sk, **DATA}) == evaluated(line, {"xp": np, **DATA})
 
 
 @pytest.mark.parametrize(
