@@ -27,5 +27,10 @@ test's own. These, and reading the code with them in mind, showed:
   if it was up to date, as it is after a read. In a family, `y += z` keeps the layout; outside, it may take
   that of `z`, and so another order of adding. A stale survivor now leaves at its next use.
 
+- *We noted the order on the value, which arrays share.* `np.einsum("ab->ab", x, out=y)` gave `y` the value of `x`,
+  and `x` the order of `y`. A write now copies a value that others may have, if the orders differ. Trying
+  some 470 expressions on operands in eight orders then found seven more results that NumPy does not lay out
+  in C order, from `pad(x.T, 0)` to `histogram2d`; see [the reading](maintainers-reading.md).
+
 **Still open.** A relative that is held only by a reference cycle goes when Python's collector runs, and that
 moment could decide a later in-place result's layout in the same way.

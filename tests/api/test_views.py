@@ -19,6 +19,7 @@ SCRIPTS = [
     "y = x.copy(); z = x.astype(x.dtype); x[0] = -1; y[1] = -2",
     "y = x.T.copy(); z = y.reshape(-1); z[3] = -1",
     "y = xp.asarray(x); y[0] = -1",
+    "z = x.T + 1; y = z.T.reshape(-1); del z; z = y + 1",  # it outlives what it came from
     "y = xp.broadcast_to(x[0], (3, 6)); x[0, 2] = -1",
     "y = xp.broadcast_to(x, (2, 4, 6)); del x; z = y.reshape(-1); z[0] = -1",
     "y = x[1]; z = x[:, 1]; del x; y[1] = -1",
@@ -56,6 +57,20 @@ DOUBTFUL = [
     "x = xp.argwhere(x); y = x.reshape(-1); y[3] = -1",
     "x = xp.ones((300, 300)); x = (x.T + 1) * x; y = x.reshape(-1); y[3] = -1",
     "x = x.T + 1; y = x.reshape(-1); y[3] = -1",
+    *(
+        f"x = {result}; y = x.reshape(-1); y[3] = -1"
+        for result in (
+            "xp.pad(x.T, 0)",
+            "xp.ones_like(x.T, shape=(3, 5))",
+            "xp.full_like(x.T, x[:, 0])",
+            "xp.vecdot(x.reshape(2, 3, 4).T, xp.ones(2))",
+            "xp.linalg.matrix_power(x[:, :4].T, 0)",
+            "x[0][x.T % 6]",
+            "x[0][np.ones((3, 4), int).T]",
+            "xp.histogram2d(x[0], x[1])[0]",
+            "xp.nanquantile(x * 1.0, [0.2, 0.7], axis=0)",
+        )
+    ),
     "x = xp.roll(xp.broadcast_to(x, (2, 4, 6)), 1, 2); y = x.reshape(-1); x += 1",
 ]
 

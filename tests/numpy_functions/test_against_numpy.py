@@ -1,5 +1,6 @@
 """NumPy's own functions, with NumPy's own arguments, give the same on a mesh as off it."""
 
+import contextlib
 import inspect
 import re
 import warnings
@@ -185,6 +186,29 @@ def test_writes_through_attributes_and_views_of_bits(mesh):
 
 def flattened(found):
     return [y for x in found for y in flattened(x)] if isinstance(found, (tuple, list)) else [found]
+
+
+ORDERS = {
+    "C": lambda x: x,
+    "Fortran": lambda x: x.T.copy().T,
+    "last two swapped": lambda x: x.mT.copy().mT if x.ndim > 1 else x,
+}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("line", [line for line in LINES if "), " in line])
+def test_a_reshaped_result_is_a_view_only_if_numpys_is(mesh, line, order):
+    def results(xp):
+        data = {name: ORDERS[order](xp.asarray(x, copy=True)) for name, x in DATA.items()}
+        return flattened(evaluated(line, data))
+
+    for got, want in zip(results(sk), results(np), strict=True):
+        if got.ndim > 1 and got.size > 1:
+            flat = got.reshape(-1)
+            with contextlib.suppress(ValueError):  # it is read-only, or that cannot be told
+                flat[...], got[...] = 0, 1
+                assert bool(flat[0]) == np.shares_memory(want, want.reshape(-1))
 
 
 @pytest.mark.filterwarnings("ignore::skerry.UpperBoundWarning")

@@ -50,7 +50,8 @@ class Family:
             del self.members[key]
         survivor = next(iter(self.members.values()))() if len(self.members) == 1 else None
         if survivor is not None and survivor._value is not None and survivor._family is self:
-            survivor._value.permuted |= not survivor._mimic().flags.c_contiguous
+            doubtful = any(view.doubtful for view in survivor._chain)  # it cannot be mimicked
+            survivor._value.permuted |= doubtful or not survivor._mimic().flags.c_contiguous
             survivor._family, survivor._chain = None, ()
 
 
@@ -89,6 +90,12 @@ class Handle:
     def _as_scalar(self, scalar: bool) -> Self:
         """Say whether a new result without dimensions is a scalar in NumPy, as most are."""
         self._is_scalar &= scalar
+        return self
+
+    def _as_permuted(self, permuted: bool = True) -> Self:
+        """Say whether NumPy might lay a new result out in some order other than C's."""
+        if permuted and len(self._spec.shape) > 1:
+            self._get().permuted = True
         return self
 
     def _get(self) -> Value:

@@ -46,7 +46,7 @@ def pad(x: Array, /, pad_width: Any, mode: str = "constant", **options: Any) -> 
             for end, width in enumerate(widths)
         )
         x = concat([*before, x, *after], axis=axis)
-    return x.copy() if x is original else x
+    return x.copy("K") if x is original else x
 
 
 def _margin(x: Array, axis: int, mode: str, width: int, option: Any, end: int) -> list[Array]:

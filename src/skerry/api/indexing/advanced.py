@@ -93,6 +93,14 @@ class Key:
             return mask.ndim > 1 or mask.size > _SHORT
         return mask is not None
 
+    @property
+    def is_permuted(self) -> bool:
+        """NumPy's result follows the order in memory of the integer arrays."""
+        integers = (x for x, _ in self.arrays if x.dtype != bool and len(x.shape) > 1)
+        return any(
+            x.permuted if isinstance(x, Value) else not x.flags.c_contiguous for x in integers
+        )
+
     def count(self, part: Value, total: int | None = None) -> counts.Counted:
         mask: Any = self.mask
         if isinstance(mask, np.ndarray):
@@ -133,8 +141,8 @@ def get_item(x: Array, items: Any) -> Array:
         found = counts.select(part, key.count(part), key.place)
     else:
         found = _take(part, key.dims, key.integers()[0], key.place)
-    found.permuted = key.place > 0 or (part.permuted and len(found.shape) > 1)
-    return Array(found)
+    found.permuted = key.place > 0
+    return Array(found)._as_permuted(part.permuted or key.is_permuted)
 
 
 def set_item(x: Array, items: Any, new: Any) -> None:

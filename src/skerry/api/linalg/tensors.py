@@ -44,7 +44,9 @@ def multi_dot(arrays: Sequence[Array], /) -> Array:
 def matrix_power(x: Array, n: int, /) -> Array:
     x, length, n = as_array(x), side(x), operator.index(n)
     if not n:
-        return broadcast_to(eye(length, dtype=x.dtype), x.shape).copy()
+        return (
+            broadcast_to(eye(length, dtype=x.dtype), x.shape).copy()._as_permuted(x._get().permuted)
+        )
     if n < 0:
         return matrix_power(inv(x), -n)
     if n == 1:

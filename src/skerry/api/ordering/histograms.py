@@ -66,7 +66,8 @@ def histogramdd(
         counts = functools.reduce(operator.truediv, np.ix_(*map(np.diff, edges)), counts) / (
             counts.sum()
         )
-    return counts, [asarray(own) for own in edges]
+    # NumPy's is the middle of a larger array, so a reshape of it is a copy.
+    return counts._as_permuted(not density), [asarray(own) for own in edges]
 
 
 @operation

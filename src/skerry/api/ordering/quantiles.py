@@ -109,7 +109,8 @@ def _reduce(
     if keepdims:
         kept = (q.ndim + rest.index(d) if d in rest else None for d in range(ndim))
         found = rearranged(found, (*range(q.ndim), *kept))
-    return Array(found)
+    # Skipping NaN, NumPy works line by line, and moves the quantiles' axis to the front afterwards.
+    return Array(found)._as_permuted(q.ndim > 0 and reference.__name__.startswith("nan"))
 
 
 median, nanmedian = _median(np.median), _median(np.nanmedian)

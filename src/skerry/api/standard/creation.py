@@ -130,7 +130,9 @@ def full_like(
     shape = like.shape if shape is None else checked_shape(shape)
     free = placements is not None or shape != like.shape
     if free or not isinstance(x, Array) or not np.isscalar(fill_value):
-        return full(shape, fill_value, dtype, device=device, placements=placements)
+        found = full(shape, fill_value, dtype, device=device, placements=placements)
+        permuted = like._get().permuted if isinstance(like, Array) else not like.flags.c_contiguous
+        return found._as_permuted(permuted and len(shape) == like.ndim)
     _check_device(device)
     fill, value = np.full((), fill_value, dtype), x._get()
     spec = Spec(value.layout.with_partial(()), operations.checked_dtype(fill.dtype))

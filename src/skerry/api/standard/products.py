@@ -50,7 +50,8 @@ def vecdot(x1: Array, x2: Array, /, *, axis: int = -1) -> Array:
     batches = [_batch(len(x.shape) - 1) for x in (a, b)]
     places = [normalize_axis_index(axis, len(x.shape)) for x in (a, b)]
     left, right = ((*own[:d], "k", *own[d:]) for own, d in zip(batches, places, strict=True))
-    return labelled_product(a, b, left, right, max(batches, key=len))
+    found = labelled_product(a, b, left, right, max(batches, key=len))
+    return found._as_permuted(a.permuted or b.permuted)
 
 
 def _batch(count: int) -> Labels:
