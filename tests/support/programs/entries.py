@@ -1,7 +1,7 @@
 """What programs are made of: one function for each operation, or family of them.
 
 In a line, `xp` is the library. `new` makes an array with random placements and `data` a NumPy
-one; `moved` is a copy with other placements.
+one; `moved` is a copy with other placements. `added` marks a sum within a line, and does nothing.
 """
 
 import math
@@ -50,11 +50,10 @@ def arithmetic(d: Draw):
 def formula(d: Draw):
     """Several operations with no name for what lies between them."""
     x = text = d.array("f")
-    # Two partials may be added before they are reduced, which `arithmetic` covers. Here the rest
-    # of the formula would magnify that rounding, and no tolerance could be given.
-    for signs in ["-*/", *["+-*/"] * d.randint(1, 4)]:
+    for _ in range(d.randint(2, 5)):
         other = d.choice([d.operand(d[x].shape, REAL), f"xp.roll({x}, 1, {d[x].ndim - 1})"])
-        text = f"({text} {d.choice(signs)} {other if d[x].ndim else 0.3})"
+        sign = d.choice("+-*/")
+        text = f"{'added' * (sign == '+')}({text} {sign} {other if d[x].ndim else 0.3})"
     return f"{d.new} = {text}"
 
 

@@ -49,6 +49,7 @@ def check(program: Program, mesh: sk.Mesh) -> Bits:
             name, pending = line.names[0], any(_is_pending(ours.get(x)) for x in line.names)
             with _noting(program, line.text):
                 terms = _terms(line, theirs) if line.error == "terms" else 0.0
+                ours["added"], theirs["added"] = _sums_within_a_line(hidden)
                 if not _both(line, ours, theirs) or name not in ours:
                     continue
                 got, want = ours[name], theirs[name]
@@ -103,6 +104,26 @@ def _both(line: Line, ours: Scope, theirs: Scope) -> bool:
         raise
     execute(line, theirs)
     return True
+
+
+def _sums_within_a_line(hidden: float) -> tuple[Callable[[Any], Any], Callable[[Any], Any]]:
+    """Two partials may be added before they are reduced, and the rest of a formula would magnify
+    that rounding. So such a sum is checked and given to NumPy, as a whole line's would be.
+    """
+    sums: list[np.ndarray | None] = []
+
+    def ours(x: sk.Array) -> sk.Array:
+        sums.append(x.to_numpy() if _is_pending(x) else None)
+        return x
+
+    def theirs(want: Any) -> Any:
+        if not sums or (got := sums.pop(0)) is None:
+            return want
+        assert (got.shape, got.dtype) == (want.shape, want.dtype)
+        _assert_close(got, want, hidden, 1)
+        return got[()]
+
+    return ours, theirs
 
 
 def _terms(line: Line, scope: Scope) -> Any:

@@ -187,7 +187,8 @@ def data(seed: int, shape: tuple[int, ...], dtype: str) -> np.ndarray:
 
 
 def numpy_scope() -> dict[str, Any]:
-    return {"np": np, "xp": np, "data": data, "new": data, "moved": lambda x, _: x.copy()}
+    helpers = {"data": data, "new": data, "moved": lambda x, _: x.copy(), "added": lambda x: x}
+    return {"np": np, "xp": np} | helpers
 
 
 def _fits(shape: Sequence[int], into: Sequence[int]) -> bool:
