@@ -99,6 +99,8 @@ def on_ray(folder, options):
             words = "node", f"--head={head}", f"--data={folder}/{name}", f"--name={name}"
             stack.enter_context(command(*words, "--cores=2", inside=inside))
         wait_for(head, has(*"abc"))
+        with pytest.raises(sk.MeshError, match="a host name of its own"):
+            sk.Mesh((3,), cluster=head, machines=2, **options)  # uneven, and namespaces share one
         with sk.Mesh((2, 3), cluster=head, **options) as mesh:
             cut = f"to {machines[1][0]}", machines[2][1]
             message = assert_survives(mesh, lambda: network.drop(*cut))

@@ -4,11 +4,13 @@ import faulthandler
 import importlib
 import json
 import os
+import socket
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
+from skerry.errors import misuse
 from skerry.transport.base import Tag, Transport
 from skerry.transport.mpi.runtime import Runtime, interface_of, is_loopback
 from skerry.transport.sockets import Endpoint
@@ -49,6 +51,12 @@ def join(
         first = job_order(endpoints).index(rank)
         environments = runtime.join(command, range(first, first + len(near)), on_work)
     os.environ.update(_deal(sockets, rank, near, environments))
+    # Open MPI files what it knows of a machine under its host name, and would abort in silence.
+    if int(os.environ.get("OMPI_COMM_WORLD_LOCAL_SIZE", len(near))) != len(near):
+        raise misuse(
+            f"MPI takes this machine for another, as both are called {socket.gethostname()}. "
+            f'Give each machine a host name of its own, or use transport="tcp"'
+        )
     stand_ins = len({endpoints[own].machine for own in near}) > 1
     for name, value in _settings(address, ports, stand_ins).items():
         os.environ.setdefault(name, value)  # a site's own settings come first
