@@ -14,12 +14,16 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from tests.chaos import checker
-from tests.chaos.lane import Plan
+from tests.chaos.lane import KINDS, Plan
 
 _ROOT = Path(__file__).parents[2]
 _SHORT_DEADLINE = 4.0
+_LANES = *["local"] * 8, *["mpi", "s3", "cluster"] * 2, "cluster-mpi"
 # The shell is process 1 in there, and adopts the orphans. When it ends, the kernel ends the rest.
 ISOLATED = "unshare", "-nmpf" + "r" * bool(os.getuid()), "--mount-proc", "--kill-child"
+# A session of its own, or the kernel hangs up on a paused driver if the shell that began it all
+# exits. Ctrl-C does not reach it there, so it ends with this process.
+_DETACHED = "setsid", "setpriv", "--pdeathsig", "KILL"
 _INIT = "bash", "-c", '"$@"; exit $?', "init"
 
 
@@ -28,21 +32,22 @@ def run(plans: Sequence[Plan], folder: Path) -> list[Path]:
     lanes, environment = {}, os.environ | {"PYTHONPATH": f"{_ROOT}:{_ROOT}/src:{_ROOT}/benchmarks"}
     environment |= {"OPENBLAS_NUM_THREADS": "1"}
     for number, plan in enumerate(plans):
-        (own := folder / f"{'cluster' if plan.cluster else 'local'}-{number}").mkdir(parents=True)
-        words = *ISOLATED, *_INIT, sys.executable, "-m", "tests.chaos.lane", own, json.dumps(plan)
+        (own := folder / f"{plan.kind}-{number}").mkdir(parents=True)
+        lane = sys.executable, "-m", "tests.chaos.lane", own, json.dumps(plan)
+        words = *_DETACHED, *ISOLATED, *_INIT, *lane
         with open(own / "output.log", "w") as log:
             lanes[own] = subprocess.Popen(words, stdout=log, stderr=log, env=environment)
-    for lane in lanes.values():
-        lane.wait()
+    for process in lanes.values():
+        process.wait()
     return list(lanes)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     add = parser.add_argument
-    add("--local", type=int, default=12, help="lanes of stand-in machines")
-    add("--clusters", type=int, default=3, help="lanes of `skerry node` in network namespaces")
-    add("--faults", type=int, default=500, help="at least, in all")
+    add("--lanes", nargs="+", default=_LANES, choices=KINDS, metavar="KIND", help=" ".join(KINDS))
+    add("--faults", type=int, default=500, help="that strike, at least, in all")
+    add("--overlap", type=float, default=0.3, help="the odds of a second fault on top of one")
     add("--seed", type=int, default=secrets.randbelow(10**6))
     add("--only", nargs="+", default=(), metavar="HARM", help="names from harms.py")
     add("--folder", type=Path, help="for the records; by default a new one, which is kept")
@@ -50,9 +55,11 @@ def main() -> int:
     folder = options.folder or Path(tempfile.mkdtemp(prefix="skerry-chaos-"))
     print(f"seed {options.seed}, records in {folder}", flush=True)
     # Every cluster, and one in three of the others, has the default deadline.
-    kinds = [(False, _SHORT_DEADLINE if k % 3 else None) for k in range(options.local)]
-    kinds += [(True, None)] * options.clusters
-    plans = [Plan(*kind, options.seed, options.faults, options.only) for kind in kinds]
+    shared = options.seed, options.faults, options.only, options.overlap
+    plans = [
+        Plan(kind, _SHORT_DEADLINE if k % 3 and "cluster" not in kind else None, *shared)
+        for k, kind in enumerate(options.lanes)
+    ]
     return checker.report(run(plans, folder.absolute()))
 
 

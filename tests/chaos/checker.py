@@ -8,8 +8,9 @@ import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tests.chaos.record import Event, Reader
 
@@ -17,10 +18,9 @@ PROMISE = 30.0  # seconds from a fault to its error
 PATIENCE = 120.0  # seconds after which anything counts as hung, even a recovery
 _FLOOR = 4 * 2**20  # of buffers, from docs/memory.md
 _REFUSALS = "MeshError", "StoreError", "NotSavedError"
-_UNKNOWN = {"doomed": (), "harmless": False, "readable": False, "until": math.inf}  # of a fault
-# Recovery may refuse an array whose saved version has gone, or that a function does not give
-# again, as the one that reads a worker's memory does not.
-_REPLACED, _MEASURED = "replaced or removed", "gave another result when it was run again"
+_UNKNOWN = {"hit": (), "doomed": (), "until": math.inf}  # of a fault
+_UNKNOWN |= dict.fromkeys(("confined", "harmless", "readable"), False)
+_REPLACED = "replaced or removed"  # recovery may refuse an array whose saved version has gone
 
 
 class Violation(NamedTuple):
@@ -50,7 +50,7 @@ class History:
     """One lane's events, gathered into calls and faults."""
 
     def __init__(self, events: Sequence[Event]) -> None:
-        self.events, self.calls, self.faults = events, list[Call](), list[Event]()
+        self.events, self.calls, faults = events, list[Call](), dict[int, Event]()
         running: dict[str, Call] = {}
         for event in events:
             match event["kind"]:
@@ -62,13 +62,14 @@ class History:
                 case "noticed":
                     running[event["driver"]].noticed = True
                 case "fault":
-                    self.faults.append(_UNKNOWN | event)
+                    faults[event["fault"]] = _UNKNOWN | event
                 case "struck":
-                    self.faults[-1] |= {key: event[key] for key in event.keys() & _UNKNOWN}
+                    faults[event["fault"]] |= {key: event[key] for key in event.keys() & _UNKNOWN}
                 case "workers_ended":
-                    self.faults[-1] |= {"ended": event["time"], "left": event["left"]}
+                    faults[event["fault"]] |= {"ended": event["time"], "left": event["left"]}
                 case "settled":
-                    self.faults[-1]["until"] = event["time"]
+                    faults[event["fault"]]["until"] = event["time"]
+        self.faults = list(faults.values())
 
     def during(self, call: Call) -> list[Event]:
         """The faults that were in force, or not yet repaired, at some time in a call."""
@@ -82,12 +83,19 @@ class History:
         """For each mesh that a fault doomed, the seconds until its driver was told."""
         for fault in self.faults:
             for driver in fault["doomed"] if fault["harm"] != "kill_driver" else ():
-                news = (
-                    e["time"]
-                    for e in self.events
-                    if e["time"] > fault["time"] and e.get("driver") == driver and _is_news(e)
-                )
-                yield fault, driver, next(news, math.inf) - fault["time"]
+                yield fault, driver, self.mesh_at(driver, fault["time"])[1] - fault["time"]
+
+    def mesh_at(self, driver: str, time: float) -> tuple[list[Any], float]:
+        """The workers that a driver had last been given, and when it heard that they were lost."""
+        workers, lost = [], math.inf
+        for event in (event for event in self.events if event.get("driver") == driver):
+            if event.get("workers") and event["time"] <= time:
+                workers, lost = event["workers"], math.inf
+            elif _is_news(event):
+                lost = min(lost, event["time"])
+                if event["time"] > time:
+                    break
+        return workers, lost
 
     def error_times(self) -> Iterator[tuple[Call, float]]:
         """For each refusal, the seconds since the fault, or since the call began if later."""
@@ -99,8 +107,8 @@ class History:
 
 
 def _is_news(event: Event) -> bool:
-    """A driver heard that its mesh had failed, or had closed it anyway."""
-    closed = event["kind"] == "workers" and not event["workers"]
+    """A driver heard that its mesh had failed, or had closed it anyway, or was itself replaced."""
+    closed = event.get("workers") == [] or event.get("job") == "open"
     return closed or event["kind"] == "noticed" or event.get("raised") == "MeshError"
 
 
@@ -122,14 +130,18 @@ def repeatable(histories: Sequence[History]) -> Iterator[str]:
 
 
 def saved(history: History) -> Iterator[str]:
-    """A load gives a version that someone saved, and none older than a save that had returned."""
-    saves = defaultdict(list)
+    """A load gives a version that someone saved, and none older than one known to be there."""
+    saves, known = defaultdict(list), defaultdict(lambda: math.inf)
     for call in history.of("save"):
         saves[call.begin["name"]].append(call)
+    for call in (*history.of("save"), *history.of("load")):  # its save returned, or it was loaded
+        if call.succeeded:
+            token = (call.begin | call.end)["token"]
+            known[token] = min(known[token], call.span[1])
     for load in history.of("load"):
         begin, end = load.span
         own = saves[load.begin["name"]]
-        returned = [save for save in own if save.succeeded and save.span[1] < begin]
+        returned = [save for save in own if known[save.begin["token"]] < begin]
         if load.end.get("raised") == "NotSavedError" and returned:
             yield f"an acknowledged save is said not to exist: {load}"
         readable = [fault["readable"] for fault in history.during(load)]
@@ -178,6 +190,12 @@ def no_false_alarm(history: History) -> Iterator[str]:
             yield f"not one of the library's errors: {call}\n{call.end.get('trace')}"
         elif (call.noticed or raised in _REFUSALS[:2]) and all(f["harmless"] for f in faults):
             yield f"a failure with no cause: {call}"
+        elif (call.noticed or raised == "MeshError") and all(_spares(f, call) for f in faults):
+            yield f"a mesh failed for a disk's trouble, or for another mesh's: {call}"
+
+
+def _spares(fault: Event, call: Call) -> bool:
+    return fault["harmless"] or (fault["confined"] and _by(call) not in fault["doomed"])
 
 
 def recovers(history: History) -> Iterator[str]:
@@ -186,8 +204,9 @@ def recovers(history: History) -> Iterator[str]:
         job, faults = call.begin["job"], history.during(call)
         promised = job == "recover" or (call.begin["automatic"] and job != "open")
         excused = any(fault["beyond"] for fault in faults)
-        message = call.end.get("message", "")
-        excused |= _REPLACED in message or (job == "redistribution" and _MEASURED in message)
+        # Another driver may save over what is being loaded, and "raise" makes no checkpoints.
+        unguarded = job == "load" or not call.begin["automatic"]
+        excused |= unguarded and _REPLACED in call.end.get("message", "")
         if promised and call.end.get("raised") == "MeshError" and not excused:
             yield f"it did not recover: {call}"
 
@@ -225,15 +244,17 @@ def check(lanes: dict[str, History]) -> list[Violation]:
 
 def summary(histories: Sequence[History]) -> str:
     calls = [call for history in histories for call in history.calls]
-    harms = Counter(fault["harm"] for history in histories for fault in history.faults)
+    faults = [fault for history in histories for fault in history.faults]
+    harms = Counter(fault["harm"] for fault in faults if fault["hit"])
+    missed = Counter(fault["harm"] for fault in faults if not fault["hit"])
+    on_top = sum(b["time"] < a["until"] for h in histories for a, b in pairwise(h.faults))
     heard: dict[str, float] = {}
     for fault, _, seconds in (delay for history in histories for delay in history.delays()):
         heard[fault["harm"]] = max(seconds, heard.get(fault["harm"], 0.0))
-    lines = [f"{harms.total()} faults"]
+    lines = [f"{harms.total()} faults struck, {on_top} on top of another; missed: {dict(missed)}"]
     for harm, count in sorted(harms.items()):
         told = f", the driver told within {heard[harm]:.1f} s" if harm in heard else ""
         lines.append(f"  {count:4} {harm}{told}")
-    faults = [fault for history in histories for fault in history.faults]
     memories = [call.end["memory"] for call in calls if "memory" in call.end]
     worst = {
         "slowest error, s": [s for history in histories for _, s in history.error_times()],

@@ -12,7 +12,9 @@ import itertools
 import json
 import logging
 import random
+import re
 import signal
+import socket
 import time
 import traceback
 from collections.abc import Callable
@@ -39,6 +41,9 @@ class Driver:
         self.turns = itertools.count()
         self.workers: list[Any] = []
         self.lasting: list[str] = []  # names that are saved once, and never again
+        with socket.socket(type=socket.SOCK_DGRAM) as route:
+            route.connect((re.split("[,:]", self.settings.get("cluster", "127.0.0.1"))[0], 9))
+            self.address = route.getsockname()[0]  # as the workers know this machine
 
     def overhear(self, record: logging.LogRecord) -> bool:
         text = record.getMessage()
@@ -73,7 +78,8 @@ class Driver:
                     self.inside = False
         except BaseException as error:
             trace = "".join(traceback.format_exception(error))[-2500:]
-            self.write("end", raised=type(error).__name__, message=str(error)[:900], trace=trace)
+            kind = sk.MeshError if isinstance(error, sk.MeshError) else type(error)
+            self.write("end", raised=kind.__name__, message=str(error)[:900], trace=trace)
             return type(error)("")  # its traceback would keep the job's arrays alive
         self.write("end", raised=None, **found)
         if job is jobs.save and arguments["name"] not in SHARED_NAMES:
@@ -127,7 +133,8 @@ class Driver:
     def choose(self) -> tuple[Callable[..., Any], dict[str, Any]]:
         options, rng = self.options, self.rng
         seed, shared = rng.randrange(10**9), rng.choice(SHARED_NAMES)
-        if len(self.lasting) < 4 and rng.random() < (0.02 if self.lasting else 1):
+        moved = {"seed": seed, "shard": options.shard_mib * 2**20, "address": self.address}
+        if len(self.lasting) < 4 and rng.random() < (0.02 if self.lasting else 0.5):
             return jobs.save, {"name": f"lasting/{seed}", "token": seed}
         if next(self.turns) % 3 == 0:  # a lane waits for a load before it goes on
             return jobs.load, {"name": rng.choice([shared, *self.lasting]), "seed": seed}
@@ -138,7 +145,7 @@ class Driver:
             (6, self.residents.step, {"seed": seed}),
             (6, jobs.save, {"name": shared, "token": seed}),
             (2, jobs.load, {"name": shared, "seed": seed}),
-            (0.8, jobs.redistribution, {"seed": seed, "shard": options.shard_mib * 2**20}),
+            (0.8, jobs.redistribution, moved),
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
             (0.3, self.settle, {"seed": seed}),
             (0.05, self.close, {}),
@@ -161,6 +168,7 @@ class Driver:
             self.attempt(jobs.load, name=name, seed=0)
         if self.mesh:
             self.call(self.close)
+        self.write("finished")
 
 
 if __name__ == "__main__":

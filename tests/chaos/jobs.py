@@ -1,9 +1,11 @@
 """What a driver asks for. Each job puts what it got, and what NumPy gives, in `found`."""
 
+import contextlib
 import functools
 import hashlib
 import math
 import random
+import socket
 from typing import Any
 
 import numpy as np
@@ -68,7 +70,7 @@ def main_job(mesh: sk.Mesh, found: Found, seed: int, owner: str) -> None:
     found["same_as"] = f"the main job with seed {seed} on {mesh.shape}"
 
 
-def redistribution(mesh: sk.Mesh, found: Found, seed: int, shard: int) -> None:
+def redistribution(mesh: sk.Mesh, found: Found, seed: int, shard: int, address: str) -> None:
     """From one way of splitting over every worker to another, with the kernel's count of memory."""
     rng = random.Random(seed)
     side = math.isqrt(shard * mesh.size // 8)
@@ -78,12 +80,12 @@ def redistribution(mesh: sk.Mesh, found: Found, seed: int, shard: int) -> None:
     x = x.redistribute(new).redistribute(old)  # a link's first use touches pages of code
     source, recoveries = _largest_shard(mesh, shape, old), mesh.recoveries
     mesh.wait()
-    before = _memory(mesh, "VmRSS")
+    before = _memory(mesh, "VmRSS", address)
     kept = [x] * keep
     x = x.redistribute(new)
     mesh.wait()
-    added = int(np.max(_memory(mesh, "VmHWM") - before))
-    if mesh.recoveries == recoveries:  # or else they are other processes
+    added = float(np.fmax.reduce(_memory(mesh, "VmHWM", address) - before))
+    if mesh.recoveries == recoveries and not math.isnan(added):  # the same processes, and heard
         larger = max(source, _largest_shard(mesh, shape, new))
         found["memory"] = {"added": added, "source": source, "shard": larger, "kept": bool(kept)}
     found["want"] = digest({"": pattern(np, seed, shape)[::7]})
@@ -95,16 +97,30 @@ def _largest_shard(mesh: sk.Mesh, shape: tuple[int, int], placements: tuple[Any,
     return 8 * math.prod(-(-length // n) for length, n in zip(shape, ways))
 
 
-def _memory(mesh: sk.Mesh, field: str) -> np.ndarray:
-    """One of the kernel's figures for each worker, whose high-water mark then starts again."""
+def _memory(mesh: sk.Mesh, field: str, address: str) -> np.ndarray:
+    """One of the kernel's figures for each worker, whose high-water mark then starts again.
 
-    def look(comm: Any) -> np.ndarray:
+    They come by datagram, and any that is lost is NaN. As a result, they could not be replayed.
+    """
+
+    def look(comm: Any) -> None:
         with open("/proc/self/status") as status, open("/proc/self/clear_refs", "w") as marks:
             words = status.read().split()
             marks.write("5")
-        return np.array([1024 * int(words[words.index(f"{field}:") + 1])])
+        with socket.socket(type=socket.SOCK_DGRAM) as link, contextlib.suppress(OSError):
+            link.sendto(f"{comm.rank} {words[words.index(f'{field}:') + 1]}".encode(), driver)
 
-    return sk.local_map(look, placements=(sk.Shard(0),) * mesh.ndim).to_numpy()
+    figures = np.full(mesh.size, np.nan)
+    with socket.socket(type=socket.SOCK_DGRAM) as inbox:
+        inbox.bind((address, 0))
+        inbox.settimeout(0.5)
+        driver = inbox.getsockname()
+        sk.local_map(look, placements=(sk.Replicate(),) * mesh.ndim)
+        with contextlib.suppress(TimeoutError):
+            while np.isnan(figures).any():
+                rank, kib = map(int, inbox.recv(100).split())
+                figures[rank] = 1024 * kib
+    return figures
 
 
 def too_big(mesh: sk.Mesh, found: Found, seed: int) -> None:

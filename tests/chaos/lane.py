@@ -2,11 +2,12 @@
 
 import contextlib
 import io
+import itertools
 import json
 import random
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,28 +17,43 @@ from skerry import cli
 from tests.chaos import harms
 from tests.chaos.checker import PATIENCE, PROMISE
 from tests.chaos.record import Event, Writer
-from tests.chaos.worlds import Cluster, World
+from tests.chaos.worlds import Bucket, Cluster, World, is_alive
 
-_EXPECTED = "doomed", "harmless", "readable"
+KINDS = {
+    "local": (World, "tcp"),
+    "mpi": (World, "mpi"),
+    "s3": (Bucket, "tcp"),
+    "cluster": (Cluster, "tcp"),
+    "cluster-mpi": (Cluster, "mpi"),
+}
 
 
 class Plan(NamedTuple):
-    cluster: bool
+    kind: str
     deadline: float | None  # None leaves the default
     seed: int
     faults: int  # in all the lanes together
     only: tuple[str, ...] = ()  # these harms in this order, instead of the deck
+    overlap: float = 0.0  # the odds that a second fault falls on top of one
+
+
+class Blow(NamedTuple):
+    number: int
+    began: float
+    effect: harms.Effect
+    workers: set[psutil.Process]  # of the meshes that it dooms
 
 
 class Lane:
     def __init__(self, world: World, plan: Plan) -> None:
         self.world, self.plan, self.rng = world, plan, random.Random(f"{plan} {world.folder.name}")
         self.write = Writer(world.folder / "faults.jsonl")
+        self.numbers = itertools.count()
 
     def run(self) -> None:
         plan, world = self.plan, self.world
         for mode, shape in zip(("raise", "recover"), self.rng.sample(world.shapes, 2)):
-            mesh = {"shape": shape, "on_failure": mode}
+            mesh = {"shape": shape, "on_failure": mode, "transport": KINDS[plan.kind][1]}
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
             world.add_driver(mode, mesh, f"--seed={plan.seed}")
         going = self.await_loads(0)
@@ -48,7 +64,7 @@ class Lane:
                 for disk in world.disks:
                     disk.remember()
             going = self.strike(harm)
-        if going and not plan.only:
+        if going and world.disks and not plan.only:
             self.strike(harms.lose_two_disks, beyond=True)
         for driver in world.drivers.values():
             driver.terminate()
@@ -57,13 +73,16 @@ class Lane:
 
     def faults_so_far(self) -> int:
         records = self.world.folder.parent.glob("*/faults.jsonl")
-        return sum(path.read_text().count('"kind": "fault"') for path in records)
+        texts = [path.read_text() for path in records]
+        return sum(text.count('"hit": [') - text.count('"hit": []') for text in texts)
 
     def deal(self) -> Iterator[harms.Harm]:
         while self.plan.only:
             yield from (getattr(harms, name) for name in self.plan.only)
-        usual = harms.DECK + harms.ON_A_CLUSTER * self.world.is_cluster
-        deck = usual + [harms.stick_disk] * self.world.disks[0].can_freeze  # once, as it is slow
+        disks = self.world.disks
+        usual = harms.ANYWHERE + (harms.ON_OWN_DISKS if disks else harms.ON_A_BUCKET)
+        usual += harms.ON_A_CLUSTER * self.world.is_cluster
+        deck = usual + [harms.stick_disk] * any(disk.can_freeze for disk in disks)  # once: slow
         while True:
             yield from self.rng.sample(deck, len(deck))
             deck = usual
@@ -71,32 +90,50 @@ class Lane:
     def strike(self, harm: harms.Harm, beyond: bool = False) -> bool:
         """Returns whether the world got over it."""
         world, rng = self.world, self.rng
+        with contextlib.ExitStack() as undo:
+            blows = [self.blow(harm, undo, beyond)]
+            # A new driver cannot be signalled until it is ready for that.
+            if harm is not harms.kill_driver and not beyond and rng.random() < self.plan.overlap:
+                time.sleep(rng.choice([0, 1, self.deadline + 3]) * rng.uniform(0.7, 1))
+                blows.append(self.blow(rng.choice(harms.ON_TOP), undo))
+            struck, effects = time.time(), [blow.effect for blow in blows]
+            for blow in blows:
+                self.await_ending(blow, {p for effect in effects for p in effect.asleep})
+            loaded = not all(effect.loadable for effect in effects) or self.await_loads(struck)
+            time.sleep(max(0.0, blows[0].began + effects[0].seconds - time.time()))
+        if beyond:
+            return False
+        self.write("undone")
+        if effects[0].repair:
+            world.wait_until_whole()
+            if not repair(world.store_words):
+                self.write("stuck", waiting_for="the store to be repaired")
+                return False
+        loaded = loaded and self.await_loads(time.time())
+        for blow in blows:
+            self.write("settled", fault=blow.number)
+        return loaded
+
+    def blow(self, harm: harms.Harm, undo: contextlib.ExitStack, beyond: bool = False) -> Blow:
+        world, rng, number = self.world, self.rng, next(self.numbers)
         machine, driver = rng.randrange(world.machines), rng.choice(list(world.drivers))
         time.sleep(rng.uniform(0, 0.3))
         _until(lambda: self.last(driver)["kind"] == "begin", 2)  # so that it lands in a job
         workers = {name: world.workers(name) for name in world.drivers}
         began, target = time.time(), harms.Target(world, machine, driver, self.deadline, rng)
-        self.write("fault", harm=harm.__name__, machine=machine, target=driver, beyond=beyond)
-        with contextlib.contextmanager(harm)(target) as effect:
-            struck = time.time()
-            self.write("struck", **{key: getattr(effect, key) for key in _EXPECTED})
-            ending = {p for name in effect.doomed for p in workers[name]} - set(effect.asleep)
-            _until(lambda: not any(map(_is_alive, ending)), PROMISE + 1)
-            if ending:
-                self.write("workers_ended", left=[p.pid for p in ending if _is_alive(p)])
-            loaded = not effect.loadable or self.await_loads(struck)
-            time.sleep(max(0.0, began + effect.seconds - time.time()))
-        if beyond:
-            return False
-        self.write("undone")
-        if effect.repair:
-            world.wait_until_whole()
-            if not _until(self.repair, PATIENCE, pause=1):
-                self.write("stuck", waiting_for="the store to be repaired")
-                return False
-        loaded = loaded and self.await_loads(time.time())
-        self.write("settled")
-        return loaded
+        facts = {"harm": harm.__name__, "machine": machine, "target": driver, "beyond": beyond}
+        self.write("fault", fault=number, **facts)
+        effect = undo.enter_context(contextlib.contextmanager(harm)(target))
+        self.write("struck", fault=number, **effect.for_the_record())
+        return Blow(number, began, effect, {p for name in effect.doomed for p in workers[name]})
+
+    def await_ending(self, blow: Blow, asleep: set[psutil.Process]) -> None:
+        def left() -> list[int]:
+            return [p.pid for p in blow.workers - asleep if p.is_running() and is_alive(p.pid)]
+
+        if blow.workers - asleep:
+            _until(lambda: not left(), PROMISE + 1)
+            self.write("workers_ended", fault=blow.number, left=left())
 
     @property
     def deadline(self) -> float:
@@ -121,18 +158,18 @@ class Lane:
             self.write("stuck", waiting_for="every driver to load a saved array")
         return done
 
-    def repair(self) -> bool:
+
+def repair(store: Sequence[str]) -> bool:
+    """Until every chunk has all its copies."""
+
+    def attempt() -> bool:
         with contextlib.redirect_stdout(io.StringIO()) as said:
-            status = cli.main(["store", "repair", *self.world.store_words])
+            status = cli.main(["store", "repair", *store])
         if status:
             print(said.getvalue(), flush=True)
         return not status
 
-
-def _is_alive(process: psutil.Process) -> bool:
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    return False
+    return _until(attempt, PATIENCE, pause=1)
 
 
 def _until(condition: Callable[[], bool], seconds: float, pause: float = 0.1) -> bool:
@@ -145,4 +182,4 @@ def _until(condition: Callable[[], bool], seconds: float, pause: float = 0.1) ->
 if __name__ == "__main__":
     plan = Plan(*json.loads(sys.argv[2]))
     with contextlib.ExitStack() as stack:
-        Lane((Cluster if plan.cluster else World)(Path(sys.argv[1]), stack), plan).run()
+        Lane(KINDS[plan.kind][0](Path(sys.argv[1]), stack), plan).run()

@@ -17,7 +17,8 @@ def call(job, began, ended, arguments=(), driver="a", **found):
 
 def sound():
     name = {"name": "x"}
-    fault = {"harm": "kill_worker", "target": "a", "beyond": False}
+    fault = {"fault": 0, "harm": "kill_worker", "target": "a", "beyond": False}
+    effect = {"doomed": ["a"], "readable": True}
     return {
         "program": call("random_program", 0, 1, got="11", want="11"),
         "job": call("main_job", 1, 2, **_BITS),
@@ -27,14 +28,14 @@ def sound():
         "load": call("load", 7, 8, name, token=2, got="22", want="22"),
         "move": call("redistribution", 8, 9, memory=_MEMORY),
         "fault": [{"kind": "fault", "time": 10} | fault],
-        "struck": [{"kind": "struck", "time": 10, "doomed": ["a"], "readable": True}],
+        "struck": [{"kind": "struck", "time": 10, "fault": 0} | effect],
         "failure": call("step", 9, 27, raised="MeshError"),
         "unharmed": call("step", 11, 12, driver="b"),
         "load meanwhile": call("load", 55, 56, name, driver="b", token=2),
-        "ended": [{"kind": "workers_ended", "time": 28, "left": []}],
+        "ended": [{"kind": "workers_ended", "time": 28, "fault": 0, "left": []}],
         "read": call("read_failed", 50, 51, raised="MeshError"),
         "recover": call("recover", 52, 53),
-        "settled": [{"kind": "settled", "time": 60}],
+        "settled": [{"kind": "settled", "time": 60, "fault": 0}],
         "later": call("step", 61, 62),
         "over": [{"kind": "over", "time": 500, "exits": {"a": 0}}],
     }
@@ -70,6 +71,7 @@ PLANTS = [
     ("no_false_alarm", "unharmed", {"raised": "KeyError"}),
     ("recovers", "recover", {"raised": "MeshError"}),
     ("recovers", "unharmed", {"raised": "MeshError"}),
+    ("recovers", "unharmed", {"raised": "MeshError", "message": "it was replaced or removed"}),
     ("bounded", "move", {"memory": _MEMORY | {"added": 50 * MiB}}),
     ("bounded", "move", {"memory": _MEMORY | {"added": 111 * MiB, "kept": True}}),
     ("complete", "over", {"exits": {"a": -11}}),
@@ -85,3 +87,19 @@ def test_a_planted_violation_is_caught(promise, part, change):
     parts = sound()
     parts[part][-1] |= change
     assert broken(parts) == {promise}
+
+
+def test_one_drivers_mishap_does_not_excuse_anothers_failure():
+    parts = sound()
+    parts["struck"][0] |= {"confined": True}
+    assert not broken(parts)
+    parts["unharmed"].append({"kind": "noticed", "time": 11.5, "driver": "b"})
+    assert broken(parts) == {"no_false_alarm"}
+
+
+def test_a_version_that_has_been_loaded_may_not_go_back_though_its_save_failed():
+    parts = sound()
+    parts["failure"] = call("save", 9, 27, {"name": "x", "token": 3}, raised="MeshError")
+    assert not broken(parts)
+    parts["seen"] = call("load", 30, 31, {"name": "x"}, driver="b", token=3)
+    assert broken(parts) == {"saved"}

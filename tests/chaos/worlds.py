@@ -17,6 +17,21 @@ from tests.support import network
 from tests.support.clusters import family, has, wait_for
 
 _DISK_SIZE = "160M"
+_S3_PORT = 5000
+# One request at a time, since moto checks a write's condition and makes the write in two steps.
+_S3_SERVER = f"""
+import io, logging, threading, moto.server as moto, werkzeug.serving
+logging.disable(logging.INFO)
+app, lock = moto.create_backend_app("s3"), threading.Lock()
+def alone(request, respond):
+    body = request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+    with lock:
+        return app(request | {{"wsgi.input": io.BytesIO(body)}}, respond)
+app.test_client().put("/ocean")
+server = werkzeug.serving.make_server("127.0.0.1", {_S3_PORT}, alone, threaded=True)
+print(flush=True)
+server.serve_forever()
+"""
 
 
 class Disk:
@@ -73,6 +88,8 @@ class World:
         self.drivers: dict[str, subprocess.Popen[bytes]] = {}
         self._commands: dict[str, list[str]] = {}
         network.prepare()
+        if not self.is_cluster:  # or the next mesh would take the very ports that are cut
+            os.environ["OMPI_MCA_btl_tcp_port_min_v4"] = "0"
 
     def add_driver(self, name: str, mesh: dict[str, Any], *words: str) -> None:
         command = [sys.executable, "-m", "tests.chaos.driver", str(self.folder), name, *words]
@@ -89,7 +106,7 @@ class World:
         found = []
         for pid, name in last["workers"]:
             with contextlib.suppress(psutil.NoSuchProcess):
-                if machine is None or str(name) == str(machine):
+                if (machine is None or str(name) == str(machine)) and is_alive(pid):
                     found.append(psutil.Process(pid))
         return found
 
@@ -106,8 +123,8 @@ class World:
         own = (p for driver in self.drivers.values() for p in family(driver))
         return [p for p in own if runs(p, "disks.server")]
 
-    def cut(self, machine: int, directions: tuple[str, ...]) -> None:
-        """Drop what the machine's sockets send ("out"), or are sent ("in")."""
+    def cut(self, machine: int, directions: tuple[str, ...]) -> list[Any]:
+        """Drop what the machine's sockets send ("out"), or are sent ("in"). Says which."""
         ports = set()
         for process in self.processes(machine):
             with contextlib.suppress(psutil.NoSuchProcess):
@@ -115,6 +132,7 @@ class World:
         ends = [{"out": "sport", "in": "dport"}[direction] for direction in directions]
         rules = (f"rule add pref 10 {end} {port} lookup 9\n" for end in ends for port in ports)
         network.ip("".join(rules))
+        return list(ports)
 
     def heal(self) -> None:
         network.heal()
@@ -124,6 +142,23 @@ class World:
 
     def wait_until_whole(self) -> None:
         pass
+
+
+class Bucket(World):
+    """The same, but the store is in S3."""
+
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+        super().__init__(folder, stack)
+        self.disks = []
+        self.server = subprocess.Popen([sys.executable, "-c", _S3_SERVER], stdout=subprocess.PIPE)
+        self.server.stdout.readline()
+        os.environ |= dict.fromkeys(("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"), "test")
+        os.environ["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{_S3_PORT}"
+        self.mesh["store"] = "s3://ocean/chaos"
+        self.store_words = [self.mesh["store"]]
+
+    def cut_server(self, end: str) -> None:
+        network.drop(f"{end} {_S3_PORT}")
 
 
 class Cluster(World):
@@ -148,7 +183,8 @@ class Cluster(World):
     def start(self, machine: int) -> None:
         words = f"--head={self._heads}", f"--data={self.disks[machine].link}", f"--name={machine}"
         inside, room = self._hosts[machine][1], ("--cores=4", "--memory=8GiB")
-        command = *inside, sys.executable, "-m", "skerry", "node", *words, *room
+        named = "unshare", "-u", "sh", "-c", f'hostname machine-{machine}; exec "$@"', "sh"
+        command = *inside, *named, sys.executable, "-m", "skerry", "node", *words, *room
         self._nodes[machine] = subprocess.Popen(command)
 
     def processes(self, machine: int) -> list[psutil.Process]:
@@ -157,7 +193,7 @@ class Cluster(World):
     def disk_servers(self) -> list[psutil.Process]:
         return [p for k in self._nodes for p in self.processes(k) if runs(p, "run_disk")]
 
-    def cut(self, machine: int, directions: tuple[str, ...]) -> None:
+    def cut(self, machine: int, directions: tuple[str, ...]) -> list[Any]:
         address, inside = self._hosts[machine]
         others = [own for own in (*self._hosts, ("10.9.0.254", ())) if own[0] != address]
         for other, theirs in others:
@@ -165,6 +201,7 @@ class Cluster(World):
                 network.drop(f"to {other}", inside)
             if "in" in directions:
                 network.drop(f"to {address}", theirs)
+        return [address]
 
     def cut_pair(self, a: int, b: int) -> None:
         network.drop(f"to {self._hosts[b][0]}", self._hosts[a][1])
@@ -180,6 +217,12 @@ class Cluster(World):
 
     def wait_until_whole(self) -> None:
         wait_for(self._heads, has(*map(str, range(self.machines))))
+
+
+def is_alive(pid: int) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    return False
 
 
 def runs(process: psutil.Process, text: str) -> bool:
