@@ -11,6 +11,7 @@ import pytest
 
 import skerry as sk
 from skerry.cluster.remote import secret
+from skerry.transport import health
 from skerry.transport.mpi.runtime import Runtime
 from tests.support import faults, network
 from tests.support.clusters import command, has, wait_for
@@ -89,6 +90,17 @@ def cut_mpi_alone(options):
 
 def test_a_cut_that_only_mpi_sees(options):
     network.run_isolated(cut_mpi_alone, options)
+
+
+def probe_a_cut_port():
+    network.drop("dport 999")
+    probe = health.Probe(("127.0.0.1", 999))
+    assert probe.unanswered_for(1.0) == 1.0
+
+
+def test_a_probe_that_has_just_dialled_has_not_been_answered():
+    """The kernel gives a call up before the default deadline, and the count must go on."""
+    network.run_isolated(probe_a_cut_port)
 
 
 def on_ray(folder, options):

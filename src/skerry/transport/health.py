@@ -5,7 +5,7 @@ import errno
 import socket
 import time
 
-_TCP_RTO_MAX_MS = 44
+_TCP_RTO_MAX_MS, _SYN_SENT = 44, 2
 TICK = 1.0  # seconds between looks at anything that has a deadline
 # A count of silence runs ahead of the pause that caused it: by the gap between two beats, and by
 # the part of a tick that had already gone. So a deadline is only enforced this much later.
@@ -46,11 +46,11 @@ def retry_often(sock: socket.socket) -> None:
 
 
 def is_unanswered(sock: socket.socket) -> bool:
-    """Whether the peer's kernel owes an answer to a retransmission or a probe."""
+    """Whether the peer's kernel owes an answer to a call, a retransmission or a probe."""
     if sock.family == socket.AF_UNIX:
         return False
-    _, _, retransmits, probes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
-    return bool(retransmits or probes)
+    state, _, retransmits, probes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
+    return bool(state == _SYN_SENT or retransmits or probes)
 
 
 class Probe:
