@@ -89,7 +89,7 @@ class World:
         self._commands: dict[str, list[str]] = {}
         network.prepare()
         if not self.is_cluster:  # or the next mesh would take the very ports that are cut
-            os.environ["OMPI_MCA_btl_tcp_port_min_v4"] = "0"
+            os.environ.update(OMPI_MCA_btl_tcp_port_min_v4="0")
 
     def add_driver(self, name: str, mesh: dict[str, Any], *words: str) -> None:
         command = [sys.executable, "-m", "tests.chaos.driver", str(self.folder), name, *words]
