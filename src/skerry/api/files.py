@@ -10,8 +10,8 @@ from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
-from skerry.formats import netcdf, zarrs
-from skerry.formats.base import File
+from skerry.formats import netcdf, replacing, zarrs
+from skerry.formats.base import File, opening
 
 
 @operation
@@ -82,16 +82,23 @@ def to_zarr(
     # Looking for chunks that hold only the fill value takes longer than writing them.
     options = {"config": {"write_empty_chunks": True}, **options}
     options.update(name=variable, shape=value.shape, dtype=value.dtype, chunks=tuple(chunks))
-    draft = zarr.create_array({}, **options)
-    place = zarr.storage.StorePath(store, draft.path)
-    if running().session and not zarrs.is_vacant(place):
-        if not overwrite:
-            raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
-        sinks.confirm(value)  # it may have yet to be read from what it replaces
-        zarrs.clear(place)
-    sinks.write(value, zarrs.placed_at(draft, place), tuple(map(range, value.shape)))
-    if running().session:
-        zarr.create_array(store, **options)
+    model = zarr.create_array({}, **options)
+    place = zarr.storage.StorePath(store, model.path)
+    everything = tuple(map(range, value.shape))
+
+    def write_metadata() -> None:
+        if running().session:
+            zarr.create_array(store, **options)
+
+    if not running().session or replacing.is_vacant(place):
+        sinks.write(value, zarrs.placed_at(model, place), everything)
+        write_metadata()
+    elif overwrite:
+        with replacing.draft_for(model, place, write_metadata) as draft:
+            sinks.confirm(value)  # it may have yet to be read from what it replaces
+            sinks.write(value, draft, everything)
+    else:
+        raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
 
 
 @operation
@@ -99,6 +106,8 @@ def from_file(found: File | dict[str, File], placements: Placements, device: Any
     if isinstance(found, dict):
         numeric = {name: file for name, file in found.items() if file.dtype.kind in "biufc"}
         return {name: from_file(file, placements) for name, file in numeric.items()}
+    with opening(found.name):
+        found.check()
     layout_for(found.shape, operations.checked_dtype(found.dtype), placements)  # for its errors
     return Array(sources.open_file(running(), found, placements))
 

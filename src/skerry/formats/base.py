@@ -1,16 +1,20 @@
 """What every readable array looks like."""
 
+import contextlib
 import math
 import os
 import zlib
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
+
+from skerry.errors import StoreError
 
 Key = tuple[slice, ...]  # every step is positive
 Decoder = Callable[[np.ndarray], np.ndarray]
 
+_MOST_PARTS = 2**26  # the driver keeps a stamp for each
 _RUN = 2**13  # elements that are worth one read of a file that has no chunks
 
 
@@ -30,6 +34,18 @@ class File(ABC):
     @property
     def part_shape(self) -> tuple[int, ...]:
         return tuple(max(1, size) for size in self.shape)
+
+    def check(self) -> None:
+        """Raises if the metadata cannot be true, or would take all the driver's memory."""
+        if 0 in self.grain or 0 in self.part_shape:
+            raise ValueError("its chunks are empty")
+        parts, chunks = (
+            [max(1, -(-size // side)) for size, side in zip(self.shape, sides, strict=True)]
+            for sides in (self.part_shape, self.grain)
+        )
+        elements = max(math.prod(self.shape), math.prod(self.part_shape), math.prod(self.grain))
+        if max([math.prod(parts), *chunks]) > _MOST_PARTS or elements >= 2**58:
+            raise ValueError(f"a shape of {self.shape} in chunks of {self.grain} is too much")
 
     @abstractmethod
     def read(self, key: Key) -> np.ndarray:
@@ -53,6 +69,21 @@ class File(ABC):
 
     def close(self) -> None:  # noqa: B027
         """Let go of whatever reading has opened."""
+
+
+class NoSuchVariable(KeyError):
+    pass
+
+
+@contextlib.contextmanager
+def opening(name: object) -> Iterator[None]:
+    """Other libraries raise anything at all for a damaged file."""
+    try:
+        yield
+    except (FileNotFoundError, PermissionError, ImportError, NoSuchVariable, StoreError):
+        raise
+    except Exception as error:
+        raise StoreError(f"{name} cannot be opened: {type(error).__name__}: {error}") from error
 
 
 def stamp_of(*facts: object) -> int:

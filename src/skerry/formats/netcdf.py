@@ -5,7 +5,8 @@ from typing import Any
 
 import numpy as np
 
-from skerry.formats.base import File, Key, contiguous_grain, stamp_of_path
+from skerry.formats import classic, scout
+from skerry.formats.base import File, Key, NoSuchVariable, contiguous_grain, opening, stamp_of_path
 from skerry.formats.packing import unpacking
 
 
@@ -19,6 +20,10 @@ class NetcdfFile(File):
         self.shape, self.dtype = shape, dtype
         self.grain = tuple(chunks) if isinstance(chunks, (list, tuple)) else contiguous_grain(shape)
         self._dataset: Any = None
+
+    def check(self) -> None:
+        super().check()
+        classic.check_length(self.path)
 
     def read(self, key: Key) -> np.ndarray:
         if self._dataset is None:
@@ -38,6 +43,11 @@ class NetcdfFile(File):
 
 
 def open_netcdf(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:
+    with opening(path):
+        return scout.call(_describe, os.path.abspath(path), variable, decode)
+
+
+def _describe(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:
     import netCDF4
 
     def describe(found: Any) -> File:
@@ -52,7 +62,7 @@ def open_netcdf(path: str, variable: str | None, decode: bool) -> File | dict[st
             node = dataset if variable is None else dataset[variable]
         except (IndexError, KeyError):
             names = ", ".join([*dataset.variables, *dataset.groups])
-            raise KeyError(f"{path} has no {variable!r}; it has {names}") from None
+            raise NoSuchVariable(f"{path} has no {variable!r}; it has {names}") from None
         if isinstance(node, netCDF4.Variable):
             return describe(node)
         plain = {n: v for n, v in node.variables.items() if isinstance(v.datatype, np.dtype)}

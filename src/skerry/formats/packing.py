@@ -1,5 +1,6 @@
 """The CF conventions for packed data: a fill value, a scale and an offset."""
 
+import contextlib
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -54,21 +55,36 @@ def unpacking(stored: np.dtype, attributes: Mapping[str, Any]) -> tuple[np.dtype
         return stored, []
     stored = stored.newbyteorder("=")
     decoders: list[Decoder] = []
-    named = (attributes.get(name) for name in ("_FillValue", "missing_value"))
-    fills = [fill for own in named if own is not None for fill in np.ravel(own)]
+    fills = [*_numbers(attributes, "_FillValue"), *_numbers(attributes, "missing_value")]
     fills = [fill.astype(stored) if stored.kind == "f" else fill for fill in fills]
     if stored.kind == "i" and str(attributes.get("_Unsigned")).lower() == "true":
+        span = 256**stored.itemsize
+        fills = [int(x) + span if -span // 2 <= x < 0 and x == int(x) else x for x in fills]
         stored = np.dtype(f"u{stored.itemsize}")
-        decoders, fills = [Cast(stored)], [fill.astype(stored) for fill in fills]
-    factor, offset = (_scalar(attributes.get(name)) for name in ("scale_factor", "add_offset"))
+        decoders = [Cast(stored)]
+    factor, offset = (_scalar(attributes, name) for name in ("scale_factor", "add_offset"))
     if not fills and factor is None and offset is None:
         return stored, decoders
     dtype = _unpacked_dtype(stored, factor, offset)
     return dtype, [*decoders, Cast(dtype), Mask.of(fills, dtype), Scale(factor, offset)]
 
 
-def _scalar(attribute: Any) -> Any:
-    return None if attribute is None else np.ravel(attribute)[0]
+def _numbers(attributes: Mapping[str, Any], name: str) -> np.ndarray:
+    """Some writers give a number as text."""
+    given = attributes.get(name)
+    with contextlib.suppress(ValueError):
+        found = np.ravel([] if given is None else given)
+        if found.dtype.kind in "biufSU":
+            return found.astype(float) if found.dtype.kind in "bSU" else found
+    raise ValueError(f"its {name} is {given!r:.60}, and not a number; try decode=False")
+
+
+def _scalar(attributes: Mapping[str, Any], name: str) -> Any:
+    if attributes.get(name) is None:
+        return None
+    if len(found := _numbers(attributes, name)) != 1:
+        raise ValueError(f"its {name} has {len(found)} numbers, and not one; try decode=False")
+    return found[0]
 
 
 def _unpacked_dtype(stored: np.dtype, factor: Any, offset: Any) -> np.dtype:

@@ -1,6 +1,8 @@
 """Zarr 2 and 3, through zarr-python, which is imported only once it is needed."""
 
 import base64
+import functools
+import math
 import os
 import re
 import struct
@@ -10,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.formats.base import File, Key, stamp_of, stamp_of_path
+from skerry.formats.base import File, Key, NoSuchVariable, opening, stamp_of, stamp_of_path
 from skerry.formats.packing import unpacking
 
 Options = Mapping[str, Any] | None
@@ -31,10 +33,23 @@ class ZarrFile(File):
         return tuple(self.array.shards or self.array.chunks)
 
     def read(self, key: Key) -> np.ndarray:
-        return np.asarray(self.array[key])
+        return np.asarray(self._guarded[key])
+
+    @functools.cached_property
+    def _guarded(self) -> Any:
+        """Made by each worker, since it would not survive pickling."""
+        import zarr
+
+        from skerry.formats.guards import guarded
+
+        array = self.array
+        metadata = guarded(array.metadata, math.prod(self.grain) * array.dtype.itemsize)
+        return zarr.Array(zarr.AsyncArray(metadata, array.store_path, array.config))
 
     def read_into(self, key: Key, out: np.ndarray) -> bool:
         """One whole chunk of a plain kind. zarr would copy it twice, which doubles the time."""
+        from skerry.formats.guards import check
+
         array = self.array
         whole = out.shape == self.grain and all(
             side.step == 1 and side.start % size == 0 for side, size in zip(key, self.grain)
@@ -42,9 +57,10 @@ class ZarrFile(File):
         if not whole or out.dtype != array.dtype or not (codec := _only_codec(array)):
             return False
         part = tuple(side.start // size for side, size in zip(key, self.grain, strict=True))
-        found = _sync((array.store_path / array.metadata.encode_chunk_key(part)).get())
+        found = sync((array.store_path / array.metadata.encode_chunk_key(part)).get())
         if found is None:
             return False
+        check(codec.codec_id, found.as_numpy_array(), out.nbytes)
         # A chunk that decodes to too little would leave this in place, and goes to zarr instead.
         tail, mark = out.reshape(-1).view(np.uint8)[-len(_MARK) :], _MARK[-out.nbytes :]
         tail[...] = mark
@@ -54,7 +70,7 @@ class ZarrFile(File):
     def stamp(self, part: tuple[int, ...]) -> int:
         place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
         try:
-            return _Stamps(place.store).of(place.path)
+            return Stamps(place.store).of(place.path)
         except FileNotFoundError:
             return 0
 
@@ -64,7 +80,7 @@ class ZarrFile(File):
         stamps = np.zeros(grid, np.uint32)
         if not grid:
             return super().survey()
-        for key, stamp in _Stamps(self.array.store).under(self.array.path):
+        for key, stamp in Stamps(self.array.store).under(self.array.path):
             part = tuple(map(int, re.findall(r"\d+", key)))
             inside = len(part) == len(grid) and all(k < n for k, n in zip(part, grid))
             if inside and self.array.metadata.encode_chunk_key(part) == key:
@@ -72,7 +88,7 @@ class ZarrFile(File):
         return stamps
 
 
-class _Stamps:
+class Stamps:
     """Zarr's own interface tells nothing of when a key was written, so each store is asked in
     its own way. One in memory has no stamps and needs none: workers get a copy of it."""
 
@@ -86,9 +102,9 @@ class _Stamps:
         if self.kind == "ObjectStore":
             return _object_stamp(store.store.head(key))
         if self.kind == "FsspecStore":
-            return _fsspec_stamp(_sync(store.fs._info(f"{store.path}/{key}", refresh=True)))
+            return _fsspec_stamp(sync(store.fs._info(f"{store.path}/{key}", refresh=True)))
         if self.kind == "ZipStore":
-            return stamp_of_path(store.path) if _sync(store.exists(key)) else 0
+            return stamp_of_path(store.path) if sync(store.exists(key)) else 0
         return 0
 
     def under(self, prefix: str) -> Iterator[tuple[str, int]]:
@@ -103,7 +119,7 @@ class _Stamps:
                 yield from ((entry["path"][skip:], _object_stamp(entry)) for entry in page)
         elif self.kind == "FsspecStore":
             top = store.fs._strip_protocol(f"{store.path}/{prefix}").rstrip("/")
-            for path, entry in _sync(store.fs._find(top, detail=True)).items():
+            for path, entry in sync(store.fs._find(top, detail=True)).items():
                 yield path[len(top) + 1 :], _fsspec_stamp(entry)
         elif self.kind == "ZipStore":
             keys = (key for key in store._zf.namelist() if key.startswith(prefix))
@@ -121,18 +137,20 @@ def open_zarr(
             file.dtype, file.decoders = unpacking(file.dtype, _attributes(array))
         return file
 
-    node: Any = where
-    if not isinstance(where, (zarr.Array, zarr.Group)):
-        node = zarr.open(store_at(where, options, read_only=True), mode="r")
-    if variable is not None:
-        names = isinstance(node, zarr.Group)
-        if not names or variable not in node:
-            has = ", ".join(sorted(node.keys())) if names else "one array and no variables"
-            raise KeyError(f"{where} has no {variable!r}; it has {has}")
-        node = node[variable]
-    if isinstance(node, zarr.Array):
-        return describe(node)
-    return {name: describe(array) for name, array in sorted(node.arrays())}
+    store = store_at(where, options, read_only=True)
+    with opening(where):
+        node: Any = where
+        if not isinstance(where, (zarr.Array, zarr.Group)):
+            node = zarr.open(store, mode="r")
+        if variable is not None:
+            names = isinstance(node, zarr.Group)
+            if not names or variable not in node:
+                has = ", ".join(sorted(node.keys())) if names else "one array and no variables"
+                raise NoSuchVariable(f"{where} has no {variable!r}; it has {has}")
+            node = node[variable]
+        if isinstance(node, zarr.Array):
+            return describe(node)
+        return {name: describe(array) for name, array in sorted(node.arrays())}
 
 
 def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
@@ -170,26 +188,6 @@ def placed_at(array: Any, place: Any) -> Any:
     import zarr
 
     return zarr.Array(zarr.AsyncArray(array.metadata, place, array.config))
-
-
-def is_vacant(place: Any) -> bool:
-    return bool(_sync(place.is_empty()))
-
-
-def clear(place: Any) -> None:
-    """Delete the array at `place`, metadata first. Anything else there is not ours to delete."""
-    import zarr
-
-    try:
-        zarr.open_array(place, mode="r")
-    except (FileNotFoundError, ValueError):
-        keys = _Stamps(place.store).under(place.path)
-        # An interrupted write leaves chunks and no metadata.
-        if not all(re.fullmatch(r"c?[\d./]*([0-9a-f]+\.partial)?", key) for key, _ in keys):
-            raise FileExistsError(f"{place} holds something other than one Zarr array") from None
-    for name in ("zarr.json", ".zarray"):
-        _sync((place / name).delete())
-    _sync(place.delete_dir())
 
 
 def is_shared(store: Any) -> bool:
@@ -263,7 +261,7 @@ def _fsspec_stamp(entry: Mapping[str, Any]) -> int:
     return stamp_of(entry["size"], next(filter(None, marks), None))
 
 
-def _sync(coroutine: Any) -> Any:
-    from zarr.core.sync import sync
+def sync(coroutine: Any) -> Any:
+    import zarr.core.sync
 
-    return sync(coroutine)
+    return zarr.core.sync.sync(coroutine)

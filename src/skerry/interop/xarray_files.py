@@ -30,6 +30,10 @@ class Wrapped(File):
     def part_shape(self) -> tuple[int, ...]:
         return self.origin.part_shape if self.origin else super().part_shape
 
+    def check(self) -> None:
+        if self.origin:
+            self.origin.check()
+
     def read(self, key: Key) -> np.ndarray:
         return np.array(self.array[key])
 

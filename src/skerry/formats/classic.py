@@ -1,0 +1,65 @@
+"""How long a NetCDF 3 file must be. The netCDF library reads zeros past the end of a short one."""
+
+import math
+import os
+from collections.abc import Iterator
+from typing import BinaryIO
+
+_ITEM_SIZES = dict(enumerate([1, 1, 2, 4, 4, 8, 1, 2, 4, 8, 8], 1))  # by a type's code
+
+
+def check_length(path: str) -> None:
+    """Raises `ValueError` if the file has been cut short. Other formats pass."""
+    with open(path, "rb") as file:
+        magic, length = file.read(4), os.fstat(file.fileno()).st_size
+        if magic in (b"CDF\1", b"CDF\2", b"CDF\5") and length < (end := _Header(file, magic).end()):
+            raise ValueError(f"it is cut short: it has {length} bytes of {end}")
+
+
+class _Header:
+    def __init__(self, file: BinaryIO, magic: bytes) -> None:
+        self._file = file
+        self._count, self._offset = {1: (4, 4), 2: (4, 8), 5: (8, 8)}[magic[3]]  # their widths
+
+    def end(self) -> int:
+        """Of the last element of any variable."""
+        records = self._number(self._count)
+        dimensions = [self._number(self._count) for _ in self._named_items()]
+        self._skip_attributes()
+        ends, recorded = [0], []
+        for _ in self._named_items():
+            rank = self._number(self._count)
+            shape = [dimensions[self._number(self._count)] for _ in range(rank)]
+            self._skip_attributes()
+            size = _ITEM_SIZES[self._number(4)] * math.prod(filter(None, shape))
+            self._number(self._count)  # its size too, but that overflows
+            end = self._number(self._offset) + size
+            if 0 in shape:  # which marks the unlimited dimension
+                recorded.append((end, size))
+            else:
+                ends.append(end)
+        # Each record has a slab of every such variable, padded unless there is only one.
+        stride = sum(_padded(size) if len(recorded) > 1 else size for _, size in recorded)
+        return max(ends + [end + (records - 1) * stride for end, _ in recorded if records])
+
+    def _named_items(self) -> Iterator[None]:
+        self._number(4)  # the kind of list
+        for _ in range(self._number(self._count)):
+            self._skip(1)  # the name
+            yield
+
+    def _skip_attributes(self) -> None:
+        for _ in self._named_items():
+            self._skip(_ITEM_SIZES[self._number(4)])
+
+    def _skip(self, itemsize: int) -> None:
+        self._file.seek(_padded(itemsize * self._number(self._count)), os.SEEK_CUR)
+
+    def _number(self, width: int) -> int:
+        if len(data := self._file.read(width)) < width:
+            raise ValueError("it is cut short within its header")
+        return int.from_bytes(data)
+
+
+def _padded(size: int) -> int:
+    return size + -size % 4

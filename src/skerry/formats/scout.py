@@ -1,0 +1,86 @@
+"""A process that looks into files first, since a damaged one can crash or spin a C library.
+
+It starts on first use, and ends with the analyst's process.
+"""
+
+import atexit
+import contextlib
+import os
+import pickle
+import resource
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from skerry.booting import python_command
+from skerry.units import GiB
+
+_T = TypeVar("_T")
+
+PATIENCE = 20.0  # seconds of a processor, so a slow disk does not count
+_MEMORY = 2 * GiB
+_lock = threading.Lock()
+_scouts: dict[int, subprocess.Popen[bytes]] = {}  # by its parent's pid, in case that forks
+
+
+def call(function: Callable[..., _T], *arguments: Any) -> _T:
+    """`function(*arguments)`, over there. Raises `RuntimeError` if that ends the process."""
+    with _lock:
+        scout = _running()
+        assert scout.stdin and scout.stdout
+        try:
+            scout.stdin.write(pickle.dumps((function, arguments, PATIENCE)))
+            scout.stdin.flush()
+            result, error = pickle.load(scout.stdout)
+        except (OSError, EOFError):
+            how = "never finished" if _dismiss() == -signal.SIGPROF else "crashed"
+            raise RuntimeError(f"its reader {how}, so it is probably damaged") from None
+        except BaseException:
+            _dismiss()  # or its answer would be taken for the next one
+            raise
+        if error:
+            raise error
+        return result
+
+
+def _running() -> subprocess.Popen[bytes]:
+    if (scout := _scouts.get(os.getpid())) and scout.poll() is None:
+        return scout
+    _dismiss()
+    scout = _scouts[os.getpid()] = subprocess.Popen(
+        python_command(__name__, *map(os.path.abspath, sys.path)),
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        process_group=0,
+    )
+    return scout
+
+
+@atexit.register
+def _dismiss() -> int | None:
+    if scout := _scouts.pop(os.getpid(), None):
+        with contextlib.suppress(BrokenPipeError), scout:
+            scout.kill()
+    return scout.returncode if scout else None
+
+
+def main() -> None:
+    sys.path += sys.argv[1:]
+    requests, answers = os.fdopen(0, "rb"), os.fdopen(os.dup(1), "wb")
+    os.dup2(2, 1)
+    for limit, most in (resource.RLIMIT_DATA, _MEMORY), (resource.RLIMIT_CORE, 0):
+        with contextlib.suppress(ValueError):  # it is lower already
+            resource.setrlimit(limit, (most, most))
+    while requests.peek(1):
+        try:
+            function, arguments, patience = pickle.load(requests)
+            signal.setitimer(signal.ITIMER_PROF, patience)
+            answer = pickle.dumps((function(*arguments), None))
+        except Exception as error:
+            answer = pickle.dumps((None, error))
+        answers.write(answer)
+        answers.flush()
