@@ -83,7 +83,7 @@ rules: setup
 # Every parser of a socket or a disk, on many more inputs.
 .PHONY: fuzz
 fuzz: setup
-	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/test_fuzzing.py tests/store/test_hostile_input.py
+	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/fuzzing
 
 # Random programs against NumPy, each also rerun for the same bits.
 PROGRAMS ?= 100000

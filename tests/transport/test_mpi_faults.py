@@ -4,8 +4,10 @@ import contextlib
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
 
@@ -68,28 +70,47 @@ def test_the_folder_goes_even_if_the_launcher_and_its_guard_were_killed(options)
     assert not folder.exists()
 
 
+def cut_mpi_of(mesh):
+    """Only MPI's own links to rank 3, as when a fabric fails and the Ethernet does not."""
+    ours = mesh._program.session.hosts[1].workers[3].tcp[1]
+    links = psutil.Process(mesh.workers[3].pid).net_connections()
+    (port,) = {link.laddr.port for link in links if link.status == "LISTEN"} - {ours}
+    for link in links:
+        if link.raddr:
+            network.drop(f"ipproto tcp sport {link.laddr.port} dport {link.raddr.port}")
+    network.drop(f"ipproto tcp dport {port}")
+
+
 def cut_mpi_alone(options):
-    """Only MPI's own links are cut, as when a fabric fails and the Ethernet does not."""
     with sk.Mesh((2, 2), machines=2, **options) as mesh:
-        ours = mesh._program.session.hosts[1].workers[3].tcp[1]
-        links = psutil.Process(mesh.workers[3].pid).net_connections()
-        (port,) = {link.laddr.port for link in links if link.status == "LISTEN"} - {ours}
-
-        def cut():
-            for link in psutil.Process(mesh.workers[3].pid).net_connections():
-                if link.raddr:
-                    network.drop(f"ipproto tcp sport {link.laddr.port} dport {link.raddr.port}")
-            network.drop(f"ipproto tcp dport {port}")
-
-        message = strike(mesh, cut)
+        message = strike(mesh, lambda: cut_mpi_of(mesh))
         assert "no rank has made progress" in message, message
         network.heal()
         mesh.recover()
         assert float(sk.ones((9, 9)).sum()) == 81
 
 
+def cut_mpi_beside_a_long_computation(options):
+    def slow_on_rank_1(row):
+        for _ in range(1200 * int(row[0] == 5)):
+            time.sleep(0.04)
+            sum(range(300_000))
+        return row
+
+    with sk.Mesh((2, 2), machines=2, **options) as mesh:
+        rows = sk.asarray(np.arange(1.0, 17).reshape(4, 4), placements=(sk.Shard(0), sk.Shard(0)))
+        rows = sk.apply_along_axis(slow_on_rank_1, 1, rows)
+        cut_mpi_of(mesh)
+        start = time.monotonic()
+        with pytest.raises(sk.MeshError, match=r"may be cut: .*rank 3"):
+            rows.redistribute((sk.Shard(0), sk.Replicate())).to_numpy()
+        assert time.monotonic() - start < faults.PROMISE
+
+
 def test_a_cut_that_only_mpi_sees(options):
-    network.run_isolated(cut_mpi_alone, options)
+    with ThreadPoolExecutor() as pool:
+        cuts = cut_mpi_alone, cut_mpi_beside_a_long_computation
+        list(pool.map(network.run_isolated, cuts, [options] * 2))
 
 
 def probe_a_cut_port():

@@ -4,27 +4,30 @@ import itertools
 import os
 import pickle
 import socket
-import struct
 import weakref
 from collections import deque
 from typing import Any
 
-_LENGTH = struct.Struct("<Q")
+from skerry.cluster.schemas import checker_for
+from skerry.transport import checksums
+from skerry.transport.checksums import HEADER, Garbled
+
 _READ = 2**16
 
 
 def frame(message: object) -> bytes:
     data = pickle.dumps(message, pickle.HIGHEST_PROTOCOL)
-    return _LENGTH.pack(len(data)) + data
+    return checksums.header_for(data) + data
 
 
 class Channel:
-    """Blocks or not as its socket does. Raises `OSError` once the other end is gone."""
+    """Blocks or not as its socket does. Raises `OSError` once the other end is gone or garbled."""
 
     def __init__(self, sock: socket.socket) -> None:
         self.sock = sock
         self.unsent: deque[memoryview] = deque()
         self._unread = bytearray()
+        self._garbled = ""
         _open.add(self)
 
     def send(self, framed: bytes) -> None:
@@ -43,8 +46,10 @@ class Channel:
             if sent:
                 unsent[0] = unsent[0][sent:]
 
-    def receive(self) -> list[Any]:
-        """Read once, and return the messages that are now whole."""
+    def receive(self, expected: Any = Any) -> list[Any]:
+        """Read once, and return the messages that are now whole. Each has the `expected` type."""
+        if self._garbled:
+            raise Garbled(self._garbled)
         unread, messages = self._unread, []
         try:
             data = self.sock.recv(_READ if len(unread) < _READ else 8 * _READ)
@@ -53,14 +58,29 @@ class Channel:
         if not data:
             raise ConnectionResetError("it closed the connection")
         unread += data
-        while len(unread) >= _LENGTH.size:
-            end = _LENGTH.size + _LENGTH.unpack_from(unread)[0]
-            if len(unread) < end:
-                break
-            with memoryview(unread) as view:
-                messages.append(pickle.loads(view[_LENGTH.size : end]))
-            del unread[:end]
+        try:
+            while len(unread) >= HEADER:
+                end = HEADER + checksums.length_in(header := bytes(unread[:HEADER]))
+                if len(unread) < end:
+                    break
+                with memoryview(unread)[HEADER:end] as body:
+                    messages.append(_parsed(header, body, expected))
+                del unread[:end]
+        except Garbled as error:
+            self._garbled = str(error)
+            raise
         return messages
+
+
+def _parsed(header: bytes, body: memoryview, expected: Any) -> Any:
+    checksums.verify(header, body)
+    try:
+        message = pickle.loads(body)
+    except Exception as error:
+        raise Garbled(f"a message could not be read: {error!r}") from None
+    if not checker_for(expected)(message):
+        raise Garbled(f"a message, {type(message).__name__}, is not what this release expects")
+    return message
 
 
 def _close_copies() -> None:

@@ -11,6 +11,8 @@ from skerry.cluster.messages import DRIVER, Beat, Done, Failed, HostInfo, Start,
 from skerry.transport import health
 from skerry.transport.auth import Dial
 
+_FROM_A_HOST = Done | Beat | Failed
+
 
 @dataclass(eq=False)
 class Child:
@@ -123,7 +125,7 @@ class Relay:
         """Serve a child's socket, and give what must go up the tree. Raises if it is gone."""
         if child.channel.unsent:
             self.send(child.channel)
-        for message in child.channel.receive():
+        for message in child.channel.receive(Any if child.machine is None else _FROM_A_HOST):
             if isinstance(message, Done):
                 count, replies = self._done.pop(message.number, (0, {}))
                 replies.update(message.replies)

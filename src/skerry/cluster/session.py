@@ -10,10 +10,12 @@ from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
+from skerry.cluster.deadlocks import Deadlocks
 from skerry.cluster.messages import DRIVER, Done, Failed, HostInfo, Reading, Start, Stop, Work
 from skerry.cluster.relay import Child, Relay
 from skerry.errors import MeshError
 from skerry.transport import health
+from skerry.transport.checksums import Garbled
 
 Parcel = tuple[Sequence[int], Any]  # some ranks, and what only they need
 
@@ -73,6 +75,9 @@ class Session:
     ) -> None:
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
         self._relay, self._onlooker = Relay(deadline), onlooker
+        # A little longer than the deadline, so that a more exact cause gets there first.
+        self._patience = deadline + 3 * health.SLACK
+        self._deadlocks = Deadlocks(self._patience) if transport == "mpi" else None
         self._changed = threading.Condition()
         self._sent, self._finished, self._replies = 0, -1, dict[int, Any]()
         self._reports: list[Failed] = []
@@ -202,6 +207,8 @@ class Session:
         try:
             for message in self._relay.hear(child):
                 if isinstance(message, Done):
+                    if message.number != self._finished + 1:
+                        raise Garbled(f"it finished batch {message.number} out of turn")
                     self._finished, self._replies = message
                     self._stalled = 0.0
                     self._changed.notify_all()
@@ -221,13 +228,19 @@ class Session:
         self._stalled = (
             0.0 if news.progress or self._finished == self._sent else self._stalled + elapsed
         )
-        # A little longer than the deadline, so that a more exact cause gets there first.
-        if self._stalled >= self._deadline + 3 * health.SLACK:
+        if self._stalled >= self._patience:
             waits = "".join(f"; rank {rank} waits for rank {peer}" for rank, peer, _ in news.waits)
             site = news.waits[0][2] if news.waits else 0
             self._report(
                 Failed(f"no rank has made progress for {self._stalled:.0f} s{waits}", site)
             )
+        elif self._deadlocks and (knot := self._deadlocks.find(news.readings, elapsed)):
+            waits = "; ".join(f"rank {own.rank} waits for rank {own.peer}" for own in knot[:4])
+            reason = (
+                f"no rank has made progress for {self._patience:.0f} s among these, so MPI's "
+                f"links between them may be cut: {waits}"
+            )
+            self._report(Failed(reason, knot[0].site))
 
     def _report(self, report: Failed) -> None:
         if not self._reports:

@@ -76,7 +76,9 @@ def claim(data: Path) -> None:
 
 def lasting_name(data: Path, address: str, ports: range, given: str | None) -> str:
     """The store knows a disk by its machine's name, so the disk remembers it."""
-    remembered = (data / ".node").read_text().strip()
+    remembered = (data / ".node").read_text(errors="surrogateescape").strip()
+    if not given and not remembered.isprintable():  # a guess would make it a new disk to the store
+        raise ValueError(f"{data / '.node'} is damaged; give the name that it had, as --name")
     name = given or remembered or _default_name(address, ports)
     if name != remembered:
         with (data / ".node").open("w") as file:

@@ -29,6 +29,7 @@ _log = logging.getLogger(__name__)
 _HEAD_START = 5.0  # seconds given to the hosts listed earlier, when all start together
 _FOLLOWING = 5  # intervals between a follower's calls, for which one call counts
 _CALLS_A_SECOND = 200  # that the head gets from all its followers together
+_SELDOM = 30.0  # seconds between calls, however many the followers
 _AFTER_FAILURE = 3.0  # seconds before Ray is tried again, if it never started
 _STARTING = 0.2  # seconds between looks until the machine has joined
 
@@ -119,7 +120,7 @@ class Node:
         (answer,) = ask_nodes([membership.head], self._key, self._identity).values()
         if isinstance(answer, NodeStatus):
             self._head_silent = 0.0
-            self._next_call = time.monotonic() + answer.followers / _CALLS_A_SECOND
+            self._next_call = time.monotonic() + min(answer.followers / _CALLS_A_SECOND, _SELDOM)
             return None if answer.term == membership.term else "the head has started again"
         self._head_silent += elapsed
         if isinstance(answer, ConnectionRefusedError) or self._head_silent >= config.patience:

@@ -27,12 +27,13 @@ from skerry.cluster.remote.protocol import (
     Started,
     Status,
     Waiting,
-    first_message,
+    read_request,
 )
 from skerry.cluster.remote.queue import Ticket, schedule
 from skerry.cluster.remote.survey import Survey
 from skerry.transport import health
 from skerry.transport.auth import Door
+from skerry.transport.checksums import Garbled
 
 _log = logging.getLogger(__name__)
 
@@ -90,7 +91,11 @@ class Broker:
 
     def _serve(self, sock: socket.socket) -> None:
         with sock, contextlib.suppress(OSError):
-            message = first_message(channel := Channel(sock), _START)
+            try:
+                message = read_request(channel := Channel(sock), _START)
+            except Garbled as error:
+                channel.send(frame(Refused(f"the head cannot understand it: {error}")))
+                raise
             if isinstance(message, Request):
                 self._serve_mesh(driver := _Driver(self, channel, message.deadline), message)
                 while True:  # it was evicted, and must be able to read that when it wakes

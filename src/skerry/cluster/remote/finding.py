@@ -42,7 +42,7 @@ def ask_nodes(
         try:
             channel = connect((place[0], place[1] + 1), key, identity, NODE, _ANSWER)
             with channel.sock:
-                return first_message(channel, _ANSWER)
+                return first_message(channel, NodeStatus, _ANSWER)
         except OSError as error:
             return error
 
@@ -103,9 +103,12 @@ class Finder:
 
     def status(self, patience: float = _NOBODY) -> Status:
         channel = self.connect(patience)
-        with channel.sock:
-            channel.send(frame(AskStatus()))
-            return first_message(channel, _NOBODY)
+        try:
+            with channel.sock:
+                channel.send(frame(AskStatus()))
+                return first_message(channel, Status, _NOBODY)
+        except OSError as error:
+            raise MeshError(f"the head at {self.address} gave no status: {error}") from None
 
     def settled_status(self) -> Status:
         """The status, once the machines that were in the middle of joining have done so."""

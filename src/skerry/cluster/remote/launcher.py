@@ -17,6 +17,7 @@ from skerry.cluster.channel import Channel, frame
 from skerry.cluster.messages import HostInfo
 from skerry.cluster.remote.finding import Finder
 from skerry.cluster.remote.protocol import (
+    FROM_THE_BROKER,
     Alive,
     Awake,
     Evicted,
@@ -30,6 +31,7 @@ from skerry.cluster.remote.protocol import (
 from skerry.cluster.session import FalseStart
 from skerry.errors import MeshError
 from skerry.transport import health
+from skerry.transport.checksums import Garbled
 
 _log = logging.getLogger("skerry")
 
@@ -87,6 +89,7 @@ class RemoteLauncher:
             channel.send(frame(request))
             channel.sock.setblocking(False)
             grant, hosts = self._await_hosts(channel, began)
+            _check_agreement(request, grant.shares, hosts)
         except OSError as error:
             raise FalseStart(self._lost(error)) from None
         self._check_numerics(hosts, grant.instruction_set)
@@ -94,7 +97,9 @@ class RemoteLauncher:
         former = tuple(share.machine.id for share in grant.shares)
         self._request = self._request._replace(least=None, former=former)
         self._least = sum(cores) - max(cores)
-        self.memory_per_worker = min(share.memory // len(share.ranks) for share in grant.shares)
+        self.memory_per_worker = min(
+            share.memory // len(host.workers) for share, host in zip(grant.shares, hosts)
+        )
         return hosts
 
     def trouble(self, elapsed: float) -> str | None:
@@ -113,7 +118,7 @@ class RemoteLauncher:
 
     def note_failure(self, suspect: int | None) -> None:
         request = self._request
-        blamed = set() if suspect is None else {self.shares[suspect].machine.id}
+        blamed = {share.machine.id for k, share in enumerate(self.shares) if k == suspect}
         self._request = request._replace(avoid=request.avoid | blamed, least=self._least)
 
     def stop(self) -> None:
@@ -158,7 +163,7 @@ class RemoteLauncher:
                 said, say_at = reason, now + _SAY_AGAIN
 
     def _hear(self, elapsed: float) -> list[Any]:
-        messages = self._channel.receive() if self._channel else []
+        messages = self._channel.receive(FROM_THE_BROKER) if self._channel else []
         if self._channel and elapsed:
             self._channel.send(frame(Awake()))
         self._evicted |= any(isinstance(message, Evicted) for message in messages)
@@ -185,6 +190,16 @@ class RemoteLauncher:
                     f"both, or pin an older instruction_set"
                 )
         self._sample = sample
+
+
+def _check_agreement(request: Request, shares: Sequence[Share], hosts: Sequence[HostInfo]) -> None:
+    """Every rank must be on one host, and the hosts must be those that were granted."""
+    if (
+        [rank for host in hosts for rank in host.workers] != list(range(request.workers))
+        or [host.machine for host in hosts] != list(range(len(shares)))
+        or not all(0 < share.cores <= share.machine.cores for share in shares)
+    ):
+        raise Garbled("it started other workers than were asked for")
 
 
 def _owner() -> str:

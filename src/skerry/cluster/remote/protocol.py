@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from skerry.cluster.channel import Channel
 from skerry.cluster.messages import HostInfo
 from skerry.transport.auth import call
+from skerry.transport.checksums import Garbled
 
 Place = tuple[str, int]  # a host and a port
 
@@ -121,6 +122,9 @@ class Status(NamedTuple):
     meshes: tuple[MeshStatus, ...]
 
 
+FROM_THE_BROKER = Waiting | Granted | Started | Refused | Alive | Evicted
+
+
 def parse_places(text: str, port: int = DEFAULT_PORT) -> tuple[Place, ...]:
     """`HOST[:PORT][,HOST[:PORT]...]`"""
     places = []
@@ -136,13 +140,30 @@ def parse_places(text: str, port: int = DEFAULT_PORT) -> tuple[Place, ...]:
 
 
 def connect(place: Place, secret: bytes, identity: int, listener: int, patience: float) -> Channel:
-    address = socket.gethostbyname(place[0]), place[1]
+    if not (place[0].isprintable() and 0 < place[1] < 2**16):
+        raise OSError(f"{place} is not an address")
+    try:
+        address = socket.gethostbyname(place[0]), place[1]
+    except UnicodeError as error:
+        raise OSError(f"{place[0]!r} is not a host's name: {error}") from None
     return Channel(call(address, secret, identity, listener, patience))
 
 
-def first_message(channel: Channel, patience: float) -> Any:
+def first_message(channel: Channel, expected: Any, patience: float) -> Any:
     give_up = time.monotonic() + patience
     while True:
         channel.sock.settimeout(max(1e-3, give_up - time.monotonic()))
-        if messages := channel.receive():
+        if messages := channel.receive(expected):
             return messages[0]
+
+
+def read_request(channel: Channel, patience: float) -> Request | AskStatus:
+    """One queue serves everyone, so nothing may enter it that it could not schedule."""
+    found = first_message(channel, Request | AskStatus, patience)
+    if isinstance(found, Request) and not (
+        1 <= found.machines <= found.cores <= found.workers
+        and found.deadline > 0
+        and math.isfinite(found.age)
+    ):
+        raise Garbled("the request makes no sense")
+    return found

@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 
 VARIABLE = "SKERRY_SECRET_FILE"
-_SHORTEST = 16
+_SHORTEST, _LONGEST = 16, 2**16
 
 
 def location() -> Path:
@@ -18,9 +18,11 @@ def read(path: Path) -> bytes:
     with path.open("rb") as file:
         if os.fstat(file.fileno()).st_mode & 0o077:
             raise PermissionError(f"others can read or change the secret; run `chmod 600 {path}`")
-        secret = file.read().strip()
-    if len(secret) < _SHORTEST:
-        raise ValueError(f"the secret in {path} must have at least {_SHORTEST} characters")
+        content = file.read(_LONGEST + 1)
+    if len(secret := content.strip()) < _SHORTEST or len(content) > _LONGEST:
+        raise ValueError(
+            f"the secret in {path} must have from {_SHORTEST} to {_LONGEST} characters"
+        )
     return secret
 
 

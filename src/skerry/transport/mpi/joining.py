@@ -10,7 +10,8 @@ from typing import Any
 
 import numpy as np
 
-from skerry.errors import misuse
+from skerry.errors import MeshError, misuse
+from skerry.transport import checksums
 from skerry.transport.base import Tag, Transport
 from skerry.transport.mpi.runtime import Runtime, interface_of, is_loopback
 from skerry.transport.sockets import Endpoint
@@ -68,12 +69,21 @@ def _deal(sockets: Transport, rank: int, group: Sequence[int], items: Sequence[A
     """The first of `group` hands one of its `items` to each member."""
     if rank == group[0]:
         texts = [np.frombuffer(json.dumps(item).encode(), np.uint8) for item in items[1:]]
-        sockets.transfer(_TAG, [(p, np.array([x.size])) for p, x in zip(group[1:], texts)], ())
-        sockets.transfer(_TAG, list(zip(group[1:], texts)), ())
+        headers = [np.frombuffer(checksums.header_for(text), np.uint8) for text in texts]
+        for parts in (headers, texts):
+            sockets.transfer(_TAG, list(zip(group[1:], parts)), ())
         return items[0]
-    sockets.transfer(_TAG, (), [(group[0], size := np.empty(1, np.int64))])
-    sockets.transfer(_TAG, (), [(group[0], text := np.empty(size[0], np.uint8))])
-    return json.loads(text.tobytes())
+
+    def receive(size: int) -> bytes:
+        sockets.transfer(_TAG, (), [(group[0], room := np.empty(size, np.uint8))])
+        return room.tobytes()
+
+    try:
+        header = receive(checksums.HEADER)
+        checksums.verify(header, text := receive(checksums.length_in(header)))
+    except checksums.Garbled as error:
+        raise MeshError(f"MPI could not be joined through rank {group[0]}: {error}") from None
+    return json.loads(text)
 
 
 def _settings(address: str, ports: range | None, stand_ins: bool) -> dict[str, str]:

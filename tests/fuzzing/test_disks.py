@@ -17,6 +17,7 @@ from skerry.store.format.manifest import Saved
 from skerry.store.format.zarr3 import Codec
 from skerry.store.places import StandIns
 from skerry.store.protocol.voter import Refused, Voter
+from skerry.transport import checksums
 
 KEY = "a" * 32
 VERSION = f"{KEY}-{'0' * 16}-{'0' * 8}"
@@ -67,7 +68,8 @@ def test_no_request_reaches_outside_the_disk(served, method, arguments, data):
 def test_a_message_is_a_list_or_a_broken_connection(text, extra):
     near, far = socket.socketpair()
     with near, far, contextlib.suppress(ConnectionError):
-        near.sendall(struct.pack("<Ii", len(text), extra) + text)
+        body = struct.pack("<i", extra) + text
+        near.sendall(checksums.header_for(body) + body)
         near.shutdown(socket.SHUT_WR)
         assert isinstance(wire.receive(far), list)
 

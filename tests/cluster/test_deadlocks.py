@@ -1,0 +1,32 @@
+import pytest
+
+from skerry.cluster.deadlocks import Deadlocks
+from skerry.cluster.messages import Reading
+from skerry.worker.context import State
+
+STATES = {"works": State.WORKING, "done": State.IDLE, "behind": State.IDLE}
+
+
+def reading(rank, doing, busy):
+    state, peer = (STATES[doing], 0) if doing in STATES else (State.WAITING, doing)
+    return Reading(rank, state, False, 1, peer, 0.5, int(doing != "behind"), 0, 0, busy, *[0] * 6)
+
+
+@pytest.mark.parametrize(
+    ("ranks", "knot"),
+    [
+        (["works", 2, 3, 2], [2, 3]),
+        (["done", "works", 1, 2], []),
+        (["done", "works", 1, 0], [3]),
+        (["behind", 0], []),
+    ],
+)
+def test_only_a_wait_that_nobody_is_working_to_end(ranks, knot):
+    deadlocks = Deadlocks(3.0)
+
+    def look(busy):
+        readings = [reading(rank, doing, busy) for rank, doing in enumerate(ranks)]
+        return [own.rank for own in deadlocks.find(readings, 1.0)]
+
+    assert not any(map(look, range(9)))  # they get on between looks
+    assert [look(9) for _ in range(4)] == [[], [], [], knot]

@@ -1,0 +1,71 @@
+"""What MPI's ranks say to one another, spoilt."""
+
+import contextlib
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+
+import skerry as sk
+from skerry.transport.mpi import joining
+from tests.fuzzing.harm import damaged
+
+
+class Tape:
+    """A transport that keeps what is sent. As a real one does, it refuses a wrong size."""
+
+    def __init__(self):
+        self.messages = []
+
+    def transfer(self, _, sends, receives):
+        self.messages += [data.tobytes() for _, data in sends]
+        for _, room in receives:
+            if room.nbytes != len(message := self.messages.pop(0)):
+                raise sk.MeshError("out of step")
+            room.view(np.uint8)[:] = np.frombuffer(message, np.uint8)
+
+
+def test_what_a_rank_joins_with(trials):
+    items = "prted --prtemca ess_base_vpid 1", {"PMIX_RANK": "1", "PMIX_NAMESPACE": "job@1"}
+
+    @trials(300, 100_000)
+    def check(rng):
+        tape, item, at = Tape(), rng.choice(items), rng.randrange(2)
+        joining._deal(tape, 0, [0, 1], [None, item])
+        tape.messages[at] = damaged(tape.messages[at], rng)
+        with contextlib.suppress(sk.MeshError):
+            assert joining._deal(tape, 1, [0, 1], []) == item
+
+
+def receive_anything(count):
+    """A job of one rank, which sends itself messages of any tag and size."""
+    from mpi4py import MPI
+
+    from skerry.transport.base import Tag
+    from skerry.transport.mpi.messages import MpiTransport
+    from skerry.transport.sockets import Endpoint
+
+    rng, endpoint = np.random.default_rng(), Endpoint(0, 0, ("127.0.0.1", 1), "", False)
+    transport = MpiTransport(MPI, [endpoint], 2.0, lambda _: None)
+    for _ in range(count):
+        tag, memory = Tag(*rng.integers(2**62, size=2).tolist()), np.zeros(300, np.uint8)
+        room = memory[: rng.integers(1, 100)]
+        sound = transport._label(tag, room), len(room)
+        label = int(rng.choice([sound[0], sound[0] ^ 1 << rng.integers(23), 0]))
+        data = rng.integers(1, 256, rng.choice([len(room), rng.integers(300)]), np.uint8)
+        with transport._lock:
+            sending = MPI.COMM_WORLD.Isend(data, 0, label)
+        try:
+            transport.transfer(tag, [], [(0, room)])
+            assert (label, len(data)) == sound and np.array_equal(room, data)
+        except sk.MeshError:
+            assert (label, len(data)) != sound and not memory[len(room) :].any()
+        with transport._lock:
+            sending.Wait()
+    transport._lock.acquire()  # MPI is about to end
+
+
+def test_a_message_of_any_tag_and_size(thorough):
+    code = f"from tests.fuzzing.test_mpi import *; receive_anything({100_000 if thorough else 300})"
+    subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[2], check=True)
