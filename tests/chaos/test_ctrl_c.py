@@ -12,11 +12,11 @@ import skerry as sk
 
 
 @contextlib.contextmanager
-def ctrl_c_at(point):
+def ctrl_c_at(point, within=("/skerry/", "/threading.py")):
     left = [point]
 
     def count(frame, event, _):
-        if event in ("call", "c_return") and "/skerry/" in frame.f_code.co_filename:
+        if event in ("call", "c_return") and any(x in frame.f_code.co_filename for x in within):
             left[0] -= 1
             if not left[0]:
                 signal.raise_signal(signal.SIGINT)
@@ -54,3 +54,12 @@ def test_ctrl_c_anywhere_leaves_the_mesh_usable_and_its_arrays_right(thorough):
             assert work(sk, x, formula) == want, point
         del formula
         assert mesh.stats().held_bytes < 20 * data.nbytes
+
+
+def test_ctrl_c_at_each_point_of_a_wait_leaves_no_lock_held():
+    with sk.Mesh((2,), shard_above=0):
+        x = sk.arange(10)
+        for point in range(1, 80):
+            with ctrl_c_at(point, within=("/session.py", "/threading.py")):
+                int(x.sum())
+            assert int(x.sum()) == 45, point

@@ -78,7 +78,8 @@ class Session:
         # A little longer than the deadline, so that a more exact cause gets there first.
         self._patience = deadline + 3 * health.SLACK
         self._deadlocks = Deadlocks(self._patience) if transport == "mpi" else None
-        self._changed = threading.Condition()
+        # A `Condition` is written in Python, so Ctrl-C within it can leave its lock held for ever.
+        self._lock, self._bell = threading.RLock(), threading.Lock()
         self._sent, self._finished, self._replies = 0, -1, dict[int, Any]()
         self._reports: list[Failed] = []
         self._first_report = self._stalled = 0.0
@@ -125,7 +126,7 @@ class Session:
 
     def submit(self, batch: bytes, parcels: Sequence[Parcel] = ()) -> None:
         packed = [(frozenset(ranks), pickle.dumps(data, 5)) for ranks, data in parcels]
-        with self._changed:
+        with self._lock:
             self.check()
             self._sent += 1
             self._relay.broadcast(Work(self._sent, batch, packed))
@@ -143,22 +144,22 @@ class Session:
 
     def fail(self, reason: str, lasting: bool = False) -> None:
         """Stop every rank. Nothing more is ever taken from them."""
-        with self._changed:
+        with self._lock:
             if self.failure is None:
                 self.lasting, self.cause, self.failure = lasting, reason, reason
                 self._relay.broadcast(Stop(reason))
-                self._changed.notify_all()
+                self._ring()
                 os.eventfd_write(self._wake, 1)
 
     def close(self, reason: str = "the mesh is closed") -> None:
-        with self._changed:
+        with self._lock:
             if self._closing:
                 return
             self._closing = True
             if self.failure is None:
                 self.failure = reason
                 self._relay.broadcast(Stop())
-            self._changed.notify_all()
+            self._ring()
             os.eventfd_write(self._wake, 1)
         if self._thread.ident:
             self._thread.join()
@@ -179,11 +180,20 @@ class Session:
                     onlooker.show(share, filed, self.oldest_site())
 
     def _reaches(self, number: int) -> bool:
-        with self._changed:
-            if self._finished < number and self.failure is None:
-                self._changed.wait_for(lambda: self._finished >= number or self.failure, _GLANCE)
-            self.check()
-            return self._finished >= number
+        until = time.monotonic() + _GLANCE
+        while True:
+            with self._lock:
+                self.check()
+                if self._finished >= number:
+                    return True
+            if (left := until - time.monotonic()) <= 0:
+                return False
+            self._bell.acquire(timeout=left)
+
+    def _ring(self) -> None:
+        """Wake whoever waits. It is only rung under the lock, and a needless ring does no harm."""
+        if self._bell.locked():
+            self._bell.release()
 
     def _listen(self) -> None:
         relay, ticker = self._relay, health.Ticker()
@@ -191,7 +201,7 @@ class Session:
         try:
             while self.failure is None:
                 ready = relay.poller.poll(0.05 if self._reports else ticker.remaining())
-                with self._changed:
+                with self._lock:
                     for fd, _ in ready:
                         if fd in relay.children:
                             self._hear(relay.children[fd])
@@ -211,7 +221,7 @@ class Session:
                         raise Garbled(f"it finished batch {message.number} out of turn")
                     self._finished, self._replies = message
                     self._stalled = 0.0
-                    self._changed.notify_all()
+                    self._ring()
                 else:
                     self._report(message)
         except OSError as error:
@@ -252,7 +262,7 @@ class Session:
     def _judge(self) -> None:
         if self._launcher.was_evicted():
             self.failure = self.failure or RELEASED
-            self._changed.notify_all()
+            self._ring()
             return
         # A cut or a lost machine comes before the links that broke as ranks gave up because of it.
         cause = min(self._reports, key=lambda report: (report.secondhand, report.suspect is None))
