@@ -63,3 +63,12 @@ def test_ctrl_c_at_each_point_of_a_wait_leaves_no_lock_held():
             with ctrl_c_at(point, within=("/session.py", "/threading.py")):
                 int(x.sum())
             assert int(x.sum()) == 45, point
+
+
+def test_ctrl_c_as_a_load_starts_its_threads_is_still_ctrl_c(tmp_path):
+    with sk.Mesh((2,), machines=2, store=tmp_path):
+        sk.save(sk.arange(10), "x")
+        for point in range(1, 80):
+            with ctrl_c_at(point, within=("/threading.py",)):
+                sk.load("x")
+        assert int(sk.load("x").sum()) == 45

@@ -53,6 +53,9 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
             except BaseException as error:
                 program.abandon()
                 _forget_locals(error)
+                # Ctrl-C can upset a lock in `threading`, whose complaint would then hide it.
+                if type(error) is RuntimeError and type(error.__context__) is KeyboardInterrupt:
+                    raise error.__context__ from None
                 raise
             finally:
                 _running.program, program.in_operation = None, False
