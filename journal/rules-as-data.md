@@ -13,7 +13,8 @@ known at the call. Plans are cached, because in DTensor a new shape cost 13 ms a
 **The cost**, in `plan/engine.py`. Memory is a condition and not a term: DTensor's model leaves it out, and
 its rows-to-columns move peaked at 65 shards. Among legal plans:
 
-1. A product keeps its largest array still, if it can.
+1. A product keeps its largest array still, if it can. Operands of one size are exempt: for `x @ x.T` of
+   2,400 by 700,000 on 4x8, keeping one still sent the other seven times, 87.6 GiB against 24.3.
 2. Then bytes, midway between the total and what the busiest worker's share would make it.
 3. Each collective is charged a fixed latency, in bytes, so that tiny arrays take few steps.
 4. A partial result is charged for the reduction that it puts off, or splitting `k` would look free.

@@ -103,6 +103,12 @@ def test_a_product_keeps_its_largest_matrix_still(largest: str) -> None:
         assert mesh.stats().peak_bytes - held < 2 * big * big * 8 / mesh.size
 
 
+def test_operands_of_one_size_both_move_once_rather_than_one_many_times() -> None:
+    with sk.Mesh((4, 8), dry_run=True) as mesh:
+        x = sk.ones((2400, 700_000), placements=(S1, S0))
+        assert moved_by(mesh, lambda: x @ x.T / 2) < 2.2 * x.nbytes
+
+
 @pytest.mark.parametrize(
     ("size", "settings", "most"), [("tidewell", TIDEWELL, 0.5), ("medium", {"shape": (4, 8)}, 1.5)]
 )

@@ -46,6 +46,7 @@ class Candidate:
         stays = (
             not self.operation.kernel.accumulates
             or largest <= self.policy.floor
+            or sizes[0] == sizes[1] == largest > sizes[-1]  # as in `x @ x.T`, they tie
             or any(size == largest and not price for size, price in zip(sizes, prices))
         )
         return Cost(not stays, sum(prices) + self.misshapen)
