@@ -1,5 +1,6 @@
 """Errors come on the caller's line, say what to do, and leave the mesh usable."""
 
+import enum
 import inspect
 import os
 import signal
@@ -10,6 +11,8 @@ import pytest
 
 import skerry as sk
 from skerry import Partial, Replicate, Shard
+from skerry.driver import operations
+from skerry.kernels.generated import generators
 from skerry.kernels.tiles import TILE
 from tests.support.arrays import assert_matches
 
@@ -125,3 +128,12 @@ def test_an_interrupted_read_leaves_the_mesh_usable():
             os.kill(pid, signal.SIGCONT)
             signal.signal(signal.SIGUSR1, previous)
         assert_matches(x * 2, np.arange(10) * 2)
+
+
+def test_an_operand_that_workers_could_not_unpickle_does_not_cost_the_mesh(mesh):
+    flag, x = enum.IntEnum("Quality", "good bad").good, sk.ones((3, 3), "u1")
+    assert (x + flag).dtype == np.int64 and bool((x == flag).all())
+    assert int(np.tril(x, x.sum(dtype=int) - 10).sum()) == 3
+    with pytest.raises(TypeError, match="pickle"):
+        operations.generate(x._program, x._spec, generators.constant, x)
+    assert int(x.sum()) == 9

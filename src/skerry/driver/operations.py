@@ -1,6 +1,7 @@
 """The primitives that the public functions are built from. They take and return values."""
 
 import itertools
+import pickle
 from collections.abc import Callable, Hashable, Sequence
 from functools import lru_cache
 from typing import Any
@@ -23,6 +24,8 @@ from skerry.plan.steps import Compute, Generate
 from skerry.rules import signatures
 from skerry.rules.index_maps import Remapping
 from skerry.rules.operation import Rule
+
+_PLAIN = frozenset({bool, int, float, complex, np.float64})
 
 
 def apply(
@@ -63,6 +66,8 @@ def elementwise(function: Function, operands: Sequence[Any]) -> Value:
             values.append(operand)
             kinds.append(operand.spec.dtype)
         else:
+            if type(operand) not in _PLAIN and isinstance(operand, (int, float, complex)):
+                operand = np.asarray(operand)[()]  # as NumPy reads an enum, say, which workers lack
             scalars = (operand, *scalars)
             # Whether an integer is accepted depends on its value, but any float will do.
             kinds.append((type(operand), 0.0 if type(operand) is float else operand))
@@ -113,6 +118,7 @@ def broadcast_into(x: Value, layout: Layout) -> Value:
 
 def generate(program: Program, spec: Spec, function: Callable[..., Any], *arguments: Any) -> Value:
     """A value whose elements are `function(positions, *arguments)`; see `Generate`."""
+    pickle.dumps(arguments)  # now, on the user's line: a batch that cannot be sent loses the mesh
     return program.emit(_generate(function, spec), (), arguments)[0]
 
 

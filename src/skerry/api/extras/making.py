@@ -1,6 +1,7 @@
 """NumPy's other ways to make an array: copies, grids of indices, joins and tapers."""
 
 import functools
+import operator
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -61,7 +62,7 @@ def tri(
     device: Mesh | None = None,
     placements: Placements = None,
 ) -> Array:
-    shape = (N, N if M is None else M)
+    shape, k = (operator.index(N), operator.index(N if M is None else M)), operator.index(k)
     return generated(shape, np.dtype(dtype), device, placements, generators.band, -np.inf, k)
 
 

@@ -182,18 +182,18 @@ def eye(
     device: _Device = None,
     placements: Placements = None,
 ) -> Array:
-    shape = checked_shape((n_rows, n_rows if n_cols is None else n_cols))
+    shape, k = checked_shape((n_rows, n_rows if n_cols is None else n_cols)), operator.index(k)
     return generated(shape, np.dtype(dtype), device, placements, generators.band, k, k)
 
 
 @operation
 def tril(x: Array, /, k: int = 0) -> Array:
-    return _banded(asarray(x), -math.inf, k)
+    return _banded(asarray(x), -math.inf, operator.index(k))
 
 
 @operation
 def triu(x: Array, /, k: int = 0) -> Array:
-    return _banded(asarray(x), k, math.inf)
+    return _banded(asarray(x), operator.index(k), math.inf)
 
 
 def _banded(x: Array, low: float, high: float) -> Array:
