@@ -117,6 +117,7 @@ np.nanquantile(h, [0.5, 1], 0, method="inverted_cdf", weights=abs(x)), x
 np.quantile(x, 0.5, weights=abs(x))
 np.quantile(x, 0.5, 1, method="inverted_cdf", weights=v * 0 - 1)
 np.polyfit(x[:, 0], i, 2, cov=True), np.polyfit(v, v**3, 1, w=x[0], cov="unscaled")
+np.nan_to_num(h, nan=np.nanmean(h)), np.nan_to_num(h, nan=v), np.max(x, 0, initial=v.max())
 np.polyder(v, 2), np.polyder(i[0], 0)
 np.geomspace(abs(x).min(), 9, 3)
 np.polyfit(v, x.T, 2, full=True, w=x[0])[:4], np.polyfit(v, v, 4, full=True)[1]
@@ -179,6 +180,7 @@ def test_writes_through_attributes_and_views_of_bits(mesh):
         x[-1] = 3
         z.real, z.imag, i.flat = x, 2, [1, 2, 3]
         z.imag *= 3
+        x.conj()[0] = 4
         i.partition(2)
         found.append((x, bits, z, i[:, 2], place([x.item(8), x.item(2, 1), x.item((0, 4))])))
     assert_matches(*found, exact=True)

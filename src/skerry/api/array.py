@@ -264,6 +264,13 @@ class Array(Handle):
         """The same elements, or their bits as another dtype of the same size."""
         return find("standard.elementwise.reinterpreted")(self, dtype)
 
+    def conj(self) -> Array:
+        """The complex conjugate. As in NumPy, that of a real array is the array itself."""
+        result: Array = find("conj")(self) if self.dtype.kind == "c" else self
+        return result
+
+    conjugate = conj
+
     def compress(self, condition: Any, axis: int | None = None) -> Array:
         """The same as `sk.compress(condition, self, axis)`."""
         return find("compress")(condition, self, axis)
@@ -279,12 +286,12 @@ class Array(Handle):
 
     all, any, sum, prod, min, max = map(method, ("all", "any", "sum", "prod", "min", "max"))
     mean, var, std, argmin, argmax = map(method, ("mean", "var", "std", "argmin", "argmax"))
-    cumsum, cumprod, clip, round, conj = map(method, ("cumsum", "cumprod", "clip", "round", "conj"))
+    cumsum, cumprod, clip, round = map(method, ("cumsum", "cumprod", "clip", "round"))
     astype, squeeze, ravel = map(method, ("astype", "squeeze", "ravel"))
 
     take, put, repeat, nonzero = map(method, ("take", "put", "repeat", "nonzero"))
     argsort, argpartition, searchsorted = map(method, ("argsort", "argpartition", "searchsorted"))
-    conjugate, dot, swapaxes = map(method, ("conjugate", "dot", "swapaxes"))
+    dot, swapaxes = map(method, ("dot", "swapaxes"))
     diagonal, trace, choose = map(method, ("diagonal", "trace", "choose"))
 
     __neg__, __pos__ = method("negative"), method("positive")

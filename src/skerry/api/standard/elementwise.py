@@ -1,5 +1,6 @@
 """Elementwise functions. A new one is one line; its dtypes and errors are NumPy's own."""
 
+import operator
 from collections.abc import Callable
 from typing import Any
 
@@ -155,15 +156,20 @@ def clip(x: Array, /, min: Any = None, max: Any = None, out: Array | None = None
 
 @operation
 def round(x: Array, /, decimals: int = 0) -> Array:
-    return Array(operations.elementwise(Bound(np.round, ("decimals",)), [value_of(x), decimals]))
+    operands = [value_of(x), operator.index(decimals)]
+    return Array(operations.elementwise(Bound(np.round, ("decimals",)), operands))
 
 
 @operation
 def nan_to_num(
-    x: Array, /, copy: bool = True, *, nan: float = 0.0, posinf: Any = None, neginf: Any = None
+    x: Array, /, copy: bool = True, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None
 ) -> Array:
     function = Bound(np.nan_to_num, ("nan", "posinf", "neginf"))
-    found = Array(operations.elementwise(function, [value_of(x), nan, posinf, neginf]))
+    operands = [
+        value_of(x),
+        *(y if y is None or np.isscalar(y) else value_of(y) for y in (nan, posinf, neginf)),
+    ]
+    found = Array(operations.elementwise(function, operands))
     if copy or not isinstance(x, Array) or x._is_scalar:
         return found
     x[...] = found

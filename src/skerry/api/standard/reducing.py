@@ -62,7 +62,8 @@ def reduce(
             signatures.reduction, [terms], monoid, axes, bool(keepdims), work
         )
     if initial is not None:
-        result = operations.elementwise(MONOIDS[monoid].combine, [result, final.type(initial)])
+        first = initial.astype(final)._get() if isinstance(initial, Array) else final.type(initial)
+        result = operations.elementwise(MONOIDS[monoid].combine, [result, first])
     return Array(operations.cast(result, final))
 
 
