@@ -19,6 +19,10 @@ SCRIPTS = [
     "y = x.copy(); z = x.astype(x.dtype); x[0] = -1; y[1] = -2",
     "y = x.T.copy(); z = y.reshape(-1); z[3] = -1",
     "y = xp.asarray(x); y[0] = -1",
+    "y = xp.ascontiguousarray(x); z = xp.ascontiguousarray(x.T); y[0] = -1; z[1] = -2",
+    "y = xp.ascontiguousarray(x.T + 1); y[0] = -1",
+    "x = xp.broadcast_to(-x[0], (2, 6)); y = xp.ascontiguousarray(x); y[0] = 7",
+    "x = xp.broadcast_to(-x[0], (2, 6)); y = x.ravel(); y[0] = 7",
     "z = x.T + 1; y = z.T.reshape(-1); del z; z = y + 1",  # it outlives what it came from
     "y = xp.broadcast_to(x[0], (3, 6)); x[0, 2] = -1",
     "y = xp.broadcast_to(x, (2, 4, 6)); del x; z = y.reshape(-1); z[0] = -1",
@@ -57,6 +61,8 @@ DOUBTFUL = [
     "x = xp.argwhere(x); y = x.reshape(-1); y[3] = -1",
     "x = xp.ones((300, 300)); x = (x.T + 1) * x; y = x.reshape(-1); y[3] = -1",
     "x = x.T + 1; y = x.reshape(-1); y[3] = -1",
+    "x = xp.roll(x.T, 1); y = xp.ascontiguousarray(x); y[3] = -1",
+    "x = x.flatten()[::-1]; y = x.ravel(); y[3] = -1",
     *(
         f"x = {result}; y = x.reshape(-1); y[3] = -1"
         for result in (
@@ -96,6 +102,7 @@ def test_a_doubtful_write_raises(mesh, script):
     ("script", "error"),
     [
         ("xp.broadcast_to(x, (2, 4, 6))[0] = 1", ValueError),
+        ("y = xp.broadcast_to(x, (2, 4, 6)); y[0] = y[0]", ValueError),
         ("x += 0.5", TypeError),
         ("x[0] += x", ValueError),
         ("x[0] = x", ValueError),

@@ -13,7 +13,7 @@ from skerry.api.calls import operation, publish
 from skerry.api.extras.shaping import atleast_1d
 from skerry.api.placing import Placements
 from skerry.api.standard.creation import asarray, generated
-from skerry.api.standard.manipulation import concat, stack
+from skerry.api.standard.manipulation import concat, perhaps_copied, stack
 from skerry.api.standard.ranges import arange, linspace, meshgrid
 from skerry.driver.mesh import Mesh
 from skerry.kernels.generated import generators
@@ -35,8 +35,9 @@ asanyarray = asarray
 @operation
 def ascontiguousarray(a: Any, /, dtype: _DType = None) -> Array:
     found = array(a, dtype, copy=None, ndmin=1)
-    in_order = not found._root_is_permuted() and found._mimic().flags.c_contiguous
-    return found if in_order else found.copy()
+    if found._root_is_permuted():
+        return perhaps_copied(found)
+    return found if found._mimic().flags.c_contiguous else found.copy()
 
 
 @operation

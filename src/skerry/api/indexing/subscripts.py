@@ -28,7 +28,8 @@ def set_item(x: Array, key: Any, new: Any) -> None:
         return advanced.set_item(x, key, new)
     selection = select(key, x.shape)
     related = isinstance(new, Array) and new._family is not None and new._family is x._family
-    if related and [v.key for v in new._chain] == [*(v.key for v in x._chain), selection]:
+    same = related and [v.key for v in new._chain] == [*(v.key for v in x._chain), selection]
+    if same and not x._read_only:
         return  # the second half of `x[key] += y`
     x._write(fitted(new, x, selection.shape), selection.view())
 

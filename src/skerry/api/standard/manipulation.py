@@ -48,9 +48,17 @@ def reshape(x: Array, /, shape: Axes, order: str = "C", *, copy: bool | None = N
 @operation
 def ravel(x: Array, /, order: str = "C") -> Array:
     x = transpose(x) if _is_fortran(order) else as_array(x)
-    return reshape(
-        x, -1, copy=None if x._root_is_permuted() or x._mimic().flags.c_contiguous else True
-    )
+    if x._root_is_permuted():
+        return reshape(perhaps_copied(x), -1)
+    return reshape(x, -1, copy=None if x._mimic().flags.c_contiguous else True)
+
+
+def perhaps_copied(x: Array) -> Array:
+    """For where NumPy copies `x` unless it is in C order, and we cannot tell whether it is."""
+    if x._read_only and x._family is None:
+        return x.copy()  # a broadcast whose base has gone can never change, so a copy is safe
+    same = View("perhaps copied", lambda whole: whole, lambda _, part: part, lambda array: array)
+    return x._view(same._replace(doubtful=x.size > 1))
 
 
 @operation
@@ -244,4 +252,4 @@ def _full_shape(shape: Axes, size: int) -> tuple[int, ...]:
     return found
 
 
-publish(globals())
+publish(globals(), but=["perhaps_copied"])
