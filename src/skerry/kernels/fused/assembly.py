@@ -12,7 +12,7 @@ import itertools
 
 import numpy as np
 
-from skerry.kernels.fused.loops import Wanted
+from skerry.kernels.fused.loops import Request
 
 _FLOAT = {"add": "fadd", "subtract": "fsub", "multiply": "fmul", "divide": "fdiv"}
 _INTEGER = {"add": "add", "subtract": "sub", "multiply": "mul"}
@@ -20,7 +20,7 @@ _BITS = {f"{kind}_{op}": op for kind in ("bitwise", "logical") for op in ("and",
 _ORDER = {"less": "lt", "less_equal": "le", "greater": "gt", "greater_equal": "ge"}
 
 
-def assemble(wanted: Wanted) -> str:
+def assemble(wanted: Request) -> str:
     return _Writer(wanted).text()
 
 
@@ -31,7 +31,7 @@ def _element(dtype: str, in_memory: bool = False) -> str:
 
 
 class _Writer:
-    def __init__(self, wanted: Wanted) -> None:
+    def __init__(self, wanted: Request) -> None:
         self._lines, self._walks, self._ndim = wanted
         self._lanes = min(32, 64 // max(np.dtype(line.dtype).itemsize for line in self._lines))
         self._code: list[str] = []

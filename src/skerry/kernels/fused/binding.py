@@ -57,7 +57,7 @@ class Binding:
         )
         self._row, walks, self.across, table, owners = _geometry(shape, described, join_rows)
         walks = "".join([w if leaf.shape else "c" for w, leaf in zip(walks, leaves, strict=True)])
-        self._wanted = loops.Wanted(lines, walks, self._row + 1)
+        self._wanted = loops.Request(lines, walks, self._row + 1)
         self._loop: loops.Loop | None = None
 
         self._found = found  # the table holds their addresses

@@ -9,7 +9,7 @@ from typing import Any
 
 from skerry.kernels.fused.assembly import assemble
 from skerry.kernels.fused.linking import link
-from skerry.kernels.fused.loops import ALIGN, END, RECORD, Wanted
+from skerry.kernels.fused.loops import ALIGN, END, RECORD, Request
 from skerry.units import MiB
 
 _log = logging.getLogger(__name__)
@@ -35,7 +35,7 @@ def serve(requests: socket.socket, shelf: mmap.mmap) -> None:
         memoryview(shelf)[: END.size].cast("Q")[0] = end
 
 
-def compile_loop(wanted: Wanted | str) -> bytes:
+def compile_loop(wanted: Request | str) -> bytes:
     llvm, machine = _llvm()
     module = llvm.parse_assembly(wanted if isinstance(wanted, str) else assemble(wanted))
     module.verify()

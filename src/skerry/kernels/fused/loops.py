@@ -31,7 +31,7 @@ RECORD = struct.Struct(f"16sQ{ALIGN - 24}x")  # then, for each loop: a digest, a
 _SIGNATURE = ctypes.PYFUNCTYPE(None, ctypes.c_char_p, ctypes.c_void_p)
 
 
-class Wanted(NamedTuple):
+class Request(NamedTuple):
     lines: tuple[Line, ...]
     # How each leaf goes along a row: by "u"nit steps, "z"ero, any ("g"ather), or it is "c"onstant.
     walks: str
@@ -47,10 +47,10 @@ class _Shelf:
         self._code = mmap.mmap(memory, SHELF_BYTES, prot=mmap.PROT_READ | mmap.PROT_EXEC)
         self._start = address(np.frombuffer(self._code, np.uint8))
         self._requests, self._seen = requests, ALIGN
-        self._asked: dict[Wanted | str, bytes] = {}
+        self._asked: dict[Request | str, bytes] = {}
         self._ready: dict[bytes, Loop] = {}
 
-    def find(self, wanted: Wanted | str) -> Loop | None:
+    def find(self, wanted: Request | str) -> Loop | None:
         while self._seen < END.unpack_from(self._code)[0]:
             key, length = RECORD.unpack_from(self._code, self._seen)
             self._ready[key] = _SIGNATURE(self._start + self._seen + RECORD.size)
@@ -68,7 +68,7 @@ class _Shelf:
 _shelf: _Shelf | None = None
 
 
-def find(wanted: Wanted | str) -> Loop | None:
+def find(wanted: Request | str) -> Loop | None:
     """The loop for a listing or for some assembly, if it is ready. If not, it is asked for."""
     return _shelf.find(wanted) if _shelf else None
 
