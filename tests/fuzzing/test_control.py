@@ -91,7 +91,7 @@ def test_a_mesh_that_hears_nonsense_from_its_driver(trials):
             message = rng.choice(sound)
             junk = rng.choice([frame(altered(message, rng, PYTHON)), damaged(frame(message), rng)])
             mesh.wait()
-            with session._changed:
+            with session._lock:
                 session._relay.send(session._relay.hosts[0].channel, junk)
             with contextlib.suppress(sk.MeshError):
                 assert float(x.sum()) == 36
