@@ -67,6 +67,7 @@ class Driver:
 
     def call(self, job: Callable[..., Any], **arguments: Any) -> BaseException | None:
         found: jobs.Found = {}
+        arguments |= {"scale": self.options.scale} if job in (jobs.save, jobs.load) else {}
         self.write("begin", job=job.__name__, automatic=self.automatic, **arguments)
         faulthandler.dump_traceback_later(100)
         try:
@@ -179,5 +180,8 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=0, help="of the main job's inputs")
     parser.add_argument("--files", help="a folder that every worker sees, for Zarr files")
     parser.add_argument("--shard-mib", type=int, default=12, help="in a large redistribution")
+    parser.add_argument(
+        "--scale", type=int, default=1, help="of saves. Give all drivers the number of machines"
+    )
     parser.add_argument("--rest", type=float, default=2.0, help="idle seconds for each busy one")
     Driver(parser.parse_args()).run()

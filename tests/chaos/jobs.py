@@ -136,8 +136,8 @@ def too_big(mesh: sk.Mesh, found: Found, seed: int) -> None:
     found["got"] = digest({"": x + 1})
 
 
-def _contents(xp: Any, token: int) -> dict[str, Any]:
-    big = pattern(xp, token, (120 + token % 97, 400 + token % 211))
+def _contents(xp: Any, token: int, scale: int) -> dict[str, Any]:
+    big = pattern(xp, token, (120 * scale + token % 97, 400 + token % 211))
     return {
         "big": big,
         "real": big[::3] / 7,
@@ -146,15 +146,15 @@ def _contents(xp: Any, token: int) -> dict[str, Any]:
     }
 
 
-def save(mesh: sk.Mesh, found: Found, name: str, token: int) -> None:
-    sk.save(_contents(sk, token), name)
+def save(mesh: sk.Mesh, found: Found, name: str, token: int, scale: int) -> None:
+    sk.save(_contents(sk, token, scale), name)
 
 
-def load(mesh: sk.Mesh, found: Found, name: str, seed: int) -> None:
+def load(mesh: sk.Mesh, found: Found, name: str, seed: int, scale: int) -> None:
     placements = tuple(random.Random(seed).choices(PLACEMENTS, k=mesh.ndim))
     arrays = sk.load(name, placements={"big": placements})
     token = int(arrays["token"])
-    found |= {"got": digest(arrays), "want": digest(_contents(np, token)), "token": token}
+    found |= {"got": digest(arrays), "want": digest(_contents(np, token, scale)), "token": token}
 
 
 class Residents:
