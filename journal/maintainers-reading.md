@@ -1,0 +1,69 @@
+# A maintainer's reading
+
+**Problem.** The code was written fast and by several hands. Someone who wrote none of it followed `x @ w` from
+the user's line to the socket and back, then read on through `src/`, asking what would trip its next
+maintainer. `vulture`, `coverage`, the import graph and a search for repeated lines helped. Not read closely:
+`algorithms`, most arithmetic in `kernels`, `transport/mpi`, and the store's protocol and repair.
+
+## Wrong answers
+
+All came from one smell. `Value.permuted` says that NumPy's array in its place might not be in C order, which
+decides whether a reshape is a view. It describes an *array*, but sits on a value, which arrays share, and a
+dozen functions set it by hand. No element was ever computed wrongly, but a write could show through a reshape
+where NumPy's would not, or the reverse. Each has a test in `tests/api/test_views.py`.
+
+| Found by | What |
+|---|---|
+| Reading who sets the flag | `np.einsum("ab->ab", x, out=y)` gave `x` the order of `y` |
+| 469 expressions, on operands in 8 orders | Seven results were taken to be in C order: `pad` by 0, `full_like` with a shape or an array, `vecdot`, `matrix_power` to 0, indexing by a transposed index, `histogramdd`, `nanquantile` |
+| Making that sweep a test | If a doubtful reshape outlived its base, the *next* operation raised, whatever it was |
+| 18,000 random scripts of views, writes and `del` | `ravel` of a strided line and `ascontiguousarray` guessed; a read-only view could be assigned to itself |
+
+After the fixes, 36,000 such scripts gave one difference, which is meant: a reshape of a broadcast whose base
+has gone is a writable copy, where NumPy's may be read-only. A new function can still forget the flag. `make thorough`
+tries the lines of `test_against_numpy.py` in three orders to catch that.
+
+Two tests could fail by chance, both through meshes that other tests had left open. One counted a checkpoint
+as its own read. The other patched a class, and another mesh's idle thread acted on the patch.
+
+## Mended
+
+- **Folders.** `driver` had 21 modules side by side and `kernels` 22. They now have 9 and 12, and folders for the rest.
+- **Flags.** Nine of `Value`'s meant something only while it was lazy. They are now one `Laziness`, which goes
+  when the value is stored. `Step` had a trait that it never declared, `in_order`, which was found by `getattr` and
+  by a list of kernels. `Program.depth` was a boolean, and `Program.owner` had no type.
+- **Imports that point up.** Printing and the dashboard reached `diagnostics` through strings, unseen by
+  mypy and the import check. They are now imports, and `pyproject.toml` lists the three exceptions.
+- **Long files.** `api/methods.py`, `api/standard/ranges.py` and `driver/current.py` came out of the three longest.
+- **Two of a kind.** Four caches of a kernel's step, three homes for `prctl`, and two each of: the task that asks
+  for faults, the layout of a lone chunk, the table from ufunc to monoid, a batch's length, reading
+  `/proc/PID/stat`, polling one socket, and the name `Wanted`. `api/files.py` now calls `publish`.
+- **Dead code.** None was found: all that `vulture` lists is public, or is called by name. Coverage showed public
+  functions that no quick test ran, such as `det`, `fftfreq`, `from_dlpack` and `Explanation.why`. Those tried
+  were right, and now have tests. It says little about workers, which are killed before they can report.
+
+**Nothing else changed.** The main job and a job of windows, padding, scans and QR were planned on three mesh
+shapes, fused and not. All 19,709 instructions, with their drops and memory levels, were the same before and after
+the restructuring.
+
+## Left, and why
+
+- **`Step` still has thirteen booleans**, now sorted under the questions that they answer. They are independent facts
+  that one engine reads. Enums would forbid a few mixtures, but `emit` reads them for every instruction.
+- **Instructions, and `Program._mark`, are plain tuples.** Named ones are slower to make and to pickle.
+- **`Program.chores` and `before_next`** look alike. The first is filled by finalisers and may run at any flush;
+  the second may start a recovery, so it runs only before an operation.
+- **`Array`'s methods find their functions by name.** The functions return arrays, so one direction must be late.
+- **`api/array.py`, `driver/program.py` and `driver/mesh.py` are a little over 300 lines.** Each is one class,
+  and a further cut would make a base class with one child.
+- **`diagnostics` reads private fields, and `explain` copies values by `vars()`.** It is meant to see inside. A new
+  field of `Value` that can change must be copied in `twins.py`, as `Laziness` is.
+- **The live page finds the lost rank by parsing the error's text.** It only colours a square.
+- **Repeated lines** are nearly all NumPy's signatures, which must be spelt out for `inspect` and the reference.
+  The loop that writes to a socket is in `Channel` and in `Link`: they differ after a partial write, and the second
+  is hot. `AllReduce` and `TreeGather` share three lines of arithmetic.
+- **A disk's link dials with its own loop**, not `auth.call`, which dials again after a reset. Changing that
+  would change how soon a save gives up on a disk.
+- **`/proc` is read by hand, not by psutil.** It is a few lines, and every host would have to import it.
+- **`formats/zarrs.py` and `interop` use other libraries' private names**, where those have no public way. Their
+  versions are pinned in `constraints.txt`, and the tests use the real ones.
