@@ -163,12 +163,23 @@ def test_matches_numpy(mesh, line):
         "xp.r_[0, h[0], 1], xp.r_[v, 2:5, 0:1:3j], xp.r_[x, i], xp.c_[v, x.T], xp.c_[t, t]",
         "xp.mgrid[:3, 1:2:0.25], xp.mgrid[0:1:4j], xp.ogrid[:2, :3], xp.indices((2, 3), 'f4')",
         "xp.indices((2, 3), sparse=True), xp.fromfunction(lambda a, b: a - 2 * b, (3, 4))",
+        "xp.moveaxis(x, source=0, destination=1), xp.linspace(0, 1, 3, False), xp.eye(3, M=4)",
+        "xp.sum(x, 0, out=v * 0), xp.tile(v, reps=2), xp.fft.rfftfreq(n=8)",
+        "xp.maximum.accumulate(x), xp.divide(x, i, out=x * 0, where=i != 0)",
+        "x.repeat(repeats=2), x.std(0, None, None, 1), x.astype(dtype='f4', order='F')",
         "xp.hanning(7), xp.kaiser(5, 2), xp.geomspace(1, abs(x).max(), 4), xp.triu_indices(4, 1)",
     ],
 )
 def test_what_numpy_cannot_pass_on_is_in_our_namespace(mesh, line):
     arrays = {name: sk.asarray(x) for name, x in DATA.items()}
     assert_matches(evaluated(line, {"xp": sk, **arrays}), evaluated(line, {"xp": np, **DATA}))
+
+
+def test_a_call_in_numpys_form_is_explained_once(mesh):
+    x = sk.asarray(DATA["x"])
+    plain, numpys = (sk.explain(f, x, show=False) for f in (sk.sum, lambda x: x.sum(out=None)))
+    assert str(plain).split(":")[0] == str(numpys).split(":")[0]
+    assert not numpys.refused
 
 
 def test_writes_through_attributes_and_views_of_bits(mesh):

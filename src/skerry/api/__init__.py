@@ -16,6 +16,7 @@ from skerry.api.ordering.quantiles import *
 from skerry.api.ordering.searching import *
 from skerry.api.ordering.sets import *
 from skerry.api.ordering.sorting import *
+from skerry.api.protocols import functions as _functions
 from skerry.api.spmd import *
 from skerry.api.standard.creation import *
 from skerry.api.standard.dtypes import *
@@ -50,3 +51,7 @@ docstrings.describe(vars(linalg), _np.linalg, "numpy.linalg")
 docstrings.describe(vars(fft), _np.fft, "numpy.fft")
 docstrings.describe(vars(random), _np.random, "numpy.random")
 docstrings.describe(dict(vars(random.Generator)), _np.random.Generator, "numpy.random.Generator")
+
+_functions.accept_numpys_arguments(globals(), _np)
+_functions.accept_numpys_arguments(vars(linalg), _np.linalg)
+_functions.accept_numpys_arguments(vars(fft), _np.fft)

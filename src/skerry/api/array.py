@@ -264,6 +264,20 @@ class Array(Handle):
         """The same elements, or their bits as another dtype of the same size."""
         return find("standard.elementwise.reinterpreted")(self, dtype)
 
+    def astype(
+        self,
+        dtype: DTypeLike | None,
+        order: str = "K",
+        casting: Any = "unsafe",
+        subok: bool = True,
+        copy: bool = True,
+    ) -> Array:
+        """The same as `sk.astype(self, dtype)`, and `order` is as for `copy`."""
+        found: Array = find("astype")(self, dtype, copy=copy, casting=casting)
+        if order == "F":
+            return find("ascontiguousarray")(found.T).T if found.ndim else found
+        return find("ascontiguousarray")(found) if order == "C" and found.ndim else found
+
     def conj(self) -> Array:
         """The complex conjugate. As in NumPy, that of a real array is the array itself."""
         result: Array = find("conj")(self) if self.dtype.kind == "c" else self
@@ -287,7 +301,7 @@ class Array(Handle):
     all, any, sum, prod, min, max = map(method, ("all", "any", "sum", "prod", "min", "max"))
     mean, var, std, argmin, argmax = map(method, ("mean", "var", "std", "argmin", "argmax"))
     cumsum, cumprod, clip, round = map(method, ("cumsum", "cumprod", "clip", "round"))
-    astype, squeeze, ravel = map(method, ("astype", "squeeze", "ravel"))
+    squeeze, ravel = map(method, ("squeeze", "ravel"))
 
     take, put, repeat, nonzero = map(method, ("take", "put", "repeat", "nonzero"))
     argsort, argpartition, searchsorted = map(method, ("argsort", "argpartition", "searchsorted"))

@@ -3,13 +3,13 @@
 import inspect
 from typing import Any
 
-_UNLIKE = ("save", "load")
+UNLIKE = ("save", "load")  # NumPy has these names for something else
 
 
 def describe(ours: dict[str, Any], theirs: Any, prefix: str) -> None:
     """Begin each public function's docstring with the summary from its namesake's."""
     for name, function in ours.items():
-        if name[0] == "_" or name in _UNLIKE or not inspect.isfunction(function):
+        if name[0] == "_" or name in UNLIKE or not inspect.isfunction(function):
             continue
         own = inspect.cleandoc(function.__doc__ or "")
         if "`numpy." not in own and (namesake := getattr(theirs, name, function)) is not function:

@@ -27,9 +27,7 @@ def find(name: str) -> Callable[..., Any]:
 
 def method(name: str) -> Callable[..., Array]:
     def call(self: Array, *args: Any, **kwargs: Any) -> Array:
-        # NumPy's function of that name is ours with more of NumPy's arguments.
-        function = getattr(np, name) if "out" in kwargs else find(name)
-        return function(self, *args, **kwargs)
+        return find(name)(self, *args, **kwargs)
 
     call.__name__, call.__doc__ = name, f"The same as `sk.{name}(self, ...)`."
     return call

@@ -23,9 +23,17 @@ _DType = DTypeLike | None
 
 @operation
 def array(
-    obj: Any, /, dtype: _DType = None, *, copy: Any = True, ndmin: int = 0, **place: Any
+    obj: Any,
+    /,
+    dtype: _DType = None,
+    *,
+    copy: Any = True,
+    order: str = "K",
+    ndmin: int = 0,
+    **place: Any,
 ) -> Array:
     found = asarray(obj, dtype, copy=copy, **place)
+    found = found.astype(found.dtype, order, copy=False)
     return found[(*[None] * (ndmin - found.ndim), ...)] if ndmin > found.ndim else found
 
 

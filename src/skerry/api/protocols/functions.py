@@ -10,6 +10,7 @@ import numpy as np
 
 from skerry import api
 from skerry.api.calls import operation
+from skerry.api.docstrings import UNLIKE
 from skerry.api.indexing.subscripts import write_result
 
 Function = Callable[..., Any]
@@ -47,9 +48,41 @@ def counterpart(func: Function) -> Function:
             f"workers with sk.apply_gufunc or sk.map_overlap, or read the array with to_numpy()"
         )
     function: Function = getattr(ours, name)
+    function = getattr(function, "_strict", function)
     with contextlib.suppress(ValueError):  # older NumPy has no signatures for its C functions
         return _adapted(f"{func.__module__}.{name}", inspect.signature(func), function)
     return function
+
+
+def accept_numpys_arguments(ours: dict[str, Any], theirs: Any) -> None:
+    """Let each function be called as its namesake is, where our signature is the standard's."""
+    for name in ours["__all__"]:
+        namesake = getattr(theirs, name, None)
+        same = namesake is None or namesake is ours[name] or isinstance(namesake, np.ufunc)
+        if inspect.isfunction(ours[name]) and not same and name not in UNLIKE:
+            ours[name] = _lenient(ours[name], namesake)
+
+
+def _lenient(function: Function, namesake: Any) -> Function:
+    @functools.wraps(function)
+    def call(*args: Any, **kwargs: Any) -> Any:
+        try:
+            return function(*args, **kwargs)
+        except TypeError:
+            if _takes(function, args, kwargs) or not _takes(namesake, args, kwargs):
+                raise
+        return counterpart(namesake)(*args, **kwargs)
+
+    vars(call)["_strict"] = function
+    return call
+
+
+def _takes(function: Function, args: tuple[Any, ...], kwargs: dict[str, Any]) -> bool:
+    try:
+        inspect.signature(function).bind(*args, **kwargs)
+    except (TypeError, ValueError):
+        return False
+    return True
 
 
 def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Function:

@@ -16,6 +16,8 @@ from skerry.driver import operations
 from skerry.kernels.captured import Unless
 from skerry.kernels.functions import Bits, Bound, Output, WithPart
 
+_UFUNC_METHODS = ("reduce", "accumulate", "reduceat", "outer", "at")
+
 
 @operation
 def apply_ufunc(ufunc: np.ufunc, *operands: Any, out: Any = None) -> Any:
@@ -31,7 +33,9 @@ def apply_ufunc(ufunc: np.ufunc, *operands: Any, out: Any = None) -> Any:
 
 
 def _function(ufunc: np.ufunc) -> Callable[..., Any]:
-    def general(*operands: Any, out: Any = None) -> Any:
+    def general(*operands: Any, out: Any = None, **options: Any) -> Any:
+        if options or len(operands) > ufunc.nin:  # NumPy sorts them out, and calls us back
+            return ufunc(*operands, **options, **({} if out is None else {"out": out}))
         if len(operands) != ufunc.nin:
             raise TypeError(f"{ufunc.__name__} takes {ufunc.nin} operands, and got {len(operands)}")
         if out is None and ufunc.nout == 1:
@@ -40,6 +44,7 @@ def _function(ufunc: np.ufunc) -> Callable[..., Any]:
 
     general.__name__ = general.__qualname__ = ufunc.__name__
     general.__doc__ = f"`numpy.{ufunc.__name__}`, element by element."
+    vars(general).update({name: getattr(ufunc, name) for name in _UFUNC_METHODS})
     return operation(general)
 
 
