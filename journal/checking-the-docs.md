@@ -21,7 +21,7 @@ a few of those say nothing that could be wrong.
 | explain | 34 | `local_map` is refused, and not merely stopped at. Both tables repeat to the byte |
 | failures | 34 | **Code:** a worker that was killed while idle was blamed on a line that had finished |
 | from-dask | 37 | "Nothing is computed twice": a cheap formula or a streamed file may be |
-| memory | 55 | The table of exceptions lacked eleven functions, and five of its rows were up to 0.9 shards low |
+| memory | 55 | The table of exceptions lacked 13 functions, and six of its rows were up to 0.9 shards low |
 | numpy-functions | 45 | **Code:** `sk.sum(x, out=...)`, `sk.add.at` and `x.astype(dtype=...)` were not "the same call", and an empty `median` warned. Its figures for `rfft` disagreed with memory's. It did not list the calls that read an array |
 | placements | 39 | "The plan that sends least" was false for products. **Code** too: [`x @ x.T` sent 3.6 times too much](rules-as-data.md) |
 | reliability | 52 | "Unlike processors" are one processor, held back |

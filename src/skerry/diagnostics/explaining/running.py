@@ -88,6 +88,9 @@ class _Run:
         try:
             with hooks.setting(entered_here, (program.owner,)):
                 result = call(*own, **named)
+        except TypeError:
+            self.entries.pop()  # it never ran, and may be tried again with NumPy's signature
+            raise
         except ValueRead:
             if not self.past_reads or entry.name != "to_numpy":
                 raise
