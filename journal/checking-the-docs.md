@@ -36,6 +36,9 @@ Nothing was wrong in adding-an-operation (30), api (14), architecture (55), comm
 from-dtensor (27), index (16), indexing-and-sorting (44), journal (2), local-map (33), pictures (46),
 recovery (46), rules (55), security (31), troubleshooting (63) or writing-docs (11).
 
+`make test` passed from a clean copy under Python 3.13 as well as 3.11, and the README's example ran with
+no extras, on NumPy 2.1.
+
 ## What could not be checked
 
 These are now marked as untested on their pages, beside the systemd unit, KubeRay and RDMA, which were already.
