@@ -22,11 +22,13 @@ from pathlib import Path
 from typing import Any
 
 import skerry as sk
+from skerry.errors import NotSavedError
 from tests.chaos import jobs
 from tests.chaos.record import Writer
 
 SHARED_NAMES = "shared/a", "shared/b"  # every driver saves over these
 _LONGEST_REST = 0.5
+_PUBLIC_ERRORS = NotSavedError, sk.StoreError, sk.MeshError
 
 
 class Driver:
@@ -79,7 +81,7 @@ class Driver:
                     self.inside = False
         except BaseException as error:
             trace = "".join(traceback.format_exception(error))[-2500:]
-            kind = sk.MeshError if isinstance(error, sk.MeshError) else type(error)
+            kind = next((x for x in _PUBLIC_ERRORS if isinstance(error, x)), type(error))
             self.write("end", raised=kind.__name__, message=str(error)[:900], trace=trace)
             return type(error)("")  # its traceback would keep the job's arrays alive
         self.write("end", raised=None, **found)
