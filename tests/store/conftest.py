@@ -1,3 +1,4 @@
+import contextlib
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -7,7 +8,13 @@ import pytest
 
 @pytest.fixture(scope="session")
 def s3() -> Iterator[dict[str, str]]:
-    """The variables that lead to an S3 server on the loopback, which has a bucket, "ocean"."""
+    with s3_server() as (_, variables):
+        yield variables
+
+
+@contextlib.contextmanager
+def s3_server() -> Iterator[tuple[int, dict[str, str]]]:
+    """The pid of an S3 server on the loopback, with a bucket "ocean", and the variables for it."""
     import urllib.request
 
     script = (
@@ -18,10 +25,13 @@ def s3() -> Iterator[dict[str, str]]:
     with subprocess.Popen([sys.executable, "-c", script], **pipes) as server:
         endpoint = f"http://127.0.0.1:{int(server.stdout.readline())}"
         urllib.request.urlopen(urllib.request.Request(f"{endpoint}/ocean", b"", method="PUT"))
-        yield {
+        variables = {
             "AWS_ENDPOINT_URL": endpoint,
             "AWS_ACCESS_KEY_ID": "test",
             "AWS_SECRET_ACCESS_KEY": "test",
             "AWS_REGION": "us-east-1",
         }
-        server.kill()
+        try:
+            yield server.pid, variables
+        finally:
+            server.kill()

@@ -1,6 +1,7 @@
 """What the campaigns in tests/chaos found in the store."""
 
 import os
+import signal
 import tempfile
 import time
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 import skerry as sk
 from skerry.cli import main
 from skerry.store.catalog import Catalog, Draft
+from tests.store.conftest import s3_server
 from tests.store.support import chunk_files, field, same_bits
 
 
@@ -66,6 +68,33 @@ def test_a_stuck_disk_is_done_without_or_refused_in_time(in_memory, monkeypatch,
             sk.save(x, "x")
         assert pipes and time.monotonic() - began < 30
         assert same_bits(sk.load("x") if machines > 1 else x, field(0))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("step", [(Catalog, "find"), (Draft, "begin")], ids=["load", "save"])
+def test_a_bucket_that_falls_silent_halfway_is_waited_for_only_once(monkeypatch, step):
+    original = getattr(*step)
+    with s3_server() as (pid, variables):
+        for name, value in variables.items():
+            monkeypatch.setenv(name, value)
+
+        def then_pause(*arguments):
+            found = original(*arguments)
+            os.kill(pid, signal.SIGSTOP)
+            return found
+
+        with sk.Mesh(2, store="s3://ocean/lab", shard_above=0):
+            arrays = {name: sk.asarray(field(0)) for name in "abc"}
+            sk.save(arrays, "x")
+            monkeypatch.setattr(*step, then_pause)
+            began = time.monotonic()
+            with pytest.raises(sk.StoreError) as caught:
+                sk.load("x") if step[0] is Catalog else sk.save(arrays, "x")
+            assert time.monotonic() - began < 30
+            assert "disk is lost" not in str(caught.value)
+            os.kill(pid, signal.SIGCONT)
+            monkeypatch.setattr(*step, original)
+            assert same_bits(sk.load("x")["c"], field(0))
 
 
 def test_a_version_that_is_saved_over_is_not_reported_lost(tmp_path, monkeypatch, capsys):

@@ -221,7 +221,8 @@ class Draft:
                 raise self.failure([(call[0], found if isinstance(found, OSError) else short)])
 
     def failure(self, causes: Sequence[tuple[str, OSError]]) -> StoreError:
-        """The error to raise, given some disks' own."""
+        """The error to raise, given some disks' own. Clearing up will not wait for silent ones."""
+        self._fleet.silent.update(disk for disk, error in causes if isinstance(error, TimeoutError))
         lines = sorted({f"\n  {disk}: {error}" for disk, error in causes})[:8]
         codes = {error.errno for _, error in causes}
         is_only_disk_stuck = errno.ETIMEDOUT in codes and len(self.disks) == 1

@@ -5,6 +5,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -27,6 +28,17 @@ _LONGEST_WAIT = 150.0  # seconds for one chunk
 class Disks(NamedTuple):
     addresses: tuple[DiskAddress, ...]
     own: Mapping[int, str]  # the disk of each rank's machine, if it has one
+    operation: str = ""  # tells one load from the next
+
+
+class Unanswered(StoreError):
+    """No disk answered at all, so it is no use asking them why."""
+
+
+@lru_cache(maxsize=1)
+def _silent_during(operation: str) -> set[str]:
+    """A dict is loaded one array at a time, and should not wait for a silent disk each time."""
+    return set()
 
 
 class Written(NamedTuple):
@@ -97,14 +109,15 @@ def read(
         for a, b in ((stage, layout), (layout, stage))
     )
     targets, failure = [(mine, out), *spare.values()], None
-    with contextlib.closing(Fleet(disks.addresses, own)) as fleet:
+    silent = _silent_during(disks.operation) if disks.operation else None
+    with contextlib.closing(Fleet(disks.addresses, own, silent)) as fleet:
         try:
             _for_each(worker, get, list(saved.indices(stage.box(rank))))
         except StoreError as error:
-            failure = str(error)  # the neighbours must not be left waiting
+            failure = type(error), str(error)  # the neighbours must not be left waiting
     worker.transfer(*([(peer, x) for peer, (_, x) in side.items()] for side in (spare, lacking)))
     if failure:
-        raise StoreError(failure)
+        raise failure[0](failure[1])
     for box, edge in lacking.values():
         out[relative(box, mine)] = edge
     return [out]
@@ -142,6 +155,8 @@ def _sound_copy(
             with contextlib.suppress(OSError):
                 fleet.call(other, "mend", key, data)
         return chunk
+    if fleet.silent.issuperset(disks):
+        raise Unanswered(f"the store has stopped answering{fleet.troubles()}")
     raise StoreError(
         f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "
         f"more than one disk is lost"

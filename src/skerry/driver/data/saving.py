@@ -22,7 +22,7 @@ from skerry.plan.movement import resolved, route
 from skerry.plan.plans import Plan
 from skerry.plan.steps import Task
 from skerry.store import chunks
-from skerry.store.catalog import Catalog, Interrupted, Version
+from skerry.store.catalog import Catalog, Interrupted, Version, nonce
 from skerry.store.disks.keys import key_of
 from skerry.store.format.grids import Grid, grid_for, reading_layout, trade
 from skerry.store.format.manifest import Saved
@@ -157,6 +157,8 @@ def _load(
                     with progress.job(f"loading {name}", nbytes):
                         program.ask(CHECK, list(found.values()))
                 return version, found
+            except chunks.Unanswered:
+                raise
             except StoreError:
                 found, tried, version = {}, version, catalog.find(name)
                 if version.folder == tried.folder:  # else it was replaced while we read it
@@ -265,4 +267,4 @@ def _disks(program: Program, catalog: Catalog) -> chunks.Disks:
     hosts = program.session.hosts if program.session else ()
     places = ((rank, e.name or e.machine) for host in hosts for rank, e in host.workers.items())
     own = {rank: disk for rank, machine in places if (disk := store.disk_of(machine))}
-    return chunks.Disks(tuple(catalog.fleet.addresses[disk] for disk in seats), own)
+    return chunks.Disks(tuple(catalog.fleet.addresses[disk] for disk in seats), own, nonce())

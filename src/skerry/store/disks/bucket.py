@@ -1,6 +1,7 @@
 """A volume in an S3 bucket. The usual AWS_* variables give the endpoint and the credentials."""
 
 import contextlib
+import errno
 import threading
 import time
 from collections.abc import Iterator
@@ -12,6 +13,8 @@ from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
 from skerry.store.disks.volume import Bytes, Conflict
+
+_SILENCE = 9.0  # seconds; a failure that takes longer has used up its retries, or its time
 
 
 class Bucket:
@@ -80,9 +83,13 @@ class Bucket:
 
 @contextlib.contextmanager
 def _as_os_errors() -> Iterator[None]:
+    began = time.monotonic()
     try:
         yield
     except (AlreadyExistsError, PreconditionError) as error:
         raise Conflict(str(error)) from None
     except BaseError as error:
-        raise OSError(str(error).partition("\n")[0]) from None
+        reason = str(error).partition("\n")[0]
+        if time.monotonic() - began > _SILENCE:
+            raise TimeoutError(errno.ETIMEDOUT, reason) from None
+        raise OSError(reason) from None

@@ -24,17 +24,22 @@ Call = tuple[Any, ...]  # a disk's name, a method, and its arguments
 class Fleet:
     """It lasts for one operation, in which a disk that falls silent is not waited for again."""
 
-    def __init__(self, addresses: Iterable[DiskAddress], own: str | None = None) -> None:
+    def __init__(
+        self,
+        addresses: Iterable[DiskAddress],
+        own: str | None = None,
+        silent: set[str] | None = None,  # shared with the operation's earlier fleets
+    ) -> None:
         self.addresses = {address.name: address for address in addresses}
         self.errors: dict[str, OSError] = {}  # each disk's latest
         self._own = own
         self._open: dict[str, Any] = {}
-        self._silent: set[str] = set()
+        self.silent = set[str]() if silent is None else silent
 
     def call(self, disk: str, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         if disk not in self.addresses:
             raise ConnectionError("it is not among the machines")
-        if disk in self._silent:
+        if disk in self.silent:
             raise TimeoutError("it does not answer")
         try:
             if disk not in self._open:
@@ -45,7 +50,7 @@ class Fleet:
         except OSError as error:
             self.errors[disk] = error.with_traceback(None)
             if isinstance(error, TimeoutError):
-                self._silent.add(disk)
+                self.silent.add(disk)
             raise
 
     def each(self, calls: Sequence[Call]) -> list[Any]:
