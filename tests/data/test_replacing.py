@@ -49,11 +49,14 @@ def test_a_write_that_fails_leaves_the_old_array(tmp_path, store, error):
 @pytest.mark.parametrize("formats", [(3, 3), (2, 3), (3, 2)])
 def test_nothing_of_the_old_array_is_left(mesh, tmp_path, formats):
     zarr.create_array(tmp_path / "a", data=OLD, chunks=(2, 3), zarr_format=formats[0])
+    (tmp_path / "a/link").symlink_to(tmp_path / "elsewhere")
+    (tmp_path / "elsewhere/kept").mkdir(parents=True)
     for name in "ab":
         options = {"chunks": (5,), "zarr_format": formats[1], "overwrite": True}
         sk.to_zarr(sk.asarray(NEW), tmp_path / name, **options)
     assert files(tmp_path / "a") == files(tmp_path / "b")
     assert sorted(os.listdir(tmp_path / "a")) == sorted(os.listdir(tmp_path / "b"))
+    assert (tmp_path / "elsewhere/kept").exists()
 
 
 def test_a_failure_while_swapping_leaves_the_new_array(mesh, tmp_path, monkeypatch):

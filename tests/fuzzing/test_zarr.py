@@ -1,6 +1,9 @@
 """Other people's Zarr, spoilt: an error of our own, or the values that zarr-python gives."""
 
 import json
+import os
+import shutil
+from pathlib import Path
 
 import numcodecs
 import numpy as np
@@ -72,6 +75,35 @@ def test_chunks(reader, stores, trials):
             if found is not None:
                 is_cut = sound.startswith(content)  # every format can tell that
                 assert_array_equal(found, DATA if is_cut else zarr.open(store, mode="r")["x"][...])
+
+
+def test_strays_among_the_chunks(reader, stores, trials):
+    @trials(10, 2_000)
+    def check(rng):
+        chunk = rng.choice(files_of(store := rng.choice(stores), metadata=False))
+        name = damaged(chunk.name.encode(), rng).translate(None, b"/\0")[:99]
+        strays = [chunk.parent / os.fsdecode(name + end) for end in (b"77", b"99")]
+        kind = rng.choice(["file", "folder", ".", "..", "nowhere"])
+        for stray in strays:
+            if kind in ("file", "folder"):
+                stray.touch() if kind == "file" else stray.mkdir()
+            else:
+                stray.symlink_to(kind)
+        try:
+            assert_array_equal(reader.read(sk.open_zarr, store, "x"), DATA)
+        finally:
+            for stray in strays:
+                stray.rmdir() if kind == "folder" else stray.unlink()
+
+
+def test_a_zip(reader, stores, trials):
+    path = Path(shutil.make_archive(stores[0], "zip", stores[0]))
+
+    @trials(20, 5_000)
+    def check(rng):
+        with replaced(path, damaged(path.read_bytes(), rng)):
+            if (found := reader.read(sk.open_zarr, path, "x")) is not None:
+                assert_array_equal(found, zarr.open(zarr.storage.ZipStore(path), mode="r")["x"])
 
 
 def test_attributes_of_packing(reader, stores, trials):

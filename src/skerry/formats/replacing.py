@@ -90,7 +90,11 @@ def _each(function: Any, calls: list[tuple[Any, ...]]) -> None:
 
 
 async def _delete(place: Any) -> None:
-    await place.delete()
+    found = Stamps(place.store)
+    if found.kind == "LocalStore" and (path := found.store.root / place.path).is_symlink():
+        path.unlink()  # and not what it leads to
+    else:
+        await place.delete()
 
 
 async def _copy(source: Any, target: Any) -> None:

@@ -8,6 +8,7 @@ import re
 import struct
 import sys
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -111,7 +112,8 @@ class Stamps:
         store, skip = self.store, len(prefix) + bool(prefix)
         if self.kind == "LocalStore":
             top = os.path.join(store.root, prefix, "")
-            for folder, _, names in os.walk(top, followlinks=True):
+            for folder, below, names in os.walk(top, followlinks=True):
+                below[:] = [name for name in below if not _is_loop(folder, name)]
                 paths = (os.path.join(folder, name) for name in names)
                 yield from ((path[len(top) :], stamp_of_path(path)) for path in paths)
         elif self.kind == "ObjectStore":
@@ -239,6 +241,12 @@ def _attributes(array: Any) -> dict[str, Any]:
         packed = len(fill) == 12 and fill.endswith("=")
         found["_FillValue"] = struct.unpack("<d", base64.b64decode(fill)) if packed else float(fill)
     return found
+
+
+def _is_loop(folder: str, name: str) -> bool:
+    """Whether it is a link to a folder above it. Two of those would be followed for ever."""
+    path = Path(folder, name)
+    return path.is_symlink() and any(path.samefile(above) for above in path.parents)
 
 
 def _unwrapped(store: Any) -> Any:

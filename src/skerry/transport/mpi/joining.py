@@ -1,6 +1,7 @@
 """Making running workers into an MPI job. They arrange it over their authenticated sockets."""
 
 import faulthandler
+import functools
 import importlib
 import json
 import os
@@ -8,10 +9,8 @@ import socket
 from collections.abc import Callable, Sequence
 from typing import Any
 
-import numpy as np
-
-from skerry.errors import MeshError, misuse
-from skerry.transport import checksums
+from skerry.errors import misuse
+from skerry.transport import texts
 from skerry.transport.base import Tag, Transport
 from skerry.transport.mpi.runtime import Runtime, interface_of, is_loopback
 from skerry.transport.sockets import Endpoint
@@ -67,23 +66,11 @@ def join(
 
 def _deal(sockets: Transport, rank: int, group: Sequence[int], items: Sequence[Any]) -> Any:
     """The first of `group` hands one of its `items` to each member."""
+    transfer = functools.partial(sockets.transfer, _TAG)
     if rank == group[0]:
-        texts = [np.frombuffer(json.dumps(item).encode(), np.uint8) for item in items[1:]]
-        headers = [np.frombuffer(checksums.header_for(text), np.uint8) for text in texts]
-        for parts in (headers, texts):
-            sockets.transfer(_TAG, list(zip(group[1:], parts)), ())
+        texts.send(transfer, group[1:], [json.dumps(item).encode() for item in items[1:]])
         return items[0]
-
-    def receive(size: int) -> bytes:
-        sockets.transfer(_TAG, (), [(group[0], room := np.empty(size, np.uint8))])
-        return room.tobytes()
-
-    try:
-        header = receive(checksums.HEADER)
-        checksums.verify(header, text := receive(checksums.length_in(header)))
-    except checksums.Garbled as error:
-        raise MeshError(f"MPI could not be joined through rank {group[0]}: {error}") from None
-    return json.loads(text)
+    return json.loads(*texts.receive(transfer, group[:1]))
 
 
 def _settings(address: str, ports: range | None, stand_ins: bool) -> dict[str, str]:

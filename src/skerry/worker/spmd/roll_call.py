@@ -15,7 +15,7 @@ import numpy as np
 
 from skerry.errors import misuse
 from skerry.layout.folding import relatives
-from skerry.transport.base import Message
+from skerry.transport import texts
 from skerry.transport.health import TICK
 from skerry.worker.context import Worker
 
@@ -78,16 +78,10 @@ class RollCall:
             return calls
 
     def _send(self, peers: Sequence[int], calls: Calls) -> None:
-        data = np.frombuffer(pickle.dumps(calls), np.uint8)
-        for message in (np.array([data.size]), data):
-            self._worker.transfer([(peer, message) for peer in peers], ())
+        texts.send(self._worker.transfer, peers, [pickle.dumps(calls)] * len(peers))
 
     def _receive(self, peers: Sequence[int]) -> list[Calls]:
-        sizes: list[Message] = [(peer, np.empty(1, np.int64)) for peer in peers]
-        self._worker.transfer((), sizes)
-        messages: list[Message] = [(peer, np.empty(size[0], np.uint8)) for peer, size in sizes]
-        self._worker.transfer((), messages)
-        return [pickle.loads(data.data) for _, data in messages]
+        return [pickle.loads(text) for text in texts.receive(self._worker.transfer, peers)]
 
 
 def require_same(calls: Calls, key: Callable[[Call], object], what: str) -> None:

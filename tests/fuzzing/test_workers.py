@@ -1,14 +1,23 @@
-"""What MPI's ranks say to one another, spoilt."""
+"""What workers say to one another besides arrays, and to their compiler, spoilt."""
 
 import contextlib
+import mmap
+import pickle
+import socket
 import subprocess
 import sys
+import threading
+from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 
 import skerry as sk
+from skerry.kernels.fused import compiler, loops, writing
 from skerry.transport.mpi import joining
+from skerry.units import MiB
+from skerry.worker.spmd.roll_call import Call, RollCall
 from tests.fuzzing.harm import damaged
 
 
@@ -36,6 +45,37 @@ def test_what_a_rank_joins_with(trials):
         tape.messages[at] = damaged(tape.messages[at], rng)
         with contextlib.suppress(sk.MeshError):
             assert joining._deal(tape, 1, [0, 1], []) == item
+
+
+def test_a_roll_call(trials):
+    calls = {Call("all_reduce", (0,), "op=sum", "float64", (3, 4), "job.py:7"): [0, 1]}
+
+    @trials(300, 100_000)
+    def check(rng):
+        tape, at = Tape(), rng.randrange(2)
+        roll = RollCall(SimpleNamespace(mesh=(2,), rank=0, transfer=partial(tape.transfer, None)))
+        roll._send([1], calls)
+        tape.messages[at] = damaged(tape.messages[at], rng)
+        with contextlib.suppress(sk.MeshError):
+            assert roll._receive([1]) == [calls]
+
+
+def test_the_compiler_outlives_any_request(trials, caplog):
+    caplog.set_level("ERROR")
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    sound, shelf = pickle.dumps(writing._ASSEMBLY), mmap.mmap(-1, 256 * MiB)
+    thread = threading.Thread(target=compiler.serve, args=(theirs, shelf), daemon=True)
+    thread.start()
+    with ours:
+        ours.settimeout(30)
+
+        @trials(50, 20_000)
+        def check(rng):
+            ours.send(rng.randbytes(16) + damaged(sound, rng))
+
+        ours.send((key := loops.digest(sound)) + sound)
+    thread.join()
+    assert shelf.find(key) > 0
 
 
 def receive_anything(count):
@@ -67,5 +107,6 @@ def receive_anything(count):
 
 
 def test_a_message_of_any_tag_and_size(thorough):
-    code = f"from tests.fuzzing.test_mpi import *; receive_anything({100_000 if thorough else 300})"
+    count = 100_000 if thorough else 300
+    code = f"from tests.fuzzing.test_workers import *; receive_anything({count})"
     subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[2], check=True)
