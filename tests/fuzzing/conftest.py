@@ -47,7 +47,7 @@ def trials(thorough):
                     raise
                 last = traceback.extract_tb(error.__traceback__)[-1]
                 way = f"{type(error).__name__} at {last.filename}:{last.lineno}"
-                failures.setdefault(way, []).append(f"FUZZ_SEED={seed}: {error!s:.300}")
+                failures.setdefault(way, []).append(f"FUZZ_SEED={seed}: {str(error)[-600:]}")
         lines = [f"{len(own)} x {way}\n  {own[0]}" for way, own in failures.items()]
         if lines:
             pytest.fail("\n".join(lines), pytrace=False)

@@ -98,6 +98,9 @@ def test_strays_among_the_chunks(reader, stores, trials):
 
 def test_a_zip(reader, stores, trials):
     path = Path(shutil.make_archive(stores[0], "zip", stores[0]))
+    at = (sound := path.read_bytes()).rindex(b"x/c/0/0") - 26  # its size, in the directory
+    with replaced(path, sound[:at] + b"\xff\xff\xff\x7f" + sound[at + 4 :]):
+        assert reader.read(sk.open_zarr, path, "x") is None
 
     @trials(20, 5_000)
     def check(rng):

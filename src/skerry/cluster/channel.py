@@ -1,5 +1,6 @@
 """Pickled messages over an authenticated or inherited socket."""
 
+import io
 import itertools
 import os
 import pickle
@@ -16,8 +17,13 @@ _READ = 2**16
 
 
 def frame(message: object) -> bytes:
-    data = pickle.dumps(message, pickle.HIGHEST_PROTOCOL)
-    return checksums.header_for(data) + data
+    """It is pickled behind room for its header, since joining the two would copy it again."""
+    file = io.BytesIO()
+    file.seek(HEADER)
+    pickle.dump(message, file, pickle.HIGHEST_PROTOCOL)
+    with file.getbuffer() as view:
+        view[:HEADER] = checksums.header_for(view[HEADER:])
+    return file.getvalue()
 
 
 class Channel:

@@ -7,6 +7,7 @@ import os
 import re
 import struct
 import sys
+import zipfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -171,6 +172,9 @@ def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
     if "://" in where:
         return FsspecStore.from_url(where, dict(options or {}), read_only)
     if read_only and os.path.isfile(where):
+        with opening(where), zipfile.ZipFile(where) as archive:  # which would believe any size
+            if sum(own.compress_size for own in archive.infolist()) > os.path.getsize(where):
+                raise ValueError("its members are larger than it is")
         return ZipStore(os.path.abspath(where))
     return LocalStore(os.path.abspath(os.path.expanduser(where)), read_only=read_only)
 
