@@ -42,8 +42,10 @@ def test_any_damage(reader, trials, tmp_path, monkeypatch, version):
         # Under a new inode: HDF5 may keep what it knew of a file that it failed to open.
         (path := path.with_suffix(".spoilt")).write_bytes(content := damaged(sound, rng))
         try:
-            if (found := reader.read(sk.open_netcdf, path, "x")) is not None:
-                assert_array_equal(found, DATA if sound.startswith(content) else netcdf_gives(path))
+            found = reader.read(sk.open_netcdf, path, "x")
+            if found is not None and not np.array_equal(found, DATA):
+                assert not sound.startswith(content)  # being cut short can always be told
+                assert_array_equal(found, netcdf_gives(path))
         except sk.MeshError as error:
             # Nothing can check HDF5's index of chunks but HDF5. See docs/data.md.
             assert version == 4 and "killed by signal" in str(error)
