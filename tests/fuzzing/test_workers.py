@@ -2,6 +2,7 @@
 
 import contextlib
 import mmap
+import os
 import pickle
 import socket
 import subprocess
@@ -109,4 +110,5 @@ def receive_anything(count):
 def test_a_message_of_any_tag_and_size(thorough):
     count = 100_000 if thorough else 300
     code = f"from tests.fuzzing.test_workers import *; receive_anything({count})"
-    subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[2], check=True)
+    env = {"HOME": str(Path.home()), **os.environ}  # Open MPI will not start without it
+    subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[2], env=env, check=True)
