@@ -1,8 +1,10 @@
 """Whatever arrives on a disk's socket, or is found in its files, does no harm."""
 
 import contextlib
+import select
 import socket
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -97,3 +99,19 @@ def test_any_damage_to_a_chunk_is_noticed():
     for content in damaged(bytes(codec.encode(np.zeros(3)))):
         with pytest.raises(ValueError):
             codec.decode(content)
+
+
+def test_a_caller_that_a_flooded_disk_drops_calls_again(served):
+    """A thousand ranks read a replicated array from one disk at once."""
+    _, address = served
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as pool:
+        link = address._replace(server=listener.getsockname()).open()
+        answer = pool.submit(link.call, "seat")
+        listener.settimeout(5)
+        listener.accept()[0].close()
+        with listener.accept()[0] as caller, socket.create_connection(address.server) as disk:
+            while not answer.done():
+                for sock in select.select([caller, disk], [], [], 0.01)[0]:
+                    (disk if sock is caller else caller).sendall(sock.recv(4096))
+        assert "roster" in answer.result()
+        link.close()

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from skerry.linux import is_readable
 from skerry.store.disks import wire
 from skerry.store.disks.disk import Disk
-from skerry.transport.auth import Dial
+from skerry.transport.auth import call
 
 CLIENT = -2  # the identity that every dialler claims
 _SILENCE = 8.0  # seconds; a disk that is only slow says so every second
@@ -74,13 +74,6 @@ class Link:
     def _dial(self) -> socket.socket:
         name, _, server, secret = self._address
         assert server
-        dial = Dial(server, secret, CLIENT, identity_of(name))
-        try:
-            while is_readable(dial.sock, _SILENCE):
-                if dial.advance():
-                    dial.sock.settimeout(_SILENCE)
-                    return dial.sock
-            raise TimeoutError("it does not answer")
-        except BaseException:
-            dial.sock.close()
-            raise
+        sock = call(server, secret, CLIENT, identity_of(name), _SILENCE)
+        sock.settimeout(_SILENCE)
+        return sock
