@@ -31,6 +31,7 @@ _FOLLOWING = 5  # intervals between a follower's calls, for which one call count
 _CALLS_A_SECOND = 200  # that the head gets from all its followers together
 _SELDOM = 30.0  # seconds between calls, however many the followers
 _AFTER_FAILURE = 3.0  # seconds before Ray is tried again, if it never started
+_WORTH_SAYING = 5.0  # seconds of silence from the head
 _STARTING = 0.2  # seconds between looks until the machine has joined
 
 
@@ -93,6 +94,8 @@ class Node:
             ask_nodes([place], self._key, self._identity)  # so that it knows to expect us
             if status.broker:
                 self._membership = Membership(config, place, status.term)
+            else:  # a thousand callers must not keep it from starting
+                time.sleep(status.followers / _CALLS_A_SECOND)
         elif refused and not (alive and alive[0] == self._own == config.heads[0]):
             self._say(
                 f"{refused[0][0]} has another secret: copy its file to {config.secret_file}, "
@@ -123,6 +126,8 @@ class Node:
             self._next_call = time.monotonic() + min(answer.followers / _CALLS_A_SECOND, _SELDOM)
             return None if answer.term == membership.term else "the head has started again"
         self._head_silent += elapsed
+        if self._head_silent >= _WORTH_SAYING:
+            _log.info("the head has not answered for %.0f s", self._head_silent)
         if isinstance(answer, ConnectionRefusedError) or self._head_silent >= config.patience:
             return f"the head was lost: {answer}"
         return None

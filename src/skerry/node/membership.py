@@ -30,6 +30,8 @@ _RAY_SETTINGS = {
     # Ray tells every machine of each change on any other, by default in a message of its own.
     "RAY_gcs_resource_broadcast_max_batch_size": "1024",
     "RAY_gcs_resource_broadcast_max_batch_delay_ms": "500",
+    # It would also ask each for its load every second, for an autoscaler that we do not run.
+    "RAY_gcs_pull_resource_loads_period_milliseconds": "60000",
 }
 
 
