@@ -1,0 +1,77 @@
+"""When a fault reached a machine, and when each machine's worker was gone, by their own clocks.
+
+A witness is a small process beside a worker. It calls the driver twice a second, and outlives the
+worker. What it knows is also kept in the machine's temporary folder, in case it is never heard.
+"""
+
+import contextlib
+import json
+import os
+import select
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+_BEAT = 0.5  # seconds
+_GAP = 5.0  # seconds without an answer that count as a fault
+_PATIENCE = 120.0  # seconds for which it tries to say that the worker has gone
+
+
+class Witnesses:
+    """`reports` has each rank's latest: `now`, `in_touch` (until when), and `gone` or None."""
+
+    def __init__(self, address: str) -> None:
+        self.reports: dict[int, dict[str, Any]] = {}
+        self._sock = socket.socket(type=socket.SOCK_DGRAM)
+        self._sock.bind((address, 0))
+        threading.Thread(target=self._listen, daemon=True).start()
+
+    def summons(self) -> Callable[[Any], int]:
+        """A function for each rank to run."""
+        source, (host, port) = Path(__file__).read_text(), self._sock.getsockname()
+
+        def summon(comm: Any) -> int:
+            arguments = map(str, (host, port, comm.rank, os.getpid()))
+            command = [sys.executable, "-S", "-c", source, *arguments]
+            return subprocess.Popen(command, start_new_session=True).pid
+
+        return summon
+
+    def _listen(self) -> None:
+        while True:
+            data, sender = self._sock.recvfrom(512)
+            with contextlib.suppress(ValueError, OSError):
+                report = json.loads(data)
+                self.reports[report["rank"]] = report
+                self._sock.sendto(b"noted" if report["gone"] else b"go on", sender)
+
+
+def witness(driver: tuple[str, int], rank: int, pid: int) -> None:
+    worker, sock = os.pidfd_open(pid), socket.socket(type=socket.SOCK_DGRAM)
+    in_touch, gone, due = time.time(), None, 0.0
+    while not gone or time.time() - gone < _PATIENCE:
+        watched = [sock] if gone else [sock, worker]
+        ready = select.select(watched, [], [], max(0.0, due - time.time()))[0]
+        now = time.time()
+        gone = now if worker in ready else gone
+        if sock in ready:
+            if sock.recv(16) == b"noted":
+                return
+            in_touch = now if now - in_touch < _GAP else in_touch
+        if now >= due or worker in ready:
+            report = json.dumps({"rank": rank, "now": now, "in_touch": in_touch, "gone": gone})
+            with Path(tempfile.gettempdir(), f"skerry-witness-{pid}").open("a") as file:
+                print(report, file=file)
+            with contextlib.suppress(OSError):
+                sock.sendto(report.encode(), driver)
+            due = now + _BEAT
+
+
+if __name__ == "__main__":
+    witness((sys.argv[1], int(sys.argv[2])), *map(int, sys.argv[3:]))
