@@ -11,6 +11,9 @@ import argparse
 import os
 import socket
 import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
 import reanalysis
@@ -28,14 +31,20 @@ _LAST_WORDS = 15.0  # seconds after the driver's error, for the workers to be re
 
 def count_machines(cluster: str, wanted: int) -> int:
     most, grew = 0, time.monotonic()
-    while (count := len(addresses(cluster))) < wanted:
+    while True:
+        try:
+            count = len(addresses(cluster))
+        except (sk.MeshError, OSError) as error:
+            log("no answer", message=str(error))
+            continue
+        if count >= wanted:
+            return wanted
         if count > most:
             most, grew = count, time.monotonic()
             log("waiting", machines=count)
         elif count >= 0.9 * wanted and time.monotonic() - grew > _STRAGGLERS:
             return count
         time.sleep(2)
-    return wanted
 
 
 def open_mesh(cluster: str, machines: int) -> sk.Mesh:
@@ -102,18 +111,33 @@ def await_fault(mesh: sk.Mesh) -> None:
         sum_and_read(mesh, float("inf"))
     except sk.MeshError as error:
         log("error", message=str(error))
-    give_up, reports = time.monotonic() + _LAST_WORDS, witnesses.reports
-    while sum(not r["gone"] for r in list(reports.values())) > 1 and time.monotonic() < give_up:
-        time.sleep(0.2)
-    log_reports(witnesses)
+        give_up, reports = time.monotonic() + _LAST_WORDS, witnesses.reports
+        while sum(not r["gone"] for r in list(reports.values())) > 1 and time.monotonic() < give_up:
+            time.sleep(0.2)
+        log_reports(witnesses)
+        raise
 
 
 def log_reports(witnesses: Witnesses) -> None:
-    """The machine that was struck is the first that was out of touch."""
-    struck, *others = sorted(witnesses.reports.values(), key=lambda report: report["in_touch"])
+    """The struck machine is the one that has not said that its worker is gone."""
+    reports = list(witnesses.reports.values())
+    struck, *others = sorted(reports, key=lambda report: (bool(report["gone"]), report["in_touch"]))
     gone = [report["gone"] - struck["in_touch"] for report in others if report["gone"]]
     after = np.percentile(gone or [np.nan], [0, 50, 100]).round(2).tolist()
     log("witnessed", struck=struck, others=len(others), gone=len(gone), first_median_last=after)
+
+
+def on_meshes(cluster: str, machines: int, steps: Sequence[Callable[[sk.Mesh], None]]) -> None:
+    """Each step once, on the same mesh until that fails."""
+    left = deque(steps)
+    while left:
+        try:
+            with open_mesh(cluster, machines) as mesh:
+                while left:
+                    left.popleft()(mesh)
+        except (sk.MeshError, sk.StoreError) as error:
+            log("failed", message=str(error))
+            time.sleep(6)  # for the head to notice, too
 
 
 def main() -> None:
@@ -128,21 +152,9 @@ def main() -> None:
     largest = count_machines(options.cluster, largest)
     log("joined", machines=largest)
     for machines in smaller:
-        with open_mesh(options.cluster, machines) as mesh:
-            measure(mesh)
-    steps = [measure]
-    steps += [lambda mesh: main_job(mesh, options), measure] if options.size else []
-    steps += [await_fault] * options.faults
-    while steps:
-        try:
-            with open_mesh(options.cluster, largest) as mesh:
-                while steps and (step := steps.pop(0)) is not await_fault:
-                    step(mesh)
-                if step is await_fault:
-                    await_fault(mesh)
-        except (sk.MeshError, sk.StoreError) as error:
-            log("failed", message=str(error))
-        time.sleep(6 if steps else 0)  # for the head to notice, too
+        on_meshes(options.cluster, machines, [measure])
+    job = [partial(main_job, options=options), measure] if options.size else []
+    on_meshes(options.cluster, largest, [measure, *job, *[await_fault] * options.faults])
 
 
 if __name__ == "__main__":
