@@ -38,6 +38,7 @@ from skerry.transport.checksums import Garbled
 _log = logging.getLogger(__name__)
 
 _START = 20.0  # seconds for the next host to start, however short the mesh's deadline
+_STOP = 1.0
 _PROBES_A_SECOND = 250  # machines that are asked if they are there, while nobody waits for them
 _ASLEEP = 5.0  # seconds without a word, after which a driver is taken to be suspended
 _SELDOM = 60.0
@@ -128,10 +129,24 @@ class Broker:
                 driver.wait(health.TICK)
             driver.tell(Evicted())
         finally:
-            _stop(hosts)
+            self._stop(dict(zip(ticket.cores, hosts, strict=False)))
             with self._lock:
                 self._tickets.remove(ticket)
             self._changed.set()
+
+    def _stop(self, hosts: dict[str, Any]) -> None:
+        """Give the workers a moment to free their memory, before their cores go to the next mesh.
+
+        A lost machine is not waited for, since that mesh may be this one, recovering.
+        """
+        pending = {host.stop.remote(): machine for machine, host in hosts.items()}
+        give_up = time.monotonic() + _STOP
+        while pending and time.monotonic() < give_up:
+            left = ray.wait(list(pending), num_returns=len(pending), timeout=0.05)[1]
+            answering = {machine.id for machine in self._survey.machines if not machine.silent}
+            pending = {task: pending[task] for task in left if pending[task] in answering}
+        for host in hosts.values():
+            ray.kill(host)
 
     def _status(self) -> Status:
         with self._lock:
@@ -225,11 +240,3 @@ def _settings(request: Request, number: int, share: Share, instruction_set: str)
 def _name(share: Share) -> str:
     machine, ranks = share.machine, share.ranks
     return f"machine {machine.name} ({machine.address}, rank {ranks[0]} to rank {ranks[-1]})"
-
-
-def _stop(hosts: list[Any]) -> None:
-    """Give the workers a moment to free their memory, before their cores go to the next mesh."""
-    if hosts:
-        ray.wait([host.stop.remote() for host in hosts], num_returns=len(hosts), timeout=1.0)
-    for host in hosts:
-        ray.kill(host)
