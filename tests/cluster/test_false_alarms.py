@@ -2,12 +2,14 @@
 
 import os
 import signal
+import threading
 import time
+from pathlib import Path
 
 import psutil
 
 import skerry as sk
-from tests.support import faults
+from tests.support import faults, network
 from tests.support.processes import script
 
 DEADLINE = 2
@@ -53,6 +55,24 @@ def test_pauses_just_short_of_the_deadline_do_not_add_up(thorough):
                 time.sleep(deadline - 0.5)
             assert float(total) == want
             time.sleep(1.1)
+
+
+def cut_for_less_than_the_deadline():
+    for name in ("syn_retries", "syn_linear_timeouts", "retries2"):  # so that it is soon tempted
+        if (setting := Path(f"/proc/sys/net/ipv4/tcp_{name}")).exists():
+            setting.write_text("0" if "linear" in name else "1")
+    network.ip("addr add 10.9.0.1/32 dev sink")  # a call into the void must come from somewhere
+    with sk.Mesh((2,), machines=2, shard_above=0, deadline=30) as mesh:
+        x, port = sk.arange(10), mesh._program.session.hosts[1].workers[1].tcp[1]
+        for _ in ("while the link is being made", "once it is there"):
+            network.drop(f"dport {port}")
+            network.drop(f"sport {port}")
+            threading.Timer(4, network.heal).start()
+            assert int(x.sum()) == 45
+
+
+def test_the_kernel_does_not_give_up_on_a_link_before_we_do():
+    network.run_isolated(cut_for_less_than_the_deadline)
 
 
 def test_a_driver_that_is_idle_suspended_or_sees_the_clock_jump(tmp_path, thorough):

@@ -43,6 +43,9 @@ def retry_often(sock: socket.socket) -> None:
     """Stop retransmissions from backing off, so that a cut which heals is soon seen to have."""
     with contextlib.suppress(OSError):  # before Linux 6.15
         sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 2000)
+        # The kernel counts tries, so it would now give up in 15 to 30 s, whatever our deadline.
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_SYNCNT, 127)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 2**31 - 1)
 
 
 def is_unanswered(sock: socket.socket) -> bool:
