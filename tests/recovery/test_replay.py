@@ -143,6 +143,7 @@ def test_failures_within_an_operation_and_within_recovery(tmp_path, monkeypatch)
     with sk.Mesh((2,), on_failure="recover") as mesh:
         x = sk.zeros(5, placements=(sk.Shard(0),))
         x = sk.local_map(dying, x, tmp_path / "a", {1, 2}, placements=x.placements)
+        assert mesh.release(), "the logged failure must keep nothing of the call alive"
         assert (x.to_numpy().tolist(), mesh.recoveries) == ([1] * 5, 1)
 
         with pytest.raises(sk.MeshError, match="killed"):

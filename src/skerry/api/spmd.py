@@ -12,6 +12,7 @@ from skerry.api.calls import operation, publish, running
 from skerry.api.placing import layout_for
 from skerry.driver import operations, sites
 from skerry.driver.program import Program
+from skerry.driver.value import Value
 from skerry.errors import MeshError, PlanError
 from skerry.layout import Dim, Layout, Placement, Spec
 from skerry.layout.layout import parts_by_rank
@@ -65,6 +66,16 @@ def local_map(
     nothing = Spec(Layout.replicated(program.mesh, (0,)), np.dtype(bool))
     held = program.emit(Task(tasks.run, (nothing,), replies=True), values, (call, timeout))
     del values
+    try:
+        results = _adopted(program, held, wanted)
+    finally:  # it is no array, so a checkpoint must not find it, even through a logged traceback
+        held.clear()
+    return results if several or results is None else results[0]
+
+
+def _adopted(
+    program: Program, held: list[Value], wanted: Sequence[Sequence[Placement]]
+) -> tuple[Array, ...] | None:
     outcomes = [reply for _, reply in sorted(program.wait().items())]
     if not any(outcomes):
         return None
@@ -73,8 +84,7 @@ def local_map(
         _fail(program, f"placements were given for {len(wanted)} results", dict(enumerate(counts)))
     specs = [_spec(program, own, p) for own, p in zip(zip(*outcomes), wanted, strict=True)]
     digests = b"".join(outcome.digest for own in outcomes for outcome in own)
-    results = tuple(map(Array, program.emit(Task(tasks.adopt, tuple(specs)), held, (digests,))))
-    return results if several else results[0]
+    return tuple(map(Array, program.emit(Task(tasks.adopt, tuple(specs)), held, (digests,))))
 
 
 def _spec(
