@@ -10,7 +10,7 @@ import zarr
 
 import skerry as sk
 from skerry.driver.data import saving
-from skerry.driver.recovery import checkpoints, record
+from skerry.driver.recovery import checkpoints, keeper, record
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -56,6 +56,23 @@ def test_a_job_that_saves_as_it_goes_redoes_only_the_work_since(tmp_path, on_fai
         for y, want in zip((x, sk.exp(-sk.stack(history))), expected, strict=True):
             assert y.to_numpy().tobytes() == want.tobytes()
         assert len(log.read_text()) == 6 + 2
+
+
+def test_small_results_are_not_worked_out_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(keeper, "_HARVEST_EVERY", 0)
+    monkeypatch.setattr(keeper, "_HARVEST_SHARE", np.inf)
+    log = tmp_path / "log"
+    with sk.Mesh((2,), on_failure="recover") as mesh:
+        x, history = sk.reshape(sk.sin(sk.arange(63e4)), (900, 700)), []
+        for _ in range(3):
+            x = sk.cos(x)
+            history.append(sk.sum(step(x, log), axis=0))  # partials
+            mesh.wait()
+        expected = [y.to_numpy() for y in (x, sk.stack(history))]
+        lose(mesh)
+        for y, want in zip((x, sk.stack(history)), expected, strict=True):
+            assert y.to_numpy().tobytes() == want.tobytes()
+        assert (mesh.recoveries, len(log.read_text())) == (1, 3)
 
 
 def test_a_source_that_was_replaced_is_refused_unless_there_is_another_way(tmp_path):

@@ -1,8 +1,9 @@
-"""When to checkpoint: to bound the record, beside a save, and before the workers are released."""
+"""When to checkpoint: to bound the record or a replay, beside a save, and before a release."""
 
 import contextlib
 import logging
 import math
+import time
 from collections.abc import Callable, Collection
 from functools import partial
 
@@ -18,6 +19,9 @@ from skerry.errors import NotSavedError, StoreError
 from skerry.units import MiB
 
 _LEAST_COPIED = 2 * MiB  # of small arrays, which costs too little to think about
+_HARVEST_EVERY = 1.0  # seconds, at least
+_HARVEST_SHARE = 0.02  # of the job's time, at most
+_HARVEST_BYTES, _HARVEST_COUNT = 16 * MiB, 64  # so that no one pause is long
 _log = logging.getLogger("skerry")
 
 
@@ -27,6 +31,8 @@ class Keeper:
         self._record = supervisor.record
         self.restartable = supervisor.restartable
         supervisor.on_full = partial(self.restartable, self._bound)
+        supervisor.on_rest = self._harvest_if_due
+        self._harvest_at = time.monotonic() + _HARVEST_EVERY
 
     def uploading(self, data: np.ndarray, put: Callable[[np.ndarray, Program], Value]) -> Value:
         """`put(data, program)`, keeping what is needed to do it again."""
@@ -104,6 +110,21 @@ class Keeper:
         if ready := self.restartable(prepare):
             self._supervisor.release()
         return ready
+
+    def _harvest_if_due(self) -> None:
+        if time.monotonic() >= self._harvest_at and not self._supervisor.current.busy:
+            self.restartable(self._harvest)
+
+    def _harvest(self) -> None:
+        """Copy small results to the driver, so that a replay can skip the work that made them."""
+        self._program.flush()  # so that the record no longer counts temporaries as live
+        self._supervisor.current.wait()
+        began, record = time.monotonic(), self._record
+        fresh = {*record.stored()} - record.sources.keys()
+        smallest = sorted(fresh, key=lambda name: record.live[name].nbytes)[:_HARVEST_COUNT]
+        self._checkpoint(smallest, large=False, budget=_HARVEST_BYTES)
+        spent = time.monotonic() - began
+        self._harvest_at = began + max(_HARVEST_EVERY, spent / _HARVEST_SHARE)
 
     def _tidy(self) -> None:
         self._program.wait()

@@ -36,6 +36,7 @@ class Supervisor:
         self.last_cause: str | None = None  # of the failure that was last recovered from
         self.last_used = time.monotonic()
         self.on_full: Callable[[], None] = lambda: None
+        self.on_rest: Callable[[], None] = lambda: None  # the workers have just caught up
         self._unanswered: bytes | None = None  # the last batch, until it has been waited for
         self._counted, self._carried = (0, 0), 0
         self._given_up = self._reported = False
@@ -84,6 +85,8 @@ class Supervisor:
             replies = self._revive(resume=True)
         self._unanswered = None
         self.last_used = time.monotonic()
+        if self.automatic:
+            self._before_next(self.on_rest)
         return replies
 
     def check(self) -> None:
