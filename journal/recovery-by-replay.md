@@ -21,6 +21,14 @@ The record is read backwards from the live values to find what is needed. Values
 last use, and stored where they were stored the first time. So fusion is unchanged, and memory is no
 higher than it was.
 
+**Small results are copied as the job goes**, with `on_failure="recover"` only. This gives up a little of
+"pay nothing". When the workers have caught up with the driver, live arrays of up to 4 MiB are checkpointed
+to it, at most once a second, and seldom enough to take 2% of the time. The main job's seven diagnostics
+took 20 to 30 ms a time on eight local workers. Rescuing them from the survivors after a failure would
+cost nothing, but the lost machine has a shard or a term of most. The first version looked at the record
+before sending the pending drops, and tried to copy `local_map`'s private results. That also showed that
+a logged traceback could keep those alive, and so fail any later checkpoint.
+
 ## Where a failure is handled
 
 The first idea was to retry the user's operation. That is wrong for one that has already changed

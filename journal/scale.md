@@ -21,14 +21,38 @@ for 1,000 and 220 ms for 4,000; it no longer searches until the last one.
 Left as they are: each worker gets every endpoint (linear), and a large all-to-all or sort links every
 pair of the ranks that it spans, as it must unless data is relayed.
 
-## 256 machines, and not 1,000
+## 1,000 machines
 
-256 were clean at the first attempt: all had joined about 12 s after the last node was started, and
-Ray's head process then used a tenth of a core. The run on 1,000 did not fit in the time for which we
-had the machines, so the slower polling, and Ray's head, are untried at that size. The control tree
-has two levels up to 1,056 machines, and the all-reduce gains a fourth at 513. One thing to watch: a
-sample of the head just after a save showed one of our own processes, probably the repair's look at
-every disk, at 58% of a core.
+256 were clean at the first attempt. There was time for one cluster of 1,000, held for under 17
+minutes, of which 10 went on getting it. So we first ran 25x40 on one computer, and counted links. In the main
+job the median worker has 34 peers and nine in ten have at most 52, mostly from sorting along rows.
+Rank 0 has 999, since an array under 256 KiB is saved as one block. Reading then found three things,
+which were changed without having been seen to fail:
+
+- A door drops its oldest callers beyond 512. Workers called again, but a disk's callers did not, and
+  all 1,000 ranks read a replicated array from one disk at once.
+- Joining nodes called a head that was still starting five times a second each.
+- Ray asked every machine for its load each second, for an autoscaler that we do not run.
+
+A fault can reach a machine long after it is ordered, so each worker starts a witness process
+(`benchmarks/scale_witness.py`). It is started only for the faults: a thousand one-core machines
+that each look for their worker a few times a second would always have one holding up a sum.
+
+**What broke.** The first job's save failed with "Connection timed out" between ranks 11 and 304,
+which had not talked before. It was no storm of ours: by the layouts, rank 11 needed about a dozen new
+links. Its kernel counted six connections given up and 62 repeated SYNs, and the network's own monitor
+listed dead tunnels to another of those ranks for most of a minute. An error was right, then. But it
+came from the kernel and not from our deadline. We cap the pause between retransmissions at 2 s, to
+see a healed cut soon, and the kernel gives up after a *count* of tries: about 15 s for a new link, and
+by the same arithmetic about 27 s for an old one. So `deadline=60` would not have helped. Both limits are now
+lifted. A moderate `TCP_USER_TIMEOUT` will not do, as it also ends a link whose peer is merely not
+reading. The price is that a closed socket to a vanished machine lingers, with a packet every 2 s.
+The second and third jobs ran with this change, and were right, but show nothing about it.
+
+**Left as it is.** Loading took 4 to 10 s, with the head's disk server at 82% of a core: it serves
+each replicated array to every rank. Reading once and passing it down a tree would mend that. The repair's
+look asks every disk about every array, every 35 s. Ray's head process used two cores while machines joined and
+a fifth of one afterwards, and grew from 450 to 780 MiB over eight meshes; we did not see where that ends.
 
 ## The spare machine
 
@@ -36,6 +60,20 @@ The queue listed a recovering mesh's machines by name, so a spare that sorted fi
 other ranks one machine along, away from their chunks. Three runs gave ratios of 1.81, 1.79 and
 1.75. With the spare in the lost machine's place, two gave 1.72 and 1.57. But the undisturbed time
 itself ranged from 27.6 to 34.4 s, so five runs show little.
+
+Where the rest goes was then timed on one busy computer, with five nodes and a job of 15 s:
+
+| Beyond redoing half the job | Seconds | Now |
+|---|---|---|
+| The broker waited for the dead machine's workers to stop, and so held the survivors' cores | 1.0 | 0.04 |
+| Starting Ray's processes and ours | 1.2 | The same |
+| Loading again | 0.3 to 1.2 | The same |
+| Compiling loops again | Too little to see | |
+| Touching fresh memory, which is slow in a virtual machine | Up to 2 | The same |
+
+A fifth of each cycle is diagnostics, which the replay redid because their small results are live. It
+now skips them (recovery-by-replay.md), and ran 701 instructions rather than 1,225. Together that should
+take about 0.1 off the ratio. One pair of runs there gave 1.80 before and 1.50 after, which is mostly noise.
 
 ## Wrong guesses
 
