@@ -41,7 +41,7 @@ that each look for their worker a few times a second would always have one holdi
 **What broke.** The first job's save failed with "Connection timed out" between ranks 11 and 304,
 which had not talked before. It was no storm of ours: by the layouts, rank 11 needed about a dozen new
 links. Its kernel counted six connections given up and 62 repeated SYNs, and the network's own monitor
-listed dead tunnels to another of those ranks for most of a minute. An error was right, then. But it
+listed dead tunnels to rank 5, which had the same part in that save, 20 to 40 s later. An error was right, then. But it
 came from the kernel and not from our deadline. We cap the pause between retransmissions at 2 s, to
 see a healed cut soon, and the kernel gives up after a *count* of tries: about 15 s for a new link, and
 by the same arithmetic about 27 s for an old one. So `deadline=60` would not have helped. Both limits are now
