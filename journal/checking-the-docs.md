@@ -64,6 +64,16 @@ Rewriting every signature would have made two lists to keep in step. Binding eac
 it has would cost every call. So ours is tried first, and only after a `TypeError` do we ask whether the
 call fits NumPy's alone, and give it to the adapter that `np.sum(x)` already goes through.
 
+**`x @ x.T` with long rows split.** Letting the bytes decide between operands of one size was timed on 4x8,
+on an idle 32-core AMD EPYC, three runs each.
+
+| `x` | GiB sent, before and after | Seconds before | After |
+|---|---|---|---|
+| 7,300 by 64,800 | 109.3, 19.5 | 18.8-19.9 | 11.6-13.2 |
+| 2,400 by 175,000 | 22.0, 7.4 | 5.2-5.6 | 4.5-4.9 |
+| 2,400 by 64,800 | 8.2, 3.6 | 1.9-2.1 | 2.0-2.2, a little slower |
+| 1,000 by 64,800 | 3.4, 1.2 | 0.74-0.82 | 0.71-0.76 |
+
 **Left as they are.** NumPy's own `shuffle` swaps rows through views, and so loses some; it warns, and
 we cannot see the call. `np.mean([x, y], axis=0)` never reaches us either. Weighted quantiles use NumPy's
 own code on whole lines: a distributed running sum could differ in its last bit, and pick a neighbour.
