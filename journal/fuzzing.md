@@ -34,6 +34,11 @@ a number, and a damaged opcode can still ask for gigabytes. The header has a che
 a wrong length would be waited for. CRC32C was already a dependency. Array data between workers
 still relies on TCP: it is never parsed, and a pass over it would slow every exchange.
 
+At first `asarray` of 512 MiB went from 2.7 s to 3.1 s. Pickling behind room for the header saved a
+copy, which more than paid for it. On 8 workers, as medians of 5 runs, before and after: `asarray` of
+256 MiB 1.27 s and 1.02 s, `to_numpy` 0.79 s and 0.70 s, and reading one sum 1.10 ms and 1.21 ms.
+Other changes lay between those two commits.
+
 **Types from the annotations.** The messages were already named tuples, so `cluster/schemas.py` reads
 those. Catching exceptions around the queue was the other way, but it could not say whose request
 was at fault, and the bad one would have stayed.

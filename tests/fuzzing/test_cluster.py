@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import socket
 import time
 from types import SimpleNamespace
@@ -16,6 +17,7 @@ from skerry.cluster.remote.finding import Finder, ask_nodes, best_head
 from skerry.cluster.remote.launcher import RemoteLauncher
 from skerry.cluster.remote.queue import Ticket, schedule
 from skerry.node import config, daemon
+from skerry.units import GiB
 from tests.fuzzing.harm import PYTHON, altered, damaged
 from tests.fuzzing.peers import KEY, MACHINE, Peer, host_at, spoilt
 from tests.support.clusters import command, family, free_ports, has, wait_for
@@ -94,6 +96,8 @@ def test_no_request_upsets_the_queue(trials):
 
 @pytest.mark.long
 def test_a_real_broker_outlives_any_request(trials, tmp_path):
+    # Ray's head does not start under the others' limit, which counts its many threads' stacks.
+    resource.setrlimit(resource.RLIMIT_DATA, (4 * GiB, resource.getrlimit(resource.RLIMIT_DATA)[1]))
     first = free_ports(200)
     address, place = f"127.0.0.1:{first}", ("127.0.0.1", first)
     words = f"--head={address}", f"--ports={first}-{first + 199}", "--name=a", "--cores=4"
