@@ -17,6 +17,7 @@ release, a bit that TCP's 16-bit sum misses, a copy of a file that stopped halfw
 | Joining MPI | 153 of 2,000 gave a wrong command or environment; 244 ran out of memory | The same, and for `local_map`'s roll call |
 | The driver | It believed a host that had finished batch 65,535 | Batches must finish in turn |
 | Zarr chunks | Of 2,500, 30 gave wrong values and 10 ended the mesh. Blosc reads past the end of a short chunk | `formats/guards.py` |
+| Zarr shards | One of no bytes, as a full disk leaves, was read as the fill value: 2 in 20,000, after the other fixes | `StoreError` |
 | Zarr metadata | Ten kinds of exception, and a request for 1 TiB of stamps | `StoreError` |
 | Packing attributes | With `_Unsigned`, a fill of 0.5 or 2**40 masked the zeros. Of two scales, the first was taken | Exact comparison, or `StoreError` |
 | NetCDF 3 | Of 3,000, 95 were cut short and read without complaint, and 10 crashed the library | `formats/classic.py`, `formats/scout.py` |

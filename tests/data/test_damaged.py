@@ -31,6 +31,14 @@ def test_a_blosc_chunk_that_was_cut_short(mesh, tmp_path, options, key, columns)
         sk.open_zarr(tmp_path)[:, columns].to_numpy()
 
 
+def test_a_shard_that_was_left_empty(mesh, tmp_path):
+    zarr.create_array(tmp_path, data=DATA, chunks=(1, 100), shards=(3, 100))
+    (tmp_path / "c/1/0").write_bytes(b"")
+    with pytest.raises(sk.StoreError, match="cut short"):
+        sk.open_zarr(tmp_path).to_numpy()
+    assert_array_equal(sk.open_zarr(tmp_path)[:3].to_numpy(), DATA[:3])
+
+
 def test_a_chunk_that_claims_petabytes(mesh, tmp_path):
     zarr.create_array(tmp_path, data=DATA, chunks=(1, 100))
     (tmp_path / "c/1/0").write_bytes(b"\x28\xb5\x2f\xfd\xe0" + (2**52).to_bytes(8, "little") * 9)

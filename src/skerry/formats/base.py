@@ -14,6 +14,7 @@ from skerry.errors import StoreError
 Key = tuple[slice, ...]  # every step is positive
 Decoder = Callable[[np.ndarray], np.ndarray]
 
+EMPTY = 1  # the stamp of a part that is there, but has no bytes
 _MOST_PARTS = 2**26  # the driver keeps a stamp for each
 _RUN = 2**13  # elements that are worth one read of a file that has no chunks
 
@@ -86,8 +87,8 @@ def opening(name: object) -> Iterator[None]:
         raise StoreError(f"{name} cannot be opened: {type(error).__name__}: {error}") from error
 
 
-def stamp_of(*facts: object) -> int:
-    return zlib.crc32(repr(facts).encode()) or 1
+def stamp_of(size: int | None, mark: object) -> int:
+    return EMPTY if size == 0 else max(EMPTY + 1, zlib.crc32(repr((size, mark)).encode()))
 
 
 def stamp_of_path(path: str) -> int:

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
-from skerry.formats.base import File
+from skerry.formats.base import EMPTY, File
 from skerry.kernels import memory
 from skerry.kernels.lazy import Lazy, Local, read
 from skerry.kernels.tiles import Box, extent, inside, relative, tiles, whole
@@ -134,6 +134,8 @@ class Unread(Lazy):
             if (found := file.stamp(part)) != expected:
                 what = "has changed since it was opened" if found else "is gone, in whole or part,"
                 raise StoreError(f"{file.name} {what} as this worker sees it; open it again")
+            if found == EMPTY:  # zarr would take an empty shard for an absent one
+                raise StoreError(f"{file.name} cannot be read: its file {part} is cut short")
 
 
 def read_shard(
