@@ -13,6 +13,10 @@ docs/reliability.md describes the harness, and has the last counts.
 | A recovery **waited beside free cores** until the cut healed, 135 s | Three times in the first six clusters. The other mesh had recovered first and filled a machine, and `machines=3` still held | A recovering mesh gives up its spread after 6 s, and its grudges against machines after 30 | `test_queue.py` |
 | Under `"recover"`, a read **hung for ever** after a recovery | Once in about 1,900 faults, and after a campaign had passed. A formula was stored after the read in its batch, and only a batch's last instruction was asked again | The replay asks the batch's last question, wherever it stands | `test_resumed_reads.py` |
 | Ctrl-C **cost the mesh and its arrays** | 5 of the first 29 landed while a batch was pickled, and `recover()` then refused | Ctrl-C is held back for that moment | `test_ctrl_c.py`, which can try every point of an expression |
+| Ctrl-C **hung the driver for ever**, or came out as a `RuntimeError` | Twice in about 50 bursts of Ctrl-C. It landed in `threading.Condition`, which is Python, between taking the lock and the `with` | The session waits on plain locks. The test of every point had looked only at our own files | `test_ctrl_c.py` |
+| A bucket that fell silent in a load was reported **after 49 s** | The first S3 lanes. Each array of a dict waited anew, and then the driver did: 72 s for three, and 36 s for a save | A silent disk is waited for once in a load or a save | `test_found_by_chaos.py`, long form |
+| Under MPI, **a cut between two machines went unseen** at the default deadline, and recoveries kept both | By the long form of an old test. The kernel gave up the probe's call after 13 s, and the next call passed for an answer | A call that has not connected is unanswered | `test_mpi_faults.py` |
+| MPI **aborted in silence** with unequal numbers of workers on machines of one host name | The first MPI cluster. Open MPI files a machine's facts under that name | Not mended: the refusal says what to do | `test_mpi_faults.py`, long form |
 | `skerry store verify` called an array **LOST** that was being saved over | In most lanes | It looks again if the version has changed | `test_found_by_chaos.py` |
 | `tensordot` down to no dimensions gave a scalar, so `+=` changed its **dtype** | One random program in 3,000 | It is an array, as in NumPy | `test_views.py` |
 | A write to a reshaped broadcast of transposed data was refused for the wrong reason | One random program in 5,000 | The right message | `test_views.py` |
@@ -33,18 +37,27 @@ covers a shared folder. There the evidence is a write of an empty file.
 - The generator of random programs could loop for ever, when none of its few entries fitted. It
   stopped four of the first twelve lanes, and looked like a hang in the library.
 - It held `(a + b - a) * c` to a few eps when `a` and `b` were partials. Those may be added before
-  they are reduced (docs/accuracy.md), and the product magnifies that. The tolerance stayed as it was;
-  a formula no longer begins with `+`, and single additions of partials are still drawn.
-- The harness reads memory with `local_map`, whose result differs when replayed. Recovery rightly
-  refuses that, and the checker excuses that one message in that one job.
+  they are reduced (docs/accuracy.md), and the product magnifies that. At first, formulas were forbidden to
+  begin with `+`. A second reader found that weaker: no formula then added a partial to anything before
+  going on. Now they may again, and such a sum is checked on its own, with the tolerance of any other.
+- The harness read memory as the result of a `local_map`, which differs when replayed, and the checker
+  excused that refusal. That would also have excused a long-lived array that replayed wrongly during that
+  job. The figures now come by datagram, and the excuse is gone.
+- Any fault excused any driver's failure, and a fault that hit nothing was counted.
+- On 16 machines the saves were too small to spread: five disks held no chunk at all.
+- Stand-in machines are cut by port, and MPI's next mesh took the same ports. It now takes any.
 
 ## The campaigns
 
 Five of full size came before the last, with 369, 511, 517, 513 and 507 faults. Only the third was
 clean, and the fourth found the hung read, so one clean campaign proves little. In the fifth, one
 driver was ended by SIGHUP while the harness had it stopped, in the second in which the shell that had
-started the campaign exited. Skerry sends no such signal, so that campaign was run again in a session
-of its own, on the same commit.
+started the campaign exited. That campaign was run again in a session of its own, on the same commit.
+
+The cause has since been proved. A shell that exits orphans its job's process group, and the kernel
+hangs up on a stopped member. Exiting during a `pause_driver` killed that driver alone, as before, and
+with `nohup` did not; three processes with no Skerry in them showed the same, with the kernel as the
+sender. Each lane now has its own session, and came through the same trial.
 
 ## Wrong guesses
 
