@@ -63,9 +63,10 @@ def main() -> None:
     parser.add_argument("--workers-per-core", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=2)
     options = parser.parse_args()
-    shape, known = shape_of(options.size), addresses(options.cluster) if options.cluster else {}
+    shape = shape_of(options.size)
     settings = {"cluster": options.cluster, "workers_per_core": options.workers_per_core}
     with sk.Mesh(shape_of(options.mesh), machines=2, queue_timeout=120, **settings) as mesh:
+        known = addresses(options.cluster) if options.cluster else {}  # all have joined by now
         hosts = [known.get(worker.machine, "127.0.0.1") for worker in mesh.workers]
         (each,) = set(Counter(worker.machine for worker in mesh.workers).values())
         leaving = 8 * math.prod(shape) // mesh.size * (mesh.size - each) // mesh.size  # a worker

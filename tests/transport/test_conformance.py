@@ -1,5 +1,6 @@
 """What `transport.base.Transport` promises, held to by every transport on real workers."""
 
+import itertools
 import math
 import time
 from collections.abc import Callable, Iterator
@@ -51,6 +52,26 @@ def everyone_to_everyone(worker: Any, sizes: list[int]) -> bool:
 def test_messages_of_every_size_arrive_whole_and_in_order(linked: sk.Mesh) -> None:
     replies = on_every_rank(linked, everyone_to_everyone, SIZES + SIZES[::-1] + [8] * 40)
     assert replies == dict.fromkeys(range(4), True)
+
+
+def offering(worker: Any, sizes: list[int]) -> bool:
+    """Ranks 0 and 1 offer more than any kernel would take, to peers that are not yet listening."""
+    everyone_to_everyone(worker, [1])
+    rng, right = np.random.default_rng(0), True
+    messages = [rng.integers(0, 256, (size, 2), np.uint8)[:, 0] for size in sizes]
+    for sender, receiver in (0, 3), (1, 0):
+        if worker.rank == sender:
+            left = itertools.dropwhile(lambda data, to=receiver: worker.offer(to, data), messages)
+            worker.transfer([(receiver, data.copy()) for data in left], ())
+        elif worker.rank == receiver:
+            time.sleep(0.05)
+            worker.transfer((), got := [(sender, np.empty(size, np.uint8)) for size in sizes])
+            right = all((data == want).all() for (_, data), want in zip(got, messages))
+    return right
+
+
+def test_what_was_offered_arrives_once_however_much_was_taken(linked: sk.Mesh) -> None:
+    assert all(on_every_rank(linked, offering, [*SIZES, 12 * MiB, 5]).values())
 
 
 def stream(worker: Any, size: int, count: int, pause: float) -> bool | None:

@@ -33,3 +33,9 @@ class Transport(Protocol):
         Messages between two ranks match in order, and their tags and sizes must agree. Nothing
         is buffered without bound. Raises `MeshError` on a mismatch or a broken link.
         """
+
+    def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
+        """Send the next message to `peer` ahead of time, if that needs no waiting and no buffer.
+
+        Returns whether all of it went. If not, a transfer must send it before any other to `peer`.
+        """

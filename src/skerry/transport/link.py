@@ -1,5 +1,6 @@
 """The messages still to pass between this worker and one peer."""
 
+import contextlib
 import itertools
 import select
 import socket
@@ -39,6 +40,19 @@ class Link:
         self._header, self._got = memoryview(bytearray(_HEADER.size)), 0
         self._body = _NOTHING  # of the message that is arriving
         self._lent = 0  # receipts to come
+        self._offered = 0  # bytes of the next message, with its header, that have gone already
+
+    def offer(self, tag: Tag, data: np.ndarray) -> bool:
+        """Give the kernel as much of the next message as it will take now."""
+        if self.sock is None:
+            return False
+        data = np.ascontiguousarray(data).reshape(-1).view(np.uint8)
+        with contextlib.suppress(OSError):  # if the link is broken, the transfer will say so
+            self._offered = self.sock.sendmsg([_HEADER.pack(*tag, len(data), 0), data.data])
+        gone = self._offered == _HEADER.size + len(data)
+        if gone:
+            self._offered = 0
+        return gone
 
     def will_send(self, tag: Tag, data: np.ndarray) -> None:
         if self._is_direct(len(data)):
@@ -46,6 +60,9 @@ class Link:
             self._lent += 1
         else:
             self._outgoing += _HEADER.pack(*tag, len(data), 0), data
+            if self._offered:
+                self._offered, offered = 0, self._offered
+                self._forget(offered)
 
     def will_receive(self, into: np.ndarray) -> None:
         self._incoming.append(into)
@@ -69,11 +86,17 @@ class Link:
                 sent = self.sock.sendmsg(itertools.islice(outgoing, 64))
             except BlockingIOError:
                 return
-            while outgoing and sent >= len(outgoing[0]):
-                sent -= len(outgoing.popleft())
-            if sent:
-                outgoing[0] = outgoing[0][sent:]
+            if self._forget(sent):
                 return
+
+    def _forget(self, sent: int) -> bool:
+        """Take so many bytes off the queue. Returns whether that split a buffer."""
+        outgoing = self._outgoing
+        while outgoing and sent >= len(outgoing[0]):
+            sent -= len(outgoing.popleft())
+        if sent:
+            outgoing[0] = outgoing[0][sent:]
+        return bool(sent)
 
     def receive(self, tag: Tag) -> None:
         assert self.sock

@@ -58,6 +58,9 @@ class SocketTransport:
             self._advance(link, tag, receive=False)
         self._wait(tag, [link for link in busy.values() if link.events])
 
+    def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
+        return not self._is_near(peer) and self._link(peer).offer(tag, data)
+
     def _wait(self, tag: Tag, links: list[Link]) -> None:
         """Only the links that are ready are looked at, since there may be one for every rank."""
         ticker, poller, probed = health.Ticker(), select.poll(), set[Link]()

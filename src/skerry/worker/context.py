@@ -6,6 +6,8 @@ from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from typing import Any
 
+import numpy as np
+
 from skerry.transport.base import Message, OnWait, Tag, Transport
 
 
@@ -60,6 +62,9 @@ class Worker:
             self.bytes_moved += sum([data.nbytes for _, data in receives])
             self.board[Slot.RECEIVED] = self.bytes_moved
             self.note_work()
+
+    def offer(self, peer: int, data: np.ndarray) -> bool:
+        return self.transport.offer(Tag(self.sequence, self.fingerprint), peer, data)
 
     @contextlib.contextmanager
     def uncounted(self) -> Iterator[None]:

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Iterator
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,7 @@ from skerry.layout.layout import parts_by_rank
 from skerry.plan.exchange import Exchange
 from skerry.worker import pieces
 from skerry.worker.context import Worker
+from skerry.worker.head_start import AHEAD, HeadStart
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
 
@@ -28,6 +30,7 @@ class Exchanger:
         self._phase = (
             step.rounds.phase_by_peer(layout.mesh, worker.rank) if step.rounds.axes else []
         )
+        self._head_start = HeadStart(worker, step.rounds) if step.rounds.phases > AHEAD else None
         ways = [layout.mesh[axis] for axis in step.sources[0].folded(layout)]
         self._foldings = pieces.foldings(self._incoming, ways) if ways else []
         embedded = step.sources[0].embedded(layout)
@@ -118,12 +121,15 @@ class Exchanger:
         populate: bool = False,
     ) -> int:
         """Send and receive one chunk of each piece that is due. Returns the bytes newly written."""
+        if self._head_start:
+            self._head_start.before_round(index, partial(self._messages, shards[0]))
         sends, receives, terms = [], [], []
         copies: list[tuple[np.ndarray, np.ndarray]] = []
         for operand, window, peers in self._outgoing:
             if not self._is_due(peers[0], index):
                 continue
-            for view in self._to_send(window, shards[operand], index):
+            gone = self._head_start.gone.pop(peers[0], 0) if self._head_start else 0
+            for view in self._to_send(window, shards[operand], index)[gone:]:
                 if not view.flags.c_contiguous:
                     view = memory.meter.count(view.copy())
                 sends += [(peer, view) for peer in peers]
@@ -156,6 +162,11 @@ class Exchanger:
             for into, term in zip(terms[parent], terms[child], strict=True):
                 _fold(str(self._step.sources[0].layout.monoid), into, term)
         return sum(into.nbytes for into, _ in copies)
+
+    def _messages(self, shard: Any, index: int) -> Iterator[tuple[int, list[np.ndarray]]]:
+        for _, window, (peer,) in self._outgoing:
+            if self._is_due(peer, index):
+                yield peer, self._to_send(window, shard, index)
 
     def _to_send(self, window: pieces.Window, shard: Any, index: int) -> list[np.ndarray]:
         if isinstance(shard, Patchwork):

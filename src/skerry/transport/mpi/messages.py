@@ -68,6 +68,9 @@ class MpiTransport:
         if not self._used.is_set():
             self._used.set()
 
+    def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
+        return False  # MPI would keep it in the receiver's own memory
+
     def _label(self, tag: Tag, data: np.ndarray) -> int:
         return int(hash((*tag, data.nbytes)) % self._labels)
 

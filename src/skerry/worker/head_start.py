@@ -1,0 +1,43 @@
+"""Sending the next rounds of an all-to-all while this one is still being waited for.
+
+Among hundreds of links some packet is lost in every round, and all would wait for it to be sent
+again. What is sent ahead lies in the kernel's buffers, so whoever was held up soon catches up.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from skerry.layout.layout import peers
+from skerry.plan.rounds import Rounds
+from skerry.worker.context import Worker
+
+AHEAD = 2  # rounds. There must be more phases, so that no peer has two rounds in flight
+
+Messages = Callable[[int], Iterator[tuple[int, list[np.ndarray]]]]  # a round's, for each peer
+
+
+class HeadStart:
+    def __init__(self, worker: Worker, rounds: Rounds) -> None:
+        self._worker, self._rounds = worker, rounds.total
+        self._strangers = [
+            p for p in peers(worker.mesh, rounds.axes, worker.rank) if p != worker.rank
+        ]
+        self.gone = Counter[int]()  # by peer: how many of its next messages need not be sent again
+
+    def before_round(self, index: int, messages: Messages) -> None:
+        self._make_links()
+        for later in range(index + AHEAD if index else 0, min(index + AHEAD + 1, self._rounds)):
+            for peer, parts in messages(later):
+                for part in parts:
+                    if not self._worker.offer(peer, part):
+                        break
+                    self.gone[peer] += 1
+
+    def _make_links(self) -> None:
+        """Nothing can be offered to a peer that has never been called."""
+        strangers, self._strangers = self._strangers, []
+        sends, receives = ([(peer, np.zeros(1)) for peer in strangers] for _ in range(2))
+        with self._worker.uncounted():
+            self._worker.transfer(sends, receives)
