@@ -43,6 +43,8 @@ covers a shared folder. There the evidence is a write of an empty file.
 - The harness read memory as the result of a `local_map`, which differs when replayed, and the checker
   excused that refusal. That would also have excused a long-lived array that replayed wrongly during that
   job. The figures now come by datagram, and the excuse is gone.
+- One program's "wrong value" was NumPy's: its `intersect1d` of `int64` and `uint64` gave a number that
+  was in only one of them. Such a line is no longer drawn.
 - Any fault excused any driver's failure, and a fault that hit nothing was counted.
 - On 16 machines the saves were too small to spread: five disks held no chunk at all.
 - Stand-in machines are cut by port, and MPI's next mesh took the same ports. It now takes any.
@@ -58,6 +60,10 @@ The cause has since been proved. A shell that exits orphans its job's process gr
 hangs up on a stopped member. Exiting during a `pause_driver` killed that driver alone, as before, and
 with `nohup` did not; three processes with no Skerry in them showed the same, with the kernel as the
 sender. Each lane now has its own session, and came through the same trial.
+
+With MPI, S3 and overlapping faults, four campaigns of 579 faults in all found the Ctrl-C,
+S3 and MPI troubles. Four more after the mends, of 787, found only NumPy's `intersect1d`. One of those
+was nothing but silent buckets, and one mostly Ctrl-C, with 1,399 interrupted calls.
 
 ## Wrong guesses
 

@@ -67,6 +67,8 @@ The main job on 4x8 over the same machines, load to save, once each: "small" 2.5
   cause, since the kernel had counted no such stall until then. A second way was then found by
   reading, and closed: a driver held up before it read a beat counted its own 2 s as silence, which
   is half of all that `deadline=2` allows. Either way needs a stalled driver, and neither is proved.
+  Since both were closed, the long form has passed 13 times in 13, of three minutes each, on 32 cores
+  whose load reached 80.
 
 **Still weak.** When a machine's kernel resets its links before the driver hears from it, the error
 names the broken link to that machine, and not the loss itself. A driver that is itself cut off
