@@ -112,7 +112,9 @@ def _memory(mesh: sk.Mesh, field: str, address: str) -> np.ndarray:
 
     figures = np.full(mesh.size, np.nan)
     with socket.socket(type=socket.SOCK_DGRAM) as inbox:
-        inbox.bind((address, 0))
+        while not inbox.getsockname()[1]:  # a firewall may not let the kernel's own range in
+            with contextlib.suppress(OSError):
+                inbox.bind((address, random.randrange(9000, 16000)))
         inbox.settimeout(0.5)
         driver = inbox.getsockname()
         sk.local_map(look, placements=(sk.Replicate(),) * mesh.ndim)
