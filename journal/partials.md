@@ -28,3 +28,19 @@ since it allows floats a tolerance. The entry now covers integers only, and `a @
 
 **What remains.** Adding float partials reorders a sum, so the [tolerance](../docs/accuracy.md) is stated against the
 terms' magnitudes. A read never replaces a partial by its total, or a `print` would change later bits.
+
+# One order of adding
+
+**Problem.** Random program 1008575 read a product that was partial over two mesh axes, and its transpose, with different
+last bits. Small shards were reduced up a tree, large ones in rank order, and a plan could reduce either axis first.
+
+| Option | Why not |
+|---|---|
+| Document it, as we did at first | `y.T` is data movement, which is promised bit for bit |
+| Reduce before every view | `(a @ b).T + c @ d` would pay twice |
+| Let a read replace the partial by its total | A `print` would change later bits |
+| **Bracket the terms alike in every plan** | Chosen: `layout/folding.py` |
+
+An exchange already holds all the terms of a chunk at once, so it can fold them in the tree's order for nothing. The
+tree now goes one mesh axis at a time, which adds a level on some shapes. The real price is that a float cannot be reduced over an
+earlier axis while it stays partial over a later one. Asked for that, we reduce both, and put the total back as one term.

@@ -54,6 +54,30 @@ each replicated array to every rank. Reading once and passing it down a tree wou
 look asks every disk about every array, every 35 s. Ray's head process used two cores while machines joined and
 a fifth of one afterwards, and grew from 450 to 780 MiB over eight meshes; we did not see where that ends.
 
+## Weak scaling: 63% to 79%
+
+At first 64 machines took 44.2 s and four took 27.8 s, and the model left 7 s unexplained. Each machine's
+own counters showed about a quarter of its processor time in the kernel, more than its traffic could account
+for. Logging a worker's allocations found why. Freed shards are kept as *spares*, but are let go before
+they could raise the peak, and a request for 8 MiB let go of a whole spare of 256 MiB. So every cycle took
+two fresh shards from the system. On one virtual machine, whose host takes back free pages, that cost about
+3.6 s of processor time a gigabyte. A large mesh pays the worst of its machines at every step, so it should
+suffer more from that than a small one.
+
+A spare now loses only as much of its end as is needed, and spares last through a second of idleness rather
+than a tenth. On four busy local workers the kernel's time fell from 31 s to 14 s. "Medium" on an idle 32-core computer,
+start-up to save and in turn with the old commit, went from 13.9, 12.8 and 12.1 s to 11.2, 11.6 and 11.9 s.
+A pool that assembles any size from spare pages with `mremap` would waste nothing, but must track each piece.
+It was not built, as by the sizes logged, trimming leaves about a tenth of the fresh pages.
+
+Three clusters of 64 then took 34.3, 46.4 and 38.8 s. Old and new code never ran on the same one, so part of the
+gain may be luck. A trace (`sk.record_trace`) of the first shows where the rest goes. The median worker computed for 15 s
+and the slowest machine's for 20.5. Of the median's 18 s of waiting, 9.7 were in the two all-reduces that follow
+long computations, 5.5 in halos, and the rest in small collectives. The same machines were slow from one run to
+the next, so giving them fewer ranks would help, and would change no bits. That has not been tried.
+
+The transposition has [its own page](all-to-all-in-phases.md).
+
 ## The spare machine
 
 The queue listed a recovering mesh's machines by name, so a spare that sorted first moved many
@@ -74,16 +98,15 @@ Where the rest goes was then timed on one busy computer, with five nodes and a j
 A fifth of each cycle is diagnostics, which the replay redid because their small results are live. It
 now skips them (recovery-by-replay.md), and ran 701 instructions rather than 1,225. Together that should
 take about 0.1 off the ratio. One pair of runs there gave 1.80 before and 1.50 after, which is mostly noise.
+On 16 real machines, three runs then gave 1.43, 1.59 and 1.55.
 
 ## Wrong guesses
 
-- **That the transposition's messages were too small.** With 512 workers and 32 rounds, each is 16 KiB.
-  With 8 rounds it took 17.8, 15.3 and 12.9 s, against 15.6 and 14.7 s, and up to 1.31 shards. No
-  gain, so it was not kept. Bare TCP took 7.9 to 18.8 s. It reuses one buffer where we pack and
-  unpack, and has an eighth of the connections. We have not profiled either there.
 - **That placing ranks in tiles would mend weak scaling.** A machine with 2x4 ranks rather than 1x8 sends
-  12 MB a step rather than 18, which the model puts at 1.7 s of 44. The 4-machine base would gain more.
-  It was not built. What costs most is that a mesh keeps step with its slowest machine.
-  The model leaves 7 s of the 44 unexplained; which machine is slowest probably changes from step to step.
+  12 MB a step rather than 18. We tried it, by renumbering the ranks in the broker: 45.9 s against 46.4 s
+  on one cluster of 64. Waits for halos fell by 1.6 s, and the slowest machine's arithmetic took the time
+  back. It would also make sorts along rows dearer, so it was not kept.
+- **That BBR's pacing slowed the halos.** With Reno on our links, `run` took 32.0 s against 34.3 s, but
+  second, on warmer machines; and the transposition 18.1 and 16.5 s against 15.0 and 16.0. Not kept.
 - **That more chunks would suit Dask on 64 cores.** Tuned, it took 60.6, 34.1, 30.3 and 33.6 s with 8, 16,
   32 and 64 chunks. With the stencil by hand, 32.2, 24.3 and 28.1 s with 16, 32 and 64.

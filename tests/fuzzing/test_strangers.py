@@ -6,6 +6,7 @@ channel, the broker and the nodes, what must withstand a stranger is the handsha
 
 import contextlib
 import itertools
+import os
 import select
 import socket
 from urllib.parse import urlsplit
@@ -114,6 +115,36 @@ def test_a_link_gives_what_was_sent_or_refuses_the_header():
                 near.send(piece)
                 receiver.receive(TAG)
             assert not receiver.events and [room.tobytes() for room in rooms] == messages
+
+
+def test_a_link_within_a_machine_does_too_among_receipts_and_early_messages():
+    """Addresses are left alone: like an array's own bytes, they have no checksum."""
+    large = np.arange(70_000).astype(np.uint8)
+
+    @fuzz(st.lists(st.booleans(), min_size=1, max_size=3), SIZES, st.integers(-200, 191), st.data())
+    def check(direct, sizes, bit, data):
+        sender, receiver = Link(1, os.getpid()), Link(0, os.getpid())
+        messages = [large if is_direct else large[:32] for is_direct in direct]
+        for message in messages:
+            sender.will_send(TAG, message)
+        headers = [x for x in sender._outgoing if isinstance(x, bytes)]
+        victim = headers[data.draw(st.integers(0, len(headers) - 1))]
+        parts = [flipped(x, bit) if x is victim and bit >= 0 else x for x in sender._outgoing]
+        receipt = headers[0][:16] + bytes(16)
+        rooms = [np.zeros_like(message) for message in messages]
+        receiver.will_send(TAG, large)  # so it reads on for the receipt, and sets the rest aside
+        with pair() as (near, receiver.sock), contextlib.suppress(sk.MeshError):
+            receiver.send()
+            for piece in pieces(b"".join([*parts, receipt]), sizes):
+                near.send(piece)
+                receiver.receive(TAG)
+            for room in rooms:
+                receiver.will_receive(room)
+            receiver.catch_up(TAG)
+            receiver.receive(TAG)
+            receiver.send()
+        right = not receiver.events and all(map(np.array_equal, rooms, messages))
+        assert right == (bit < 0)
 
 
 def test_a_channel_gives_only_whole_messages_wherever_it_is_cut():

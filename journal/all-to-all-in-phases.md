@@ -1,0 +1,42 @@
+# An all-to-all goes a few peers at a time, and sends ahead
+
+**Problem.** A transposition of 128 GiB on 512 workers and 64 machines got 54 to 60% of bare TCP's rate.
+Every piece was cut into 32 chunks, and each round traded one chunk with all 511 peers. So messages were
+16 KiB, and shrank as the mesh grew. A machine's counters showed 37 s of processor time against bare TCP's 13:
+7 s in Python, and most of the rest in page faults and system calls.
+
+**A wrong guess.** We had tried 8 rounds rather than 32, seen no gain, and concluded that the messages' size did not matter.
+But that also made each round's burst four times as large, and left the page faults as they were.
+
+**What was tried.** Seconds, each on the 128 GiB. The machines differ, so compare only within a cluster.
+
+| Cluster | Design | Skerry | Bare TCP |
+|---|---|---|---|
+| A | Every peer in every round (263f6c0) | 17.8, 17.2 | 10.6, 9.9 |
+| B | Phases: 32 neighbouring peers a round, in messages of 256 KiB; buffers reused (19f57f8) | 15.0, 16.0 | 10.1, 11.4 |
+| C | The same | 22.2, 24.2 | Lost to a slip in the script |
+| C | And two rounds sent ahead | 16.3 | |
+| C | Four rounds ahead | 18.1 | |
+| D | **Two rounds ahead (d471f4a)** | 10.9, 11.1, then 12.2, 13.5, 14.0 with every element checked | 10.3, 18.2, 11.0, 17.6, and one that stalled |
+| D | And one peer on each machine a round, in messages of 128 KiB | 11.9, 11.6 | |
+| D | And 64 neighbouring peers a round, in messages of 128 KiB | 19.0 | |
+| D | And a least retransmission time of 20 ms, not 200 | 14.5, 21.6 | |
+
+**Phases alone only moved the bottleneck.** Processor time fell to 20 s a machine, but now all were idle for
+over half the time. A round sends 64 MB at four machines at once, some of it is dropped, and each machine counted 300
+to 500 retransmission timeouts. That is over one for each worker and round, and a round ends with its last message.
+
+**Sending ahead** hides that. A true sliding window would need an asynchronous transport, and buffers for
+several rounds. But the kernel has buffers, and a sender needs no agreement to fill them. So `Transport.offer` writes what
+it can of a later message without waiting, and the round that owns the message sends the rest. It cannot deadlock, as
+nothing waits for an offer. MPI and links within a machine decline it.
+
+**Why neighbours, and not one peer on each machine,** which was as fast. A source's page can be released only once
+all the peers that it serves have been. Neighbouring ranks share pages, so a block of them finishes pages whole. Scattered
+ones would hold a quarter of a shard more. `plan/rounds.py` works out how long a stretch one block owns on each side,
+and cuts pieces into more slices until the pages at its ends do not matter. Uneven moves keep the old rounds.
+
+**On one computer** (4 GiB on 4x8, rows to columns, 263f6c0 and f853edc in turn, three medians each), a donated source took
+0.72 to 0.79 s before and 0.48 to 0.52 s after, and a kept one 0.49 to 0.62 and 0.42 to 0.49. Over four stand-in machines
+the ranges overlap, and the worst run was new: 0.97 s against 0.82. Columns to rows there may have lost: 0.61 to 0.71 s kept,
+against 0.52 to 0.84. The peak rose from 1.03 shards to 1.07, and to 1.16 for columns to rows, since huge pages are now used.
