@@ -20,6 +20,7 @@ EXPRESSIONS = [
     *("xp.add(1, np.int8(2))", "xp.maximum(0, np.float32(1))", "xp.where(True, 1, 2.5)"),
     *("xp.argwhere(xp.ones((2, 0, 0)))", "xp.flatnonzero(x[:0])"),
     *("xp.arange(3, dtype='>i4') + 1", "x == None", "x != None"),
+    *("x == 'a'", "x != 'a'", "'1' == x", "x != b'a'"),
 ]
 
 

@@ -58,7 +58,8 @@ def equality(name: str) -> _Operator:
     compare = operators(name)[0]
 
     def apply(self: Array, other: Any) -> Array:
-        # Left to Python, `x == None` would be a single False. Nothing equals NaN either.
-        return compare(self, np.nan if other is None else other)
+        # Left to Python, `x == None` or `x == "a"` would be a single False.
+        # Nothing equals NaN either.
+        return compare(self, np.nan if other is None or isinstance(other, (str, bytes)) else other)
 
     return apply
