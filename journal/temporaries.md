@@ -21,6 +21,23 @@ exchanges read formulas too was not tried, as a stencil's five slices would work
 **Turns.** A slice with a step leaves every worker an even share and moves nothing, which a block
 of rows does not. It suits sums and counts. Assignment, where the last write wins, goes by blocks.
 
+**Fits and covariances**, in a second round, with operands of about 80 MB:
+
+| | Before | After | How |
+|---|---|---|---|
+| `polyfit` of one series: a line; a weighted cubic with `full` | 4.0; 9.3 | 0.3; 0.4 | Each block of the tree's QR is applied to `y` and forgotten |
+| `lstsq` of a tall matrix, with 20 columns; with 2 | 1.0; 1.0 | 0.1; 0.5 | The same |
+| `polyfit` of a field, with `cov` | 1.2 | 0.1 | The fitted curve is a formula |
+| `pinv` of a tall matrix | 1.0 | 0.0 | It overwrites the reflections |
+| `cov` of 30, 1,500 and 3,200 variables | 0.5, 1.6, 3.1 | 0.0, 0.8, 1.1 | The product's kernel centres a panel at a time, which replaces the turns |
+
+Putting `y` beside the matrix as more columns needs no new kernel, but one column's NaN would spread
+to the next. Centring only one side of `cov` needs none either, but loses digits to a large mean.
+Centring each block as the product read it did the work several times over, and took 40% longer.
+With 3,200 variables on 2x2 workers, most of the memory was a partial of two shards. Reducing that a
+panel at a time took twice as long, so the engine now prefers a plan without it, which moves 195 MiB
+rather than 156. The shard that is left is the product, beside its quotient.
+
 **What failed.** At first only exchanges of one round could read a patchwork. That passed every test
 on real workers, and the dry run of 3 TB showed the old figure, as its halos take several rounds.
 

@@ -40,6 +40,43 @@ def test_it_stores_no_whole_temporary(roomy: sk.Mesh, name: str) -> None:
     assert abs(result.to_numpy() - expected).max() <= (1e-14 if name == "cov" else 0)
 
 
+SERIES = (10_000_000,)
+# A call, its operands' shapes, and the shards that it may add beyond its results.
+STATISTICS: dict[str, tuple[Callable[..., Any], list[tuple[int, ...]], float]] = {
+    "polyfit": (lambda x, y: np.polyfit(x, y, 1), [SERIES] * 2, 0.7),
+    "weighted polyfit": (lambda x, y, w: np.polyfit(x, y, 2, w=w, cov=True), [SERIES] * 3, 0.9),
+    "polyfit of a field": (
+        lambda t, y: np.polyfit(t, y, 2, cov=True),
+        [(500,), (500, 20_000)],
+        0.5,
+    ),
+    "cov": (np.cov, [(1500, 8000)], 1),
+    "square corrcoef": (np.corrcoef, [(3200, 3200)], 1.5),
+    "lstsq": (lambda a, b: np.linalg.lstsq(a, b)[:2], [SHAPE, SHAPE[:1]], 0.5),
+    "pinv": (np.linalg.pinv, [SHAPE], 0.5),
+}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [pytest.param(name, marks=[pytest.mark.long] * (name != "polyfit")) for name in STATISTICS],
+)
+def test_fits_and_covariances_store_no_copy_of_the_data(roomy: sk.Mesh, name: str) -> None:
+    call, shapes, shards = STATISTICS[name]
+    data = list(map(np.random.default_rng(4).random, shapes))
+    operands = list(map(sk.asarray, data))
+    np.linalg.svdvals(sk.ones((9000, 40))).to_numpy()  # LAPACK's own pages are no array's memory
+    with Footprint(roomy) as cost:
+        found = call(*operands)
+        roomy._program.store_all()
+    expected = call(*data)
+    found, expected = (x if isinstance(x, tuple) else (x,) for x in (found, expected))
+    shard = max(map(shard_bytes, [*operands, *found]))
+    assert cost.added < sum(map(shard_bytes, found)) + shards * shard
+    for ours, theirs in zip(found, expected, strict=True):
+        assert abs(ours.to_numpy() - theirs).max() <= 1e-10 * abs(theirs).max()
+
+
 @pytest.mark.parametrize("how", ["apply_gufunc", "map_overlap"])
 def test_functions_are_forgotten_once_they_have_run(roomy: sk.Mesh, how: str) -> None:
     x, table = sk.zeros(8), np.zeros(2**17)

@@ -31,14 +31,16 @@ JOBS = [
     ("sk.map_overlap(np.negative, x, depth=2)", FIELD, 1.1, 0.1),
     ("np.pad(x, 2, 'reflect')", FIELD, 1.1, 0.01),
     ("np.diff(x, 3, 1, prepend=0)", FIELD, 1.1, 0.02),
-    ("np.cov(x, rowvar=False)", TALL, 0.6, 0.01),
+    ("np.cov(x, rowvar=False)", TALL, 0.1, 0.01),
     ("sk.apply_gufunc(lambda a: a.max(-1), '(y)->()', x, axis=1)", FIELD, 0.6, 1),
     ("np.fft.rfft(x, axis=1)", FIELD, 1.6, 1),
     ("sk.random.normal(0, 1, x.shape)", FIELD, 1.1, 0),
     ("np.fft.fft(x)", LINE, 4.1, 6),
     ("np.linalg.svd(x, full_matrices=False)", TALL, 1.27, 0.01),
     ("np.linalg.svd(x.T, full_matrices=False)", TALL, 1.27, 0.01),
-    ("np.linalg.lstsq(x, x[:, 0])", TALL, 1.27, 0.01),
+    ("np.linalg.lstsq(x, x[:, 0])", TALL, 0.3, 0.01),
+    ("np.linalg.pinv(x)", TALL, 1.27, 0.01),
+    ("np.polyfit(x, x, 3, cov=True)", LINE, 0.1, 0.01),
     ("np.linalg.qr(x)", TALL, 1.27, 0.01),
 ]
 

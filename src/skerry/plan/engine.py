@@ -24,6 +24,7 @@ _LATENCY = 2 * KiB  # what starting a collective costs each worker, as bytes
 class Cost(NamedTuple):
     """Compared in order."""
 
+    swollen: bool
     moves_largest: bool
     bytes: float
 
@@ -49,7 +50,7 @@ class Candidate:
             or sizes[0] == sizes[1] == largest > sizes[-1]  # as in `x @ x.T`, they tie
             or any(size == largest and not price for size, price in zip(sizes, prices))
         )
-        return Cost(not stays, sum(prices) + self.misshapen)
+        return Cost(self._swollen, not stays, sum(prices) + self.misshapen)
 
     @property
     def put_off(self) -> list[Route]:
@@ -123,12 +124,21 @@ class Candidate:
 
     @cached_property
     def _oversized(self) -> bool:
-        layout = self.gives[0].layout
+        layout, share = self.gives[0].layout, 0.5 if self.operation.reduced_at_once else 1
         return (
             self.gives[0].nbytes > self.policy.large
-            and layout.largest > max(x.layout.largest for x in self.operands)
+            and layout.largest > share * max(x.layout.largest for x in self.operands)
             and layout.largest > 2 * self._even.largest
         )
+
+    @property
+    def _swollen(self) -> bool:
+        """Whether its result would be a temporary partial that is larger than any shard."""
+        out = self.gives[0]
+        if not (self.operation.reduced_at_once and out.layout.partial) or self._oversized:
+            return False
+        shard = max(self._even.largest, *(x.layout.largest for x in self.operands))
+        return out.nbytes > self.policy.large and out.layout.largest > 1.25 * shard
 
     @cached_property
     def misshapen(self) -> float:
@@ -164,7 +174,7 @@ def plan_for(rule: Rule, operands: tuple[Spec, ...], policy: Policy, *params: Ha
             refused.append(candidate)
             continue
         best = candidate
-        if best.cost == (False, 0):
+        if best.cost == (False, False, 0):
             break
     if best is None:
         raise PlanError(

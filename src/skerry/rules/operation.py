@@ -27,6 +27,7 @@ class Operation:
     kernel: Kernel
     monoid: str | None = None
     scalars: int = 0  # how many more operands come with each call
+    reduced_at_once: bool = False  # so a partial result is a temporary, and had better be small
 
     @cached_property
     def mapped(self) -> Labels:

@@ -11,7 +11,7 @@ from skerry.kernels.blockwise import Blockwise
 from skerry.kernels.elementwise import Elementwise
 from skerry.kernels.functions import Function, is_exact
 from skerry.kernels.linalg.diagonals import Diagonal
-from skerry.kernels.linalg.products import Product
+from skerry.kernels.linalg.products import CentredProduct, Product
 from skerry.kernels.ordering.lookups import Tally
 from skerry.kernels.reductions import Reduce, Scan
 from skerry.layout import Spec
@@ -80,6 +80,18 @@ def product(operands: Operands, left: Labels, right: Labels, output: Labels) -> 
     result = Wanted(tuple(sizes[label] for label in output), dtype)
     monoid = "any" if dtype.kind == "b" else "sum"
     return Operation("product", (a, b), (output,), (result,), Product(a, b, output), monoid)
+
+
+@rule
+def centred_product(operands: Operands) -> Operation:
+    """cov and corrcoef, of two matrices, the means of their variables, and any weights."""
+    a, b, means, _, *weights = operands
+    inputs = (("i", "k"), ("k", "j"), ("i",), ("j",), ("k",))[: len(operands)]
+    result = Wanted((a.shape[0], b.shape[1]), np.promote_types(means.dtype, np.float32))
+    kernel = CentredProduct(bool(weights))
+    return Operation(
+        "centred_product", inputs, (("i", "j"),), (result,), kernel, "sum", reduced_at_once=True
+    )
 
 
 @rule

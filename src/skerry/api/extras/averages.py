@@ -1,6 +1,5 @@
 """Weighted means, ranges and correlations."""
 
-from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -8,12 +7,14 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish, running
+from skerry.api.calls import operation, publish
 from skerry.api.extras.diagonals import diagonal
 from skerry.api.extras.shaping import atleast_2d
 from skerry.api.standard.elementwise import clip, conj, sqrt, unless
 from skerry.api.standard.manipulation import broadcast_to, concat
 from skerry.api.standard.reducing import Axis
+from skerry.driver import operations
+from skerry.rules import signatures
 
 
 @operation
@@ -95,28 +96,25 @@ def corrcoef(
 
 
 def _centred_products(rows: list[Array], weights: Any, dtype: np.dtype) -> Array:
-    """A centred copy must be stored, so a large one is made for every few samples in turn."""
-
-    def joined(parts: Iterable[Array]) -> Array:
-        first, *others = (x.astype(dtype, copy=False) for x in parts)
-        return concat([first, *others]) if others else first
-
-    def products(turn: slice) -> Array:
-        gap = joined(x[:, turn] for x in rows) - means
-        return (gap if weights is None else gap * weights[turn]) @ _adjoint(gap)
-
+    """Two sets of variables are multiplied pair by pair, unless the result costs more to join."""
     if len({x.shape[1] for x in rows}) > 1:
         raise ValueError(f"the numbers of samples differ: {[x.shape[1] for x in rows]}")
-    means = joined(average(joined([x]), 1, weights, keepdims=True) for x in rows)
-    program, variables = running(), sum(map(len, rows))
-    copy = variables * rows[0].shape[1] * dtype.itemsize
-    # Each turn has a result of its own, which must not cost more than the turns save.
-    worthwhile = copy > max(program.policy.large, 16 * variables**2 * dtype.itemsize)
-    turns = -(-2 * copy // max(x.nbytes for x in rows)) if worthwhile else 1
-    found = products(slice(0, None, turns))
-    for first in range(1, turns):
-        found = found + products(slice(first, None, turns))
-    return found
+    if len(rows) > 1 and 4 * sum(map(len, rows)) > rows[0].shape[1]:
+        rows = [concat([x.astype(dtype, copy=False) for x in rows])]
+    means = [average(x.astype(dtype, copy=False), 1, weights) for x in rows]
+
+    def products(i: int, j: int) -> Array:
+        given = rows[i], rows[j].T, means[i], means[j], weights
+        operands = [x._get() for x in given if x is not None]
+        (found,) = operations.apply(signatures.centred_product, operands)
+        found.permuted = False
+        return Array(operations.cast(operations.resolve(found), means[i].dtype))
+
+    if len(rows) == 1:
+        return products(0, 0)
+    across = products(0, 1)
+    halves = [products(0, 0), across], [_adjoint(across), products(1, 1)]
+    return concat([concat(half, axis=1) for half in halves])
 
 
 def _adjoint(x: Array) -> Array:

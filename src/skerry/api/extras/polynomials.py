@@ -6,12 +6,12 @@ import numpy as np
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
-from skerry.api.extras.shaping import atleast_1d
 from skerry.api.linalg.factorisations import svdvals
 from skerry.api.linalg.norms import vector_norm
-from skerry.api.linalg.solving import inv, pinv
+from skerry.api.linalg.solving import inv, pinv, shortened
 from skerry.api.standard.creation import zeros_like
 from skerry.api.standard.reducing import squared
+from skerry.driver import operations
 
 
 @operation
@@ -43,24 +43,37 @@ def polyfit(
     w: Any = None,
     cov: bool | str = False,
 ) -> Any:
-    """All columns of `y` are fitted by one product, so `y` stays where it is."""
-    x, y = as_array(x) + 0.0, as_array(y)
+    """Many columns of `y` are fitted by one product, so `y` stays where it is."""
+    x, y = as_array(x), as_array(y)
     if deg < 0:
         raise ValueError("expected deg >= 0")
     if x.ndim != 1 or y.ndim not in (1, 2) or len(x) != len(y) or not len(x):
         raise TypeError(
             f"expected x of shape (n,) and y of (n,) or (n, k); got {x.shape}, {y.shape}"
         )
-    terms = vander(x, deg + 1) if w is None else vander(x, deg + 1) * as_array(w)[:, None]
+    columns = y[:, None] if y.ndim == 1 else y
+    w = None if w is None else as_array(w)[:, None]
+
+    def weighted(rows: Array) -> Array:
+        return rows if w is None else rows.astype(np.result_type(rows.dtype, float), copy=False) * w
+
+    terms, right = shortened(
+        weighted(x[:, None] ** np.arange(int(deg), -1.0, -1)), weighted(columns)
+    )
     scale = vector_norm(terms, axis=0)
-    rcond = float(len(x) * np.finfo(x.dtype).eps) if rcond is None else rcond
+    eps = np.finfo(np.result_type(x.dtype, 0.0)).eps
+    rcond = float(len(x) * eps) if rcond is None else rcond
     fit = pinv(terms / scale, rcond) / scale[:, None]
-    found = (fit if w is None else fit * w) @ y
+    if w is not None and len(terms) == len(x):  # `y` may be far larger than `fit`
+        fit, right = fit * w.T, columns
+    found = fit @ (right if y.ndim == 2 else right[:, 0])
     if not (full or cov):
         return found
-    gap = vander(x, deg + 1) @ found - y
-    gap = gap if w is None else gap * as_array(w).reshape(-1, *[1] * (y.ndim - 1))
-    residuals, scaled = atleast_1d(squared(gap).sum(0)), terms / scale
+    curve = zeros_like(columns, found.dtype)  # a formula, where a product would be stored
+    beside = Array(operations.broadcast_into(x[:, None]._get(), curve._get().layout))
+    for coefficient in found:
+        curve = curve * beside + coefficient
+    residuals, scaled = squared(weighted(curve - columns)).sum(0), terms / scale
     if full:  # as in NumPy, the shape of the residuals depends on the rank, so this waits
         singular = svdvals(scaled)
         rank = (singular > rcond * singular[0]).sum(dtype=np.int32)

@@ -89,7 +89,7 @@ def qr(x: Array, /, mode: str = "reduced") -> Any:
         raise ValueError(f"Unrecognized mode {mode!r}; use 'reduced', 'complete' or 'r'")
     x, (m, n) = as_array(x), sides(x)
     k = m if mode == "complete" else min(m, n)
-    if _is_long(x) and k <= n:
+    if is_long(x) and k <= n:
         found = _one_by_one(lambda matrix: _long_qr(matrix, mode != "r" or m < n), inexact(x))
     else:
         found = each(np.linalg.qr, [x], [(k, n)] if mode == "r" else [(m, k), (k, n)], mode=mode)
@@ -101,7 +101,7 @@ def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any
     if not compute_uv:
         return svdvals(x)
     x, (m, n) = as_array(x), sides(x)
-    if _is_long(x) and not full_matrices:
+    if is_long(x) and not full_matrices:
         return SVDResult(*_one_by_one(_long_svd, inexact(x)))
     k = min(m, n)
     shapes = [(m, m), (k,), (n, n)] if full_matrices else [(m, k), (k,), (k, n)]
@@ -112,11 +112,11 @@ def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any
 def svdvals(x: Array, /) -> Array:
     x, (m, n) = as_array(x), sides(x)
     return each(
-        np.linalg.svdvals, [qr(x if m > n else x.mT, "r") if _is_long(x) else x], [(min(m, n),)]
+        np.linalg.svdvals, [qr(x if m > n else x.mT, "r") if is_long(x) else x], [(min(m, n),)]
     )[0]
 
 
-def _is_long(x: Array) -> bool:
+def is_long(x: Array) -> bool:
     """Whether its matrices are better factorised by all workers together than by one each."""
     short, long = sorted(x.shape[-2:])
     layout, policy = x._spec.layout, x._program.policy
@@ -155,4 +155,4 @@ def _long_svd(x: Array) -> list[Array]:
     return [Array(tree.q_times(u._get())), s, vh]
 
 
-publish(globals())
+publish(globals(), but=["is_long"])

@@ -8,10 +8,11 @@ from numpy.linalg import LinAlgError
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.extras.applying import apply_gufunc
-from skerry.api.linalg.factorisations import svd, svdvals
+from skerry.api.linalg.factorisations import is_long, svd, svdvals
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
 from skerry.api.standard.creation import empty, zeros
 from skerry.api.standard.elementwise import where
+from skerry.driver.special.tall import TallQR, projected
 
 
 @operation
@@ -40,8 +41,10 @@ def pinv(x: Array, /, rcond: Any = None, *, rtol: Any = None) -> Array:
         raise ValueError("`rtol` and `rcond` can't be both set.")
     if not x.size:
         return zeros((*x.shape[:-2], n, m), x.dtype)
-    u, s, vh = svd(x, full_matrices=False)
     rtol = next(own for own in (rcond, rtol, 1e-15) if own is not None)
+    if x.ndim == 2 and is_long(x) and not np.ndim(rtol):
+        return _long_pinv(x, rtol)
+    u, s, vh = svd(x, full_matrices=False)
     return (adjoint(vh) * _inverted(s, rtol)[..., None, :]) @ adjoint(u)
 
 
@@ -67,16 +70,37 @@ def lstsq(a: Array, b: Array, /, rcond: float | None = None) -> tuple[Array, Arr
         raise LinAlgError(f"Incompatible dimensions {a.shape} and {b.shape}")
     (m, n), columns = a.shape, b[:, None] if b.ndim == 1 else b
     a = a.astype(np.result_type(a.dtype, b.dtype), copy=False)
-    u, s, vh = svd(a, full_matrices=False)
+    short, right = shortened(a, columns)
+    u, s, vh = svd(short, full_matrices=False)
     eps = np.finfo(a.dtype).eps
     rcond = max(m, n) * eps if rcond is None else eps if rcond < 0 else rcond
-    x = (adjoint(vh) * _inverted(s, rcond)) @ (adjoint(u) @ columns)
+    x = (adjoint(vh) * _inverted(s, rcond)) @ (adjoint(u) @ right)
     del u
     rank = _significant(s, rcond).sum(dtype=np.int32)
     residuals = empty(0, s.dtype)
     if m > n and (a.mesh.dry_run or int(rank) == n):
         residuals = (abs(columns - a @ x) ** 2).sum(0)
     return x[:, 0] if b.ndim == 1 else x, residuals, rank, s
+
+
+def shortened(a: Array, b: Array) -> tuple[Array, Array]:
+    """A least-squares problem with the same solutions and singular values: a square one, if `a` is
+    tall. A `b` that is much wider, or whose rows are cut up, is left where it lies."""
+    narrow = 0 < b.shape[1] == b._spec.layout.dims[1].longest <= 4 * a.shape[1]
+    if narrow and len(a) > a.shape[1] and is_long(a):
+        r, right = projected(a._get(), b._get())
+        return Array(r), Array(right)
+    return a, b
+
+
+def _long_pinv(x: Array, rtol: Any) -> Array:
+    """It takes the place of the reflections that make up Q."""
+    tall = len(x) > x.shape[1]
+    tree = TallQR((x if tall else x.T)._get(), with_q=True)
+    found = Array(tree.q_times(adjoint(pinv(Array(tree.r), rtol))._get())).conj()
+    value = (found.T if tall else found)._get()
+    value.permuted = False
+    return Array(value)
 
 
 def _significant(s: Array, rtol: Any) -> Array:
@@ -102,4 +126,4 @@ def _each_column(a: Array, b: Array) -> Array:
     return found
 
 
-publish(globals())
+publish(globals(), but=["shortened"])

@@ -47,6 +47,8 @@ def _counted(names: Iterable[str]) -> str:
 def _why_not(loser: Candidate, best: Candidate) -> str:
     if loser.cost == best.cost:
         return "costs the same, and comes later in the fixed order"
+    if loser.cost.swollen > best.cost.swollen:
+        return "holds a partial that is larger than a shard"
     if loser.cost.moves_largest > best.cost.moves_largest:
         return "moves the largest array"
     if (extra := loser.plan().moved - best.plan().moved) > 0:

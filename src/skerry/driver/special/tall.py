@@ -1,10 +1,13 @@
 """The QR of a tall matrix by a tree (TSQR): only triangles of its width ever meet on a worker."""
 
 import itertools
+from collections.abc import Iterator
+
+import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.kernels.linalg.tall import Reflect, Triangulate, triangle_rows
+from skerry.kernels.linalg.tall import Project, Reflect, Triangulate, triangle_rows
 from skerry.layout import Dim, Layout, Spec
 from skerry.plan.movement import redistribution
 
@@ -16,19 +19,12 @@ class TallQR:
 
     def __init__(self, x: Value, *, with_q: bool) -> None:
         self._levels: list[tuple[Layout, Value]] = []  # where the triangles lay, and the vectors
-        columns, layout = x.shape[1], _by_rows(x.layout)
-        while True:
+        for layout, above in _levels(x.layout):
             x = operations.align(x, layout)
-            rows = layout.dims[0]
-            lengths = (triangle_rows(length, columns) for length in rows.lengths)
-            above = layout.with_dim(0, Dim.cut(rows.axes, itertools.accumulate(lengths, initial=0)))
             specs = (Spec(above, x.dtype), x.spec)[: 1 + with_q]
             x, *vectors = operations.compute(Triangulate(), [x], *specs)
             self._levels += [(above, own) for own in vectors]
-            if above.size == above.largest == columns**2:
-                break
-            layout = above if above.dims[0].longest > columns else _merged(above)
-        self.r = operations.follow(redistribution, x, Layout.replicated(layout.mesh, x.shape))
+        self.r = _everywhere(x)
 
     def q_times(self, x: Value) -> Value:
         """Q @ x for a square `x`. The result takes the place of the reflections."""
@@ -39,6 +35,36 @@ class TallQR:
             )
         x.permuted = False
         return x
+
+
+def projected(x: Value, b: Value) -> tuple[Value, Value]:
+    """R and Q* @ b, in one pass that stores no Q. Either operand may be a formula."""
+    whole = Dim.whole(b.shape[1])
+    for layout, above in _levels(x.layout):
+        operands = [operations.align(x, layout), operations.align(b, layout.with_dim(1, whole))]
+        specs = (
+            Spec(above, x.dtype),
+            Spec(above.with_dim(1, whole), np.result_type(x.dtype, b.dtype)),
+        )
+        x, b = operations.compute(Project(), operands, *specs)
+    return _everywhere(x), _everywhere(b)
+
+
+def _levels(layout: Layout) -> Iterator[tuple[Layout, Layout]]:
+    """Where the rows lie at each level of the tree, and where their triangles do."""
+    columns, layout = layout.shape[1], _by_rows(layout)
+    while True:
+        rows = layout.dims[0]
+        lengths = (triangle_rows(length, columns) for length in rows.lengths)
+        above = layout.with_dim(0, Dim.cut(rows.axes, itertools.accumulate(lengths, initial=0)))
+        yield layout, above
+        if above.size == above.largest == columns**2:
+            return
+        layout = above if above.dims[0].longest > columns else _merged(above)
+
+
+def _everywhere(x: Value) -> Value:
+    return operations.follow(redistribution, x, Layout.replicated(x.layout.mesh, x.shape))
 
 
 def _by_rows(layout: Layout) -> Layout:

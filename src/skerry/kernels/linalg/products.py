@@ -10,13 +10,14 @@ import numpy as np
 from skerry.kernels import memory
 from skerry.kernels.base import Kernel, Wanted
 from skerry.kernels.fused import writing
-from skerry.kernels.lazy import Local, read
+from skerry.kernels.lazy import Local, read, stored
 from skerry.kernels.linalg import blas
 from skerry.kernels.tiles import TILE, Box, extent, tiles
 
 Labels = tuple[Hashable, ...]
 
 _THICK = 128  # BLAS repacks blocks this large, so their strides cannot change its bits
+_PANEL = 640  # terms that are centred at once. Fewer take more passes over the result
 
 
 @dataclass(frozen=True)
@@ -69,6 +70,51 @@ class Product(Kernel):
             else:
                 into[...] = block
         return [out]
+
+
+@dataclass(frozen=True)
+class CentredProduct(Kernel):
+    """Of two matrices, less the means of the first's rows and of the second's columns. The second
+    is conjugated. A few terms are centred at a time, so no centred copy is ever stored."""
+
+    weighted: bool  # an operand after the means has a weight for each term
+    accumulates = True
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        a, b, of_rows, of_columns, *out = shards
+        weights, dtype = out.pop(0) if self.weighted else None, wanted[0].dtype
+        of_rows, of_columns = stored(of_rows), stored(of_columns)
+        mirrored = _is_transpose(a, b) and of_rows.tobytes() == of_columns.tobytes()
+        (rows, terms), columns = a.shape, b.shape[1]
+        count = max(1, -(-terms // max(_PANEL, 2 * TILE // max(1, rows, columns))))
+        rooms = [memory.empty((n * -(-terms // count),), dtype) for n in (rows, columns)]
+        for k in range(count):
+            panel = slice(k * terms // count, (k + 1) * terms // count)
+            x = _less(read(a, (slice(0, rows), panel)), of_rows[:, None], rooms[0])
+            y = (
+                x.T
+                if mirrored
+                else _less(read(b, (panel, slice(0, columns))), of_columns, rooms[1])
+            )
+            if weights is not None:
+                x = x * read(weights, (panel,)).astype(dtype)
+            out = [*Product(("i", "k"), ("k", "j"), ("i", "j"))([x, y.conj(), *out], wanted)]
+        return out
+
+
+def _less(block: np.ndarray, means: np.ndarray, room: np.ndarray) -> np.ndarray:
+    """The difference, made in `room`, and transposed in memory if `block` is."""
+    turned = min(block.shape) > 1 and 0 < block.strides[0] < block.strides[1]
+    out = room[: block.size].reshape(block.shape, order="F" if turned else "C")
+    return np.subtract(block, means, out=out, dtype=out.dtype, casting="unsafe")
+
+
+def _is_transpose(a: Local, b: Local) -> bool:
+    """Whether `_less` would make the same of both, in the same order in memory."""
+    if isinstance(a, np.ndarray) and isinstance(b, np.ndarray):
+        plain = 0 < min(a.strides) < max(a.strides)
+        return plain and a.T.__array_interface__ == b.__array_interface__
+    return False
 
 
 def _block_sizes(batch: int, *lengths: int, thick: bool) -> tuple[int, ...]:

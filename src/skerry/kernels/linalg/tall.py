@@ -9,7 +9,7 @@ import numpy as np
 
 from skerry.kernels import memory
 from skerry.kernels.base import Kernel, Wanted
-from skerry.kernels.lazy import Local, read, stored
+from skerry.kernels.lazy import Local, read, read_contiguous, stored
 from skerry.kernels.tiles import TILE, tiles
 
 _NARROW = 32  # columns that LAPACK is given at once
@@ -42,17 +42,30 @@ class Triangulate(Kernel):
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         (x,), outs = shards, [memory.empty(*result) for result in wanted]
         for rows, place in blocks(*x.shape):
-            shape = rows.stop - rows.start, x.shape[1]
-            block = outs[1][rows] if len(outs) > 1 else memory.empty(shape, x.dtype)
-            for part in _strips(block):
-                given = slice(rows.start + part.start, rows.start + part.stop), slice(0, shape[1])
-                block[part] = read(x, given)
-            triangle = outs[0][place]
-            triangle[...] = 0
-            scales = np.empty(len(triangle), x.dtype)
-            _householder(block, triangle, scales)
+            block = outs[1][rows] if len(outs) > 1 else _room_for(x, rows)
+            scales = _factorise(x, rows, block, outs[0][place])
             np.fill_diagonal(block[: len(scales)], scales)
         return outs
+
+
+@dataclass(frozen=True)
+class Project(Kernel):
+    """Gives the blocks' triangles, and each one's Q* times its rows of the second operand."""
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        (x, b), (triangles, out) = shards, [memory.empty(*result) for result in wanted]
+        columns = slice(0, b.shape[1])
+        for rows, place in blocks(*x.shape):
+            block = _room_for(x, rows)
+            scales = _factorise(x, rows, block, triangles[place])
+            vectors, count = block[:, : len(scales)], len(scales)
+            inner = sum(
+                vectors[part].conj().T @ read_contiguous(b, (_among(part, rows), columns))
+                for (part,) in tiles(block.shape[:1], max(512, 2 * TILE // b.shape[1]))
+            )
+            steps = _joined(vectors, scales).conj().T @ inner
+            out[place] = read(b, (_among(slice(0, count), rows), columns)) - vectors[:count] @ steps
+        return [triangles, out]
 
 
 @dataclass(frozen=True)
@@ -73,6 +86,24 @@ class Reflect(Kernel):
                 block[part] = vectors[part] @ steps
             block[:count] += given
         return [out]
+
+
+def _room_for(x: Local, rows: slice) -> np.ndarray:
+    return memory.empty((rows.stop - rows.start, x.shape[1]), x.dtype)
+
+
+def _among(part: slice, rows: slice) -> slice:
+    return slice(rows.start + part.start, rows.start + part.stop)
+
+
+def _factorise(x: Local, rows: slice, block: np.ndarray, triangle: np.ndarray) -> np.ndarray:
+    """Fill `block` with the Householder vectors of these rows of `x`, and give their scales."""
+    for part in _strips(block):
+        block[part] = read(x, (_among(part, rows), slice(0, x.shape[1])))
+    triangle[...] = 0
+    scales = np.empty(len(triangle), x.dtype)
+    _householder(block, triangle, scales)
+    return scales
 
 
 def _householder(block: np.ndarray, triangle: np.ndarray, scales: np.ndarray) -> None:
