@@ -40,3 +40,14 @@ def test_a_cumulative_sum_keeps_the_sign_of_zero(mesh, shape):
         for initial in (False, True):
             got, want = (np.cumulative_sum(y, axis=0, include_initial=initial) for y in (x, zeros))
             assert got.to_numpy().tobytes() == want.tobytes()
+
+
+def test_sets_of_signed_and_unsigned_integers_are_compared_exactly(mesh):
+    """NumPy rounds them to floats first, so here it is no reference."""
+    big = 2**60
+    x = sk.asarray(np.array([-1, 5, big, big + 1, 2 * big, 4 * big + 1], "i8"))
+    y = sk.asarray(np.array([5, 2 * big, 4 * big + 2, 2**64 - 1], "u8"))
+    both, one = [5, 2 * big], [-1, big, big + 1, 4 * big + 1, 4 * big + 2, 2**64 - 1]
+    for pair in ((x, y), (y, x)):
+        assert_matches(sk.intersect1d(*pair), np.array(both, "f8"), exact=True)
+        assert_matches(sk.setxor1d(*pair), np.array(one, "f8"), exact=True)

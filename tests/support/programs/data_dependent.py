@@ -91,14 +91,8 @@ def distinct(d: Draw):
 @entry()
 def sets(d: Draw):
     x, y = d.array("biu", ndim=1), d.array("biu", ndim=1)
-    name = d.choice(["union1d", "intersect1d", "setdiff1d"])
-    text = d.choice([f"xp.unique({x})", f"xp.{name}({x}, {y})"])
-    # Between int64 and uint64, NumPy takes two of one array that round alike for a common value.
-    if "intersect" in text and not all(
-        np.isin(np.intersect1d(d[x], d[y]), d[own]).all() for own in (x, y)
-    ):
-        raise NoFit
-    return f"{d.new} = {text}.copy()"
+    name = d.choice(["xp.union1d", "intersect1d", "xp.setdiff1d"])
+    return f"{d.new} = {d.choice([f'xp.unique({x})', f'{name}({x}, {y})'])}.copy()"
 
 
 @entry()

@@ -186,9 +186,17 @@ def data(seed: int, shape: tuple[int, ...], dtype: str) -> np.ndarray:
     return found
 
 
+def _intersect1d(x: np.ndarray, y: np.ndarray) -> np.ndarray:
+    """NumPy compares signed integers with uint64 as floats, and takes near ones for equal."""
+    found = np.intersect1d(x, y)
+    if found.dtype.kind != "f":
+        return found
+    return np.array(sorted({*x.ravel().tolist()} & {*y.ravel().tolist()}), found.dtype)
+
+
 def numpy_scope() -> dict[str, Any]:
     helpers = {"data": data, "new": data, "moved": lambda x, _: x.copy(), "added": lambda x: x}
-    return {"np": np, "xp": np} | helpers
+    return {"np": np, "xp": np, "intersect1d": _intersect1d} | helpers
 
 
 def _fits(shape: Sequence[int], into: Sequence[int]) -> bool:
