@@ -38,6 +38,10 @@ With 3,200 variables on 2x2 workers, most of the memory was a partial of two sha
 panel at a time took twice as long, so the engine now prefers a plan without it, which moves 195 MiB
 rather than 156. The shard that is left is the product, beside its quotient.
 
+On an idle 4x8 mesh, old and new in turn, six timings each: `polyfit` of 30 million points went from 0.45-0.58 s
+to 0.17-0.24, and `lstsq` from 0.15-0.23 to 0.11-0.18. `cov` of long series gained a little, but of a square of
+6,000 it may have lost: 1.9-2.2 s against 1.3-2.3. We kept it, for the memory.
+
 **What failed.** At first only exchanges of one round could read a patchwork. That passed every test
 on real workers, and the dry run of 3 TB showed the old figure, as its halos take several rounds.
 
