@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.plan.policy import Policy
 from tests.support.arrays import assert_matches
 
 SCRIPTS = [
@@ -136,3 +137,16 @@ def test_a_write_to_a_reshaped_broadcast_of_transposed_data_says_why_it_is_refus
     flat = sk.broadcast_to(x, (2, 4, 3)).reshape(24)
     with pytest.raises(ValueError, match="cannot be told"):
         flat[:] = 0
+
+
+def test_working_in_panels_does_not_put_a_result_in_c_order(mesh, monkeypatch):
+    monkeypatch.setattr(mesh._program, "policy", Policy(shard_above=0, tiny=0, floor=8))
+    data = np.arange(12.0**3).reshape(12, 12, 12)
+    want = data.T + data.T
+    assert not np.shares_memory(want, want.reshape(-1))
+    x, y = (sk.asarray(data, placements=[sk.Shard(d), sk.Shard(2 - d)]) for d in (0, 2))
+    got = x.T + y.T
+    flat = got.reshape(-1)
+    with pytest.raises(ValueError, match="cannot be told"):
+        flat[...] = 0
+    assert_matches(got, want)

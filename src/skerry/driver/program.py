@@ -104,6 +104,9 @@ class Program:
             slots += self.emit(step, [slots[slot] for slot in own], given, spends)
             for slot in finished:
                 slots[slot] = None
+        for slot in plan.results:
+            if slot >= plan.arity:  # the plan's own steps, such as panels, may have hidden it
+                slots[slot].inherit_order(operands)
         return [slots[slot] for slot in plan.results]
 
     def emit(

@@ -69,14 +69,15 @@ class Value:
             self.pins = tuple(x for v in operands for x in (v.pins if not v.holds else (v,)))
             self.dense = step.keeps_dense and operands[0].dense
             self.repeats = operands[0].repeats
-        self.permuted = step.permutes or (
-            any(x.permuted for x in operands) and not self._c_order_wins(operands)
-        )
+        self.permuted = step.permutes
+        self.inherit_order(operands)
 
-    def _c_order_wins(self, operands: Sequence["Value"]) -> bool:
-        """It does in NumPy if operands differ, unless the result overwrites a large temporary."""
-        orders = {x.permuted for x in operands if x.shape == self.shape}
-        return False in orders and (True not in orders or self.spec.nbytes < 256 * KiB)
+    def inherit_order(self, operands: Sequence["Value"]) -> None:
+        """In NumPy, C order wins if operands differ, unless a large temporary is overwritten."""
+        if any(x.permuted for x in operands):
+            orders = {x.permuted for x in operands if x.shape == self.shape}
+            wins = False in orders and (True not in orders or self.spec.nbytes < 256 * KiB)
+            self.permuted |= not wins
 
     @property
     def in_use(self) -> bool:
