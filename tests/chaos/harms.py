@@ -71,7 +71,7 @@ def kill_worker_and_its_successor(at: Target) -> Iterator[Effect]:
     time.sleep(at.rng.uniform(0.5, 3))
     new = [p for p in set(driver.children(recursive=True)) - old if runs(p, "cluster.host")]
     signal_all(new[:1], signal.SIGKILL)
-    yield at.one_mesh(victims)
+    yield at.one_mesh([*victims, *new[:1]])  # the first may have come as the mesh was closing
 
 
 def pause_worker(at: Target) -> Iterator[Effect]:

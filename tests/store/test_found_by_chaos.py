@@ -3,6 +3,7 @@
 import os
 import signal
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -112,3 +113,21 @@ def test_a_version_that_is_saved_over_is_not_reported_lost(tmp_path, monkeypatch
         monkeypatch.setattr(Catalog, "versions", list_then_save)
         assert main(["store", "verify", str(tmp_path)]) == 0
     assert "float64[5]" in capsys.readouterr().out
+
+
+def test_closing_does_not_wait_for_a_server_that_a_stuck_disk_keeps_alive(tmp_path, monkeypatch):
+    """In a write to a frozen file system, a process outlives SIGKILL. Only root can freeze one."""
+    mesh = sk.Mesh(2, machines=2, store=tmp_path)
+    stuck, sound = mesh._store._servers.values()
+    os.kill(stuck.pid, signal.SIGSTOP)
+    monkeypatch.setattr(stuck, "kill", lambda: None)
+    closing = threading.Thread(target=mesh.close)
+    closing.start()
+    try:
+        closing.join(30)
+        assert not closing.is_alive()
+        assert sound.wait(30) is not None
+    finally:
+        os.kill(stuck.pid, signal.SIGKILL)
+        closing.join()
+        stuck.wait()

@@ -8,6 +8,7 @@ import secrets
 import socket
 import subprocess
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -19,6 +20,7 @@ from skerry.store.disks.fleet import Fleet
 from skerry.store.disks.link import DiskAddress
 from skerry.store.repair import Caretaker
 
+_PATIENCE = 2.0  # seconds for killed servers to go
 _INSIDE = ".skerry"  # a shared folder keeps everything here, and links each name to its version
 _STAND_IN = re.compile(r"machine-\d+")
 
@@ -157,9 +159,17 @@ class StandIns(_Watched):
 
 
 def _end(servers: Mapping[str, subprocess.Popen[bytes]], parent: int) -> None:
-    for server in servers.values() if os.getpid() == parent else ():
-        with server:
-            server.kill()
+    """A server in a write to a stuck disk dies only when that returns, so it may be left to."""
+    if os.getpid() != parent:
+        return
+    for server in servers.values():
+        server.kill()
+    give_up = time.monotonic() + _PATIENCE
+    for server in servers.values():
+        assert server.stdin
+        server.stdin.close()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            server.wait(max(0.0, give_up - time.monotonic()))
 
 
 def open_store(
