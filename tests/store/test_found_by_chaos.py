@@ -118,6 +118,7 @@ def test_a_version_that_is_saved_over_is_not_reported_lost(tmp_path, monkeypatch
 def test_closing_does_not_wait_for_a_server_that_a_stuck_disk_keeps_alive(tmp_path, monkeypatch):
     """In a write to a frozen file system, a process outlives SIGKILL. Only root can freeze one."""
     mesh = sk.Mesh(2, machines=2, store=tmp_path)
+    mesh._store._caretaker.stop()  # or closing would first give it ten seconds
     stuck, sound = mesh._store._servers.values()
     os.kill(stuck.pid, signal.SIGSTOP)
     monkeypatch.setattr(stuck, "kill", lambda: None)

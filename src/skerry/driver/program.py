@@ -137,8 +137,8 @@ class Program:
         self.ledger.moved += step.moved
         results = []
         for spec, nbytes in zip(step.results, holds):
-            results.append(Value(self, self._next_id, spec, nbytes))
-            self._next_id += 1
+            self._next_id += 1  # first, or after a Ctrl-C two values could share a name
+            results.append(Value(self, self._next_id - 1, spec, nbytes))
         if not plain:
             for result in results:
                 result.derive(step, operands)
