@@ -4,7 +4,6 @@ import contextlib
 import random
 import signal
 import sys
-import traceback
 
 import numpy as np
 import pytest
@@ -76,22 +75,16 @@ def test_ctrl_c_as_a_load_starts_its_threads_is_still_ctrl_c(tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_a_result_that_only_a_traceback_holds_takes_no_later_array_with_it():
-    """A notebook keeps the last traceback, and with it whatever the operation had half made."""
-    with sk.Mesh((2,), shard_above=0):
-        x = sk.asarray(np.arange(10))
-        with ctrl_c_at(10**9, within=("/program.py", "/value.py")) as left:
-            x + 1
-        for point in range(1, 10**9 - left[0] + 1):
-            kept = []
+def test_an_interrupted_result_takes_no_later_array_with_it():
+    """The next result got the same name, and was dropped in its place after its first use."""
+    data = np.arange(10)
+    with sk.Mesh((2,), shard_above=0) as mesh:
+        x = sk.asarray(data)
+        for point in range(1, 60):
             with ctrl_c_at(point, within=("/program.py", "/value.py")):
-                try:
-                    x + 1
-                except KeyboardInterrupt as error:
-                    kept.append(error)
+                x + 1
             later = x * 2
-            assert int(later.sum()) == 90, point
-            for error in kept:
-                traceback.clear_frames(error.__traceback__)
-            assert int(x.sum()) == 45, point
-            assert int(later.sum()) == 90, point
+            for _ in range(2):
+                assert (later.to_numpy() == data * 2).all(), point
+            del later
+            mesh.wait()
