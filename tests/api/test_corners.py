@@ -51,3 +51,9 @@ def test_sets_of_signed_and_unsigned_integers_are_compared_exactly(mesh):
     for pair in ((x, y), (y, x)):
         assert_matches(sk.intersect1d(*pair), np.array(both, "f8"), exact=True)
         assert_matches(sk.setxor1d(*pair), np.array(one, "f8"), exact=True)
+
+
+def test_integers_that_round_alike_are_not_found_among_other_floats(mesh):
+    x = sk.asarray(2**60 + np.arange(40))
+    assert not sk.isin(x, np.arange(30.0)).any()
+    assert sk.isin(x, np.append(np.arange(30.0), 2.0**60)).all()

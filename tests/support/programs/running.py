@@ -183,7 +183,7 @@ def _scope_on(mesh: sk.Mesh, program: Program) -> Iterator[Scope]:
         x = data(seed, shape, dtype)
         return sk.asarray(x, placements=placements(seed, x) if seed % 5 > 1 else None)
 
-    scope = numpy_scope() | {"xp": sk, "new": new, "intersect1d": sk.intersect1d}
+    scope = numpy_scope() | {"xp": sk, "new": new, "intersect1d": sk.intersect1d, "isin": sk.isin}
     scope["moved"] = lambda x, seed: x.redistribute(placements(seed, x))
     with mesh.as_default(), mock.patch.object(mesh._program, "policy", program.policy):
         yield scope

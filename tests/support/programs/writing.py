@@ -194,9 +194,14 @@ def _intersect1d(x: np.ndarray, y: np.ndarray) -> np.ndarray:
     return np.array(sorted({*x.ravel().tolist()} & {*y.ravel().tolist()}), found.dtype)
 
 
+def _isin(x: np.ndarray, y: np.ndarray) -> np.ndarray:
+    """NumPy finds an integer among any floats, if another in `x` rounds to the same."""
+    return np.isin(x.astype(np.result_type(x, y)) if y.dtype.kind == "f" else x, y)
+
+
 def numpy_scope() -> dict[str, Any]:
     helpers = {"data": data, "new": data, "moved": lambda x, _: x.copy(), "added": lambda x: x}
-    return {"np": np, "xp": np, "intersect1d": _intersect1d} | helpers
+    return {"np": np, "xp": np, "intersect1d": _intersect1d, "isin": _isin} | helpers
 
 
 def _fits(shape: Sequence[int], into: Sequence[int]) -> bool:

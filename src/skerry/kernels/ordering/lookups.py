@@ -72,7 +72,8 @@ class Member(Lookup):
             table.dtype.kind in "iu" and len(table) and int(table[-1]) - int(table[0]) < 4 * TILE
         )
         if len(table) <= 32 or dense:
-            return np.isin(values, table)
+            # Given two integers that round to one float, NumPy takes one for the table's.
+            return np.isin(values.astype(np.result_type(values, table), copy=False), table)
         return np.asarray(table.take(Position("left")(table, values), mode="clip") == values)
 
 
