@@ -17,6 +17,9 @@ docs/reliability.md describes the harness, and has the last counts.
 | A bucket that fell silent in a load was reported **after 49 s** | The first S3 lanes. Each array of a dict waited anew, and then the driver did: 72 s for three, and 36 s for a save | A silent disk is waited for once in a load or a save | `test_found_by_chaos.py`, long form |
 | Under MPI, **a cut between two machines went unseen** at the default deadline, and recoveries kept both | By the long form of an old test. The kernel gave up the probe's call after 13 s, and the next call passed for an answer | A call that has not connected is unanswered | `test_mpi_faults.py` |
 | MPI **aborted in silence** with unequal numbers of workers on machines of one host name | The first MPI cluster. Open MPI files a machine's facts under that name | Not mended: the refusal says what to do | `test_mpi_faults.py`, long form |
+| `Mesh.close()` **hung** while a stand-in disk was frozen | Once in 13 freezes. The disk's server, caught in a write, outlived SIGKILL, and was waited for | The wait is 2 s | `test_found_by_chaos.py` |
+| Ctrl-C **failed the mesh** a moment later | Once in about 1,000 interrupted calls. It fell between making a value and counting it, so the next got the same name and was dropped in its place. The test of every point read each result only once | The count comes first | `test_ctrl_c.py` |
+| `isin` gave a **wrong value** for integers above 2**53 among 32 floats or fewer | One random program in about 15,000, and only because NumPy's answer was wrong in other places. The kernel called NumPy's `isin`, which takes two integers that round alike for a match | They are cast first, in the reference too | `test_corners.py` |
 | `skerry store verify` called an array **LOST** that was being saved over | In most lanes | It looks again if the version has changed | `test_found_by_chaos.py` |
 | `tensordot` down to no dimensions gave a scalar, so `+=` changed its **dtype** | One random program in 3,000 | It is an array, as in NumPy | `test_views.py` |
 | A write to a reshaped broadcast of transposed data was refused for the wrong reason | One random program in 5,000 | The right message | `test_views.py` |
@@ -44,7 +47,10 @@ covers a shared folder. There the evidence is a write of an empty file.
   excused that refusal. That would also have excused a long-lived array that replayed wrongly during that
   job. The figures now come by datagram, and the excuse is gone.
 - One program's "wrong value" was NumPy's: its `intersect1d` of `int64` and `uint64` gave a number that
-  was in only one of them. Such a line is no longer drawn.
+  was in only one of them. At first such a line was not drawn. But that guard compared as floats
+  too: of 400 awkward pairs NumPy got 236 wrong, and it caught 50. The reference is now the exact answer.
+- A second blow that killed a starting host was not written down if the first had missed, so its error
+  passed for a false alarm.
 - Any fault excused any driver's failure, and a fault that hit nothing was counted.
 - On 16 machines the saves were too small to spread: five disks held no chunk at all.
 - Stand-in machines are cut by port, and MPI's next mesh took the same ports. It now takes any.
@@ -64,6 +70,25 @@ sender. Each lane now has its own session, and came through the same trial.
 With MPI, S3 and overlapping faults, four campaigns of 579 faults in all found the Ctrl-C,
 S3 and MPI troubles. Four more after the mends, of 787, found only NumPy's `intersect1d`. One of those
 was nothing but silent buckets, and one mostly Ctrl-C, with 1,399 interrupted calls.
+
+An earlier run on 16 machines, at `78c750f`, had 54 faults and no violation, but could not tell a false
+alarm from a late effect. The final check, by a third reader, took eight runs. The computer was
+overloaded by other work throughout, with 50 to 90 processes waiting for 32 cores.
+
+| Where | Commit | Seed | Faults | Found | Driver told within |
+|---|---|---|---|---|---|
+| 16 machines | `423c289` | 738201 | 60 | Nothing | 17.7 s |
+| 16 machines | `1f0f96f` | 419577 | 60 | Nothing | 17.0 s |
+| 16 machines, cut short for the next mend | `8a106fd` | 862943 | 39 | Nothing | 23.1 s |
+| 16 machines | `c475778` | 205816 | 60 | Nothing | 23.5 s |
+| One computer | `8a106fd` | 472318 | 516 | The hung `close()`, and the unwritten blow | 22.5 s |
+| One computer | `c475778` | 346721 | 519 | Ctrl-C | 27.1 s |
+| One computer | `1ff77e2` | 40660 | 515 | `isin` | 20.9 s |
+| One computer | `d551d98` | 750122 | 515 | Two long waits, **not mended** | 17.3 s |
+
+The 23.1 s was a save that had failed after the deadline, and then waited for the paused machine's
+disk to clear up; that may take 8 s more. In the 27.1 s the head was cut off, and two saves were refused after
+13 s each before the driver heard of its mesh.
 
 ## Wrong guesses
 
