@@ -1,5 +1,6 @@
 """What the campaigns in tests/chaos found in the store."""
 
+import fcntl
 import os
 import signal
 import tempfile
@@ -132,3 +133,16 @@ def test_closing_does_not_wait_for_a_server_that_a_stuck_disk_keeps_alive(tmp_pa
         os.kill(stuck.pid, signal.SIGKILL)
         closing.join()
         stuck.wait()
+
+
+@pytest.mark.long
+@pytest.mark.timeout(200)
+def test_a_save_waits_once_for_a_disk_whose_lock_a_stopped_process_holds(tmp_path):
+    with sk.Mesh(3, machines=3, store=tmp_path):
+        sk.save(sk.arange(5), "x")
+        with open(tmp_path / "machine-1" / "lock") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            began = time.monotonic()
+            sk.save(sk.arange(6), "x")
+            assert time.monotonic() - began < 30
+        assert int(sk.load("x").sum()) == 15

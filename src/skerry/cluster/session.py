@@ -121,6 +121,11 @@ class Session:
         behind = min(self.readings, key=lambda reading: reading.position, default=None)
         return behind.site if behind and behind.state else self.last_site
 
+    def give_up(self) -> None:
+        """Close after a replay that failed, so that the next start is still a recovery."""
+        self._launcher.note_failure(None)
+        self.close()
+
     def wait_for_room(self) -> None:
         self._wait_until(self._sent - _WINDOW + 1)
 

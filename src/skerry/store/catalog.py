@@ -51,7 +51,7 @@ class Catalog:
         self._view: View | None = None
 
     def view(self) -> View:
-        if self._view is None:
+        if self._view is None or not self.fleet.silent.isdisjoint(self._view.seats):
             view = self.fleet.run(membership.survey(list(self.fleet.addresses)))
             if not view.roster.epoch and any(self.fleet.ask(list(view.seats), "versions").values()):
                 raise NoQuorum("its disks hold chunks, but none has a sound roster")
@@ -147,7 +147,9 @@ class Catalog:
         key = key_of(name)
 
         def attempt() -> str:
-            return self.fleet.run(records.reserve(self.ready(), key, time.time_ns(), nonce()))
+            stamp = self.fleet.run(records.reserve(self.ready(), key, time.time_ns(), nonce()))
+            self.ready()  # a disk may have fallen silent, and must then be given no chunks
+            return stamp
 
         return self.persist(doing, attempt)
 

@@ -187,7 +187,7 @@ class Supervisor:
             except BaseException as error:
                 lasting = getattr(error, "lasting", False) or (session and session.lasting)
                 if session:
-                    session.close()
+                    session.give_up()
                 if isinstance(error, SourceGone):
                     gone[error.source] = error.reason
                 elif not isinstance(error, MeshError):

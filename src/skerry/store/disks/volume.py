@@ -1,6 +1,7 @@
 """Named blobs in a folder, written so that a power cut keeps whatever was reported as done."""
 
 import contextlib
+import errno
 import fcntl
 import os
 import secrets
@@ -116,7 +117,8 @@ class Folder:
             give_up = time.monotonic() + _LOCK_PATIENCE
             while not _try_lock(fd):
                 if time.monotonic() > give_up:
-                    raise TimeoutError(f"a stopped process holds {self._root / 'lock'}")
+                    # By its number, a caller over a link knows not to wait for this disk again.
+                    raise OSError(errno.ETIMEDOUT, f"a stopped process holds {self._root / 'lock'}")
                 time.sleep(0.002)
             yield
         finally:
