@@ -20,6 +20,8 @@ docs/reliability.md describes the harness, and has the last counts.
 | `Mesh.close()` **hung** while a stand-in disk was frozen | Once in 13 freezes. The disk's server, caught in a write, outlived SIGKILL, and was waited for | The wait is 2 s | `test_found_by_chaos.py` |
 | Ctrl-C **failed the mesh** a moment later | Once in about 1,000 interrupted calls. It fell between making a value and counting it, so the next got the same name and was dropped in its place. The test of every point read each result only once | The count comes first | `test_ctrl_c.py` |
 | `isin` gave a **wrong value** for integers above 2**53 among 32 floats or fewer | One random program in about 15,000, and only because NumPy's answer was wrong in other places. The kernel called NumPy's `isin`, which takes two integers that round alike for a match | They are cast first, in the reference too | `test_corners.py` |
+| A save **waited** for as long as a stopped process held a disk's lock | The timeout lost its number on the link, so the disk was waited for anew at every step | It counts as silent, and is given no chunks | `test_found_by_chaos.py`, long form |
+| `recover()` **queued** until a cut healed, beside free cores | It followed a replay that had been refused, after which the launcher asked as for a new mesh | A failed replay counts as a failure | `test_saved_points.py` |
 | `skerry store verify` called an array **LOST** that was being saved over | In most lanes | It looks again if the version has changed | `test_found_by_chaos.py` |
 | `tensordot` down to no dimensions gave a scalar, so `+=` changed its **dtype** | One random program in 3,000 | It is an array, as in NumPy | `test_views.py` |
 | A write to a reshaped broadcast of transposed data was refused for the wrong reason | One random program in 5,000 | The right message | `test_views.py` |
@@ -84,7 +86,7 @@ overloaded by other work throughout, with 50 to 90 processes waiting for 32 core
 | One computer | `8a106fd` | 472318 | 516 | The hung `close()`, and the unwritten blow | 22.5 s |
 | One computer | `c475778` | 346721 | 519 | Ctrl-C | 27.1 s |
 | One computer | `1ff77e2` | 40660 | 515 | `isin` | 20.9 s |
-| One computer | `d551d98` | 750122 | 515 | Two long waits, **not mended** | 17.3 s |
+| One computer | `d551d98` | 750122 | 515 | Two long waits | 17.3 s |
 
 The 23.1 s was a save that had failed after the deadline, and then waited for the paused machine's
 disk to clear up; that may take 8 s more. In the 27.1 s the head was cut off, and two saves were refused after
