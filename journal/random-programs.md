@@ -23,10 +23,19 @@ length widened the tolerance of every line, so `exp` of 100,000 elements could b
 | Commit | Seeds | Programs | Failed |
 |---|---|---|---|
 | 4532f86 | From 1,000,000 | 30,000, on seven mesh shapes | 6 |
+| f853edc | From 2,000,000 | 40,000 | 0 |
+| 423c289 | From 3,000,000 | 16,000 | 0 |
+| f14bc10 | From 4,000,000 | 100,000 | 1 |
+| 8a106fd | From 5,000,000 | 100,000 | 0 |
 
-That is short of the 100,000 that we want. Three failures were a `tensordot` with no dimensions, which
-we took for a scalar, and one was a refused write that gave the wrong reason. In one, we took
-`einsum`'s result to be in C order. Those are mended.
+Of the first six failures, three were a `tensordot` with no dimensions, which we took for a scalar, and
+one was a refused write that gave the wrong reason. In one, we took `einsum`'s result to be in C order.
+In the sixth, two plans added a partial in different orders ([partials.md](partials.md)).
 
-**Still failing:** seed 1008575. A product that is partial over two mesh axes and its transpose are
-reduced by different plans, and differ in the last bit. The cure is one order of adding for all plans.
+Seed 4055358 wrote to a reshape of a result that had been made in panels. Such a plan starts from a new
+array, which passed for one in C order, so the write showed in both where NumPy's reshape is a copy.
+Only the tiny thresholds made it rare: a large `x.T + y.T` could do the same. A result's order now also
+comes from the plan's operands, and not from its steps alone.
+
+All are mended. But the fault campaigns, which draw the same programs, then met a wrong `isin` that these
+runs had not shown, as NumPy shares the mistake ([chaos.md](chaos.md)).
