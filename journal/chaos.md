@@ -74,7 +74,7 @@ S3 and MPI troubles. Four more after the mends, of 787, found only NumPy's `inte
 was nothing but silent buckets, and one mostly Ctrl-C, with 1,399 interrupted calls.
 
 An earlier run on 16 machines, at `78c750f`, had 54 faults and no violation, but could not tell a false
-alarm from a late effect. The final check, by a third reader, took eight runs. The computer was
+alarm from a late effect. The final check, by further readers, took these runs. The computer was
 overloaded by other work throughout, with 50 to 90 processes waiting for 32 cores.
 
 | Where | Commit | Seed | Faults | Found | Driver told within |
@@ -87,6 +87,7 @@ overloaded by other work throughout, with 50 to 90 processes waiting for 32 core
 | One computer | `c475778` | 346721 | 519 | Ctrl-C | 27.1 s |
 | One computer | `1ff77e2` | 40660 | 515 | `isin` | 20.9 s |
 | One computer | `d551d98` | 750122 | 515 | Two long waits | 17.3 s |
+| One computer | `7c17312` | 402669 | 516 | Nothing | 27.2 s |
 
 The 23.1 s was a save that had failed after the deadline, and then waited for the paused machine's
 disk to clear up; that may take 8 s more. In the 27.1 s the head was cut off, and two saves were refused after
