@@ -83,6 +83,7 @@ overloaded by other work throughout, with 50 to 90 processes waiting for 32 core
 | 16 machines | `1f0f96f` | 419577 | 60 | Nothing | 17.0 s |
 | 16 machines, cut short for the next mend | `8a106fd` | 862943 | 39 | Nothing | 23.1 s |
 | 16 machines | `c475778` | 205816 | 60 | Nothing | 23.5 s |
+| 16 machines | `d551d98` | 771100 | 60 | Nothing | 17.0 s |
 | One computer | `8a106fd` | 472318 | 516 | The hung `close()`, and the unwritten blow | 22.5 s |
 | One computer | `c475778` | 346721 | 519 | Ctrl-C | 27.1 s |
 | One computer | `1ff77e2` | 40660 | 515 | `isin` | 20.9 s |
