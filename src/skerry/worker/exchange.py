@@ -33,6 +33,7 @@ class Exchanger:
         self._head_start = HeadStart(worker, step.rounds) if step.rounds.phases > AHEAD else None
         ways = [layout.mesh[axis] for axis in step.sources[0].folded(layout)]
         self._foldings = pieces.foldings(self._incoming, ways) if ways else []
+        self._folded_into = {parent for parent, _ in self._foldings}
         embedded = step.sources[0].embedded(layout)
         self._is_identity = bool(parts_by_rank(layout.mesh, embedded)[worker.rank])
 
@@ -142,7 +143,7 @@ class Exchanger:
                     memory.populate(into)
             if piece.peer == self._rank:
                 data = self._chunk(piece.source.of(shards[piece.operand]), index)
-                if piece.term and number in dict(self._foldings):
+                if piece.term and number in self._folded_into:
                     data = [memory.meter.count(part.copy()) for part in data]
             else:
                 data = [
