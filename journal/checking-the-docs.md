@@ -74,6 +74,11 @@ on an idle 32-core AMD EPYC, three runs each.
 | 2,400 by 64,800 | 8.2, 3.6 | 1.9-2.1 | 2.0-2.2, a little slower |
 | 1,000 by 64,800 | 3.4, 1.2 | 0.74-0.82 | 0.71-0.76 |
 
-**Left as they are.** NumPy's own `shuffle` swaps rows through views, and so loses some; it warns, and
-we cannot see the call. `np.mean([x, y], axis=0)` never reaches us either. Weighted quantiles use NumPy's
+**NumPy's own `shuffle`** swaps rows through views, and so lost some. We first wrote that nothing could
+be done, as the call never reaches us. But it warns before it writes, and the warning is now an error.
+A filter set at import would lose to a script's `filterwarnings("ignore")`, which is just when the loss is
+silent. So `len(x)`, which `shuffle` calls first, puts ours back in front. Refusing the swap itself
+would come one write too late.
+
+**Left as they are.** `np.mean([x, y], axis=0)` never reaches us. Weighted quantiles use NumPy's
 own code on whole lines: a distributed running sum could differ in its last bit, and pick a neighbour.

@@ -1,5 +1,7 @@
 """Random arrays: the same everywhere, and distributed as they claim."""
 
+import warnings
+
 import numpy as np
 import pytest
 from scipy import stats
@@ -98,6 +100,17 @@ def test_shuffles_and_the_shared_generator(mesh):
     assert len(set(sk.random.choice(x, 30, replace=False).tolist())) == 30
     sk.random.seed(3)
     assert np.array_equal(first, sk.random.randn(3, 2))
+
+
+@pytest.mark.parametrize("rng", [np.random, np.random.default_rng(1)], ids=["module", "generator"])
+def test_numpys_own_shuffle_is_refused_before_it_loses_a_row(mesh, rng):
+    rows = np.arange(40).reshape(20, 2)
+    x = sk.asarray(rows)
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # as many scripts do
+        with pytest.raises(UserWarning, match="may contain duplicates after shuffling"):
+            rng.shuffle(x)
+    assert_matches(x, rows)
 
 
 def test_correlated_normals(mesh):

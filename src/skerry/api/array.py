@@ -14,6 +14,7 @@ from numpy.typing import DTypeLike
 from skerry.api.calls import operation, value_of
 from skerry.api.handle import Handle
 from skerry.api.methods import OPERANDS, equality, find, method, operators
+from skerry.api.shuffling import refuse_numpys_shuffle
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
@@ -220,6 +221,7 @@ class Array(Handle):
     def __len__(self) -> int:
         if not self.ndim:
             raise TypeError("len() of unsized object")
+        refuse_numpys_shuffle()
         return self.shape[0]
 
     def __iter__(self) -> Iterator[Array]:
