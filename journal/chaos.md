@@ -53,6 +53,10 @@ covers a shared folder. There the evidence is a write of an empty file.
   too: of 400 awkward pairs NumPy got 236 wrong, and it caught 50. The reference is now the exact answer.
 - A second blow that killed a starting host was not written down if the first had missed, so its error
   passed for a false alarm.
+- A worker "outlived its mesh" by 4 s, of the 30 allowed. The lane had seen all of them end, and then looked
+  again to write down who was left. A zombie shows as "dead" while it is reaped, and that counted as
+  alive: 729 of 20,000 bare processes came back to life so. The record has no states, so for that worker
+  the cause is inferred; but nothing else can follow a zombie.
 - Any fault excused any driver's failure, and a fault that hit nothing was counted.
 - On 16 machines the saves were too small to spread: five disks held no chunk at all.
 - Stand-in machines are cut by port, and MPI's next mesh took the same ports. It now takes any.

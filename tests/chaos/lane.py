@@ -17,7 +17,8 @@ from skerry import cli
 from tests.chaos import harms
 from tests.chaos.checker import PATIENCE, PROMISE
 from tests.chaos.record import Event, Writer
-from tests.chaos.worlds import Bucket, Cluster, World, is_alive
+from tests.chaos.worlds import Bucket, Cluster, World
+from tests.support.processes import is_alive
 
 KINDS = {
     "local": (World, "tcp"),

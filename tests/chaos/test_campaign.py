@@ -1,5 +1,6 @@
 """The short campaign. `make chaos` is the long one."""
 
+import os
 import secrets
 import subprocess
 
@@ -7,6 +8,16 @@ import pytest
 
 from tests.chaos import campaign, checker
 from tests.chaos.lane import Plan
+from tests.support.processes import is_alive, script
+
+_REAPER = """
+for _ in range(1000):
+    if not (child := os.fork()):
+        os._exit(0)
+    print(child)
+    time.sleep(0.002)
+    os.waitpid(child, 0)
+"""
 
 
 def test_a_short_campaign_keeps_every_promise(tmp_path):
@@ -17,3 +28,13 @@ def test_a_short_campaign_keeps_every_promise(tmp_path):
     lanes = checker.read(campaign.run([plan], tmp_path))
     assert not checker.check(lanes), f"the record is in {tmp_path}"
     assert [len(history.faults) for history in lanes.values()] == [len(harms)]
+
+
+def test_a_process_that_has_ended_never_seems_alive_again(tmp_path):
+    with script(tmp_path, _REAPER) as reaper:
+        assert is_alive(reaper.pid)
+        for pid in map(int, reaper.stdout):
+            while is_alive(pid):
+                pass
+            while os.path.exists(f"/proc/{pid}"):
+                assert not is_alive(pid)

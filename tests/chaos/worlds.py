@@ -15,6 +15,7 @@ import psutil
 from tests.chaos.record import Reader
 from tests.support import network
 from tests.support.clusters import family, has, wait_for
+from tests.support.processes import is_alive
 
 _DISK_SIZE = "160M"
 _S3_PORT = 5000
@@ -217,12 +218,6 @@ class Cluster(World):
 
     def wait_until_whole(self) -> None:
         wait_for(self._heads, has(*map(str, range(self.machines))))
-
-
-def is_alive(pid: int) -> bool:
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
-    return False
 
 
 def runs(process: psutil.Process, text: str) -> bool:

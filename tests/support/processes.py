@@ -19,10 +19,16 @@ def script(folder, text):
             own.kill()
 
 
+def is_alive(pid):
+    """A process that has ended is a zombie, and then "dead" for the moment that it is reaped."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return psutil.Process(pid).status() not in (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD)
+    return False
+
+
 def assert_all_end(processes):
     def runs(process):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        return process.is_running() and is_alive(process.pid)
 
     give_up = time.monotonic() + 30
     while (left := list(filter(runs, processes))) and time.monotonic() < give_up:

@@ -21,8 +21,9 @@ import psutil
 
 from tests.chaos import harms, lane
 from tests.chaos.record import Writer
-from tests.chaos.worlds import is_alive, runs
+from tests.chaos.worlds import runs
 from tests.support.clusters import family, wait_for
+from tests.support.processes import is_alive
 
 HERE = (
     *("kill_worker", "pause_worker", "slow_machine", "kill_daemon"),

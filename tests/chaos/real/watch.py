@@ -17,7 +17,8 @@ from pathlib import Path
 import psutil
 
 from tests.chaos.record import Writer
-from tests.chaos.worlds import is_alive, runs
+from tests.chaos.worlds import runs
+from tests.support.processes import is_alive
 
 INTERVAL = 0.1  # seconds between one look, and one datagram to each peer, and the next
 
