@@ -145,6 +145,30 @@ def test_random_programs_have_the_same_bits_unfused(meshes, thorough):
             assert_same_bits(run(program, unfused), run(program, meshes((2, 3))), nan_payloads=True)
 
 
+def assert_fusion_changes_no_bit(program):
+    found = []
+    for fuse in (True, False):
+        with sk.Mesh((2,), fuse=fuse):
+            found.append([x.to_numpy().tobytes() for x in program(np.random.default_rng(0))])
+    assert [k for k, (a, b) in enumerate(zip(*found, strict=True)) if a != b] == []
+
+
+def test_a_thin_product_does_not_see_how_a_lazy_operands_tiles_lie():
+    def program(rng):
+        x = sk.asarray(rng.standard_normal((600, 500))).T
+        for columns in (1, 3):
+            w = sk.asarray(rng.standard_normal((600, columns)))
+            yield sk.roll(x, 1, 0) @ w
+            yield sk.concat([x, x]) @ w
+            yield x.astype(complex) @ w
+            yield w.T @ sk.roll(x, 1, 0).T
+        # A tile's `i` and `j` can be joined without a copy, and a stored shard's cannot.
+        y, z = (sk.asarray(rng.standard_normal(own)) for own in [(40, 90, 7, 20), (7, 40, 2)])
+        yield sk.einsum("kibj,bkc->bijc", y + 1, z)
+
+    assert_fusion_changes_no_bit(program)
+
+
 def peak_in_shards(program, **settings):
     """What the workers count, which must not pass what a dry run predicts."""
     peaks = []

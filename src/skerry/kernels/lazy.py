@@ -1,5 +1,6 @@
 """Shards that are worked out a tile at a time, when a kernel reads them."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -17,7 +18,7 @@ class Lazy(ABC):
 
     @abstractmethod
     def read(self, box: Box) -> np.ndarray:
-        """The elements in `box`. The caller must not write to them."""
+        """The elements in `box`, in any order in memory. The caller must not write to them."""
 
     def store(self) -> np.ndarray:
         out = memory.empty(self.shape, self.dtype)
@@ -43,6 +44,14 @@ def read_contiguous(shard: Local, box: Box) -> np.ndarray:
 
 def stored(shard: Local) -> np.ndarray:
     return shard.store() if isinstance(shard, Lazy) else shard
+
+
+def stored_strides(shard: Local) -> tuple[int, ...]:
+    """Its strides, now or once it is stored. Bits may depend on these, but not on a lazy tile's."""
+    if not isinstance(shard, Lazy):
+        return shard.strides
+    shape = shard.shape
+    return tuple(shard.dtype.itemsize * math.prod(shape[d + 1 :]) for d in range(len(shape)))
 
 
 class Patchwork(Lazy):

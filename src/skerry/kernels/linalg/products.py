@@ -10,7 +10,7 @@ import numpy as np
 from skerry.kernels import memory
 from skerry.kernels.base import Kernel, Wanted
 from skerry.kernels.fused import writing
-from skerry.kernels.lazy import Local, read, stored
+from skerry.kernels.lazy import Local, read, stored, stored_strides
 from skerry.kernels.linalg import blas
 from skerry.kernels.tiles import TILE, Box, extent, tiles
 
@@ -49,20 +49,21 @@ class Product(Kernel):
             and blas.has_gemm(out.dtype)
         )
         limits = _block_sizes(*lengths, thick=thick)
+        dense = None if thick else out.dtype
         for boxes in itertools.product(*map(tiles, shapes, limits)):
             sides = dict(zip(itertools.chain(*groups), itertools.chain(*boxes), strict=True))
-            x = _matrices(a, self.left, sides, (batch, rows, inner))
-            y = _matrices(b, self.right, sides, (batch, inner, columns))
+            x = _matrices(a, self.left, sides, (batch, rows, inner), dense)
+            y = _matrices(b, self.right, sides, (batch, inner, columns), dense)
             into = read(out, tuple(sides[label] for label in self.result))
             into = into.transpose([self.result.index(x) for x in batch + rows + columns])
             add = bool(earlier) or any(side.start for side in boxes[3])
             if thick:
                 blas.gemm(x[0], y[0], into[(0,) * len(batch)], add=add)
                 continue
-            x, y = _dense(x, out.dtype), _dense(y, out.dtype)
             if np.may_share_memory(x, y):
                 y = y.copy(order="K")  # or NumPy may pick a symmetric routine with other bits
             block = np.matmul(x, y).reshape(into.shape)
+            del x, y  # so that the next blocks are packed into the same warm memory
             if add:
                 into += block
             elif lengths[3] <= limits[3]:  # nothing more will be added
@@ -90,21 +91,17 @@ class CentredProduct(Kernel):
         rooms = [memory.empty((n * -(-terms // count),), dtype) for n in (rows, columns)]
         for k in range(count):
             panel = slice(k * terms // count, (k + 1) * terms // count)
-            x = _less(read(a, (slice(0, rows), panel)), of_rows[:, None], rooms[0])
-            y = (
-                x.T
-                if mirrored
-                else _less(read(b, (panel, slice(0, columns))), of_columns, rooms[1])
-            )
+            x = _less(a, (slice(0, rows), panel), of_rows[:, None], rooms[0])
+            y = x.T if mirrored else _less(b, (panel, slice(0, columns)), of_columns, rooms[1])
             if weights is not None:
                 x = x * read(weights, (panel,)).astype(dtype)
             out = [*Product(("i", "k"), ("k", "j"), ("i", "j"))([x, y.conj(), *out], wanted)]
         return out
 
 
-def _less(block: np.ndarray, means: np.ndarray, room: np.ndarray) -> np.ndarray:
-    """The difference, made in `room`, and transposed in memory if `block` is."""
-    turned = min(block.shape) > 1 and 0 < block.strides[0] < block.strides[1]
+def _less(shard: Local, box: Box, means: np.ndarray, room: np.ndarray) -> np.ndarray:
+    """A block less its means, made in `room`, and transposed in memory if the shard is."""
+    block, turned = read(shard, box), _is_turned(shard, box, [0], [1])
     out = room[: block.size].reshape(block.shape, order="F" if turned else "C")
     return np.subtract(block, means, out=out, dtype=out.dtype, casting="unsafe")
 
@@ -136,17 +133,23 @@ def _matrices(
     labels: Labels,
     sides: dict[Hashable, slice],
     groups: tuple[list[Hashable], ...],
+    dense: np.dtype | None,
 ) -> np.ndarray:
-    """One block as a stack of matrices."""
+    """One block as a stack of matrices, packed by rows or by columns if given a `dense` dtype."""
     box: Box = tuple(sides.get(label, slice(0, 1)) for label in labels)
-    order = [labels.index(label) for label in itertools.chain(*groups)]
-    order += [d for d, label in enumerate(labels) if label is None]
-    shape = [math.prod(extent(tuple(sides[label] for label in group))) for group in groups]
-    return read(shard, box).transpose(order).reshape(shape)
+    batch, down, across = ([labels.index(label) for label in group] for group in groups)
+    turned, lengths = _is_turned(shard, box, down, across), extent(box)
+    dims = (batch, across, down) if turned else (batch, down, across)
+    order = [*itertools.chain(*dims), *(d for d, label in enumerate(labels) if label is None)]
+    shape = [math.prod([lengths[d] for d in own]) for own in dims]
+    block = read(shard, box).transpose(order).reshape(shape)
+    block = block if dense is None else np.ascontiguousarray(block, dense)
+    return block.mT if turned else block
 
 
-def _dense(block: np.ndarray, dtype: np.dtype) -> np.ndarray:
-    """Each matrix is left transposed if its memory already is."""
-    if min(block.shape[1:]) > 1 and 0 < block.strides[1] < block.strides[2]:
-        return np.ascontiguousarray(block.mT, dtype).mT
-    return np.ascontiguousarray(block, dtype)
+def _is_turned(shard: Local, box: Box, down: list[int], across: list[int]) -> bool:
+    """Whether a block lies column by column. It is then left so, which changes a thin product's
+    bits. So this asks the shard and not the block, whose order depends on what has been stored."""
+    strides, lengths = stored_strides(shard), extent(box)
+    steps = [[strides[d] for d in dims if lengths[d] > 1] for dims in (down, across)]
+    return all(steps) and 0 < steps[0][-1] < steps[1][-1]
