@@ -169,6 +169,16 @@ def test_a_thin_product_does_not_see_how_a_lazy_operands_tiles_lie():
     assert_fusion_changes_no_bit(program)
 
 
+def test_an_undefined_cast_has_the_same_bits_wherever_the_element_lies():
+    def program(rng):
+        x = sk.asarray(rng.choice([np.nan, -np.inf, 5e9, 3e9], (301, 1002)))
+        yield (x + 0j).real.astype(np.uint32)
+        yield sk.roll(x[:, ::2], 1, 0).astype(np.uint32)
+        assert sk.unique(sk.full(100_003, np.nan).astype(np.uint32)).size == 1
+
+    assert_fusion_changes_no_bit(program)
+
+
 def peak_in_shards(program, **settings):
     """What the workers count, which must not pass what a dry run predicts."""
     peaks = []

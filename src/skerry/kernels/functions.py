@@ -26,9 +26,12 @@ class Cast:
     def __call__(self, x: Any) -> np.ndarray:
         x = np.asarray(x)
         # The driver has already warned, on the user's line, of a lost imaginary part.
-        return (x.real if x.dtype.kind == "c" and self.dtype.kind in "iuf" else x).astype(
-            self.dtype
-        )
+        x = x.real if x.dtype.kind == "c" and self.dtype.kind in "iuf" else x
+        if x.dtype.kind == "f" and self.dtype == np.uint32:
+            x = x.astype(
+                np.int64
+            )  # or NaN, say, would give one thing in a vector and another alone
+        return x.astype(self.dtype)
 
 
 @dataclass(frozen=True)
