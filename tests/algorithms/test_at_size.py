@@ -186,6 +186,24 @@ def test_histograms_put_edges_where_numpy_does(rng, dtype):
     )
 
 
+@pytest.mark.parametrize("dtype", ["?", "i1", "u1", "i2"])
+def test_narrow_weights_are_added_in_a_wide_dtype(rng, dtype):
+    data, weights = rng.random(2**16), np.ones(2**16, dtype)
+    x, w = sk.asarray(data), sk.asarray(weights)
+    assert_matches(
+        sk.histogram2d(x, x, 1, weights=w), np.histogram2d(data, data, 1, weights=weights)
+    )
+    assert_matches(sk.histogram(x, 1, weights=w), np.histogram(data, 1, weights=weights))
+
+
+@pytest.mark.parametrize(("rule", "size"), [("auto", 1024), ("sqrt", 900), ("rice", 1000)])
+def test_a_rule_that_gives_a_whole_number_of_bins_rounds_as_numpy_does(rng, rule, size):
+    for ends in [None] * 12 + [(-20, 30), (-0.3, 77.7), (3, 3)]:
+        data = rng.uniform(-100, 100, size).astype(np.float32)
+        got = sk.histogram_bin_edges(sk.asarray(data), rule, ends)
+        assert_matches(got, np.histogram_bin_edges(data, rule, ends), exact=True)
+
+
 def test_more_workers_than_one_hop_reaches(rng):
     data, index = (
         rng.random(20_000),

@@ -22,6 +22,8 @@ from skerry.kernels.base import Wanted
 from skerry.kernels.ordering import lookups
 from skerry.rules import signatures
 
+_INTP, _FLOAT = np.dtype(np.intp), np.dtype(float)
+
 
 @operation
 def histogram(
@@ -29,9 +31,9 @@ def histogram(
 ) -> tuple[Array, Array]:
     x, weights = Array(value_of(x)), None if weights is None else asarray(weights)
     edges = _edges(x, bins, range, weights)
-    counts = _counts([x], [edges], weights)
-    if weights is not None:
-        counts = counts.astype(weights.dtype, copy=False)
+    final = _INTP if weights is None else weights.dtype
+    work = np.promote_types(final, _FLOAT) if final.kind in "fc" else np.ones(1, final).sum().dtype
+    counts = _counts([x], [edges], weights, work).astype(final, copy=False)
     if density:
         counts = counts / np.diff(edges).astype(float) / counts.sum()
     return counts, asarray(edges)
@@ -61,7 +63,10 @@ def histogramdd(
         ends = _known(ends)
         extremes = _extremes(x, own, ends).astype(dtype)
         edges.append(np.histogramdd(extremes[:, None], [_known(own)], ends and [ends])[1][0])
-    counts = _counts(samples, edges, None if weights is None else asarray(weights)).astype(float)
+    weights = None if weights is None else asarray(weights)
+    if weights is not None and not np.can_cast(weights.dtype, _FLOAT):
+        raise TypeError(f"Cannot cast weights from {weights.dtype} to float64 to add them up")
+    counts = _counts(samples, edges, weights, _INTP if weights is None else _FLOAT).astype(float)
     if density:
         counts = functools.reduce(operator.truediv, np.ix_(*map(np.diff, edges)), counts) / (
             counts.sum()
@@ -118,28 +123,40 @@ def _edges(x: Array, bins: Any, ends: Any, weights: Any) -> np.ndarray:
 
 
 def _estimated(x: Array, rule: str, ends: Any) -> int:
-    """The number of bins that one of NumPy's rules gives."""
+    """The number of bins that one of NumPy's rules gives.
+
+    The quotient is often a whole number but for rounding, so each step has NumPy's dtype.
+    """
     x = x.astype(np.uint8) if x.dtype == bool else x
     low, high = _edges(x, 1, ends, None)
     x = x if ends is None else x[(x >= low) & (x <= high)]
-    width = _width(x, rule, float(x.max()) - float(x.min())) if x.size else 0
-    least = 1 if x.dtype.kind in "iu" else 0
-    return math.ceil(float(high - low) / builtins.max(width, least)) if width else 1
+    if not x.size:
+        return 1
+    span = _distance(*_extremes(x, 1, None))
+    if not (width := _width(x, rule, span)):
+        return 1
+    whole = (span if ends is None else _distance(*_known(ends))) or 1
+    return math.ceil(whole / builtins.max(width, 1 if x.dtype.kind in "iu" else 0))
 
 
-def _width(x: Array, rule: str, span: float) -> float:
+def _distance(low: Any, high: Any) -> Any:
+    exact = np.result_type(low, high).kind in "iu"
+    return np.float64(int(high) - int(low)) if exact else np.subtract(high, low)
+
+
+def _width(x: Array, rule: str, span: Any) -> Any:
     n = x.size
     if rule == "auto":
         fd, root, sturges = (_width(x, own, span) for own in ("fd", "sqrt", "sturges"))
         return builtins.min(builtins.max(fd, root / 2), sturges)
     if rule == "fd":
-        return 2 * float(np.subtract(*percentile(x, [75, 25]).to_numpy())) * n ** (-1 / 3)
+        return 2 * np.subtract(*percentile(x, [75, 25]).to_numpy()) * n ** (-1 / 3)
     if rule == "scott":
-        return float((24 * math.sqrt(math.pi) / n) ** (1 / 3) * float(x.std()))
-    counts = {"sqrt": math.sqrt(n), "sturges": math.log2(n) + 1, "rice": 2 * n ** (1 / 3)}
+        return (24 * math.sqrt(math.pi) / n) ** (1 / 3) * x.std().to_numpy()[()]
+    counts = {"sqrt": np.sqrt(n), "sturges": np.log2(n) + 1, "rice": 2 * n ** (1 / 3)}
     if rule not in counts:
         raise TypeError(f"bins={rule!r} is not available on a mesh; use 'auto', or a number")
-    return float(span / counts[rule])
+    return span / counts[rule]
 
 
 def _known(given: Any) -> Any:
@@ -159,11 +176,10 @@ def _extremes(x: Array, bins: Any, ends: Any) -> np.ndarray:
     return np.array([0, 1], x.dtype) if x.mesh.dry_run else found.to_numpy()
 
 
-def _counts(samples: Sequence[Array], edges: Sequence[np.ndarray], weights: Array | None) -> Array:
-    dtype = np.dtype(np.intp)
-    if weights is not None:
-        samples = [*samples, weights]
-        dtype = np.promote_types(weights.dtype, float if weights.dtype.kind in "fc" else np.int8)
+def _counts(
+    samples: Sequence[Array], edges: Sequence[np.ndarray], weights: Array | None, dtype: np.dtype
+) -> Array:
+    samples = samples if weights is None else [*samples, weights]
     if len({x.shape for x in samples}) > 1:
         raise ValueError(f"samples and weights differ in shape: {[x.shape for x in samples]}")
     operands = [*map(value_of, edges), *(x._get() for x in samples)]
