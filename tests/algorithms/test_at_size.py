@@ -103,6 +103,27 @@ def test_every_method_on_lines_of_every_length(rng, method):
         assert_matches(got, want)
 
 
+@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize("dtype", ["f2", "f4"])
+def test_places_are_worked_out_in_the_dtype_of_q(rng, method, dtype):
+    q = (np.arange(21) / 20).astype(dtype)
+    for length in (10, 11, 3001):
+        data = rng.permutation(length).astype(float)
+        got = sk.quantile(sk.asarray(data), q, method=method)
+        assert_matches(got, np.quantile(data, q, method=method))
+
+
+def test_a_line_too_long_for_the_dtype_of_q():
+    assert float(sk.quantile(sk.arange(N + 1), np.float16(0.5), method="lower")) == N // 2
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_an_infinity_spoils_only_the_quantiles_that_it_does_in_numpy(method):
+    data, q = np.array([2, np.inf, 1, -np.inf, 3]), np.linspace(0, 1, 21)
+    got = sk.quantile(sk.asarray(data), q, method=method)
+    assert_matches(got, np.quantile(data, q, method=method))
+
+
 @pytest.mark.parametrize("reach", [1, 50, N])
 def test_skewed_indices(rng, reach):
     data, index = rng.random(N), rng.integers(-reach, reach, (300, 400))

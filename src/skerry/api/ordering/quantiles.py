@@ -98,11 +98,13 @@ def _reduce(
     axes = tuple(range(ndim) if axis is None else sorted(normalize_axis_tuple(axis, ndim)))
     rest = [d for d in range(ndim) if d not in axes]
     shape = (*q.shape, *(value.shape[d] for d in rest))
-    if not math.prod(value.shape[d] for d in axes):
+    if not (length := math.prod(value.shape[d] for d in axes)):
         found = full(shape, np.nan, dtype if dtype.kind in "fc" else float)._get()
     else:
         skip_nan = reference.__name__.startswith("nan")
-        wanted = Quantiles(tuple(q.ravel().tolist()), method, skip_nan, axes, dtype)
+        holds_places = q.dtype.kind == "f" and length <= float(np.finfo(q.dtype).max)
+        precision = q.dtype if holds_places else np.dtype(float)
+        wanted = Quantiles(tuple(q.ravel().tolist()), precision, method, skip_nan, axes, dtype)
         found = order.quantiles(value, wanted)
         found = operations.reshape(found, shape) if q.ndim > 1 else found
         found = found if q.ndim else rearranged(found, tuple(range(1, len(found.shape))))

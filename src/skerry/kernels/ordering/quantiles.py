@@ -23,6 +23,7 @@ class Quantiles:
     """Of a tile's `axes`, along a new first dimension. `method` is NumPy's, or "median"."""
 
     q: tuple[float, ...]
+    precision: np.dtype  # of places. In float32, 0.7 of 10 is 7, though that 0.7 is a little less
     method: str
     skip_nan: bool
     axes: tuple[int, ...]
@@ -44,22 +45,26 @@ class Quantiles:
 
     def neighbours(self, valid: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """Among so many `valid` elements: two positions for each `q`, and the second's weight."""
-        q, method = np.array(self.q), self.method
-        place = (valid - 1) * q
+        q, method = np.array(self.q, self.precision), self.method
+        place, share = ((n.astype(self.precision) * q) for n in (valid - 1, valid))
         if method in _PLOTTING:
             alpha, beta = _PLOTTING[method]
-            place = valid * q + (alpha + q * (1 - alpha - beta)) - 1
+            place = share + (alpha + q * (1 - alpha - beta)) - 1
         elif method in _ROUNDINGS:
             place = _ROUNDINGS[method](place)
         elif method == "midpoint":
             place = (np.floor(place) + np.ceil(place)) / 2
         elif method == "closest_observation":
-            place = np.rint(valid * q) - 1
-        elif method.endswith("inverted_cdf"):
-            place = valid * q - 1
-            place = np.ceil(place) + (place % 1 == 0) * (method != "inverted_cdf") / 2
+            place = share - 1 - 0.5
+            place = np.ceil(place) + (place % 2 == 0)
+        elif method == "inverted_cdf":
+            place = np.ceil(share - 1)
+        elif method == "averaged_inverted_cdf":
+            place = share - 1
         below, last = np.floor(place), np.maximum(valid - 1, 0)
         first, second = (np.clip(below + step, 0, last).astype(np.intp) for step in (0, 1))
+        if method == "averaged_inverted_cdf":
+            return first, second, np.where(place == below, 0.5, 1)
         return first, second, place - below
 
     def between(self, low: np.ndarray, high: np.ndarray, weight: np.ndarray) -> np.ndarray:
