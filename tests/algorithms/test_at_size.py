@@ -181,6 +181,19 @@ def test_large_tables(rng):
     )
 
 
+def test_nan_stays_nan_when_the_last_worker_has_one_knot():
+    knots = sk.arange(float(N))[: N // 6 * 5 + 1]
+    assert knots._spec.layout.dims[0].lengths[-1] == 1
+    data = np.array([np.nan, 1.5, N // 6 * 5 - 0.5, N])
+    assert_matches(sk.interp(data, knots, knots), np.interp(data, *[knots.to_numpy()] * 2))
+
+
+def test_interp_tells_the_two_zeros_apart():
+    for zero in (0.0, -0.0):
+        got = sk.interp(sk.zeros(6), [1, 2], [1, 2], left=zero)
+        assert_matches(got, np.full(6, zero), exact=True)
+
+
 @pytest.mark.parametrize("dtype", ["f4", "f8", "i2"])
 def test_even_tables_are_guessed_and_then_checked(rng, dtype):
     table, data = np.linspace(-40, 40, 41).astype(dtype), 20 * awkward(rng, "edges", 60_000)

@@ -82,8 +82,8 @@ def interp(
         knots = concat([knots[-1:] - period, knots, knots[:1] + period])
         heights = concat([heights[-1:], heights, heights[:1]])
     tables = [knots._get(), heights._get()]
-    left, right = (None if end is None else dtype.type(end) for end in (left, right))
-    return Array(order.look_up(Interpolated(left, right), tables, values._get(), dtype))
+    ends = tuple(None if end is None else dtype.type(end).tobytes() for end in (left, right))
+    return Array(order.look_up(Interpolated(ends), tables, values._get(), dtype))
 
 
 def _line(x: Any, name: str) -> Value:

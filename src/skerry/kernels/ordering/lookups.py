@@ -79,18 +79,22 @@ class Member(Lookup):
 
 @dataclass(frozen=True)
 class Interpolated(Lookup):
-    left: Any
-    right: Any
+    # As bytes of the heights' dtype, since a plan for 0.0 would be found again for -0.0.
+    left_and_right: tuple[bytes | None, ...]
     side = "right"
 
     def __call__(self, *operands: np.ndarray) -> np.ndarray:
         knots, heights, values = operands
-        return np.asarray(np.interp(values, knots, heights, self.left, self.right))
+        left, right = (
+            None if end is None else np.frombuffer(end, heights.dtype)[0]
+            for end in self.left_and_right
+        )
+        return np.asarray(np.interp(values, knots, heights, left, right))
 
     def in_part(self, start: int, before: Sequence[np.ndarray], *operands: Any) -> np.ndarray:
         found, (*tables, values) = self(*operands), operands
         if start:
-            early = values < tables[0][0]
+            early = ~(values >= tables[0][0])  # NaN too, to which a lone knot gives its height
             bridge = [np.append(last, table[0]) for last, table in zip(before, tables, strict=True)]
             found[early] = self(*bridge, values[early])
         return found
