@@ -125,6 +125,13 @@ def test_numpy_calls_reach_these_functions(mesh):
     assert_matches(program(sk.asarray(DATA)), program(DATA))
 
 
+def test_ufunc_at_takes_a_slice(mesh):
+    x, want = sk.asarray(DATA), DATA.copy()
+    for own in (x, want):
+        np.add.at(own, slice(3, 40, 2), 0.5)
+    assert_matches(x, want, exact=True)
+
+
 def test_recovery_replays_them_to_the_same_bits():
     data = np.random.default_rng(0).standard_normal(300_000)
     with sk.Mesh((2, 2)) as mesh:

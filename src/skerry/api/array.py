@@ -109,7 +109,8 @@ class Array(Handle):
         return importlib.import_module("skerry")
 
     def __array_ufunc__(self, ufunc: np.ufunc, how: str, *inputs: Any, **kwargs: Any) -> Any:
-        if not all(isinstance(x, OPERANDS) for x in inputs):
+        operands = inputs[::2] if how == "at" else inputs  # the key may be a slice
+        if not all(isinstance(x, OPERANDS) for x in operands):
             return NotImplemented
         return find("protocols.array_ufunc")(ufunc, how, inputs, kwargs)
 
