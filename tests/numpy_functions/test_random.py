@@ -118,3 +118,9 @@ def test_correlated_normals(mesh):
     x = sk.random.default_rng(2).multivariate_normal(mean, cov, 100_000)
     assert np.allclose(x.mean(0), mean, atol=0.03)
     assert np.allclose(np.cov(x.T), cov, atol=0.06)
+
+
+@pytest.mark.parametrize("n", [2**63 - 1, np.nan])
+def test_a_count_of_trials_that_a_float_cannot_carry_is_refused(mesh, n):
+    with pytest.raises(ValueError, match="NaN or too large"):
+        sk.random.default_rng(0).binomial(n, 0.3, size=6)

@@ -147,9 +147,9 @@ class Generator:
 
     @_distribution
     def binomial(self, n: Any, p: Any, size: Size = None, **place: Any) -> Array:
-        trials = _at_least(0, n).astype(np.int64)
+        n = _checked(n, lambda n: (n >= 0) & (n < 2**62), "n is negative, NaN or too large")
         p = _checked(p, lambda p: (p >= 0) & (p <= 1), "p < 0, p > 1 or p is NaN")
-        return self._draw(sampling.binomial, size, place, trials, p)
+        return self._draw(sampling.binomial, size, place, n.astype(np.int64), p)
 
     @_distribution
     def poisson(self, lam: Any = 1.0, size: Size = None, **place: Any) -> Array:
