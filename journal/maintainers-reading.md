@@ -2,8 +2,9 @@
 
 **Problem.** The code was written fast and by several hands. Someone who wrote none of it followed `x @ w` from
 the user's line to the socket and back, then read on through `src/`, asking what would trip its next
-maintainer. `vulture`, `coverage`, the import graph and a search for repeated lines helped. Not read closely:
-`algorithms`, most arithmetic in `kernels`, `transport/mpi`, and the store's protocol and repair.
+maintainer. `vulture`, `coverage`, the import graph and a search for repeated lines helped. `algorithms` and `kernels`
+had [a second reader](#a-second-reading-algorithms-and-kernels). Not read closely: `transport/mpi`, and the store's
+protocol and repair.
 
 ## Wrong answers
 
@@ -74,3 +75,31 @@ four tests on Ray had failed too, as hosts took over 20 s to start.
 - **`/proc` is read by hand, not by psutil.** It is a few lines, and every host would have to import it.
 - **`formats/zarrs.py` and `interop` use other libraries' private names**, where those have no public way. Their
   versions are pinned in `constraints.txt`, and the tests use the real ones.
+
+## A second reading: algorithms and kernels
+
+Another newcomer read all of `algorithms` and `kernels`, with `driver/routed`, `driver/special` and `api/ordering`,
+and tried each suspicion on workers against NumPy. About 4,700 random cases of indexing, sorting, look-ups and
+windows, on ragged, reversed and transposed shards with tiny buffers, found no fault in the routing. The faults were
+in the arithmetic around it. Each has a test that fails without its mend.
+
+| What | Why |
+|---|---|
+| **Fusion, or a read on the way, changed the bits of a thin product**, such as `roll(x.T, 1, 0) @ w` | A block that lay by columns was left so, and BLAS then adds in another order. A lazy shard's tile may lie either way, but once stored it is in C order. The kernel now asks how the shard will lie |
+| Fusion changed what NaN, or a float out of range, became as `uint32` | NumPy's vector loop and its plain one disagree. The cast now goes through `int64` |
+| **`histogram2d` and `histogramdd` with boolean or narrow weights wrapped round**: a count of 1,013 came out as -11. So did `histogram` with boolean ones | They were added in a narrow integer |
+| `bins="auto"` and its like were often one bin off for `float32` | The quotient is a whole number but for rounding, and we rounded in other places than NumPy |
+| Quantiles with a `float32` or `float16` `q` picked a neighbour | NumPy works the place out in the dtype of `q` |
+| `averaged_inverted_cdf` gave NaN just below an infinity | It interpolated towards the next element, with a weight of 0 |
+| `interp` gave a number for NaN, if the last worker held one knot | NumPy does that for a table of one knot |
+| `interp(left=-0.0)` found the plan for `0.0` | Plans are found by equality |
+| `binomial` of nearly 2**63 trials gave 0 | The count went through a float. From 2**62 it is now refused |
+| `np.add.at` refused a slice | The key was checked as if it were an operand |
+
+After the first mend, 804 pairs of a lazy operand and a reader of it were run fused and not. Only the casts
+differed, which is how they were found.
+
+**Left.** The median or `unique` of complex numbers with a NaN gives `nan+0j`, where NumPy keeps the other part, and
+a complex median that is infinite may differ likewise. `beta` with both parameters under about 1e-308 gives NaN.
+`ufunc.at` refuses casts that NumPy makes unsafely. Where NumPy itself overflows in `float16`, as in `bins="scott"`, we
+do not follow it. No dead code or second mechanism was worth a change.

@@ -1,4 +1,4 @@
-"""Sorting. It is always stable, and puts NaN last."""
+"""Sorting. It is always stable, and takes NaN to be the largest."""
 
 from typing import Any
 
