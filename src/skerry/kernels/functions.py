@@ -28,9 +28,8 @@ class Cast:
         # The driver has already warned, on the user's line, of a lost imaginary part.
         x = x.real if x.dtype.kind == "c" and self.dtype.kind in "iuf" else x
         if x.dtype.kind == "f" and self.dtype == np.uint32:
-            x = x.astype(
-                np.int64
-            )  # or NaN, say, would give one thing in a vector and another alone
+            # Cast directly, NaN would give one thing in a vector and another alone.
+            x = x.astype(np.int64)
         return x.astype(self.dtype)
 
 
