@@ -22,6 +22,7 @@ docs/reliability.md describes the harness, and has the last counts.
 | `isin` gave a **wrong value** for integers above 2**53 among 32 floats or fewer | One random program in about 15,000, and only because NumPy's answer was wrong in other places. The kernel called NumPy's `isin`, which takes two integers that round alike for a match | They are cast first, in the reference too | `test_corners.py` |
 | A save **waited** for as long as a stopped process held a disk's lock | The timeout lost its number on the link, so the disk was waited for anew at every step | It counts as silent, and is given no chunks | `test_found_by_chaos.py`, long form |
 | `recover()` **queued** until a cut healed, beside free cores | It followed a replay that had been refused, after which the launcher asked as for a new mesh | A failed replay counts as a failure | `test_saved_points.py` |
+| A silent bucket was again reported late, **after 36 s** | Each worker waited once, but not at the same time: one that had nothing left to read of an array waited for the others, and then for the bucket | After each array the workers pool what they know; see below | `test_found_by_chaos.py`, long form |
 | `skerry store verify` called an array **LOST** that was being saved over | In most lanes | It looks again if the version has changed | `test_found_by_chaos.py` |
 | `tensordot` down to no dimensions gave a scalar, so `+=` changed its **dtype** | One random program in 3,000 | It is an array, as in NumPy | `test_views.py` |
 | A write to a reshaped broadcast of transposed data was refused for the wrong reason | One random program in 5,000 | The right message | `test_views.py` |
@@ -36,6 +37,12 @@ disk is stuck only if nothing at all is written for 15 s, by the kernel's count.
 refuses everything, so that it counts as absent and the save's second attempt does without it.
 The first version watched only a worker's own disk; watching every direct call was shorter, and
 covers a shared folder. There the evidence is a write of an empty file.
+
+**Waits that add up.** The driver could check each array before it asks for the next, but that ends only a load that
+fails. With a second copy to fall back on, the waits would still add up, one for each array. So the workers OR a flag
+for each disk up the tree. They do not simply believe one another: across a cut between two machines each would
+condemn the other's disk, and a chunk on just those two would be refused. Such a disk is asked last, and
+given up only if some worker's read has failed anyway.
 
 ## Found in the tests
 

@@ -8,6 +8,7 @@ import threading
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 import skerry as sk
@@ -97,6 +98,56 @@ def test_a_bucket_that_falls_silent_halfway_is_waited_for_only_once(monkeypatch,
             os.kill(pid, signal.SIGCONT)
             monkeypatch.setattr(*step, original)
             assert same_bits(sk.load("x")["c"], field(0))
+
+
+@pytest.mark.long
+def test_workers_do_not_wait_for_a_silent_bucket_one_after_another(monkeypatch):
+    """One worker has no chunk of the first array to read, and waits for those that have."""
+    find = Catalog.find
+    with s3_server() as (pid, variables):
+        for name, value in variables.items():
+            monkeypatch.setenv(name, value)
+
+        def find_then_pause(*arguments):
+            found = find(*arguments)
+            os.kill(pid, signal.SIGSTOP)
+            return found
+
+        with sk.Mesh(3, store="s3://ocean/lab", shard_above=0):
+            rows = sk.asarray(field(0, (2, 40_000)), placements=(sk.Shard(0),))
+            sk.save({"two chunks": rows, "more": sk.asarray(field(1))}, "x")
+            monkeypatch.setattr(Catalog, "find", find_then_pause)
+            began = time.monotonic()
+            with pytest.raises(sk.StoreError, match="stopped answering"):
+                sk.load("x", placements={"two chunks": (sk.Shard(1),)})
+            assert time.monotonic() - began < 30
+            os.kill(pid, signal.SIGCONT)
+            monkeypatch.setattr(Catalog, "find", find)
+            assert same_bits(sk.load("x")["more"], field(1))
+
+
+@pytest.mark.long
+def test_a_disk_that_one_worker_found_silent_is_asked_last_by_the_rest(tmp_path, monkeypatch):
+    """One worker needs that disk for the first array, and two for the second."""
+    arrays = {"four chunks": field(0, (4, 40_000)), "more": field(1, (800, 4000))}
+    find = Catalog.find
+    with sk.Mesh(4, machines=4, store=tmp_path):
+        sk.save({k: sk.asarray(x, placements=(sk.Shard(0),)) for k, x in arrays.items()}, "x")
+    with sk.Mesh(8, store=tmp_path) as mesh:
+        mesh._store._caretaker.stop()  # it would call too
+        server, address = mesh._store._servers["machine-1"], mesh._store._found["machine-1"].server
+
+        def find_then_pause(*arguments):
+            found = find(*arguments)
+            server.send_signal(signal.SIGSTOP)
+            return found
+
+        monkeypatch.setattr(Catalog, "find", find_then_pause)
+        found = sk.load("x", placements={"four chunks": (sk.Shard(1),), "more": (sk.Shard(0),)})
+        unaccepted = [x for x in psutil.net_connections() if x.laddr == address and not x.pid]
+        server.send_signal(signal.SIGCONT)
+        assert len([x for x in unaccepted if x.status == psutil.CONN_CLOSE_WAIT]) == 1
+        assert all(same_bits(found[k], x) for k, x in arrays.items())
 
 
 def test_a_version_that_is_saved_over_is_not_reported_lost(tmp_path, monkeypatch, capsys):

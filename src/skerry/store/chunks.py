@@ -5,7 +5,6 @@ import math
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
-from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,6 +13,7 @@ from skerry.errors import StoreError
 from skerry.kernels import lazy, memory
 from skerry.kernels.tiles import extent, inside, intersect, relative, whole
 from skerry.layout import Layout
+from skerry.store import silence
 from skerry.store.disks.fleet import Fleet, in_parallel
 from skerry.store.disks.link import DiskAddress
 from skerry.store.format.grids import edges
@@ -33,12 +33,6 @@ class Disks(NamedTuple):
 
 class Unanswered(StoreError):
     """No disk answered at all, so it is no use asking them why."""
-
-
-@lru_cache(maxsize=1)
-def _silent_during(operation: str) -> set[str]:
-    """A dict is loaded one array at a time, and should not wait for a silent disk each time."""
-    return set()
 
 
 class Written(NamedTuple):
@@ -95,7 +89,7 @@ def read(
 
     def get(index: Index) -> None:
         room, place = rooms.room.data, saved.box(index)
-        chunk = _sound_copy(fleet, saved, index, own, codec.decode, room)
+        chunk = _sound_copy(fleet, saved, index, own, known.heard_of, codec.decode, room)
         for box, array in targets:
             if (common := intersect(place, box)) is not None:
                 inside(array, relative(common, box))[...] = inside(chunk, relative(common, place))
@@ -109,13 +103,14 @@ def read(
         for a, b in ((stage, layout), (layout, stage))
     )
     targets, failure = [(mine, out), *spare.values()], None
-    silent = _silent_during(disks.operation) if disks.operation else None
-    with contextlib.closing(Fleet(disks.addresses, own, silent)) as fleet:
+    known = silence.during(disks.operation) if disks.operation else silence.Silence()
+    with contextlib.closing(Fleet(disks.addresses, own, known.met)) as fleet:
         try:
             _for_each(worker, get, list(saved.indices(stage.box(rank))))
         except StoreError as error:
             failure = type(error), str(error)  # the neighbours must not be left waiting
     worker.transfer(*([(peer, x) for peer, (_, x) in side.items()] for side in (spare, lacking)))
+    known.share(worker, list(fleet.addresses), failed=bool(failure))
     if failure:
         raise failure[0](failure[1])
     for box, edge in lacking.values():
@@ -135,13 +130,15 @@ def _sound_copy(
     saved: Saved,
     index: Index,
     own: str | None,
+    doubted: set[str],
     decode: Callable[[Any], np.ndarray],
     room: memoryview,
 ) -> np.ndarray:
     """The first copy that passes its checksum. Damaged ones on the way are written again."""
     key, block, damaged = saved.key(index), saved.block_of(index), []
     disks = saved.preference(block, fleet.addresses)
-    for disk in sorted(disks[:2], key=lambda disk: disk != own) + disks[2:]:
+    nearest = sorted(disks[:2], key=lambda disk: disk != own) + disks[2:]
+    for disk in sorted(nearest, key=lambda disk: disk in doubted and disk != own):
         try:
             chunk = decode(data := fleet.call(disk, "get", key, into=room))
             if not checksum_of(data).startswith(saved.mark(index)):
