@@ -1,12 +1,16 @@
 """What is asked of the kernel, where the standard library has no call for it."""
 
 import ctypes
+import errno
+import os
 import select
 import signal
 import socket
+import time
 from pathlib import Path
 
 _prctl = ctypes.CDLL(None).prctl  # looked up now, since it is called just after a fork
+_clock_nanosleep = ctypes.CDLL(None).clock_nanosleep
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
 
 
@@ -22,6 +26,14 @@ def adopt_orphans() -> None:
 def allow_descendants_of(pid: int) -> None:
     """Under Yama, a process must name who may read it. Elsewhere this fails harmlessly."""
     _prctl(_PR_SET_PTRACER, ctypes.c_ulong(pid), 0, 0, 0)
+
+
+def sleep_until_worked(seconds: float) -> None:
+    """Sleep until this process's other threads have used so much more processor time."""
+    span = (ctypes.c_long * 2)(*divmod(int(seconds * 1e9), 10**9))
+    code = _clock_nanosleep(time.CLOCK_PROCESS_CPUTIME_ID, 0, span, None)
+    if code not in (0, errno.EINTR):
+        raise OSError(code, os.strerror(code))
 
 
 def stat_of(pid: int) -> list[str]:

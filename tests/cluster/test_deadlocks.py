@@ -30,3 +30,18 @@ def test_only_a_wait_that_nobody_is_working_to_end(ranks, knot):
 
     assert not any(map(look, range(9)))  # they get on between looks
     assert [look(9) for _ in range(4)] == [[], [], [], knot]
+
+
+def test_a_call_is_overdue_only_by_the_time_in_which_both_ends_took_turns():
+    deadlocks = Deadlocks(3.0)
+
+    def is_overdue(call, own_turns, their_turns):
+        caller = reading(0, 1, 0)._replace(turns=own_turns, callee=1, call=call)
+        callee = reading(1, "works", 0)._replace(turns=their_turns)
+        return deadlocks.find_unechoed([caller, callee], 1.0) == caller
+
+    assert not any(is_overdue(0, k, k) for k in range(9))  # there is no call
+    assert not any(is_overdue(k, k, k) for k in range(9, 19))  # each is answered
+    assert not any(is_overdue(20, k, 18) for k in range(19, 29))  # the callee holds the GIL
+    assert not any(is_overdue(20, 28, k) for k in range(19, 29))  # the caller is paused
+    assert [is_overdue(20, k, k) for k in range(29, 32)] == [False, False, True]

@@ -88,7 +88,7 @@ def receive_anything(count):
     from skerry.transport.sockets import Endpoint
 
     rng, endpoint = np.random.default_rng(), Endpoint(0, 0, ("127.0.0.1", 1), "", False)
-    transport = MpiTransport(MPI, [endpoint], 2.0, lambda _: None)
+    transport = MpiTransport(MPI, [endpoint], 2.0, lambda _: None, lambda *_: None)
     for _ in range(count):
         tag, memory = Tag(*rng.integers(2**62, size=2).tolist()), np.zeros(300, np.uint8)
         room = memory[: rng.integers(1, 100)]

@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import resource
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -72,11 +74,11 @@ def test_the_folder_goes_even_if_the_launcher_and_its_guard_were_killed(options)
 
 def cut_mpi_of(mesh):
     """Only MPI's own links to rank 3, as when a fabric fails and the Ethernet does not."""
-    ours = mesh._program.session.hosts[1].workers[3].tcp[1]
+    ours = {x.tcp[1] for host in mesh._program.session.hosts for x in host.workers.values()}
     links = psutil.Process(mesh.workers[3].pid).net_connections()
-    (port,) = {link.laddr.port for link in links if link.status == "LISTEN"} - {ours}
+    (port,) = {link.laddr.port for link in links if link.status == "LISTEN"} - ours
     for link in links:
-        if link.raddr:
+        if link.raddr and ours.isdisjoint((link.laddr.port, link.raddr.port)):
             network.drop(f"ipproto tcp sport {link.laddr.port} dport {link.raddr.port}")
     network.drop(f"ipproto tcp dport {port}")
 
@@ -90,16 +92,22 @@ def cut_mpi_alone(options):
         assert float(sk.ones((9, 9)).sum()) == 81
 
 
-def cut_mpi_beside_a_long_computation(options):
-    def slow_on_rank_1(row):
-        for _ in range(1200 * int(row[0] == 5)):
+def rows_that_are_slow_on(rank):
+    """That rank computes for about a minute."""
+
+    def slowly(row):
+        for _ in range(1200 * int(row[0] == 1 + 4 * rank)):
             time.sleep(0.04)
             sum(range(300_000))
         return row
 
+    rows = sk.asarray(np.arange(1.0, 17).reshape(4, 4), placements=(sk.Shard(0), sk.Shard(0)))
+    return sk.apply_along_axis(slowly, 1, rows)
+
+
+def cut_mpi_beside_a_long_computation(options):
     with sk.Mesh((2, 2), machines=2, **options) as mesh:
-        rows = sk.asarray(np.arange(1.0, 17).reshape(4, 4), placements=(sk.Shard(0), sk.Shard(0)))
-        rows = sk.apply_along_axis(slow_on_rank_1, 1, rows)
+        rows = rows_that_are_slow_on(1)
         cut_mpi_of(mesh)
         start = time.monotonic()
         with pytest.raises(sk.MeshError, match=r"may be cut: .*rank 3"):
@@ -107,10 +115,60 @@ def cut_mpi_beside_a_long_computation(options):
         assert time.monotonic() - start < faults.PROMISE
 
 
+def cut_mpi_of_a_rank_that_computes(options):
+    """The cut comes when rank 2 has already waited a while for rank 3."""
+    with sk.Mesh((2, 2), machines=2, **options) as mesh:
+        rows, cut = rows_that_are_slow_on(3), []
+        threading.Timer(3, lambda: (cut.append(time.monotonic()), cut_mpi_of(mesh))).start()
+        with pytest.raises(sk.MeshError, match=r"may be cut: .*rank 3"):
+            rows.redistribute((sk.Shard(0), sk.Replicate())).to_numpy()
+        assert (took := time.monotonic() - cut[0]) < faults.PROMISE, took
+
+
 def test_a_cut_that_only_mpi_sees(options):
     with ThreadPoolExecutor() as pool:
-        cuts = cut_mpi_alone, cut_mpi_beside_a_long_computation
-        list(pool.map(network.run_isolated, cuts, [options] * 2))
+        cuts = cut_mpi_alone, cut_mpi_beside_a_long_computation, cut_mpi_of_a_rank_that_computes
+        list(pool.map(network.run_isolated, cuts, [options] * 3))
+
+
+@pytest.mark.parametrize("calls", [1, 8, 400])
+def test_a_rank_that_holds_the_gil_is_not_taken_for_cut_off(calls):
+    """It gives no echo, or late ones, for longer than the driver's patience of 8 s."""
+
+    def slowly(row):
+        began = time.thread_time()
+        sum(range(10**6))
+        count, end = int(12e6 / calls / (time.thread_time() - began)), time.monotonic() + 12
+        while row[0] == 3 and time.monotonic() < end:
+            sum(range(count))
+        return row
+
+    with sk.Mesh(4, machines=2, shard_above=0, transport="mpi", deadline=2):
+        rows = sk.asarray(np.arange(4.0).reshape(4, 1), placements=(sk.Shard(0),))
+        rows = sk.apply_along_axis(slowly, 1, rows).redistribute((sk.Replicate(),))
+        assert rows.to_numpy().sum() == 6
+
+
+def test_echoes_do_not_keep_a_stuck_rank_alive(options):
+    """The host counts any thread's processor time as work, so none may wake by the clock."""
+
+    def wakings(row):
+        before = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
+        time.sleep(1.5)
+        return row * 0 + resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw - before
+
+    def stick(row):
+        if row[0] == 1:
+            time.sleep(100)
+        return row
+
+    with sk.Mesh(2, machines=2, **options) as mesh:
+        rows = sk.asarray(np.arange(2.0).reshape(2, 1), placements=(sk.Shard(0),))
+        assert sk.apply_along_axis(wakings, 1, rows).to_numpy().max() < 10
+        start = time.monotonic()
+        with pytest.raises(sk.MeshError, match=r"rank 1 .* neither computed nor done I/O"):
+            sk.apply_along_axis(stick, 1, rows).redistribute((sk.Replicate(),)).to_numpy()
+        assert time.monotonic() - start < faults.PROMISE
 
 
 def probe_a_cut_port():

@@ -1,7 +1,8 @@
 """Ranks that wait for one another in vain, while others on the mesh are busy.
 
 MPI never says that a link is cut. But a rank that waits keeps MPI moving, so ranks that all wait
-for each other, or for one that has finished, can only have lost a message.
+for each other, or for one that has finished, can only have lost a message. A wait for a
+rank that is computing is judged by its echoes: see `transport/mpi/echoes.py`.
 """
 
 from collections.abc import Sequence
@@ -14,6 +15,19 @@ class Deadlocks:
     def __init__(self, patience: float) -> None:
         self._patience = patience
         self._still: dict[tuple[object, ...], float] = {}  # seconds, by all that work would change
+        self._turns: dict[int, int] = {}
+        self._unechoed: dict[tuple[int, int], float] = {}  # seconds, by rank and call
+
+    def find_unechoed(self, readings: Sequence[Reading], elapsed: float) -> Reading | None:
+        """A rank whose call has long had no echo. Time counts only while both ends take turns."""
+        turned = {own.rank for own in readings if own.turns != self._turns.get(own.rank, 0)}
+        self._turns = {own.rank: own.turns for own in readings}
+        calls = {(own.rank, own.call): own for own in readings if own.call}
+        self._unechoed = {
+            key: self._unechoed.get(key, 0.0) + elapsed * ({own.rank, own.callee} <= turned)
+            for key, own in calls.items()
+        }
+        return next((calls[key] for key in calls if self._unechoed[key] >= self._patience), None)
 
     def find(self, readings: Sequence[Reading], elapsed: float) -> list[Reading]:
         """The waiting ranks of one such knot, if it has lasted long enough."""

@@ -61,7 +61,7 @@ class Done(NamedTuple):
 
 
 class Reading(NamedTuple):
-    """One worker as its host last saw it, for progress bars and the live page."""
+    """One worker as its host last saw it, for progress bars, the live page and `deadlocks`."""
 
     rank: int
     state: int
@@ -79,6 +79,9 @@ class Reading(NamedTuple):
     waiting_now: float
     busy_lately: float  # and of the last few
     receiving: float  # bytes a second
+    turns: int = 0  # under MPI, how often it has answered calls and looked for echoes
+    callee: int = 0  # who owes an echo to its oldest call
+    call: int = 0  # that call's number, if there is one
 
 
 class Beat(NamedTuple):

@@ -102,7 +102,7 @@ def _transport(
         return sockets
     mpi = join(worker.rank, endpoints, sockets, settings.ports, worker.note_work)
     on_wait = partial(worker.note_wait, state=State.POLLING)
-    return MpiTransport(mpi, endpoints, settings.deadline, on_wait)
+    return MpiTransport(mpi, endpoints, settings.deadline, on_wait, worker.note_turn)
 
 
 def _interrupt(*_: object) -> None:

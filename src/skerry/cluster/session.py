@@ -256,6 +256,12 @@ class Session:
                 f"links between them may be cut: {waits}"
             )
             self._report(Failed(reason, knot[0].site))
+        elif self._deadlocks and (caller := self._deadlocks.find_unechoed(news.readings, elapsed)):
+            reason = (
+                f"MPI's link between two ranks may be cut: rank {caller.rank} has had no answer "
+                f"from rank {caller.callee} for {self._patience:.0f} s, though both are listening"
+            )
+            self._report(Failed(reason, caller.site))
 
     def _report(self, report: Failed) -> None:
         if not self._reports:

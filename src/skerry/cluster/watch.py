@@ -57,6 +57,7 @@ class Watched:
             *(batch - left, batch, board[Slot.FILED], memory),
             *totals[1:],
             *(min(busy, 1), min(waiting, 1), self._lately, receiving),
+            *(board[Slot.TURNS], board[Slot.CALLEE], board[Slot.CALL]),
         )
 
 

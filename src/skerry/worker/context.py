@@ -26,12 +26,14 @@ class Slot(IntEnum):
     PROGRESS = 2  # rises when it starts an instruction or finishes a transfer
     SITE = 3
     PEER = 4
-    # The rest are only for people to look at.
+    # These are only for people to look at.
     IDLED, WORKED, WAITED = 5, 6, 7  # nanoseconds in each state, up to SINCE
     SINCE = 8
     RECEIVED = 9  # array bytes
     BATCH, LENGTH, LEFT = 10, 11, 12  # its number, its instructions, and those yet to start
     FILED = 13  # bytes that this batch has saved or loaded
+    # These are for the driver, under MPI. See `Echoes`.
+    TURNS, CALLEE, CALL = 14, 15, 16
 
 
 _STATE, _SINCE, _IDLED, _WAITED = map(int, (Slot.STATE, Slot.SINCE, Slot.IDLED, Slot.WAITED))
@@ -78,6 +80,10 @@ class Worker:
     def note_work(self) -> None:
         enter(self.board, State.WORKING)
         self.board[Slot.PROGRESS] += 1
+
+    def note_turn(self, callee: int, call: int) -> None:
+        self.board[Slot.CALLEE], self.board[Slot.CALL] = callee, call
+        self.board[Slot.TURNS] += 1
 
     def note_wait(self, peer: int, state: State = State.WAITING) -> None:
         board = self.board

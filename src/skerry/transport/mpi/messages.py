@@ -1,5 +1,6 @@
 """Transfers as MPI messages. No call here blocks inside MPI, where it would spin for ever."""
 
+import contextlib
 import os
 import threading
 import time
@@ -9,8 +10,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.errors import MeshError
+from skerry.linux import sleep_until_worked
 from skerry.transport import health
 from skerry.transport.base import Message, OnWait, Tag
+from skerry.transport.mpi.echoes import Echoes, OnTurn
 from skerry.transport.mpi.joining import job_order
 from skerry.transport.sockets import Endpoint, cut_off
 from skerry.units import GiB, KiB
@@ -20,6 +23,8 @@ _SHORT, _UNCONFIRMED = 2 * KiB, 16  # so many short messages to a peer may be se
 _EAGER_FOR = 200e-6  # seconds without news, before a waiting worker starts to sleep
 _LONGEST_SLEEP = 0.01
 _LINGER = 2.0  # seconds after a transfer for which MPI may still have receipts to send
+_TURN = 0.1  # seconds between turns at the echoes, at least
+_WORK_A_TURN = 0.005  # and seconds of processor time
 
 
 class _Posted(NamedTuple):
@@ -31,7 +36,12 @@ class MpiTransport:
     """A message's MPI tag is a hash of our tag and its size, and is checked on arrival."""
 
     def __init__(
-        self, mpi: Any, endpoints: Sequence[Endpoint], deadline: float, on_wait: OnWait
+        self,
+        mpi: Any,
+        endpoints: Sequence[Endpoint],
+        deadline: float,
+        on_wait: OnWait,
+        on_turn: OnTurn,
     ) -> None:
         self._mpi, self._world, self._endpoints = mpi, mpi.COMM_WORLD, endpoints
         self._deadline, self._on_wait = deadline, on_wait
@@ -40,7 +50,9 @@ class MpiTransport:
         self._sent = [0] * len(endpoints)
         self._lock, self._used = threading.Lock(), threading.Event()
         self._stranded: list[Any] = []  # MPI may yet write to a failed transfer's buffers
+        self._echoes = Echoes(self._second_world(), self._places, on_turn)
         threading.Thread(target=self._linger, name="skerry-mpi", daemon=True).start()
+        threading.Thread(target=self._answer, name="skerry-echoes", daemon=True).start()
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         requests: list[Any] = []
@@ -71,6 +83,14 @@ class MpiTransport:
     def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
         return False  # MPI would keep it in the receiver's own memory
 
+    def _second_world(self) -> Any:
+        """Every rank makes it together. Rank 0 stands for whichever is being waited for."""
+        comm, request = self._world.Idup()
+        while not request.Test():
+            self._on_wait(0)
+            time.sleep(_LONGEST_SLEEP / 4)
+        return comm
+
     def _label(self, tag: Tag, data: np.ndarray) -> int:
         return int(hash((*tag, data.nbytes)) % self._labels)
 
@@ -84,7 +104,8 @@ class MpiTransport:
     def _wait(self, tag: Tag, requests: list[Any], posted: list[_Posted]) -> None:
         left, probes = dict(enumerate(posted)), dict[int, health.Probe]()
         statuses: list[Any] = []
-        ticker, news, told = health.Ticker(), time.monotonic(), -1
+        ticker, told = health.Ticker(), -1
+        news = turn = time.monotonic()
         while left:
             if done := self._mpi.Request.Testsome(requests, statuses):
                 for index, status in zip(done, statuses):
@@ -95,8 +116,12 @@ class MpiTransport:
             if elapsed or peer != told:
                 self._on_wait(told := peer)
             if elapsed:
-                self._check({own.peer for own in left.values()}, probes, elapsed)
-            if (quiet := time.monotonic() - news) < _EAGER_FOR:
+                self._check(peers := {own.peer for own in left.values()}, probes, elapsed)
+                self._echoes.call(peers)
+            if (now := time.monotonic()) - turn > _TURN:
+                turn = now
+                self._echoes.take_turn()
+            if (quiet := now - news) < _EAGER_FOR:
                 os.sched_yield()
             else:
                 time.sleep(min(quiet / 16, _LONGEST_SLEEP))
@@ -115,9 +140,20 @@ class MpiTransport:
             self._used.clear()
             for _ in range(20):
                 time.sleep(_LINGER / 20)
-                with self._lock:
-                    if not self._stranded:
-                        self._world.Iprobe()
+                self._take_turn()
+
+    def _answer(self) -> None:
+        """Woken by the clock, this thread would make a stuck worker seem to be computing."""
+        with contextlib.suppress(self._mpi.Exception, OSError):  # with no turns, none is blamed
+            while True:
+                time.sleep(_TURN)
+                sleep_until_worked(_WORK_A_TURN)
+                self._take_turn()
+
+    def _take_turn(self) -> None:
+        with self._lock:
+            if not self._stranded:
+                self._echoes.take_turn()
 
 
 def _parts(flat: np.ndarray) -> list[np.ndarray]:
