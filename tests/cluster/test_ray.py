@@ -128,6 +128,35 @@ def test_unlike_machines_agree_and_outlive_their_head(tmp_path):
             assert bits(program()) == want
 
 
+def test_every_recovery_makes_do_with_the_machines_that_are_left(tmp_path):
+    """A new mesh would queue for all six cores, and two of them never come back."""
+    first, store = free_ports(300), f"file://{tmp_path}/store"
+    head = f"127.0.0.1:{first}"
+    with contextlib.ExitStack() as stack:
+        for k, name in enumerate("abc"):
+            words = f"--data={tmp_path / name}", f"--ports={first + 100 * k}-{first + 100 * k + 99}"
+            words = "node", f"--head={head}", f"--name={name}", "--cores=2", *words
+            last = stack.enter_context(command(*words))
+        wait_for(head, has(*"abc"))
+        with sk.Mesh(6, cluster=head, store=store, queue_timeout=faults.PROMISE) as mesh:
+            kept = sk.sqrt(sk.arange(1e5))
+            sk.save(sk.ones(10**5), "input")
+            x = sk.load("input") * 2
+            with sk.Mesh(1, store=store):
+                sk.save(sk.zeros(10**5), "input")
+            signal_all(family(last), signal.SIGKILL)
+            with pytest.raises(sk.MeshError, match="cannot be read again"):
+                mesh.recover()
+            del x
+            mesh.recover()  # after a replay that failed
+            assert [w.machine for w in mesh.workers] == [*"aaabbb"]
+
+            with pytest.raises(sk.MeshError, match="its copies differ"):
+                sk.local_map(lambda comm: np.full(1, comm.rank), placements=(sk.Replicate(),))
+            mesh.recover()  # after a failure that the driver declared, and no host reported
+            assert np.array_equal(kept.to_numpy(), np.sqrt(np.arange(1e5)))
+
+
 def test_a_ray_cluster_that_the_user_already_has(options, thorough):
     port = free_ports(100)
     ray = Path(sys.executable).with_name("ray")

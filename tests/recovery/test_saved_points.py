@@ -3,7 +3,6 @@
 import os
 import shutil
 import signal
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -86,13 +85,8 @@ def test_a_source_that_was_replaced_is_refused_unless_there_is_another_way(tmp_p
             sk.save(sk.zeros(10**5), "input")
             sk.save(sk.zeros(10**5), "computed")
         lose(mesh)
-        calls, launcher = mock.Mock(), mesh._launcher
-        launcher.start = calls.start = mock.Mock(wraps=launcher.start)
-        launcher.note_failure = calls.note_failure = mock.Mock(wraps=launcher.note_failure)
         with pytest.raises(sk.MeshError, match=r"(?s)sk.load\(\"input\"\).*cannot be read again"):
             mesh.recover()
-        # Or on a cluster the next start would queue for all its machines, as a new mesh does.
-        assert [call[0] for call in calls.mock_calls[-2:]] == ["start", "note_failure"]
         with pytest.raises(sk.MeshError):
             x.to_numpy()
         del x

@@ -147,10 +147,11 @@ class Session:
             now = self._failed_idle and f"\n  noticed while running {self._describe_site(None)}"
             raise MeshError(self.failure + (now or ""))
 
-    def fail(self, reason: str, lasting: bool = False) -> None:
+    def fail(self, reason: str, lasting: bool = False, suspect: int | None = None) -> None:
         """Stop every rank. Nothing more is ever taken from them."""
         with self._lock:
             if self.failure is None:
+                self._launcher.note_failure(suspect)
                 self.lasting, self.cause, self.failure = lasting, reason, reason
                 self._relay.broadcast(Stop(reason))
                 self._ring()
@@ -288,5 +289,4 @@ class Session:
             where = f"\n  while running {self._describe_site(site)}" if site else ""
             if not cause.site and not self.busy and self.failure is None:
                 where, self._failed_idle = "\n  while the mesh was idle", True
-            self._launcher.note_failure(cause.suspect)
-            self.fail(cause.reason + where, cause.lasting)
+            self.fail(cause.reason + where, cause.lasting, cause.suspect)
