@@ -2,6 +2,7 @@
 
 import os
 import signal
+import threading
 import time
 
 import psutil
@@ -107,6 +108,27 @@ def cut_two_workers(options, way):
 @pytest.mark.parametrize("way", ["in", *long("out", "both", "before the first call")])
 def test_a_cut_between_two_workers(options, way):
     network.run_isolated(cut_two_workers, options, way)
+
+
+def cut_from_a_rank_that_has_yet_to_call(options):
+    """Rank 3 waits for rank 2, which computes, and at first for longer than the deadline uncut."""
+    with sk.Mesh((2, 2), machines=4, **options) as mesh:
+        rows, cuts = faults.rows_that_are_slow_on(2), []
+
+        def cut():
+            cuts.append(time.monotonic())
+            for host in mesh._program.session.hosts[2:]:
+                for endpoint in host.workers.values():
+                    network.drop(f"ipproto tcp dport {endpoint.tcp[1]}")
+
+        threading.Timer(options.get("deadline", 15) + 4, cut).start()
+        with pytest.raises(sk.MeshError, match=r"rank 3 .* rank 2 on machine 2 is cut"):
+            rows.redistribute((sk.Shard(0), sk.Replicate())).to_numpy()
+        assert cuts and time.monotonic() - cuts[0] < PROMISE
+
+
+def test_a_cut_before_there_is_a_link_while_the_peer_computes(options):
+    network.run_isolated(cut_from_a_rank_that_has_yet_to_call, options)
 
 
 def cut_from_driver(options, side):

@@ -5,6 +5,7 @@ import signal
 import threading
 import time
 
+import numpy as np
 import psutil
 import pytest
 
@@ -64,6 +65,19 @@ def paused(processes):
 def operand():
     x = sk.reshape(sk.arange(500.0 * 403), (500, 403))
     return x.redistribute((sk.Shard(0), sk.Shard(1)))
+
+
+def rows_that_are_slow_on(rank):
+    """That rank computes for about a minute."""
+
+    def slowly(row):
+        for _ in range(1200 * int(row[0] == 1 + 4 * rank)):
+            time.sleep(0.04)
+            sum(range(300_000))
+        return row
+
+    rows = sk.asarray(np.arange(1.0, 17).reshape(4, 4), placements=(sk.Shard(0), sk.Shard(0)))
+    return sk.apply_along_axis(slowly, 1, rows)
 
 
 def strike(mesh, fault, load=everything, unreachable=()):

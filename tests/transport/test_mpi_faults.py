@@ -92,22 +92,9 @@ def cut_mpi_alone(options):
         assert float(sk.ones((9, 9)).sum()) == 81
 
 
-def rows_that_are_slow_on(rank):
-    """That rank computes for about a minute."""
-
-    def slowly(row):
-        for _ in range(1200 * int(row[0] == 1 + 4 * rank)):
-            time.sleep(0.04)
-            sum(range(300_000))
-        return row
-
-    rows = sk.asarray(np.arange(1.0, 17).reshape(4, 4), placements=(sk.Shard(0), sk.Shard(0)))
-    return sk.apply_along_axis(slowly, 1, rows)
-
-
 def cut_mpi_beside_a_long_computation(options):
     with sk.Mesh((2, 2), machines=2, **options) as mesh:
-        rows = rows_that_are_slow_on(1)
+        rows = faults.rows_that_are_slow_on(1)
         cut_mpi_of(mesh)
         start = time.monotonic()
         with pytest.raises(sk.MeshError, match=r"may be cut: .*rank 3"):
@@ -118,7 +105,7 @@ def cut_mpi_beside_a_long_computation(options):
 def cut_mpi_of_a_rank_that_computes(options):
     """The cut comes when rank 2 has already waited a while for rank 3."""
     with sk.Mesh((2, 2), machines=2, **options) as mesh:
-        rows, cut = rows_that_are_slow_on(3), []
+        rows, cut = faults.rows_that_are_slow_on(3), []
         threading.Timer(3, lambda: (cut.append(time.monotonic()), cut_mpi_of(mesh))).start()
         with pytest.raises(sk.MeshError, match=r"may be cut: .*rank 3"):
             rows.redistribute((sk.Shard(0), sk.Replicate())).to_numpy()
@@ -162,7 +149,7 @@ def test_echoes_do_not_keep_a_stuck_rank_alive(options):
             time.sleep(100)
         return row
 
-    with sk.Mesh(2, machines=2, **options) as mesh:
+    with sk.Mesh(2, machines=2, **options):
         rows = sk.asarray(np.arange(2.0).reshape(2, 1), placements=(sk.Shard(0),))
         assert sk.apply_along_axis(wakings, 1, rows).to_numpy().max() < 10
         start = time.monotonic()

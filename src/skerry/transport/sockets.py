@@ -5,7 +5,7 @@ import os
 import select
 import socket
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +26,21 @@ class Endpoint(NamedTuple):
     unix: str
     direct: bool  # workers of its machine may read one another's memory
     name: str = ""  # its machine's, if that has more than a number
+
+
+class Probes:
+    """For one wait: whether the machines of peers can be reached, where we have no link to ask."""
+
+    def __init__(self, endpoints: Sequence[Endpoint], deadline: float) -> None:
+        self._endpoints, self._deadline = endpoints, deadline
+        self._by_machine: dict[int, health.Probe] = {}
+
+    def check(self, peers: Iterable[int], elapsed: float) -> None:
+        for machine, peer in {self._endpoints[peer].machine: peer for peer in peers}.items():
+            if machine not in self._by_machine:
+                self._by_machine[machine] = health.Probe(self._endpoints[peer].tcp)
+            if self._by_machine[machine].unanswered_for(elapsed) >= self._deadline + health.TICK:
+                raise cut_off(self._endpoints, peer, f"no answer for {self._deadline:g} s")
 
 
 class SocketTransport:
@@ -65,6 +80,7 @@ class SocketTransport:
         """Only the links that are ready are looked at, since there may be one for every rank."""
         ticker, poller, probed = health.Ticker(), select.poll(), set[Link]()
         left, by_fd = dict.fromkeys(links), dict[int, Link]()
+        probes: Probes | None = None
 
         def watch(link: Link) -> None:
             if not link.events:
@@ -94,6 +110,10 @@ class SocketTransport:
                 for link in left:
                     self._check(link, elapsed)
                 probed.update(left)
+                # A lower rank calls only when it gets here, and may compute for long before that.
+                uncalled = [link.peer for link in left if not (link.sock or link.dial)]
+                probes = probes or Probes(self._endpoints, self._deadline)
+                probes.check([peer for peer in uncalled if not self._is_near(peer)], elapsed)
         for link in probed:  # a thousand machines should not probe links that nobody waits on
             assert link.sock
             link.unanswered = 0

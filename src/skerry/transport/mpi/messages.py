@@ -15,7 +15,7 @@ from skerry.transport import health
 from skerry.transport.base import Message, OnWait, Tag
 from skerry.transport.mpi.echoes import Echoes, OnTurn
 from skerry.transport.mpi.joining import job_order
-from skerry.transport.sockets import Endpoint, cut_off
+from skerry.transport.sockets import Endpoint, Probes
 from skerry.units import GiB, KiB
 
 _LONGEST = GiB  # MPI counts in 32 bits
@@ -102,7 +102,7 @@ class MpiTransport:
         return self._world.Isend if trusted else self._world.Issend
 
     def _wait(self, tag: Tag, requests: list[Any], posted: list[_Posted]) -> None:
-        left, probes = dict(enumerate(posted)), dict[int, health.Probe]()
+        left, probes = dict(enumerate(posted)), Probes(self._endpoints, self._deadline)
         statuses: list[Any] = []
         ticker, told = health.Ticker(), -1
         news = turn = time.monotonic()
@@ -115,8 +115,8 @@ class MpiTransport:
             elapsed, peer = ticker.tick(), next(iter(left.values())).peer
             if elapsed or peer != told:
                 self._on_wait(told := peer)
-            if elapsed:
-                self._check(peers := {own.peer for own in left.values()}, probes, elapsed)
+            if elapsed:  # MPI waits on a cut link for ever, so we test the way there ourselves
+                probes.check(peers := {own.peer for own in left.values()}, elapsed)
                 self._echoes.call(peers)
             if (now := time.monotonic()) - turn > _TURN:
                 turn = now
@@ -125,14 +125,6 @@ class MpiTransport:
                 os.sched_yield()
             else:
                 time.sleep(min(quiet / 16, _LONGEST_SLEEP))
-
-    def _check(self, peers: set[int], probes: dict[int, health.Probe], elapsed: float) -> None:
-        """MPI waits on a cut link for ever, so we ask each awaited machine's kernel ourselves."""
-        for machine, peer in {self._endpoints[peer].machine: peer for peer in peers}.items():
-            if machine not in probes:
-                probes[machine] = health.Probe(self._endpoints[peer].tcp)
-            if probes[machine].unanswered_for(elapsed) >= self._deadline + health.TICK:
-                raise cut_off(self._endpoints, peer, f"no answer for {self._deadline:g} s")
 
     def _linger(self) -> None:
         """MPI moves only while it is called, and a peer may be waiting for our last receipt."""
