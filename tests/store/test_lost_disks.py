@@ -10,6 +10,7 @@ import pytest
 import skerry as sk
 from skerry.cli import main
 from skerry.store.catalog import Draft
+from skerry.store.disks.fleet import Fleet
 from skerry.store.places import StandIns
 from tests.store.support import (
     chunk_files,
@@ -197,3 +198,28 @@ def test_a_disk_that_fails_during_a_save_only_costs_time(histories, tmp_path, mo
         monkeypatch.setattr(Draft, stage, once)
         sk.save(sk.asarray(field(2)), "x")
         assert same_bits(sk.load("x"), field(2)) and is_whole(root)
+
+
+def fall_silent_after(monkeypatch, last):
+    """As when another thread's call times out just then, such as the one that renews a lease."""
+    call = Fleet.call
+
+    def calling(fleet, disk, method, *arguments, **more):
+        found = call(fleet, disk, method, *arguments, **more)
+        if method == last:
+            fleet.silent.add(disk)
+        return found
+
+    monkeypatch.setattr(Fleet, "call", calling)
+
+
+def test_an_only_disk_that_falls_silent_raises_no_error_of_the_protocols(
+    tmp_path, monkeypatch, capsys
+):
+    with sk.Mesh(1, store=f"file://{tmp_path}"):
+        fall_silent_after(monkeypatch, "accept")
+        sk.save(sk.asarray(field(0)), "x")  # it is committed, and only clearing up is left
+        assert same_bits(sk.load("x"), field(0))
+    fall_silent_after(monkeypatch, "entries")
+    assert main(["store", "verify", str(tmp_path)]) == 1
+    assert "cannot reach the store" in capsys.readouterr().err

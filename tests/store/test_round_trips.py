@@ -16,6 +16,7 @@ import skerry as sk
 from skerry.cli import main
 from skerry.driver.data import saving
 from skerry.layout import Layout, Spec
+from skerry.store.catalog import Draft
 from skerry.store.format.grids import grid_for, reading_layout
 from tests.store.support import field, same_bits
 
@@ -141,6 +142,22 @@ def test_one_folder_warns_once_and_other_programs_open_it(tmp_path):
         warnings.simplefilter("error")
         sk.save(sk.load("run/fields")["t"], "copy")
     assert np.array_equal(zarr.open_array(tmp_path / "copy/data", mode="r")[:], field(7))
+
+
+def test_a_save_that_is_overtaken_leaves_the_link_to_the_one_that_won(tmp_path, monkeypatch):
+    store, finish = f"file://{tmp_path}", Draft.finish
+
+    def save_again_first(draft):
+        monkeypatch.undo()
+        with sk.Mesh(1, store=store):
+            sk.save(sk.arange(7), "x")
+        finish(draft)
+
+    with sk.Mesh(1, store=store):
+        monkeypatch.setattr(Draft, "finish", save_again_first)
+        sk.save(sk.zeros(3), "x")
+        assert same_bits(sk.load("x"), np.arange(7))
+    assert np.array_equal(zarr.open_array(tmp_path / "x/data", mode="r")[:], np.arange(7))
 
 
 def test_s3(s3, monkeypatch, capsys):

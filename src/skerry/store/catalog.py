@@ -58,6 +58,10 @@ class Catalog:
             self._view = view
         return self._view
 
+    def answering(self) -> list[str]:
+        """The disks that answer. Unlike `view`, it raises only the library's own errors."""
+        return list(self.persist("reach the store", self.view).seats)
+
     def persist(self, doing: str, attempt: Callable[[], _T]) -> _T:
         """Try a few times, since a refusal may only mean that the roster is being changed."""
         start, pause = time.monotonic(), 0.01
@@ -164,9 +168,13 @@ class Catalog:
             raise StoreError(
                 f"cannot {doing}: it was silent for so long that it was cleaned up; try again"
             ) from None
+        self._note_current(name, found)
+        with contextlib.suppress(NoQuorum):  # it is committed, and a repair can clear up
+            self.collect(key, found, self.fleet.ask(list(self.view().seats), "versions"))
+
+    def _note_current(self, name: str, found: Found) -> None:
         if found.record["arrays"] is not None:
-            self.current[name] = version_folder(key, found.record["version"])
-        self.collect(key, found, self.fleet.ask(list(self.view().seats), "versions"))
+            self.current[name] = version_folder(key_of(name), found.record["version"])
 
     def _is_replaced(self, name: str, stamp: str) -> bool:
         """Whether a save that began later has committed, and so has removed this one's folder."""
@@ -174,7 +182,9 @@ class Catalog:
         with contextlib.suppress(NoQuorum):
             found = self.fleet.run(records.look_up(roster := self.view().roster, key))
             if found.record["version"] > stamp:
-                return self.fleet.run(records.settle(roster, key, *found[:2])).settled
+                found = self.fleet.run(records.settle(roster, key, *found[:2]))
+                self._note_current(name, found)
+                return found.settled
         return False
 
     @contextlib.contextmanager

@@ -92,7 +92,7 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> dict[Index, list[str
     indices = {file_name(index): index for index in holders}
     copies = [
         (disk, indices[name])
-        for disk, sizes in fleet.ask(list(catalog.view().seats), "sizes", saved.folder).items()
+        for disk, sizes in fleet.ask(catalog.answering(), "sizes", saved.folder).items()
         for name in sizes
         if name in indices and sizes[name] == size
     ]
@@ -113,7 +113,7 @@ def _copy(catalog: Catalog, version: Version, saved: Saved, holders: dict[Index,
 
     fleet = catalog.fleet
     metadata = metadata_files(version.name, version.folder, [saved])
-    disks = list(fleet.ask(list(catalog.view().seats), "begin", metadata))
+    disks = list(fleet.ask(catalog.answering(), "begin", metadata))
 
     def copy(index: Index) -> bool:
         (source,) = holders[index]

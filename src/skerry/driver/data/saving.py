@@ -262,7 +262,7 @@ def _homes(
 
 def _disks(program: Program, catalog: Catalog) -> chunks.Disks:
     """Those that answer, so that no worker waits for one that is known to be away."""
-    store, seats = store_of(program), catalog.persist("reach the store", catalog.view).seats
+    store, seats = store_of(program), catalog.answering()
     # The program's own workers, which during a recovery are not yet the mesh's.
     hosts = program.session.hosts if program.session else ()
     places = ((rank, e.name or e.machine) for host in hosts for rank, e in host.workers.items())
