@@ -64,14 +64,14 @@ It was seen only when no rank at all made progress, so any long computation hid 
 MPI would need a thread to answer, and one long call that holds the GIL would silence that. But the
 driver already hears whom each rank waits for. A waiting rank keeps MPI moving, so a ring of them
 that lasts means a lost message (`cluster/deadlocks.py`). Beside a computation of a minute, the test
-took 70 s with a deadline of 2 s. It now takes 24 s with the default of 15 s.
+took 70 s with a deadline of 2 s. It now takes 24 s with the default of 15 s. A wait for
+the computing rank itself was [mended later](mpi.md#a-cut-from-a-rank-that-computes).
 
 ## What is left
 
 - A damaged index of chunks in NetCDF 4 can crash the worker that reads it, as it does the netCDF4
   package alone. It is a `MeshError`. Reading through another process would copy every byte.
 - `xr.open_dataset` opens the file itself, in the driver. We only check its length afterwards.
-- A wait under MPI for a rank that is still computing looks sound, whatever has been cut.
 - A header between two workers of one machine has an address to copy from, which nothing checks. It
   only ever crosses a Unix socket.
 

@@ -2,9 +2,8 @@
 
 **Problem.** The code was written fast and by several hands. Someone who wrote none of it followed `x @ w` from
 the user's line to the socket and back, then read on through `src/`, asking what would trip its next
-maintainer. `vulture`, `coverage`, the import graph and a search for repeated lines helped. `algorithms` and `kernels`
-had [a second reader](#a-second-reading-algorithms-and-kernels). Not read closely: `transport/mpi`, and the store's
-protocol and repair.
+maintainer. `vulture`, `coverage`, the import graph and a search for repeated lines helped. What that reader
+passed over had [readers of its own](#a-second-reading-algorithms-and-kernels).
 
 ## Wrong answers
 
@@ -103,3 +102,26 @@ differed, which is how they were found.
 a complex median that is infinite may differ likewise. `beta` with both parameters under about 1e-308 gives NaN.
 `ufunc.at` refuses casts that NumPy makes unsafely. Where NumPy itself overflows in `float16`, as in `bins="scott"`, we
 do not follow it. No dead code or second mechanism was worth a change.
+
+## A second reading: the store's protocol, and MPI
+
+Read against promises 3 and 4: `store/protocol`, `catalog.py`, `repair.py`, `saving.py`, most of `store/disks`,
+`transport/mpi`, `health.py`, `watch.py`, `deadlocks.py` and commit `7c17312`. No way was found to lose a save
+that had returned, or to load a stale or mixed one, with one disk failed at a time. That is a reading; the
+model was not extended. Each of these was shown by a test before it was mended.
+
+| What | Mend | Test |
+|---|---|---|
+| Under MPI, a cut from a rank that computes was seen only when it ended | [Echoes](mpi.md#a-cut-from-a-rank-that-computes) | `test_mpi_faults.py` |
+| **So it was under TCP,** before their first message. The lower rank calls, so the higher had no socket to ask about | It probes that machine, as under MPI | `test_faults.py` |
+| After a failure that the driver declared, such as a refused `local_map`, `recover()` queued for all its first cores, though a machine had gone | Every failure is told to the launcher | `test_ray.py`, which also replaces the mocked test of a failed replay |
+| A save that was overtaken removed the link `<store>/<name>` to the one that won | It learns which is current | `test_round_trips.py` |
+| Since `7c17312`, an only disk that fell silent let `NoQuorum` out, even from a save that had committed | The save returns, and `verify` reports a `StoreError` | `test_lost_disks.py` |
+
+**Left.**
+- **One file that hangs in a shared folder holds the driver for ever,** if a small write beside it still ends.
+  With a pipe in place of a record, a load was still waiting after 170 s. A fixed limit would fail the
+  listing or removal of a very large version, which is one call too.
+- Seen by reading alone: a load that is slower than a loop of saves over its name starts again without end.
+  Two saves may set the link in the wrong order, which `repair` puts right. And Ctrl-C just as a recovery's
+  hosts have started makes the next `recover()` queue as a new mesh does.

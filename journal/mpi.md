@@ -32,6 +32,26 @@ worker asks the other machine's kernel, through an empty TCP connection. Sends a
 since MPI buffers plain ones without limit, except that 15 in 16 short ones go on trust.
 MPI moves only while it is called, so a thread keeps calling it for 2 s after a transfer.
 
+## A cut from a rank that computes
+
+With only MPI's links cut, a wait for a computing rank looked sound until that rank ended: about 76 s
+in the test, whose rank computes for a minute. It now takes about 21 s.
+
+| Option | Verdict |
+|---|---|
+| Ask the kernel about MPI's own sockets | A real fabric has none |
+| One more rank on each machine, that only answers | It would test other links than the workers use |
+| A thread answers calls, and silence is a cut | One long call that holds the GIL would be a false alarm |
+| The same, but the thread's turns are counted | Chosen. The driver counts a silence only while both ends take turns |
+
+A call is an empty synchronous send, on a second communicator (`echoes.py`). The thread sleeps on the
+process's *processor* clock. The host takes any processor time for work, so a thread that woke by the
+time of day would keep a stuck worker alive. Starting 64 ranks on three busy cores took 2.4 and 2.7 s,
+against 2.2 and 2.3 s before. It was tried in network namespaces only, over MPI's TCP.
+
+**Left.** A rank that holds the GIL, or waits for a disk, takes no turns, so a cut from it is seen
+only afterwards. Each rank reports only its oldest call, so such a peer also hides that rank's others.
+
 ## Comparison
 
 `benchmarks/transports.py --stop` runs both in turn, on a 4x8 mesh, with the main job at "medium".
