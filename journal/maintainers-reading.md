@@ -125,3 +125,10 @@ model was not extended. Each of these was shown by a test before it was mended.
 - Seen by reading alone: a load that is slower than a loop of saves over its name starts again without end.
   Two saves may set the link in the wrong order, which `repair` puts right. And Ctrl-C just as a recovery's
   hosts have started makes the next `recover()` queue as a new mesh does.
+
+**Two short campaigns followed** (seed 555814, ten chosen harms and then nine). The first, of 33 faults, had
+seven violations. Five were the reader's mistake: `cut_pair` was asked of lanes with no cluster, which ended them.
+The other two are one wait, **not mended**. The head was paused, and a recovering mesh took all four cores of the
+first machine to rejoin. A new mesh that asked for three machines then queued for 140 s, beside 8 free cores on two,
+until the pause ended. That is the queue's rule, but the checker counts it as a hang. The second campaign, without
+`cut_pair` or the cluster's lane, had 51 faults on two lanes of MPI and one of TCP, and no violation.
