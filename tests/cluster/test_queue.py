@@ -105,6 +105,16 @@ def test_a_spare_takes_the_lost_machines_ranks_and_the_rest_keep_theirs():
     assert [*seats[:2], "m4", *seats[3:]] == list(former)
 
 
+def test_a_recovering_mesh_does_not_fill_the_first_machine_to_rejoin_a_new_head():
+    """That would keep out any mesh that needs every machine that is left."""
+    machines, recovering = cluster(3), ticket(4, least=2, machines=3)
+    assert isinstance(answer(recovering, machines[:1], now=7.0), Waiting)
+    assert isinstance(answer(recovering, machines[:2], now=8.0), Granted)
+    schedule([recovering, new := ticket(4, 9.0, machines=3)], machines, 9.0)
+    assert isinstance(new.answer, Granted)
+    assert isinstance(answer(ticket(4, least=2, machines=3), machines[:1], now=16.0), Granted)
+
+
 @pytest.mark.parametrize("wish", [{"machines": 3}, {"avoid": frozenset({"m1", "m2"})}])
 def test_a_recovering_mesh_does_not_wait_for_ever_beside_free_cores(wish):
     machines = cluster(3)

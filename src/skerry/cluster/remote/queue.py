@@ -59,10 +59,8 @@ def schedule(tickets: Sequence[Ticket], machines: Sequence[Machine], now: float)
         usable, instruction_set, objections = _usable(request, machines)
         capacity = sum(machine.cores for machine in usable)
         need = _need(request, capacity, waited)
-        spread = request.machines if request.least is None else min(request.machines, len(usable))
         room = {machine.id: free[machine.id] for machine in usable if free[machine.id]}
-        if request.least is not None and waited >= _SPARE_AFTER:
-            spread = max(1, min(spread, len(room)))  # others may have filled some machines
+        spread = _spread(request, len(usable), len(room), waited)
         cores = min(request.cores, sum(room.values()), allowance)
         if capacity < need or len(usable) < spread:
             ticket.answer = _too_few(request, usable, objections)
@@ -92,6 +90,16 @@ def _need(request: Request, capacity: int, waited: float) -> int:
     if request.least is None or waited < patience:
         return request.cores
     return max(1, request.least if waited < _SHRINK_FURTHER_AFTER else min(request.least, capacity))
+
+
+def _spread(request: Request, usable: int, with_room: int, waited: float) -> int:
+    """The fewest machines to take. If more than one is missing, they may be rejoining a new head,
+    and to fill the first that is back would keep other meshes out."""
+    are_rejoining = usable < request.machines - 1 and waited < _SHRINK_FURTHER_AFTER
+    if request.least is None or are_rejoining:
+        return request.machines
+    there = usable if waited < _SPARE_AFTER else with_room  # others may have filled some
+    return max(1, min(request.machines, there))
 
 
 def _usable(request: Request, machines: Sequence[Machine]) -> tuple[list[Machine], str, list[str]]:
