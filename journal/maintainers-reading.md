@@ -118,17 +118,17 @@ model was not extended. Each of these was shown by a test before it was mended.
 | A save that was overtaken removed the link `<store>/<name>` to the one that won | It learns which is current | `test_round_trips.py` |
 | Since `7c17312`, an only disk that fell silent let `NoQuorum` out, even from a save that had committed | The save returns, and `verify` reports a `StoreError` | `test_lost_disks.py` |
 
-**Left.**
-- **One file that hangs in a shared folder holds the driver for ever,** if a small write beside it still ends.
-  With a pipe in place of a record, a load was still waiting after 170 s. A fixed limit would fail the
-  listing or removal of a very large version, which is one call too.
-- Seen by reading alone: a load that is slower than a loop of saves over its name starts again without end.
-  Two saves may set the link in the wrong order, which `repair` puts right. And Ctrl-C just as a recovery's
-  hosts have started makes the next `recover()` queue as a new mesh does.
+Two waits had no end, and now have one (`test_found_by_chaos.py`). One file that hangs in a shared folder held the
+driver, if a small write beside it still ended. It now gets the two minutes that a server gives a call, or an hour if the
+call goes through all of a version's chunks. And a load that is slower than a loop of saves over its name gives up.
+
+**Left,** and seen by reading alone. Two saves may set the link in the wrong order, which `repair` puts right. And Ctrl-C
+just as a recovery's hosts have started makes the next `recover()` queue as a new mesh does.
 
 **Two short campaigns followed** (seed 555814, ten chosen harms and then nine). The first, of 33 faults, had
 seven violations. Five were the reader's mistake: `cut_pair` was asked of lanes with no cluster, which ended them.
-The other two are one wait, **not mended**. The head was paused, and a recovering mesh took all four cores of the
+The other two are one wait. The head was paused, and a recovering mesh took all four cores of the
 first machine to rejoin. A new mesh that asked for three machines then queued for 140 s, beside 8 free cores on two,
-until the pause ended. That is the queue's rule, but the checker counts it as a hang. The second campaign, without
+until the pause ended. A recovering mesh now waits up to 15 s while more than one of the machines that it asked for is
+missing (`test_queue.py`). To let a new mesh take fewer would have broken `machines=`. The second campaign, without
 `cut_pair` or the cluster's lane, had 51 faults on two lanes of MPI and one of TCP, and no violation.

@@ -6,6 +6,7 @@ import signal
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -14,6 +15,7 @@ import pytest
 import skerry as sk
 from skerry.cli import main
 from skerry.store.catalog import Catalog, Draft
+from skerry.store.disks.keys import key_of
 from tests.store.conftest import s3_server
 from tests.store.support import chunk_files, field, same_bits
 
@@ -71,6 +73,35 @@ def test_a_stuck_disk_is_done_without_or_refused_in_time(in_memory, monkeypatch,
             sk.save(x, "x")
         assert pipes and time.monotonic() - began < 30
         assert same_bits(sk.load("x") if machines > 1 else x, field(0))
+
+
+def test_one_hung_file_in_a_shared_folder_is_not_waited_for_for_ever(tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.store.disks.fleet.LONGEST_CALL", 5)
+    with sk.Mesh(1, store=f"file://{tmp_path}") as mesh:
+        sk.save(sk.ones(3), "x")
+        mesh._store.close()  # or its caretaker would hang too
+        record = tmp_path / ".skerry" / "records" / key_of("x")
+        record.unlink()
+        os.mkfifo(record)
+        with pytest.raises(sk.StoreError, match="stuck"):
+            sk.load("x")
+
+
+def test_a_load_that_is_always_saved_over_gives_up(tmp_path, monkeypatch):
+    store, find = f"file://{tmp_path}", Catalog.find
+    with sk.Mesh(1, store=store) as reader, sk.Mesh(1, store=store):
+        x = sk.ones(3)
+
+        def find_then_save(catalog, name):
+            found = find(catalog, name)
+            with ThreadPoolExecutor(1) as other:  # this thread is within the reader's operation
+                other.submit(sk.save, x, name).result()
+            return found
+
+        sk.save(x, "x")
+        monkeypatch.setattr(Catalog, "find", find_then_save)
+        with pytest.raises(sk.StoreError, match="saved over"):
+            sk.load("x", device=reader)
 
 
 @pytest.mark.long

@@ -32,6 +32,7 @@ from skerry.worker.shards import CHECK
 
 MODULES = ("skerry.store.chunks", "skerry.store.format.zarr3")  # too slow to import in each worker
 _ATTEMPTS = 3
+_RESTARTS = 20  # of a load whose version is saved over while it is read
 _BATCH = 8 * MiB  # on one worker
 
 # Finding the disks is slow while one is silent, so a replay does it once.
@@ -148,7 +149,7 @@ def _load(
     store = store_of(program)
     with store.catalog() as catalog:
         version = catalog.find(name)
-        while True:
+        for _ in range(_RESTARTS):
             try:
                 read = partial(_restore, program, disks=_disks(program, catalog))
                 found = {label: read(x, choose(label, x)) for label, x in version.arrays.items()}
@@ -163,6 +164,10 @@ def _load(
                 found, tried, version = {}, version, catalog.find(name)
                 if version.folder == tried.folder:  # else it was replaced while we read it
                     raise
+    raise StoreError(
+        f"cannot load {name!r}: it was saved over {_RESTARTS} times while it was being read; "
+        f"save it less often, or under a new name each time"
+    )
 
 
 def _restore(program: Program, saved: Saved, layout: Layout, disks: chunks.Disks) -> Value:

@@ -11,12 +11,14 @@ from functools import partial
 from typing import Any, TypeVar
 
 from skerry.store.disks.link import DiskAddress
-from skerry.store.disks.stalls import STUCK_AFTER, stuck
+from skerry.store.disks.stalls import LONGEST_CALL, STUCK_AFTER, stuck
 from skerry.store.protocol.terms import Procedure
 
 _T = TypeVar("_T")
 _THREADS = 128  # they only wait, and a thousand disks should not take many turns
 _SUSPICIOUS = 3  # seconds that a direct call waits between looks at its disk
+# These go through every chunk of a version, and a shared folder may have a million.
+_BULK, _LONGEST_BULK = ("finish", "sizes", "drop"), 3600
 
 Call = tuple[Any, ...]  # a disk's name, a method, and its arguments
 
@@ -46,7 +48,8 @@ class Fleet:
                 self._open.setdefault(disk, self.addresses[disk].open(own=disk == self._own))
             call = partial(self._open[disk].call, method, *arguments, into=into)
             is_direct = disk == self._own or not self.addresses[disk].server
-            return _unless_stuck(call, self.addresses[disk]) if is_direct else call()
+            longest = _LONGEST_BULK if method in _BULK else LONGEST_CALL
+            return _unless_stuck(call, self.addresses[disk], longest) if is_direct else call()
         except OSError as error:
             self.errors[disk] = error.with_traceback(None)
             if isinstance(error, TimeoutError):
@@ -79,8 +82,9 @@ class Fleet:
             disk.close()
 
 
-def _unless_stuck(call: Callable[[], _T], address: DiskAddress) -> _T:
-    """A call on a folder has no time limit. So while it lasts, see that a tiny write ends."""
+def _unless_stuck(call: Callable[[], _T], address: DiskAddress, longest: int) -> _T:
+    """A slow call on a folder may take `longest` seconds, as long as a tiny write still ends."""
+    looks = itertools.count(1)
 
     def probe() -> None:
         with contextlib.closing(address.open()) as disk:
@@ -90,6 +94,8 @@ def _unless_stuck(call: Callable[[], _T], address: DiskAddress) -> _T:
         raise stuck()
 
     def look() -> None:
+        if next(looks) * _SUSPICIOUS > longest:
+            give_up()
         try:
             if address.server:  # which knows more, and sets its own limit
                 probe()

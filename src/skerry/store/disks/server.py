@@ -15,10 +15,9 @@ from typing import Any
 from skerry.store.disks import wire
 from skerry.store.disks.disk import Disk, is_sound
 from skerry.store.disks.link import DiskAddress, identity_of
-from skerry.store.disks.stalls import Stalls, stuck
+from skerry.store.disks.stalls import LONGEST_CALL, Stalls, stuck
 from skerry.transport.auth import Door
 
-_LONGEST_CALL = 120  # seconds, after which even a disk that is getting on is too slow
 _LONGEST_IDLE = 300.0
 _THREADS = 32
 _WRITES = "put", "mend", "probe"
@@ -57,7 +56,7 @@ class DiskServer:
         self._stalls.check()  # a stuck disk refuses everything, and so counts as absent
         call = self._pool.submit(self._call, *request)
         try:
-            for _ in range(_LONGEST_CALL):
+            for _ in range(LONGEST_CALL):
                 if wait([call], 1.0).done:
                     return call.result()
                 self._stalls.check()

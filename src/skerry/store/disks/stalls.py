@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 STUCK_AFTER = 15.0  # seconds, which leaves a save time to end within the 30 that are promised
+LONGEST_CALL = 120  # seconds, after which even a disk that is getting on is too slow
 
 
 class Stalls:
