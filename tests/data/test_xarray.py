@@ -243,3 +243,37 @@ def test_a_store_replaced_since_it_was_opened_is_refused(mesh, plain, tmp_path):
     (plain + 1).to_zarr(tmp_path / "x", mode="w")
     with pytest.raises(sk.StoreError, match="has changed"):
         ds.sst.mean().compute()
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        {"lat": [1, 3], "lon": [5, 2]},
+        {"time": np.arange(50) % 25 == 0, "lon": np.arange(12) > 9},
+        {"time": 3, "lon": np.arange(7)},
+        {"time": [4, 1], "lat": 2, "lon": slice(9, 2, -3)},
+    ],
+)
+def test_assigning_by_several_lists_sets_every_combination(mesh, plain, path, key):
+    found, expected = xr.open_zarr(path, **SKERRY).wind, plain.wind.copy()
+    for x in (found, expected):
+        x[key] = -x[key].variable
+    xr.testing.assert_equal(found.compute(), expected)
+
+
+@pytest.mark.parametrize("kind", ["zarr", "netcdf"])
+def test_a_delayed_write_happens_when_it_is_computed(mesh, plain, path, tmp_path, kind):
+    ds, out = xr.open_zarr(path, **SKERRY)[["wind"]], tmp_path / "out"
+    delayed = getattr(ds, f"to_{kind}")(out, compute=False)
+    assert not (out / "wind/c").exists()
+    ds.wind[0] = 7
+    delayed.compute()
+    written = xr.load_dataset(out, engine="zarr" if kind == "zarr" else "netcdf4")
+    xr.testing.assert_equal(written.wind, plain.wind)
+
+
+def test_a_region_counted_from_the_end_through_the_driver(mesh):
+    store, last = zarr.storage.MemoryStore(), {"t": slice(-2, None)}
+    xr.Dataset({"x": ("t", np.zeros(6))}).to_zarr(store, encoding={"x": {"chunks": 2}})
+    xr.Dataset({"x": ("t", sk.ones(2))}).to_zarr(store, region=last)
+    assert zarr.open_array(store, path="x")[...].tolist() == [0, 0, 0, 0, 1, 1]

@@ -114,6 +114,20 @@ def _pointwise(original: _Wrapper, adapter: Any, indexer: Any) -> Any:
     return x[tuple(key[d] for d in arrays + slices)]
 
 
+@_wraps("core.indexing.ArrayApiIndexingAdapter._oindex_set")
+def _assign_outer(original: _Wrapper, adapter: Any, indexer: Any, value: Any) -> None:
+    """Lists of latitudes and of longitudes mean every pair. The adapter would zip them."""
+    key = indexer.tuple
+    chosen = [d for d, side in enumerate(key) if not isinstance(side, slice)]
+    if not isinstance(adapter.array, Array) or len(chosen) < 2:
+        original(adapter, indexer, value)
+        return
+    span = slice(chosen[0], chosen[-1] + 1)  # slices outside it need not become indices
+    crossed = importlib.import_module("xarray.core.indexing")._outer_to_numpy_indexer
+    inner = crossed(type(indexer)(key[span]), adapter.array.shape[span])
+    adapter.array[(*key[: span.start], *inner, *key[span.stop :])] = value
+
+
 @_wraps("core.duck_array_ops.push")
 def _fill_forward(original: _Wrapper, x: Any, n: int | None, axis: int, **kwargs: Any) -> Any:
     """`ffill` and `bfill` would gather the array for bottleneck."""

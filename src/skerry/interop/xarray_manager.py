@@ -5,6 +5,7 @@ operation moves what it needs.
 """
 
 import functools
+import importlib
 from collections.abc import Callable, Sequence
 from types import SimpleNamespace
 from typing import Any
@@ -127,14 +128,20 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
     def shuffle(self, x: Array, indexer: list[list[int]], axis: int, chunks: Any) -> Array:
         return x[(slice(None),) * axis + (np.concatenate(indexer),)]
 
-    def store(self, sources: Any, targets: Any, **kwargs: Any) -> None:
-        """With `compute=False` nothing is written: the metadata is a template for regions."""
+    def store(self, sources: Any, targets: Any, **kwargs: Any) -> Any:
+        """With `compute=False`, xarray wants a delayed call of Dask's that will write."""
         if isinstance(sources, Array):
             sources, targets = [sources], [targets]
         regions = kwargs.get("regions") or [None] * len(sources)
-        for x, target, region in zip(sources, targets, regions, strict=True):
-            if kwargs.get("compute", True):
+        sources = [_as_it_is_now(x) for x in sources]
+
+        def write() -> None:
+            for x, target, region in zip(sources, targets, regions, strict=True):
                 _write(x, target, region or (slice(None),) * x.ndim)
+
+        if kwargs.get("compute", True):
+            return write()
+        return importlib.import_module("dask").delayed(write)()
 
     def get_auto_chunk_size(self) -> int:
         return 128 * MiB
@@ -157,6 +164,12 @@ def _lengths(size: int, chunk: int) -> tuple[int, ...]:
 
 
 @operation
+def _as_it_is_now(x: Array) -> Array:
+    """Later writes to `x` do not show in it. Nothing is read or copied."""
+    return Array(x._get())
+
+
+@operation
 def _confirmed(x: Array) -> Array:
     sinks.confirm(x._get())
     return x
@@ -164,15 +177,14 @@ def _confirmed(x: Array) -> Array:
 
 @operation
 def _write(x: Array, target: Any, region: Sequence[slice]) -> None:
+    ranges = tuple(range(n)[side] for n, side in zip(target.shape, region, strict=True))
     if hasattr(target, "store_path") and zarrs.is_shared(target.store):
-        ranges = tuple(range(n)[side] for n, side in zip(target.shape, region, strict=True))
         if tuple(map(len, ranges)) != x.shape:
             raise ValueError(f"an array of shape {x.shape} does not fit the region {region}")
         return sinks.write(x._get(), target, ranges)
     x = Array(operations.resolve(x._get()))
     for box in tiles(x.shape, _THROUGH_DRIVER // x.itemsize):
-        starts = ((side.start or 0) for side in region)
-        place = tuple(slice(at + own.start, at + own.stop) for at, own in zip(starts, box))
+        place = tuple(slice(r.start + own.start, r.start + own.stop) for r, own in zip(ranges, box))
         target[place or ...] = x[(*box, ...)].to_numpy()
 
 
