@@ -338,3 +338,52 @@ def test_recovery_reads_again_and_refuses_what_has_changed(tmp_path):
         mesh.recover()
         assert_array_equal(same.to_numpy(), expected)
         assert_array_equal(unread.to_numpy(), DATA)
+
+
+@pytest.mark.parametrize(
+    ("dtype", "fill", "attributes", "expected"),
+    [
+        ("i4", -(2**31) + 1, {"scale_factor": np.float32(0.5)}, 100),
+        ("f8", 1e20, {"scale_factor": np.float32(0.5)}, 100),
+        ("u1", 255, {"_Unsigned": "false"}, -56),
+    ],
+)
+def test_fills_and_signs_survive_unpacking(mesh, tmp_path, dtype, fill, attributes, expected):
+    with netCDF4.Dataset(tmp_path / "x.nc", "w") as dataset:
+        dataset.createDimension("t", 2)
+        found = dataset.createVariable("x", dtype, "t", fill_value=fill)
+        found[:] = [200, fill]
+        found.setncatts(attributes)
+    found = sk.open_netcdf(tmp_path / "x.nc", "x").to_numpy()
+    assert_array_equal(found, np.float32([expected, np.nan]), strict=True)
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("by_path", [False, True])
+def test_to_zarr_keeps_a_group_of_xarray_s_true(mesh, tmp_path, version, by_path):
+    dims, data = ["t", "y", "x"], DATA.round(-2)  # with zeros, which are not missing
+    made = xr.Dataset({"kept": (dims, data), "replaced": (dims, -data)})
+    packed = {"replaced": {"scale_factor": 0.5, "chunks": data.shape}}
+    made.to_zarr(tmp_path / "x", group="ocean", zarr_format=version, encoding=packed)
+    names = (
+        {"dimension_names": dims} if version == 3 else {"attributes": {"_ARRAY_DIMENSIONS": dims}}
+    )
+    for name in ("ocean/replaced", "ocean/added"):
+        place = [tmp_path / "x" / name] if by_path else [tmp_path / "x", name]
+        sk.to_zarr(sk.asarray(data), *place, overwrite=True, **names)
+    ours = sk.open_zarr(tmp_path / "x", "ocean")
+    theirs = xr.open_zarr(tmp_path / "x", group="ocean", chunks=None)
+    for name in ("kept", "replaced", "added"):
+        assert_array_equal(ours[name].to_numpy(), data)
+        assert_array_equal(theirs[name], data)
+    with pytest.raises(ValueError, match=f"is Zarr {version}"):
+        sk.to_zarr(sk.ones(3), *place, overwrite=True, zarr_format=5 - version)
+
+
+def test_to_zarr_refuses_what_it_would_ignore_or_destroy(mesh, tmp_path):
+    with pytest.raises(TypeError, match="takes no dtype"):
+        sk.to_zarr(sk.ones(3), tmp_path, dtype="f4")
+    with pytest.raises(ValueError, match="array"):
+        sk.to_zarr(sk.ones(3), stored(tmp_path), "c", overwrite=True)
+    assert_array_equal(zarr.open_array(tmp_path)[...], DATA)

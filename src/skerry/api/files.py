@@ -10,7 +10,7 @@ from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
-from skerry.formats import netcdf, replacing, zarrs
+from skerry.formats import groups, netcdf, replacing, zarrs
 from skerry.formats.base import File, opening
 
 
@@ -75,13 +75,19 @@ def to_zarr(
     import zarr
 
     value = operations.resolve(value_of(x))
-    store = zarrs.store_at(store, storage_options, read_only=False)
+    where, store = store, zarrs.store_at(store, storage_options, read_only=False)
     if not zarrs.is_shared(store):
         raise TypeError(f"workers cannot write to {store!r}; use a path or a URL")
     chunks = chunks or options.get("shards") or sinks.default_chunks(value.spec)
     # Looking for chunks that hold only the fill value takes longer than writing them.
     options = {"config": {"write_empty_chunks": True}, **options}
+    if given := options.keys() & {"name", "shape", "dtype", "data"}:
+        raise TypeError(f"to_zarr takes no {min(given)}; it writes `x` as it is, at `variable`")
     options.update(name=variable, shape=value.shape, dtype=value.dtype, chunks=tuple(chunks))
+    parents = groups.above(where, variable, storage_options) if running().session else []
+    options["zarr_format"] = groups.format_within(parents, options.get("zarr_format"))
+    if options["zarr_format"] == 2:  # xarray would take the default, 0, to mean missing
+        options.setdefault("fill_value", None)
     model = zarr.create_array({}, **options)
     place = zarr.storage.StorePath(store, model.path)
     everything = tuple(map(range, value.shape))
@@ -89,6 +95,7 @@ def to_zarr(
     def write_metadata() -> None:
         if running().session:
             zarr.create_array(store, **options)
+            groups.refresh(parents)
 
     if not running().session or replacing.is_vacant(place):
         sinks.write(value, zarrs.placed_at(model, place), everything)

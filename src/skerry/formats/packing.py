@@ -57,16 +57,23 @@ def unpacking(stored: np.dtype, attributes: Mapping[str, Any]) -> tuple[np.dtype
     decoders: list[Decoder] = []
     fills = [*_numbers(attributes, "_FillValue"), *_numbers(attributes, "missing_value")]
     fills = [fill.astype(stored) if stored.kind == "f" else fill for fill in fills]
-    if stored.kind == "i" and str(attributes.get("_Unsigned")).lower() == "true":
-        span = 256**stored.itemsize
-        fills = [int(x) + span if -span // 2 <= x < 0 and x == int(x) else x for x in fills]
-        stored = np.dtype(f"u{stored.itemsize}")
-        decoders = [Cast(stored)]
+    kind = {"true": "u", "false": "i"}.get(str(attributes.get("_Unsigned")).lower(), stored.kind)
+    if stored.kind not in ("f", kind):
+        meant = np.dtype(f"{kind}{stored.itemsize}")
+        fills = [x.astype(stored).astype(meant) if _holds(stored, x) else x for x in fills]
+        stored, decoders = meant, [Cast(meant)]
     factor, offset = (_scalar(attributes, name) for name in ("scale_factor", "add_offset"))
     if not fills and factor is None and offset is None:
         return stored, decoders
     dtype = _unpacked_dtype(stored, factor, offset)
-    return dtype, [*decoders, Cast(dtype), Mask.of(fills, dtype), Scale(factor, offset)]
+    wide = np.result_type(stored, dtype)  # in `dtype`, a fill may be rounded and so be missed
+    masking: list[Decoder] = [Cast(wide), Mask.of(fills, wide)]
+    return dtype, [*decoders, *masking, Cast(dtype), Scale(factor, offset)]
+
+
+def _holds(integers: np.dtype, number: Any) -> bool:
+    limits = np.iinfo(integers)
+    return bool(limits.min <= number <= limits.max and number == int(number))
 
 
 def _numbers(attributes: Mapping[str, Any], name: str) -> np.ndarray:
