@@ -12,6 +12,9 @@ np.polyfit(counts, holes, 2), np.polyfit(w, counts.astype("u1"), 1, w=counts.ast
 np.polyfit(w, a, 0, w=w, full=True)[:2]
 np.linalg.lstsq(z[:, 1:], z[:, :1]), np.linalg.lstsq(a[:, 2:], z[:, :2])
 np.linalg.lstsq(a[:, [0, 1, 0]], counts)[:3]
+np.linalg.lstsq((years[:, None] ** [0, 1]).astype("f4"), (0.02 * years + w).astype("f4"))
+np.linalg.lstsq(a[:, [0, 1, 0]].astype("f4"), z.astype("c8"))[:3]
+np.linalg.eig(a[:600].reshape(-1, 5, 5)), np.linalg.eigvals(a[:600].reshape(-1, 5, 5))
 np.linalg.pinv(z), np.linalg.pinv(z.T), np.linalg.pinv(a[:, [0, 1, 0]], 1e-9)
 np.cov(z.T, aweights=w), np.cov(a + 1e6, z, rowvar=False), np.corrcoef(counts, w)
 np.cov(holes.T), np.cov(a[:9], z[:4])
@@ -40,7 +43,7 @@ def evaluated(line, place):
 def test_it_matches_numpy(mesh, line):
     for ours, theirs in zip(evaluated(line, sk.asarray), evaluated(line, np.array), strict=True):
         scale = np.nanmax(abs(theirs), initial=0)
-        tolerance = 1e-5 if theirs.dtype == "f4" else 1e-8 if "years" in line else 1e-10
+        tolerance = 1e-5 if theirs.dtype in ("f4", "c8") else 1e-8 if "years" in line else 1e-10
         np.testing.assert_allclose(ours.to_numpy(), theirs, 0, tolerance * scale, strict=True)
 
 

@@ -73,14 +73,14 @@ def eigvalsh(x: Array, /, UPLO: str = "L") -> Array:
 def eig(x: Array, /) -> EigResult:
     """The results are always complex, because a dtype cannot wait for the data."""
     n, x = side(x), inexact(as_array(x))
-    x = x.astype(np.result_type(x.dtype, 1j), copy=False)
-    return EigResult(*each(np.linalg.eig, [x], [(n,), (n, n)]))
+    return EigResult(*each(np.linalg.eig, [x], [(n,), (n, n)], np.result_type(x.dtype, 1j)))
 
 
 @operation
 def eigvals(x: Array, /) -> Array:
     """The result is always complex, because a dtype cannot wait for the data."""
-    return eig(x).eigenvalues
+    n, x = side(x), inexact(as_array(x))
+    return each(np.linalg.eigvals, [x], [(n,)], np.result_type(x.dtype, 1j))[0]
 
 
 @operation

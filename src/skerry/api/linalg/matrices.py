@@ -48,13 +48,18 @@ def each(
     function: Callable[..., Any],
     matrices: Sequence[Array],
     shapes: Sequence[tuple[int, ...]],
+    dtype: np.dtype | None = None,
     **options: Any,
 ) -> list[Array]:
-    """Apply a NumPy function to each matrix of a batch. `shapes` are its results' for one."""
+    """Apply a NumPy function to each matrix of a batch. `shapes` are its results' for one.
+
+    `dtype` is for a function whose results' dtype depends on the data.
+    """
     values, kernel = [value_of(x) for x in matrices], WithOptions(function, tuple(options.items()))
     sample = kernel(*(np.ones((1, 1), x.dtype) for x in values))
     samples = sample if isinstance(sample, tuple) else (sample,)
-    results = tuple(Wanted(shape, x.dtype) for shape, x in zip(shapes, samples, strict=True))
+    dtypes = (x.dtype if dtype is None else dtype for x in samples)
+    results = tuple(Wanted(*own) for own in zip(shapes, dtypes, strict=True))
     params = function.__name__, kernel, (2,) * len(values), results
     try:
         return [Array(x) for x in operations.apply(signatures.batched, values, *params)]

@@ -69,14 +69,16 @@ def lstsq(a: Array, b: Array, /, rcond: float | None = None) -> tuple[Array, Arr
     if a.ndim != 2 or b.ndim not in (1, 2) or len(a) != len(b):
         raise LinAlgError(f"Incompatible dimensions {a.shape} and {b.shape}")
     (m, n), columns = a.shape, b[:, None] if b.ndim == 1 else b
-    a = a.astype(np.result_type(a.dtype, b.dtype), copy=False)
-    short, right = shortened(a, columns)
+    # As in NumPy, the work is in double precision. In single, a long problem would lose its rank.
+    dtype = np.result_type(a.dtype, b.dtype)
+    short, right = shortened(a.astype(np.result_type(dtype, np.float64), copy=False), columns)
     u, s, vh = svd(short, full_matrices=False)
-    eps = np.finfo(a.dtype).eps
+    eps = np.finfo(np.float64).eps
     rcond = max(m, n) * eps if rcond is None else eps if rcond < 0 else rcond
     x = (adjoint(vh) * _inverted(s, rcond)) @ (adjoint(u) @ right)
     del u
     rank = _significant(s, rcond).sum(dtype=np.int32)
+    x, s = x.astype(dtype, copy=False), s.astype(np.finfo(dtype).dtype, copy=False)
     residuals = empty(0, s.dtype)
     if m > n and (a.mesh.dry_run or int(rank) == n):
         residuals = (abs(columns - a @ x) ** 2).sum(0)
