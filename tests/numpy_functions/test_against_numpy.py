@@ -52,6 +52,7 @@ np.unravel_index(i, (3, 3))[0]
 np.choose(i % 3, [x, v, 0]), np.choose(i, [1, 2.5], mode="clip"), np.extract(i > 0, x)
 np.choose(i, [1, 2])
 np.delete(x, 2, 0), np.delete(x, [0, -1, 0], 1), np.delete(i, np.s_[::3]), np.delete(x, [], 0)
+np.delete(x, (), 0), np.delete(x, (0, 2), 1), np.delete(x, np.nonzero(x[0] > 0), 1)
 np.insert(x, 2, v, 0), np.insert(i, [5, 0, 0], [1.5, 2, 3], 1), np.insert(x, -1, [7, 8])
 np.union1d(i, [40]), np.intersect1d(i, i * 2), np.setdiff1d(i, i * 2), np.setxor1d(i, i * 2)
 np.linalg.cond(s), np.linalg.cond(s, 1), np.linalg.multi_dot([v, x.T, i, t[0].T])

@@ -83,6 +83,8 @@ def delete(x: Array, obj: Any, /, axis: int | None = None) -> Array:
     if isinstance(obj, (int, np.integer)):
         gone = range(length)[obj]
         return concat([x[(*before, slice(gone))], x[(*before, slice(gone + 1, None))]], axis=axis)
+    if isinstance(obj, tuple):  # positions, or what `nonzero` gave, and not a key for each axis
+        obj = obj[0] if len(obj) == 1 else list(obj)
     on_driver = length <= _LONGEST_ON_DRIVER and not isinstance(obj, Array)
     kept = np.ones(length, bool) if on_driver else ones(length, bool)
     kept[obj] = False
