@@ -100,3 +100,35 @@ def test_a_stencil_over_many_blocks_sees_the_real_edges(mesh):
     a = np.random.default_rng(4).random((1500, 1300))
     got = sk.map_overlap(slope, sk.asarray(a), sk.asarray(a[:1]), depth=(1, 2))
     assert_matches(got, slope(a, np.broadcast_to(a[:1], a.shape)), exact=True)
+
+
+def by_lines(function, x):
+    yield sk.apply_along_axis(function, -1, x)
+    shape = np.shape(function(DATA[0, 0]))
+    signature, sizes = ("(n)->(k)", {"k": shape[0]}) if shape else ("(n)->()", {})
+    yield sk.apply_gufunc(
+        function, signature, x, vectorize=True, output_dtypes=float, output_sizes=sizes
+    )
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda line: 0 if np.isnan(line).all() else line.mean(),
+        lambda line: np.nan if np.isnan(line).all() else line[:2],
+    ],
+)
+def test_land_at_the_start_of_a_block_does_not_change_its_other_lines(mesh, function):
+    data = DATA.copy()
+    data[1:, 0] = np.nan
+    for got in by_lines(function, sk.asarray(data, placements=(sk.Shard(0), sk.Shard(0)))):
+        assert_matches(got, np.apply_along_axis(function, -1, data), exact=True)
+
+
+def test_floats_after_a_first_line_of_integers_are_refused(mesh):
+    data = DATA.copy()
+    data[:, 0] = np.nan
+    x = sk.asarray(data, placements=(sk.Shard(0), sk.Shard(0)))
+    found = np.apply_along_axis(lambda line: 0 if np.isnan(line).all() else line.mean(), -1, x)
+    with pytest.raises(TypeError, match="returned float64 where int64"):
+        found.to_numpy()

@@ -9,6 +9,8 @@ from typing import Any, Self
 import cloudpickle
 import numpy as np
 
+from skerry.kernels.base import Wanted
+
 
 @dataclass(frozen=True)
 class Captured:
@@ -61,9 +63,29 @@ class Guarded:
             if not np.can_cast(result.dtype, dtype, "same_kind"):
                 raise TypeError(
                     f"{self.function.__name__} returned {result.dtype} where {dtype} was expected; "
-                    f"state the dtype that it returns"
+                    f"make it return one dtype throughout, or state the dtype"
                 )
         return results
+
+
+@dataclass(frozen=True)
+class Looped:
+    """Calls a function of `cores` dimensions at each place in the others. `np.vectorize` would cast
+    a block's results to the dtype of its first, so one `return 0` could truncate all the rest."""
+
+    function: Guarded
+    cores: tuple[int, ...]
+    wanted: tuple[Wanted, ...]
+
+    def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
+        splits = [(x, x.ndim - core) for x, core in zip(blocks, self.cores, strict=True)]
+        places = np.broadcast_shapes(*(x.shape[:d] for x, d in splits))
+        whole = [np.broadcast_to(x, places + x.shape[d:]) for x, d in splits]
+        outs = tuple(np.empty(places + own.shape, own.dtype) for own in self.wanted)
+        for place in np.ndindex(places):
+            for out, result in zip(outs, self.function(*(x[place] for x in whole)), strict=True):
+                out[place] = result
+        return outs
 
 
 def as_results(found: Any, count: int) -> tuple[np.ndarray, ...]:

@@ -23,7 +23,7 @@ from skerry.api.standard.manipulation import broadcast_arrays, expand_dims, move
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.kernels.base import Wanted
-from skerry.kernels.captured import Captured, Guarded, as_results
+from skerry.kernels.captured import Captured, Guarded, Looped, as_results
 from skerry.kernels.windows import Overlapped
 from skerry.layout import Spec
 from skerry.plan.halos import halo_plan, trimmed
@@ -73,12 +73,13 @@ def apply_gufunc(
 
     name = getattr(func, "__name__", type(func).__name__)
     func = functools.partial(func, **kwargs) if kwargs else func
-    captured = Captured.of(np.vectorize(func, signature=signature) if vectorize else func, name)
+    captured = Captured.of(func, name)
     dtypes = output_dtypes if isinstance(output_dtypes, (list, tuple)) else [output_dtypes]
     if output_dtypes is None or any(name not in sizes for core in outputs for name in core):
         cores = [tuple(sizes[name] for name in core) for core in inputs]
         shapes = [(1,) * (x.ndim - len(core)) + core for x, core in zip(arrays, cores)]
-        tried = _trial(captured, arrays, shapes, len(outputs), "output_dtypes and output_sizes")
+        each = Captured.of(np.vectorize(func, signature=signature), name) if vectorize else captured
+        tried = _trial(each, arrays, shapes, len(outputs), "output_dtypes and output_sizes")
         dtypes = [x.dtype for x in tried] if output_dtypes is None else dtypes
         for core, result in zip(outputs, tried, strict=True):
             sizes = dict(zip(core[::-1], result.shape[::-1])) | sizes
@@ -86,7 +87,7 @@ def apply_gufunc(
         raise ValueError(f"{signature} has {len(outputs)} results, and {len(dtypes)} dtypes")
     dtypes = tuple(operations.checked_dtype(np.dtype(dtype)) for dtype in dtypes)
     wanted = tuple(Wanted(tuple(sizes[n] for n in core), t) for core, t in zip(outputs, dtypes))
-    values = _batched(Guarded(captured, dtypes), arrays, tuple(map(len, inputs)), wanted)
+    values = _batched(captured, arrays, tuple(map(len, inputs)), wanted, vectorize)
     results = []
     for x, own in zip(map(Array, values), places[len(inputs) :], strict=True):
         x = expand_dims(x, _last(len(own))) if keepdims else x
@@ -111,8 +112,7 @@ def apply_along_axis(
     else:
         (first,) = as_results(one(np.asarray(lines[(0,) * (x.ndim - 1)])), 1)
     wanted = Wanted(first.shape, operations.checked_dtype(first.dtype))
-    each = Captured.of(functools.partial(np.apply_along_axis, one, -1), name)
-    (found,) = _batched(Guarded(each, (wanted.dtype,)), [lines], (1,), (wanted,))
+    (found,) = _batched(one, [lines], (1,), (wanted,), looped=True)
     return moveaxis(Array(found), _last(first.ndim), range(axis, axis + first.ndim))
 
 
@@ -161,11 +161,17 @@ def map_overlap(
 
 
 def _batched(
-    guarded: Guarded, arrays: Sequence[Array], cores: tuple[int, ...], wanted: tuple[Wanted, ...]
+    function: Captured,
+    arrays: Sequence[Array],
+    cores: tuple[int, ...],
+    wanted: tuple[Wanted, ...],
+    looped: bool,
 ) -> list[Value]:
     """The function is an argument: plans and steps are remembered, and a closure may be large."""
-    values, params = [x._get() for x in arrays], (guarded.function.name, None, cores, wanted)
-    return operations.apply(signatures.batched, values, *params, arguments=(guarded,))
+    guarded = Guarded(function, tuple(own.dtype for own in wanted))
+    argument = Looped(guarded, cores, wanted) if looped else guarded
+    values, params = [x._get() for x in arrays], (function.name, None, cores, wanted)
+    return operations.apply(signatures.batched, values, *params, arguments=(argument,))
 
 
 def _cores(signature: str, operands: int) -> list[list[list[str]]]:
