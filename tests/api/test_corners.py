@@ -21,6 +21,17 @@ EXPRESSIONS = [
     *("xp.argwhere(xp.ones((2, 0, 0)))", "xp.flatnonzero(x[:0])"),
     *("xp.arange(3, dtype='>i4') + 1", "x == None", "x != None"),
     *("x == 'a'", "x != 'a'", "'1' == x", "x != b'a'"),
+    *("x == range(6)", "x - range(6)", "x.transpose(np.argsort([1, 0]))", "x[0].transpose(0)"),
+    *("xp.trapezoid(x[0], x)", "xp.trapezoid(x[0, :5], dx=x[:, :4])", "xp.mgrid[0:3,]"),
+    *("xp.logspace(0, 2, 3, base=[2, 3, 4])", "xp.logspace(x[0], 2, 3, base=x[:, :1])"),
+    *("xp.mgrid[-80:80:0.1, 0:2] == 0", "xp.ogrid[0:1:3j, :5.0, 1:2:1j]"),
+    *("xp.gradient(x, np.int32(111_000), edge_order=2)[0] * 1e5", "xp.correlate(x[0] > 1, [True])"),
+    "xp.gradient(x, np.int64(3600 * 10**9), edge_order=2)[0] * 1e12",
+    "xp.gradient(x + 35, np.float32(0.1), edge_order=2)",
+    "xp.gradient(x + 35, np.float32([0.1, 0.9, 7.7, 9]), axis=0, edge_order=2)",
+    *("xp.var(x.astype('f4'), mean=np.float64(3))", "xp.var(x, 0, mean=x[:1].astype('f4'))"),
+    "xp.asarray([x[0, 0] * 1.0, 2**60 + 1], 'i8')",
+    "xp.asarray(xp.array_equiv(xp.full(3, 0.1, 'f4'), 0.1))",
 ]
 
 
@@ -57,3 +68,36 @@ def test_integers_that_round_alike_are_not_found_among_other_floats(mesh):
     x = sk.asarray(2**60 + np.arange(40))
     assert not sk.isin(x, np.arange(30.0)).any()
     assert sk.isin(x, np.append(np.arange(30.0), 2.0**60)).all()
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("np.sum(x, 0, out=out[0])", "x.mean(0, out=out[0])", "np.nanmean(x, 0, out=out[0])"),
+        *("np.cumsum(x, 0, out=out)", "np.einsum('ij,ij->j', x, x, out=out[0])"),
+        *("np.add.reduce(x, out=out[0])", "np.add.accumulate(x, out=out)"),
+        *("np.add.reduceat(x, [0, 9], out=out[:2])", "np.fmax.reduce(x, out=out[0])"),
+    ],
+)
+def test_a_sum_is_worked_in_the_wider_dtype_of_out(mesh, text):
+    x = np.random.default_rng(0).random((50, 4), "f4")
+    got, want = (
+        eval(text, {"np": np, "x": xp.asarray(x), "out": xp.zeros(x.shape)}) for xp in (sk, np)
+    )
+    assert_matches(got, want)
+
+
+def test_reducing_no_axes_makes_a_copy(mesh):
+    x = sk.ones(5)
+    np.subtract.reduce(x, ()).fill(0)
+    assert x.all()
+
+
+def test_a_write_to_bytes_seen_as_booleans_is_refused(mesh):
+    with pytest.raises(ValueError, match="read-only"):
+        sk.arange(5, dtype="u1").view(bool)[0] = True
+
+
+def test_a_masked_scalar_is_refused(mesh):
+    with pytest.raises(TypeError, match="mask would be lost"):
+        sk.where(sk.ones(5) > 0, 1.0, np.ma.masked)

@@ -253,7 +253,8 @@ class Array(Handle):
 
     def transpose(self, *axes: Any) -> Array:
         """The same as `sk.transpose(self, axes)`."""
-        return find("transpose")(self, (axes[0] if len(axes) == 1 else axes) or None)
+        together = len(axes) == 1 and not np.isscalar(axes[0])
+        return find("transpose")(self, axes[0] if together else axes or None)
 
     def sort(self, axis: int = -1, kind: str | None = None, *, stable: bool | None = None) -> None:
         """Sort in place."""

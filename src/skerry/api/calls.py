@@ -95,7 +95,7 @@ def operands_of(operands: Iterable[Any]) -> list[Any]:
         if isinstance(x, Handle):
             x, arrays = x._value or x._get(), arrays + 1
         elif isinstance(x, np.ndarray) and not x.ndim:
-            x = x[()]
+            x = unmasked(x)[()]
         elif not isinstance(x, SCALARS):
             x, arrays = value_of(x), arrays + 1
         found.append(x)

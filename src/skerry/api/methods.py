@@ -15,7 +15,7 @@ from skerry.api.handle import Handle
 if TYPE_CHECKING:
     from skerry.api.array import Array
 
-OPERANDS = (Handle, float, int, complex, np.generic, np.ndarray, list, tuple)
+OPERANDS = (Handle, float, int, complex, np.generic, np.ndarray, list, tuple, range)
 
 
 @functools.cache

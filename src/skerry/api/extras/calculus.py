@@ -69,11 +69,11 @@ def gradient(f: Array, /, *varargs: Any, axis: Axis = None, edge_order: int = 1)
 @operation
 def trapezoid(y: Array, /, x: Any = None, dx: Any = 1.0, axis: int = -1) -> Array:
     y = as_array(y)
-    axis = normalize_axis_index(axis, y.ndim)
+    own = normalize_axis_index(axis, y.ndim)  # the steps may have more dimensions than `y`
     if x is not None:
         x = as_array(x)
-        dx = _standing(diff(x), axis, y.ndim) if x.ndim == 1 else diff(x, axis=axis - y.ndim)
-    return ((stretch(y, axis, 1, None) + stretch(y, axis, None, -1)) * dx / 2.0).sum(axis)
+        dx = _standing(diff(x), own, y.ndim) if x.ndim == 1 else diff(x, axis=axis)
+    return ((stretch(y, own, 1, None) + stretch(y, own, None, -1)) * dx / 2.0).sum(axis)
 
 
 @operation
@@ -95,10 +95,11 @@ def convolve(a: Array, v: Array, /, mode: str = "full") -> Array:
     return sliding_window_view(pad(a, margins[mode]), len(v)) @ v[::-1]
 
 
+@operation
 def correlate(a: Array, v: Array, /, mode: str = "valid") -> Array:
     if len(a) < len(v):
         return correlate(v, a, mode)[::-1].conj()
-    return convolve(a, np.conj(np.flip(v)), mode)
+    return convolve(a, as_array(v)[::-1].conj(), mode)
 
 
 @operation
@@ -148,11 +149,15 @@ def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
         if edge_order == 1:
             edge = (near[1] - near[0] if inward > 0 else near[0] - near[1]) / h[0]
         else:
-            span = h[0] + h[1]
-            own = -(h[0] + span) / (h[0] * span), span / (h[0] * h[1]), -h[0] / (h[1] * span)
+            own = _one_sided(*h) if np.ndim(steps) else (-1.5 / steps, 2.0 / steps, -0.5 / steps)
             edge = _weighted([inward * w for w in own][::inward], near[::inward])
         found = where(index == end, edge, found)
     return found.astype(dtype, copy=False)
+
+
+def _one_sided(h1: Array, h2: Array) -> tuple[Array, Array, Array]:
+    """The weights of an end and its two neighbours. They cancel, so they must round as NumPy's."""
+    return -(2.0 * h1 + h2) / (h1 * (h1 + h2)), (h1 + h2) / (h1 * h2), -h1 / (h2 * (h1 + h2))
 
 
 def _steps(spacing: Any, length: int) -> Any:

@@ -46,7 +46,7 @@ def array_equiv(a1: Any, a2: Any, /) -> bool:
         np.broadcast_shapes(np.shape(a1), np.shape(a2))
     except ValueError:
         return False
-    return bool((as_array(a1) == a2).all())
+    return bool((as_array(a1) == as_array(a2)).all())
 
 
 @operation

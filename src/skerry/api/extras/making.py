@@ -1,6 +1,7 @@
 """NumPy's other ways to make an array: copies, grids of indices, joins and tapers."""
 
 import functools
+import math
 import operator
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -135,15 +136,16 @@ hamming, hanning, geomspace = _small(np.hamming), _small(np.hanning), _small(np.
 class _Indexer:
     """As with NumPy's `r_` and `mgrid`, a slice is a range, and an imaginary step is a count."""
 
-    def __init__(self, combine: Callable[[list[Any]], Any]) -> None:
-        self._combine = combine
+    def __init__(self, make: Callable[[Any], Any]) -> None:
+        self._make = make
 
     def __getitem__(self, key: Any) -> Any:
-        return _indexed(self._combine, key if isinstance(key, tuple) else (key,))
+        return self._make(key)
 
 
 @operation
-def _indexed(combine: Callable[[list[Array]], Any], items: tuple[Any, ...]) -> Any:
+def _indexed(key: Any, combine: Callable[[list[Array]], Any]) -> Any:
+    items = key if isinstance(key, tuple) else (key,)
     if any(isinstance(x, str) for x in items):
         raise TypeError("on a mesh there are no string directives; use concatenate")
     items = tuple(_range(x) if isinstance(x, slice) else x for x in items)
@@ -158,13 +160,35 @@ def _range(ends: slice) -> Array:
     return arange(start, ends.stop, step)
 
 
-def _grid(lines: list[Array], sparse: bool) -> Any:
+@operation
+def _grid(key: slice | tuple[slice, ...], sparse: bool) -> Any:
+    """NumPy's grids multiply by the step as it is given, where `arange` rounds it to the start."""
+    if isinstance(key, slice):
+        return _range(key)
+    given = [(x.start or 0, x.stop, 1 if x.step is None else x.step) for x in key]
+    given = [(_number(start), _number(stop), _number(step)) for start, stop, step in given]
+    dtype = np.result_type(0, *(abs(x) for numbers in given for x in numbers))
+    lines = []
+    for start, stop, step in given:
+        if np.iscomplexobj(step):
+            count = int(abs(step))
+            step = (stop - start) / max(count - 1, 1)
+        else:
+            count = math.ceil((stop - start) / step)
+        lines.append(arange(count).astype(dtype) * step + start)
     grids = meshgrid(*lines, indexing="ij", sparse=sparse)
-    return lines[0] if len(lines) == 1 else grids if sparse else stack(grids)
+    return grids if sparse else stack(grids)
 
 
-r_ = _Indexer(lambda parts: concat([atleast_1d(x) for x in parts]))
-c_ = _Indexer(lambda parts: concat([x if x.ndim > 1 else x.reshape(-1, 1) for x in parts], -1))
+def _rows(parts: list[Array]) -> Array:
+    return concat([atleast_1d(x) for x in parts])
+
+
+def _columns(parts: list[Array]) -> Array:
+    return concat([x if x.ndim > 1 else x.reshape(-1, 1) for x in parts], -1)
+
+
+r_, c_ = (_Indexer(functools.partial(_indexed, combine=join)) for join in (_rows, _columns))
 mgrid, ogrid = (_Indexer(functools.partial(_grid, sparse=sparse)) for sparse in (False, True))
 
 publish(globals(), also=["asanyarray"])

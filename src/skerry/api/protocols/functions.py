@@ -3,12 +3,13 @@
 import contextlib
 import functools
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
 from skerry import api
+from skerry.api.array import Array
 from skerry.api.calls import operation
 from skerry.api.docstrings import UNLIKE
 from skerry.api.indexing.subscripts import write_result
@@ -107,6 +108,8 @@ def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Functi
         for key in [] if inspect.Parameter.VAR_KEYWORD in kinds else keywords.keys() - ours.keys():
             if not _is_among(value := keywords.pop(key), _HARMLESS.get(key, ())):
                 raise TypeError(f"{name} does not take {key}={value!r} for arrays on a mesh")
+        if out is not None and "dtype" in ours and keywords.get("dtype") is None:
+            keywords["dtype"] = dtype_for(out, positional)
         result = function(*positional, **keywords)
         if out is not None and np.shape(out) != result.shape:
             raise ValueError(f"out has shape {np.shape(out)}, and the result {result.shape}")
@@ -114,6 +117,16 @@ def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Functi
 
     adapted.__name__ = name.rpartition(".")[2]  # for explain and traces
     return operation(adapted)
+
+
+def dtype_for(out: Any, arguments: Sequence[Any]) -> np.dtype | None:
+    """NumPy adds up in the floats of `out`, if they are wider than the operands'."""
+    given = [x.dtype for x in arguments if isinstance(x, (Array, np.ndarray))]
+    if not given or not isinstance(out, (Array, np.ndarray)):
+        return None
+    own = np.result_type(*given)
+    wider = own != out.dtype and np.can_cast(np.result_type(own, 1.0), out.dtype)
+    return out.dtype if wider else None
 
 
 def _is_among(value: Any, settings: tuple[Any, ...]) -> bool:

@@ -14,6 +14,7 @@ from skerry.api.extras.nans import nanmax, nanmin
 from skerry.api.indexing import advanced
 from skerry.api.indexing.subscripts import write_result
 from skerry.api.ordering.lookups import searchsorted
+from skerry.api.protocols.functions import dtype_for
 from skerry.api.standard import elementwise, products, statistics
 from skerry.api.standard.creation import full_like
 from skerry.api.standard.manipulation import expand_dims
@@ -47,6 +48,8 @@ def array_ufunc(
     options = {key: x for key, x in options.items() if key not in ("order", "subok")}
     targets = options.pop("out", (None,) * ufunc.nout)
     mask = True if method == "reduce" else options.pop("where", True)
+    if method in ("reduce", "accumulate", "reduceat") and options.get("dtype") is None:
+        options["dtype"] = dtype_for(targets[0], inputs[:1])
     found = _METHODS[method](ufunc, *inputs, **options)
     results = []
     for result, out in zip(found if ufunc.nout > 1 else [found], targets, strict=True):
@@ -102,10 +105,13 @@ def _reduce(
         return reduce(MONOID_OF[ufunc], x._get(), axis, keepdims, dtype, **more)
     if more:
         raise TypeError(f"{ufunc.__name__}.reduce does not take {', '.join(more)} on a mesh")
-    if ufunc in (np.fmax, np.fmin) and dtype is None:
+    if ufunc in (np.fmax, np.fmin):
+        x = x if dtype is None else x.astype(dtype, copy=False)
         return (nanmax if ufunc is np.fmax else nanmin)(x, axis, keepdims=keepdims)
     axes = sorted(range(x.ndim) if axis is None else normalize_axis_tuple(axis, x.ndim))
     ufunc.reduce(np.ones((1,) * x.ndim, x.dtype), tuple(axes))  # raises if the order would matter
+    if not axes:
+        return x.astype(ufunc.reduce(np.ones(1, x.dtype), dtype=dtype).dtype)
     for d in reversed(axes):
         x = _lines(ufunc.reduce, "(n)->()", x, d, dtype)
     return expand_dims(x, axes) if keepdims else x

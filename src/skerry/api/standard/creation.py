@@ -41,7 +41,7 @@ def asarray(
     """Put data on the mesh. It is copied there, so later changes to `obj` do not show."""
     _check_device(device)
     if isinstance(obj, (list, tuple)) and _holds_arrays(obj):
-        obj = stack([asarray(item) for item in obj])
+        obj = stack([asarray(item, dtype) for item in obj])
     if not isinstance(obj, Array):
         if copy is False:
             raise ValueError("data cannot be put on a mesh without a copy; leave out copy=False")

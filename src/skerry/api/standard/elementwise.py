@@ -204,14 +204,14 @@ def reinterpreted(x: Array, dtype: Any) -> Array:
         raise TypeError(
             f"on a mesh, a view of {old} needs a native dtype of the same size; got {new}"
         )
-    return x._view(
-        View(
-            ("view", new),
-            lambda whole: operations.elementwise(Bits(new), [whole]),
-            lambda _, part: operations.elementwise(Bits(old), [part]),
-            lambda array: array,
-        )
+    view = View(
+        ("view", new),
+        lambda whole: operations.elementwise(Bits(new), [whole]),
+        lambda _, part: operations.elementwise(Bits(old), [part]),
+        lambda array: array,
     )
+    # Our booleans are 0 or 1, so a write to some would lose the other bits of all the rest.
+    return x._view(view._replace(put=None) if new.kind == "b" else view)
 
 
 def _part(name: str) -> View:

@@ -76,13 +76,14 @@ def logspace(
     /,
     num: int = 50,
     endpoint: bool = True,
-    base: float = 10.0,
+    base: Any = 10.0,
     *,
     dtype: _DType = None,
     device: _Device = None,
     placements: Placements = None,
 ) -> Array:
     powers = linspace(start, stop, num, endpoint=endpoint)
+    powers = powers[(slice(None), *(None,) * (np.ndim(base) + 1 - powers.ndim))]
     return asarray(base**powers, dtype, device=device, placements=placements)
 
 

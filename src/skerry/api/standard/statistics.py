@@ -8,7 +8,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import DTypeLike
 
-from skerry.api.array import Array
+from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish, running, value_of
 from skerry.api.standard import elementwise
 from skerry.api.standard.creation import full_like
@@ -142,6 +142,8 @@ def var(
         raise ValueError("ddof and correction can't be provided simultaneously.")
     value = operations.resolve(value_of(x))
     own = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
+    if mean is not None:
+        own = np.result_type(own, mean if np.isscalar(mean) else (mean := as_array(mean)).dtype)
     final = np.finfo(own).dtype if dtype is None else np.dtype(dtype)
     work = widened(np.result_type(own, final))
     if own.kind == "c" and dtype is not None and final.kind != "c":
@@ -153,7 +155,7 @@ def var(
     if mean is None:
         mean = _mean(Array(value), axis, work, keepdims=True, where=where)
     gap = Array(value) - mean
-    total = sum(squared(gap), axis, keepdims=keepdims, where=where)
+    total = sum(squared(gap), axis, np.finfo(work).dtype, keepdims=keepdims, where=where)
     freedom = _number_of(value, axis, keepdims, where) - (correction or ddof)
     freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
     return (total / freedom).astype(final, copy=False)
