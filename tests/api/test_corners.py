@@ -30,6 +30,8 @@ EXPRESSIONS = [
     "xp.gradient(x + 35, np.float32(0.1), edge_order=2)",
     "xp.gradient(x + 35, np.float32([0.1, 0.9, 7.7, 9]), axis=0, edge_order=2)",
     *("xp.var(x.astype('f4'), mean=np.float64(3))", "xp.var(x, 0, mean=x[:1].astype('f4'))"),
+    *("xp.diagonal(x, np.uint8(1))", "xp.diag(x[0], np.uint8(1))"),
+    "xp.pad(xp.arange(400).reshape(2, 200), ((22, 49), (0, 0)), 'linear_ramp')",
     "xp.asarray([x[0, 0] * 1.0, 2**60 + 1], 'i8')",
     "xp.asarray(xp.array_equiv(xp.full(3, 0.1, 'f4'), 0.1))",
 ]

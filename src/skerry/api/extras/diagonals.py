@@ -1,5 +1,6 @@
 """Diagonals of matrices."""
 
+import operator
 from typing import Any
 
 import numpy as np
@@ -21,7 +22,7 @@ from skerry.rules import signatures
 @operation
 def diagonal(x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1) -> Array:
     """A read-only view, as in NumPy."""
-    x = as_array(x)
+    x, offset = as_array(x), operator.index(offset)
     if x.ndim < 2:
         raise ValueError("diag requires an array of at least two dimensions")
     axes = normalize_axis_tuple((axis1, axis2), x.ndim)
@@ -48,7 +49,7 @@ def trace(
 
 @operation
 def diag(v: Array, /, k: int = 0) -> Array:
-    v = as_array(v)
+    v, k = as_array(v), operator.index(k)
     if v.ndim not in (1, 2):
         raise ValueError("Input must be 1- or 2-d.")
     if v.ndim == 2:

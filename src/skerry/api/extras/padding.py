@@ -9,8 +9,9 @@ from numpy.lib.array_utils import normalize_axis_index
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish, running
 from skerry.api.extras.shaping import stretch
-from skerry.api.standard.elementwise import floor, rint
+from skerry.api.standard.elementwise import rint
 from skerry.api.standard.manipulation import broadcast_to, concat, flip
+from skerry.api.standard.ranges import linspace
 from skerry.driver import operations
 from skerry.kernels.generated import generators
 from skerry.layout import Dim, Spec
@@ -63,10 +64,8 @@ def _margin(x: Array, axis: int, mode: str, width: int, option: Any, end: int) -
         return [*[x] * copies, part] if end else [part, *[x] * copies]
     edge = nearest(1)
     if mode == "linear_ramp":
-        work = np.result_type(x.dtype, option, 1.0)
-        steps = np.arange(width, dtype=work).reshape(-1, *(1,) * (x.ndim - 1 - axis))
-        ramp = (edge.astype(work) - option) / width * (steps[::-1] if end else steps) + option
-        return [(floor(ramp) if x.dtype.kind in "iu" else ramp).astype(x.dtype)]
+        ramp = linspace(option, edge, width, endpoint=False, dtype=x.dtype).swapaxes(0, axis + 1)[0]
+        return [flip(ramp, axis) if end else ramp]
     if "stat_length" in _OPTIONS[mode]:  # type: ignore[operator]
         if option is not None and option < 1:
             raise ValueError("stat_length must be positive")
