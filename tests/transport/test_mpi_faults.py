@@ -149,9 +149,13 @@ def test_echoes_do_not_keep_a_stuck_rank_alive(options):
             time.sleep(100)
         return row
 
-    with sk.Mesh(2, machines=2, **options):
+    with sk.Mesh(2, machines=2, **options) as mesh:
         rows = sk.asarray(np.arange(2.0).reshape(2, 1), placements=(sk.Shard(0),))
-        assert sk.apply_along_axis(wakings, 1, rows).to_numpy().max() < 10
+        assert float(rows.sum()) == 1
+        mesh.wait()
+        time.sleep(3)  # for 2 s after a transfer, a thread does wake by the clock, to send receipts
+        counts = sk.apply_gufunc(wakings, "(n)->(n)", rows, output_dtypes=float)
+        assert counts.to_numpy().max() < 10
         start = time.monotonic()
         with pytest.raises(sk.MeshError, match=r"rank 1 .* neither computed nor done I/O"):
             sk.apply_along_axis(stick, 1, rows).redistribute((sk.Replicate(),)).to_numpy()
