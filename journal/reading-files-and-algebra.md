@@ -24,14 +24,14 @@ library assumes something of us. None gave an error. Each has a test that fails 
 The first form of the mend for groups caught zarr's exception for an absent one. That made a cycle which kept
 the written array alive, and the test of streaming caught it.
 
+Three rarer ones now follow NumPy too: `pinv(rtol=None)`, `lstsq` with an `rcond` of 1 or more, and `rfftn` over one axis twice.
+
 **Left.**
 
 - A write that is cut off between replacing an array and consolidating its group leaves the copy stale.
   `zarr.consolidate_metadata` mends it. Given a store object for the array alone, we cannot see the group at all.
 - `pinv` of a long `float32` matrix that lacks full rank keeps singular values that are only rounding. With its
-  default cut-off NumPy often does too; give `rtol`. An explicit `rtol=None` means 1e-15, where NumPy's goes by `eps`.
-- `lstsq` with an `rcond` of 1 or more cuts everything, where LAPACK ignores it. `rfftn` over one axis twice has
-  another shape than NumPy's.
+  default cut-off NumPy often does too; give `rtol`.
 - xarray takes other paths for any chunked array, so `interp` keeps `float32`, and `unstack` of booleans with gaps gives
   numbers. Assigning along a track is refused by xarray, and whatever would make booleans into objects is refused by us.
 - An integer `scale_factor` gives `float64` in `sk.open_netcdf`, where xarray gives integers that may wrap round.

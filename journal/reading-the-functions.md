@@ -27,14 +27,14 @@ scalar to `float32`, `asarray([x, 2**60 + 1], "i8")` went through floats, and `d
 operand in three dtypes and placements, gave the same bits fused, unfused, and after a read. No plan was found by a
 wrong equality.
 
+`var` and `std` with an integer `dtype`, `arange` of complex numbers, and `cov` with `fweights` that are not whole
+all differed too, and are now refused. An unsigned `ddof` no longer wraps round.
+
 ## Left
 
 - `einsum` sums an index before it multiplies where it can, and `polyfit` multiplies by a pseudo-inverse. With
   infinities in the data, either may give an infinity where NumPy gives NaN.
 - An `out=` of wider integers does not widen `einsum`, so narrow ones still wrap round. `dtype=` does.
-- `var` and `std` with an integer `dtype` work in floats, and `std` gives floats. An unsigned `ddof` above the count
-  wraps round, and `arange` of complex numbers has another length than NumPy's.
-- `cov` takes `fweights` that are not whole, which NumPy refuses.
 - `round(s, 1)` of a `float32` scalar is a Python float.
 - These raise, though NumPy takes them: `arange(stop=5)`, `roll` by a float, `tensordot` with its axes in an array, and
   `pad` with a float `stat_length`.

@@ -103,3 +103,32 @@ def test_a_write_to_bytes_seen_as_booleans_is_refused(mesh):
 def test_a_masked_scalar_is_refused(mesh):
     with pytest.raises(TypeError, match="mask would be lost"):
         sk.where(sk.ones(5) > 0, 1.0, np.ma.masked)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda x: np.var(x, axis=1, ddof=np.uint8(5)),
+        lambda x: np.linalg.lstsq(x, x[:, 0], rcond=2)[0],
+        lambda x: np.linalg.pinv(np.diag(x[0] * np.float32([1, 1, 1e-9])), rtol=None),
+        lambda x: np.fft.rfftn(x, axes=(1, 1)),
+        lambda x: np.fft.irfftn(x, axes=(1, 1)),
+    ],
+)
+def test_unusual_options_mean_what_they_do_in_numpy(mesh, call):
+    x = np.random.default_rng(0).normal(size=(5, 3)).astype(np.float32)
+    np.testing.assert_allclose(call(sk.asarray(x)).to_numpy(), call(x), atol=1e-4, strict=True)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda: sk.std(sk.arange(5), dtype=int),
+        lambda: sk.arange(0, 5 + 2j),
+        lambda: np.cov(sk.eye(2), fweights=[1, 1.5]),
+    ],
+)
+def test_unusual_options_that_we_do_not_follow_are_refused(mesh, call):
+    with pytest.raises(TypeError, match=r"on a mesh|must be integer"):
+        call().to_numpy()

@@ -67,6 +67,9 @@ def cov(
     rows = [x.T if not rowvar and x.ndim == 2 else atleast_2d(x) for x in given]
     count = rows[0].shape[1]
     ddof = int(not bias) if ddof is None else ddof
+    if fweights is not None:
+        counts = as_array(fweights).astype(float)
+        fweights = unless(counts, counts % 1 != 0, TypeError, "fweights must be integer")
     weights: Any = None
     for own in (as_array(w).astype(float) for w in (fweights, aweights) if w is not None):
         if own.shape != (count,):

@@ -36,7 +36,9 @@ def _several_axes(name: str, last: str, default: _Ints = None) -> Callable[..., 
     ) -> Array:
         x = as_array(x)
         axes = range(-(x.ndim if s is None else len(s)), 0) if axes is None else axes
-        sizes = [None] * len(axes) if s is None else s
+        sizes: list[int | None] = [-1] * len(axes) if s is None else [*s]
+        if s is None and last == "irfft" and sizes:
+            sizes[-1] = 2 * (x.shape[axes[-1]] - 1)
         if len(sizes) != len(axes):
             raise ValueError("Shape and axes have different lengths.")
         steps = [

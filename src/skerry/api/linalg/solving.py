@@ -14,6 +14,8 @@ from skerry.api.standard.creation import empty, zeros
 from skerry.api.standard.elementwise import where
 from skerry.driver.special.tall import TallQR, projected
 
+_NUMPYS_RTOL = 1e-15
+
 
 @operation
 def inv(x: Array, /) -> Array:
@@ -34,14 +36,15 @@ def solve(x1: Array, x2: Array, /) -> Array:
 
 
 @operation
-def pinv(x: Array, /, rcond: Any = None, *, rtol: Any = None) -> Array:
-    """Singular values up to `rtol` times the largest count as zero: by default, 1e-15."""
+def pinv(x: Array, /, rcond: Any = None, *, rtol: Any = _NUMPYS_RTOL) -> Array:
+    """Singular values up to `rtol` times the largest count as zero. None means eps times the
+    longer side."""
     x, (m, n) = inexact(as_array(x)), sides(x)
-    if rcond is not None and rtol is not None:
+    if rcond is not None and rtol is not _NUMPYS_RTOL:
         raise ValueError("`rtol` and `rcond` can't be both set.")
     if not x.size:
         return zeros((*x.shape[:-2], n, m), x.dtype)
-    rtol = next(own for own in (rcond, rtol, 1e-15) if own is not None)
+    rtol = next(own for own in (rcond, rtol, max(m, n) * np.finfo(x.dtype).eps) if own is not None)
     if x.ndim == 2 and is_long(x) and not np.ndim(rtol):
         return _long_pinv(x, rtol)
     u, s, vh = svd(x, full_matrices=False)
@@ -74,7 +77,7 @@ def lstsq(a: Array, b: Array, /, rcond: float | None = None) -> tuple[Array, Arr
     short, right = shortened(a.astype(np.result_type(dtype, np.float64), copy=False), columns)
     u, s, vh = svd(short, full_matrices=False)
     eps = np.finfo(np.float64).eps
-    rcond = max(m, n) * eps if rcond is None else eps if rcond < 0 else rcond
+    rcond = max(m, n) * eps if rcond is None else rcond if 0 < rcond < 1 else eps
     x = (adjoint(vh) * _inverted(s, rcond)) @ (adjoint(u) @ right)
     del u
     rank = _significant(s, rcond).sum(dtype=np.int32)

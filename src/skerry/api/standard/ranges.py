@@ -32,6 +32,8 @@ def arange(
 ) -> Array:
     start, stop = (0, start) if stop is None else (start, stop)
     start, stop, step = map(_read, (start, stop, step))
+    if any(map(np.iscomplexobj, (start, stop, step))):
+        raise TypeError("on a mesh, arange takes only real numbers; use linspace")
     dtype = (
         np.result_type(np.intp, *map(np.asarray, (start, stop, step))) if dtype is None else dtype
     )

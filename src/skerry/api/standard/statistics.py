@@ -140,6 +140,9 @@ def var(
     """Two passes, since the mean of the squares less the square of the mean can cancel."""
     if correction and ddof:
         raise ValueError("ddof and correction can't be provided simultaneously.")
+    if dtype is not None and np.dtype(dtype).kind not in "fc":
+        raise TypeError(f"on a mesh, a variance is worked out in floats, and not in {dtype}")
+    ddof = float(correction or ddof)  # an unsigned one would wrap round
     value = operations.resolve(value_of(x))
     own = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
     if mean is not None:
@@ -148,7 +151,7 @@ def var(
     work = widened(np.result_type(own, final))
     if own.kind == "c" and dtype is not None and final.kind != "c":
         work = np.finfo(work).dtype  # NumPy too warns, and measures from the real part's mean
-    moment = RollingMoment, False, correction or ddof
+    moment = RollingMoment, False, ddof
     plain = where is True and mean is None
     if plain and (found := over_windows(value, axis, keepdims, final, *moment)) is not None:
         return found
@@ -156,7 +159,7 @@ def var(
         mean = _mean(Array(value), axis, work, keepdims=True, where=where)
     gap = Array(value) - mean
     total = sum(squared(gap), axis, np.finfo(work).dtype, keepdims=keepdims, where=where)
-    freedom = _number_of(value, axis, keepdims, where) - (correction or ddof)
+    freedom = _number_of(value, axis, keepdims, where) - ddof
     freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
     return (total / freedom).astype(final, copy=False)
 
