@@ -80,10 +80,22 @@ class History:
         return [call for call in self.calls if call.begin["job"] == job]
 
     def delays(self) -> Iterator[tuple[Event, str, float]]:
-        """For each mesh that a fault doomed, the seconds until its driver was told."""
+        """For each mesh that a fault doomed or failed, the seconds until its driver was told."""
         for fault in self.faults:
-            for driver in fault["doomed"] if fault["harm"] != "kill_driver" else ():
+            doomed = fault["doomed"] if fault["harm"] != "kill_driver" else ()
+            for driver in {*doomed, *self._failed_by(fault)}:
                 yield fault, driver, self.mesh_at(driver, fault["time"])[1] - fault["time"]
+
+    def _failed_by(self, fault: Event) -> Iterator[str]:
+        """Meshes fail with the head, though they have no worker there and so were not doomed."""
+        if fault["confined"] or fault["harmless"]:
+            return
+        later = (other["time"] for other in self.faults if other["time"] > fault["time"])
+        until = min([fault["until"], *later])
+        for event in (e for e in self.events if fault["time"] < e["time"] < until):
+            driver = event.get("driver")
+            if _is_failure(event) and self.mesh_at(driver, fault["time"])[1] == event["time"]:
+                yield driver
 
     def mesh_at(self, driver: str, time: float) -> tuple[list[Any], float]:
         """The workers that a driver had last been given, and when it heard that they were lost."""
@@ -109,7 +121,11 @@ class History:
 def _is_news(event: Event) -> bool:
     """A driver heard that its mesh had failed, or had closed it anyway, or was itself replaced."""
     closed = event.get("workers") == [] or event.get("job") == "open"
-    return closed or event["kind"] == "noticed" or event.get("raised") == "MeshError"
+    return closed or _is_failure(event)
+
+
+def _is_failure(event: Event) -> bool:
+    return event["kind"] == "noticed" or event.get("raised") == "MeshError"
 
 
 def right(history: History) -> Iterator[str]:

@@ -97,6 +97,15 @@ def test_one_drivers_mishap_does_not_excuse_anothers_failure():
     assert broken(parts) == {"no_false_alarm"}
 
 
+def test_a_mesh_that_was_not_doomed_must_hear_of_its_failure_in_time_too():
+    parts = sound()
+    parts["unharmed"] = call("step", 35, 45, driver="b")
+    parts["unharmed"].append(noticed := {"kind": "noticed", "time": 39, "driver": "b"})
+    assert not broken(parts)
+    noticed["time"] = 41
+    assert broken(parts) == {"never_hangs"}
+
+
 def test_a_version_that_has_been_loaded_may_not_go_back_though_its_save_failed():
     parts = sound()
     parts["failure"] = call("save", 9, 27, {"name": "x", "token": 3}, raised="MeshError")
