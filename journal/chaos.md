@@ -23,6 +23,7 @@ docs/reliability.md describes the harness, and has the last counts.
 | A save **waited** for as long as a stopped process held a disk's lock | The timeout lost its number on the link, so the disk was waited for anew at every step | It counts as silent, and is given no chunks | `test_found_by_chaos.py`, long form |
 | `recover()` **queued** until a cut healed, beside free cores | It followed a replay that had been refused, after which the launcher asked as for a new mesh | A failed replay counts as a failure | `test_ray.py` |
 | A silent bucket was again reported late, **after 36 s** | Each worker waited once, but not at the same time: one that had nothing left to read of an array waited for the others, and then for the bucket | After each array the workers pool what they know; see below | `test_found_by_chaos.py`, long form |
+| With the head cut off, a driver could hear of its mesh **after about 32 s** | On 16 machines it took 27.4 s, and a reader worked out the worst case. A save looked for the head for 13 s, though the mesh had failed meanwhile | The search for the disks ends when the mesh fails | `test_ray.py` |
 | `skerry store verify` called an array **LOST** that was being saved over | In most lanes | It looks again if the version has changed | `test_found_by_chaos.py` |
 | `tensordot` down to no dimensions gave a scalar, so `+=` changed its **dtype** | One random program in 3,000 | It is an array, as in NumPy | `test_views.py` |
 | A write to a reshaped broadcast of transposed data was refused for the wrong reason | One random program in 5,000 | The right message | `test_views.py` |
@@ -64,6 +65,8 @@ given up only if some worker's read has failed anyway.
   again to write down who was left. A zombie shows as "dead" while it is reaped, and that counted as
   alive: 729 of 20,000 bare processes came back to life so. The record has no states, so for that worker
   the cause is inferred; but nothing else can follow a zombie.
+- Only meshes with a worker on the struck machine were timed, though all fail with the head. The
+  16-machine figures before seed 485799 may therefore be too low.
 - Any fault excused any driver's failure, and a fault that hit nothing was counted.
 - On 16 machines the saves were too small to spread: five disks held no chunk at all.
 - Stand-in machines are cut by port, and MPI's next mesh took the same ports. It now takes any.

@@ -128,6 +128,20 @@ def test_unlike_machines_agree_and_outlive_their_head(tmp_path):
             assert bits(program()) == want
 
 
+def test_a_load_stops_looking_for_a_silent_head_once_its_mesh_has_failed(tmp_path):
+    """Its own wait, on top of the mesh's, could otherwise pass 30 s."""
+    first = free_ports(100)
+    head, ports = f"127.0.0.1:{first}", f"--ports={first}-{first + 99}"
+    with command("node", f"--head={head}", "--name=a", f"--data={tmp_path / 'a'}", ports) as node:
+        wait_for(head, has("a"))
+        with sk.Mesh(1, cluster=head, deadline=2) as mesh:
+            daemons = set(family(node)) - set(faults.processes_of(mesh))
+            with faults.paused(list(daemons)):
+                time.sleep(7)  # of the 14 s that the mesh gives its head; a load gives it 13
+                with pytest.raises(sk.MeshError, match=r"head .* was lost"):
+                    sk.load("x")
+
+
 def test_every_recovery_makes_do_with_the_machines_that_are_left(tmp_path):
     """A new mesh would queue for all six cores, and two of them never come back."""
     first, store = free_ports(300), f"file://{tmp_path}/store"

@@ -16,7 +16,7 @@ from pathlib import Path
 from skerry.booting import python_command
 from skerry.errors import StoreError
 from skerry.store.catalog import Catalog
-from skerry.store.disks.fleet import Fleet
+from skerry.store.disks.fleet import Fleet, attended
 from skerry.store.disks.link import DiskAddress
 from skerry.store.repair import Caretaker
 
@@ -40,8 +40,9 @@ class Store:
         return None
 
     @contextlib.contextmanager
-    def catalog(self) -> Iterator[Catalog]:
-        with contextlib.closing(Fleet(self.addresses())) as fleet:
+    def catalog(self, check: Callable[[], object] = lambda: None) -> Iterator[Catalog]:
+        """Finding the disks is slow while a head is silent, so `check` may raise to end it."""
+        with contextlib.closing(Fleet(attended(self.addresses, check, every=1))) as fleet:
             yield Catalog(fleet, self.copies)
 
     def publish(self, name: str, folder: str | None) -> None:

@@ -16,7 +16,7 @@ from skerry.driver import operations, progress
 from skerry.driver.program import Program
 from skerry.driver.recovery.record import Fetch, Source
 from skerry.driver.value import Value
-from skerry.errors import StoreError
+from skerry.errors import MeshError, StoreError
 from skerry.layout import Layout, Spec
 from skerry.plan.movement import resolved, route
 from skerry.plan.plans import Plan
@@ -109,7 +109,7 @@ def _attempt(
     from skerry.store.format import zarr3
 
     store = store_of(program)
-    with store.catalog() as catalog:
+    with _catalog(program) as catalog:
         with catalog.saving(name) as draft:
             version, disks = draft.version, _disks(program, catalog)
             homes = _homes(program, draft.disks, disks.own, store.copies)
@@ -146,8 +146,7 @@ def load(
 def _load(
     program: Program, name: str, choose: Callable[[str | None, Saved], Layout]
 ) -> tuple[Version, dict[str | None, Value]]:
-    store = store_of(program)
-    with store.catalog() as catalog:
+    with _catalog(program) as catalog:
         version = catalog.find(name)
         for _ in range(_RESTARTS):
             try:
@@ -186,19 +185,18 @@ def _restore(program: Program, saved: Saved, layout: Layout, disks: chunks.Disks
 
 def _fetch(version: Version, label: str | None, layout: Layout, program: Program) -> Value:
     """An array of a version that was loaded or saved earlier, for a recovery."""
-    store, gone = store_of(program), False
-    give_up = time.monotonic() + store.rejoining
+    give_up, gone = time.monotonic() + store_of(program).rejoining, False
     while True:
         try:
             if program not in _answering:
-                with store.catalog() as catalog:
+                with _catalog(program) as catalog:
                     _answering[program] = _disks(program, catalog)
             value = _restore(program, version.arrays[label], layout, _answering[program])
             program.ask(CHECK, [value])
             return value
         except StoreError:
             _answering.pop(program, None)
-            with contextlib.suppress(StoreError), store.catalog() as catalog:
+            with contextlib.suppress(StoreError), _catalog(program) as catalog:
                 gone = version.folder not in [found.folder for found in catalog.versions()]
             if gone or time.monotonic() > give_up:
                 raise
@@ -210,6 +208,16 @@ def store_of(program: Program) -> Store:
     if store is None:
         raise StoreError("this mesh has no store; open it as sk.Mesh(shape, store=folder_or_url)")
     return store
+
+
+def _catalog(program: Program) -> contextlib.AbstractContextManager[Catalog]:
+    """The news that the mesh has failed must not wait until the disks have been looked for."""
+
+    def check() -> None:
+        if program.session and (failure := program.session.failure):
+            raise MeshError(failure)
+
+    return store_of(program).catalog(check)
 
 
 def _reduced(value: Value) -> Spec:

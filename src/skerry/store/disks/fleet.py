@@ -100,15 +100,15 @@ def _unless_stuck(call: Callable[[], _T], address: DiskAddress, longest: int) ->
             if address.server:  # which knows more, and sets its own limit
                 probe()
             else:
-                _attended(probe, give_up, every=int(STUCK_AFTER))
+                attended(probe, give_up, every=int(STUCK_AFTER))
         except OSError as error:
             if error.errno == errno.ETIMEDOUT:
                 raise
 
-    return _attended(call, look, every=_SUSPICIOUS)
+    return attended(call, look, every=_SUSPICIOUS)
 
 
-def _attended(call: Callable[[], _T], look: Callable[[], object], every: int) -> _T:
+def attended(call: Callable[[], _T], look: Callable[[], object], every: int) -> _T:
     """Make a call, and `look` every few seconds until it ends. If that raises, leave it behind."""
     seconds = itertools.count(1)
     (result,) = in_parallel(lambda _: call(), [0], 1, lambda: next(seconds) % every or look())
