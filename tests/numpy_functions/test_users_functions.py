@@ -132,3 +132,10 @@ def test_floats_after_a_first_line_of_integers_are_refused(mesh):
     found = np.apply_along_axis(lambda line: 0 if np.isnan(line).all() else line.mean(), -1, x)
     with pytest.raises(TypeError, match="returned float64 where int64"):
         found.to_numpy()
+
+
+def test_a_line_of_the_wrong_length_is_not_repeated_to_fit(mesh):
+    x = sk.asarray(DATA)
+    found = sk.apply_gufunc(lambda x: x[:1], "(n)->(n)", x, vectorize=True, output_dtypes=float)
+    with pytest.raises(ValueError, match=r"returned shape \(1,\)"):
+        found.to_numpy()

@@ -1,5 +1,6 @@
 """Users' own functions, as they were when the operation was called."""
 
+import itertools
 import pickle
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -57,7 +58,9 @@ class Guarded:
     dtypes: tuple[np.dtype, ...]
 
     def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
-        found = self.function(*(block.copy() for block in blocks))
+        return self.checked(self.function(*(block.copy() for block in blocks)))
+
+    def checked(self, found: Any) -> tuple[np.ndarray, ...]:
         results = as_results(found, len(self.dtypes))
         for result, dtype in zip(results, self.dtypes, strict=True):
             if not np.can_cast(result.dtype, dtype, "same_kind"):
@@ -80,10 +83,18 @@ class Looped:
     def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
         splits = [(x, x.ndim - core) for x, core in zip(blocks, self.cores, strict=True)]
         places = np.broadcast_shapes(*(x.shape[:d] for x, d in splits))
-        whole = [np.broadcast_to(x, places + x.shape[d:]) for x, d in splits]
+        whole = [(np.broadcast_to(x, places + x.shape[d:]), x.ndim - d) for x, d in splits]
         outs = tuple(np.empty(places + own.shape, own.dtype) for own in self.wanted)
-        for place in np.ndindex(places):
-            for out, result in zip(outs, self.function(*(x[place] for x in whole)), strict=True):
+        function, (only, *more) = self.function.function, self.wanted
+        for place in itertools.product(*map(range, places)):
+            # A scalar cannot be written to, and checking costs more than a small function does.
+            found = function(*[x[place].copy() if core else x[place] for x, core in whole])
+            if not more and type(found) is only.dtype.type:
+                outs[0][place] = found
+                continue
+            for out, result in zip(outs, self.function.checked(found), strict=True):
+                if result.ndim and result.shape != (shape := out.shape[len(places) :]):
+                    raise ValueError(f"{function.name} returned shape {result.shape}, not {shape}")
                 out[place] = result
         return outs
 
