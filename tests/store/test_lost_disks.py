@@ -5,10 +5,12 @@ import resource
 import shutil
 import threading
 
+import numpy as np
 import pytest
 
 import skerry as sk
 from skerry.cli import main
+from skerry.store import chunks
 from skerry.store.catalog import Draft
 from skerry.store.disks.fleet import Fleet
 from skerry.store.places import StandIns
@@ -223,3 +225,21 @@ def test_an_only_disk_that_falls_silent_raises_no_error_of_the_protocols(
     fall_silent_after(monkeypatch, "entries")
     assert main(["store", "verify", str(tmp_path)]) == 1
     assert "cannot reach the store" in capsys.readouterr().err
+
+
+def test_an_odd_error_in_one_workers_read_does_not_fail_the_mesh(tmp_path):
+    def run_out_of_threads(comm):
+        def fail_once(*_):
+            chunks.in_parallel = sound
+            raise RuntimeError("can't start new thread")
+
+        if comm.rank == 1:
+            sound, chunks.in_parallel = chunks.in_parallel, fail_once
+        return np.zeros(1)
+
+    with sk.Mesh(2, store=f"file://{tmp_path}", shard_above=0, deadline=2):
+        sk.save(sk.asarray(field(0)), "x")
+        sk.local_map(run_out_of_threads, placements=(sk.Replicate(),))
+        with pytest.raises(sk.StoreError, match="start new thread"):
+            sk.load("x", placements=(sk.Replicate(),))
+        assert same_bits(sk.load("x"), field(0))

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.errors import StoreError
+from skerry.errors import MeshError, StoreError
 from skerry.kernels import lazy, memory
 from skerry.kernels.tiles import extent, inside, intersect, relative, whole
 from skerry.layout import Layout
@@ -108,7 +108,11 @@ def read(
         try:
             _for_each(worker, get, list(saved.indices(stage.box(rank))))
         except StoreError as error:
-            failure = type(error), str(error)  # the neighbours must not be left waiting
+            failure = type(error), str(error)  # the other ranks must not be left waiting
+        except (MeshError, MemoryError):
+            raise
+        except Exception as error:
+            failure = StoreError, f"rank {rank} could not read its chunks: {error!r}"
     worker.transfer(*([(peer, x) for peer, (_, x) in side.items()] for side in (spare, lacking)))
     known.share(worker, list(fleet.addresses), failed=bool(failure))
     if failure:
