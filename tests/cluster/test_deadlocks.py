@@ -45,3 +45,15 @@ def test_a_call_is_overdue_only_by_the_time_in_which_both_ends_took_turns():
     assert not any(is_overdue(20, k, 18) for k in range(19, 29))  # the callee holds the GIL
     assert not any(is_overdue(20, 28, k) for k in range(19, 29))  # the caller is paused
     assert [is_overdue(20, k, k) for k in range(29, 32)] == [False, False, True]
+
+
+def test_a_knot_is_named_before_the_calls_that_it_leaves_unanswered():
+    """Rank 1's host reports a look later than rank 0's, which calls after its first."""
+    deadlocks = Deadlocks(3.0)
+    for k in range(9):
+        caller = reading(0, 1, 0)._replace(turns=k, callee=1, call=min(k, 1))
+        readings = [caller, reading(1, 0 if k else "works", 0)._replace(turns=k)]
+        if deadlocks.find(readings, 1.0):
+            return
+        assert not deadlocks.find_unechoed(readings, 1.0)
+    pytest.fail("no knot was found")

@@ -97,7 +97,7 @@ def cut_mpi_beside_a_long_computation(options):
         rows = faults.rows_that_are_slow_on(1)
         cut_mpi_of(mesh)
         start = time.monotonic()
-        with pytest.raises(sk.MeshError, match=r"may be cut: .*rank 3"):
+        with pytest.raises(sk.MeshError, match=r"among these, .* may be cut: .*rank 3"):
             rows.redistribute((sk.Shard(0), sk.Replicate())).to_numpy()
         assert time.monotonic() - start < faults.PROMISE
 

@@ -19,12 +19,15 @@ class Deadlocks:
         self._unechoed: dict[tuple[int, int], float] = {}  # seconds, by rank and call
 
     def find_unechoed(self, readings: Sequence[Reading], elapsed: float) -> Reading | None:
-        """A rank whose call has long had no echo. Time counts only while both ends take turns."""
+        """A rank whose call has long had no echo. Time counts only while both ends take turns,
+        and from the second look, so that a knot that began with the call is found first."""
         turned = {own.rank for own in readings if own.turns != self._turns.get(own.rank, 0)}
         self._turns = {own.rank: own.turns for own in readings}
         calls = {(own.rank, own.call): own for own in readings if own.call}
         self._unechoed = {
-            key: self._unechoed.get(key, 0.0) + elapsed * ({own.rank, own.callee} <= turned)
+            key: self._unechoed[key] + elapsed * ({own.rank, own.callee} <= turned)
+            if key in self._unechoed
+            else 0.0
             for key, own in calls.items()
         }
         return next((calls[key] for key in calls if self._unechoed[key] >= self._patience), None)
