@@ -67,6 +67,9 @@ given up only if some worker's read has failed anyway.
   the cause is inferred; but nothing else can follow a zombie.
 - Only meshes with a worker on the struck machine were timed, though all fail with the head. The
   16-machine figures before seed 485799 may therefore be too low.
+- The fault tests that were changed late were checked by planting faults. The count of wakings, the narrower
+  cut of MPI's links and the test that replaced a mock each caught theirs, and the checker still times all that it did.
+  One test had grown weaker, as the echoes' message also matched what it expected of a knot; it now asks for the knot's.
 - Any fault excused any driver's failure, and a fault that hit nothing was counted.
 - On 16 machines the saves were too small to spread: five disks held no chunk at all.
 - Stand-in machines are cut by port, and MPI's next mesh took the same ports. It now takes any.
