@@ -107,12 +107,17 @@ def test_a_spare_takes_the_lost_machines_ranks_and_the_rest_keep_theirs():
 
 def test_a_recovering_mesh_does_not_fill_the_first_machine_to_rejoin_a_new_head():
     """That would keep out any mesh that needs every machine that is left."""
-    machines, recovering = cluster(3), ticket(4, least=2, machines=3)
+
+    def that_had(*former):
+        return ticket(4, least=2, machines=3, former=former)
+
+    machines, recovering = cluster(3), that_had("m0", "m1", "m2")
     assert isinstance(answer(recovering, machines[:1], now=7.0), Waiting)
     assert isinstance(answer(recovering, machines[:2], now=8.0), Granted)
     schedule([recovering, new := ticket(4, 9.0, machines=3)], machines, 9.0)
     assert isinstance(new.answer, Granted)
-    assert isinstance(answer(ticket(4, least=2, machines=3), machines[:1], now=16.0), Granted)
+    assert isinstance(answer(that_had("m0", "m1", "m2"), machines[:1], now=16.0), Granted)
+    assert isinstance(answer(that_had("m0"), machines[:1]), Granted)  # they went long ago
 
 
 @pytest.mark.parametrize("wish", [{"machines": 3}, {"avoid": frozenset({"m1", "m2"})}])

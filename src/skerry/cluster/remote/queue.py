@@ -95,7 +95,8 @@ def _need(request: Request, capacity: int, waited: float) -> int:
 def _spread(request: Request, usable: int, with_room: int, waited: float) -> int:
     """The fewest machines to take. If more than one is missing, they may be rejoining a new head,
     and to fill the first that is back would keep other meshes out."""
-    are_rejoining = usable < request.machines - 1 and waited < _SHRINK_FURTHER_AFTER
+    had = min(request.machines, len(request.former))
+    are_rejoining = usable < had - 1 and waited < _SHRINK_FURTHER_AFTER
     if request.least is None or are_rejoining:
         return request.machines
     there = usable if waited < _SPARE_AFTER else with_room  # others may have filled some
