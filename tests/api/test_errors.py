@@ -54,6 +54,10 @@ BAD = [
     ("sk.concat([x, foreign])", ValueError, "two different meshes"),
     ("x[...] = foreign", ValueError, "two different meshes"),
     ("x[0] = foreign[0, 0]", ValueError, "two different meshes"),
+    ("sk.map_overlap(np.add, x, foreign, depth=0)", ValueError, "two different meshes"),
+    ("x[foreign[:, 0].astype(int) % 4]", ValueError, "two different meshes"),
+    ("x[foreign > 3]", ValueError, "two different meshes"),
+    ("x[x > -1] = foreign.ravel()", ValueError, "two different meshes"),
     ("x += foreign", ValueError, "two different meshes"),
     ("sk.Mesh((2, 0))", ValueError, "each of length 1 or more"),
     ("sk.Mesh(2, machines=3)", ValueError, "machines must be from 1 to 2"),
@@ -72,6 +76,13 @@ def test_bad_input_raises_at_once(mesh, meshes, text, kind, wording):
     with pytest.raises(kind, match=wording):
         exec(text, names, {"x": x, "foreign": foreign})
     assert_matches([x + 1, foreign + 1], [data + 1] * 2)
+
+
+def test_arrays_of_two_meshes_of_one_shape_are_not_mixed():
+    with sk.Mesh(1) as first, sk.Mesh(1) as second:
+        x, y = sk.zeros(4, device=first), sk.ones(4, device=second)
+        with pytest.raises(ValueError, match="two different meshes"):
+            sk.map_overlap(np.add, x, y, depth=0)
 
 
 def test_a_closed_mesh_says_so():
@@ -96,6 +107,25 @@ def test_a_singular_matrix_is_reported_by_all_that_follows_from_it(mesh):
             result.to_numpy()
         assert f"{line}: bad = sk.linalg.inv(x)" in str(caught.value)
     assert_matches(x + 1, batch + 1)
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        sk.Array.to_numpy,
+        sk.nonzero,
+        lambda x: sk.local_map(lambda comm, shard: shard, x, placements=x.placements),
+    ],
+)
+def test_an_error_is_reported_though_a_formula_is_stored_after_the_read(mesh, read):
+    a, b = (sk.asarray(np.ones(12 * TILE)) for _ in "ab")
+    bad = sk.linalg.inv(sk.zeros((2, 2)))
+    with mesh._program.lock:  # or a pause here would send the formula by itself
+        product = a * b
+        del a, b  # so it is stored as the next batch leaves
+        with pytest.raises(np.linalg.LinAlgError):
+            read(bad)
+    assert float(product.sum()) == 12 * TILE
 
 
 @pytest.mark.parametrize("length", [12, 12 * TILE])

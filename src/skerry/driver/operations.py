@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from skerry.driver.deferred import side_by_side
-from skerry.driver.program import Program
+from skerry.driver.program import TWO_MESHES, Program
 from skerry.driver.value import Value
 from skerry.kernels.base import Kernel
 from skerry.kernels.functions import Cast, Function
@@ -46,6 +46,9 @@ def remap(rule: Callable[..., Remapping], operands: Sequence[Value], *params: Ha
 
 def follow(planner: Callable[..., Plan], x: Value, *params: Hashable) -> Value:
     """Run the plan that `planner(spec, *params, policy)` makes for one operand."""
+    for param in params:
+        if type(param) is Layout and param.mesh != x.layout.mesh:  # the plan would fail its mesh
+            raise ValueError(TWO_MESHES)
     return x.program.run(planner(x.spec, *params, x.program.policy), [x])[0]
 
 
@@ -132,10 +135,7 @@ def program_of(operands: Sequence[Value]) -> Program:
     program = operands[0].program
     for operand in operands:
         if operand.program is not program:
-            raise ValueError(
-                "these arrays belong to two different meshes; bring one over with "
-                "sk.asarray(x.to_numpy(), device=mesh), or save and load it"
-            )
+            raise ValueError(TWO_MESHES)
     return program
 
 

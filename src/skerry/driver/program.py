@@ -26,6 +26,10 @@ if TYPE_CHECKING:
     from skerry.driver.recovery.supervisor import Supervisor
 
 _STORE = Store()
+TWO_MESHES = (
+    "these arrays belong to two different meshes; bring one over with "
+    "sk.asarray(x.to_numpy(), device=mesh), or save and load it"
+)
 
 
 class Program:
@@ -123,6 +127,8 @@ class Program:
             on_move(self, step)
         first, names, plain = self._next_id, [], not (step.lazy or step.view or step.permutes)
         for operand in operands:
+            if operand.program is not self:  # its name would mean another value here
+                raise ValueError(TWO_MESHES)
             names.append(operand.id)
             plain = plain and not (operand.lazy or operand.permuted)
         step = step if plain else fusion.form_for(step, operands)

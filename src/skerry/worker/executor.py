@@ -41,7 +41,7 @@ class Executor:
         for key, blob in batch.steps.items():
             step = pickle.loads(blob)
             self._steps[key] = _Prepared(step, prepare(step, worker), zlib.crc32(blob))
-        fault, sweep = None, self._sweep
+        sweep = self._sweep
         for key, operands, first, arguments, site, drops in batch.instructions:
             step, handler, worker.fingerprint = self._steps[key]
             if sweep.members and not sweep.can_wait(step, operands):
@@ -74,12 +74,12 @@ class Executor:
                 values[name] = meter.count(result) if type(result) is np.ndarray else result
                 if fault:
                     faults[name] = fault
+            if fault and step.replies:  # it need not be the last: formulas are stored after it
+                worker.reply = fault
             readers.clear()
             shards = results = result = None  # type: ignore[assignment]
         if sweep.members:
             self._finish_sweep()
-        if fault and step.replies:
-            worker.reply = fault
         for name in batch.drops:
             values.pop(name, None)
             faults.pop(name, None)
