@@ -27,6 +27,19 @@ def test_a_third_party_ufunc_stays_distributed(mesh):
     )
 
 
+def test_trying_a_function_leaves_the_users_class_as_it_was(mesh):
+    scale = 1
+
+    class Model:
+        def scaled(self, line):
+            return scale * line
+
+    for scale in (2, 3):
+        assert_matches(sk.apply_along_axis(Model().scaled, 0, sk.asarray(DATA)), scale * DATA)
+        assert_matches(sk.apply_gufunc(Model().scaled, "()->()", sk.asarray(DATA)), scale * DATA)
+        assert Model().scaled(1) == scale
+
+
 def test_a_function_is_captured_when_it_is_applied(mesh):
     x, scale = sk.asarray(DATA), np.ones(1)
     first = sk.apply_gufunc(lambda line: line.sum(-1) * scale[0], "(n)->()", x, axis=0)

@@ -29,11 +29,15 @@ class Captured:
     def of(cls, function: Callable[..., Any], name: str | None = None) -> Self:
         name = name or getattr(function, "__name__", type(function).__name__)
         try:
-            return cls(name, cloudpickle.dumps(function))
+            found = cls(name, cloudpickle.dumps(function))
         except Exception as error:
             raise TypeError(
                 f"{name} cannot be sent to the workers, because it cannot be pickled: {error}"
             ) from None
+        # The driver calls the original. Unpickling here would put copies, with frozen globals, in
+        # place of the methods of the user's own classes.
+        vars(found)["_loaded"] = function
+        return found
 
     def __call__(self, *operands: Any) -> Any:
         try:
