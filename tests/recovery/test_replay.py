@@ -58,6 +58,20 @@ def test_recover_brings_back_partials_views_uploads_and_faults():
             bad.to_numpy()
 
 
+@pytest.mark.parametrize(
+    "made",
+    [lambda x: x.T.reshape(20, 15, 40), lambda x: sk.concat([x.T[:2], x.T[10:]])],
+    ids=["reshape", "concat"],
+)
+def test_a_checkpoint_of_transposed_data_gives_the_same_products(made):
+    with sk.Mesh(2, shard_above=0) as mesh:
+        y = made(sk.asarray(noise(40, 300), placements=[sk.Shard(1)]))
+        weights = sk.asarray(noise(40), placements=[sk.Replicate()])
+        before = (y @ weights).to_numpy()
+        assert mesh.release()
+        assert (y @ weights).to_numpy().tobytes() == before.tobytes()
+
+
 def test_replay_skips_dead_work_and_needs_no_more_memory(tmp_path):
     def noted(comm, shard, path):
         with path.open("a") as file:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from skerry.kernels.base import Kernel, Wanted
-from skerry.kernels.lazy import Local, stored
+from skerry.kernels.lazy import Local, runs_in_c_order, stored
 
 
 @dataclass(frozen=True)
@@ -26,7 +26,8 @@ class Reshape(Kernel):
     view = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        return [stored(shards[0]).reshape(wanted[0].shape)]
+        out = stored(shards[0]).reshape(wanted[0].shape)
+        return [out.copy() if self.may_copy and not runs_in_c_order(out) else out]
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from skerry.kernels import memory
-from skerry.kernels.lazy import Local, Patchwork
+from skerry.kernels.lazy import Local, Patchwork, runs_in_c_order
 from skerry.kernels.tiles import Box, extent, inside
 from skerry.layout import MONOIDS
 from skerry.layout.layout import parts_by_rank
@@ -106,7 +106,8 @@ class Exchanger:
                 targets.append((piece, patches[-1][1]))
         for index in range(self._step.rounds.total if self._step.moved else 0):
             self._round(index, shards, targets)
-        if len(patches) == 1 and extent(patches[0][0]) == self._shape:
+        alone = len(patches) == 1 and extent(patches[0][0]) == self._shape
+        if alone and (self._step.view or runs_in_c_order(patches[0][1])):
             return patches[0][1]
         return (
             Patchwork(self._shape, self._dtype, patches)
