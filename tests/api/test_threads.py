@@ -51,3 +51,11 @@ def test_outside_any_block_the_newest_open_mesh_is_the_default(meshes):
     assert sk.ones(3).mesh is newer
     newer.close()
     assert sk.ones(3).mesh is older
+
+
+def test_other_threads_follow_the_blocks_though_a_mesh_is_entered_twice(meshes):
+    outer, inner = meshes((1,)), meshes((3,))
+    with outer.as_default(), inner.as_default(), ThreadPoolExecutor(1) as pool:
+        with outer.as_default():
+            pass
+        assert pool.submit(sk.ones, 3).result().mesh is inner

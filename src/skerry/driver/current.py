@@ -1,6 +1,7 @@
 """Which meshes are open or entered, and so which one new arrays go to."""
 
 import os
+import threading
 from contextvars import ContextVar
 from typing import TYPE_CHECKING
 
@@ -9,6 +10,7 @@ if TYPE_CHECKING:
 
 entered_here: ContextVar[tuple["Mesh", ...]] = ContextVar("meshes", default=())
 _entered: list["Mesh"] = []  # by any thread
+_leaving = threading.Lock()
 _open: dict["Mesh", int] = {}  # those with workers, oldest first, and the process that has each
 
 
@@ -26,7 +28,8 @@ def enter(mesh: "Mesh") -> None:
 
 
 def leave(mesh: "Mesh") -> None:
-    _entered.remove(mesh)
+    with _leaving:  # a mesh may have been entered twice, and it is the inner block that ends
+        del _entered[max(k for k, own in enumerate(_entered) if own is mesh)]
     entered_here.set(entered_here.get()[:-1])
 
 
