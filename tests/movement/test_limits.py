@@ -2,7 +2,7 @@
 
 import gc
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import pytest
 from footprint import Footprint, is_numbered, numbered, shard_bytes
@@ -89,8 +89,15 @@ TURNS: dict[str, Callable[[sk.Array], sk.Array]] = {
 }
 
 
+@pytest.fixture
+def fresh() -> Iterator[sk.Mesh]:
+    """On a shared mesh, a long loop has the record unpack all the steps of earlier tests."""
+    with sk.Mesh((2, 3), shard_above=0, machines=2) as mesh:
+        yield mesh
+
+
 @pytest.mark.parametrize("name", TURNS)
-def test_a_long_loop_stays_flat(mesh: sk.Mesh, name: str, thorough: bool) -> None:
+def test_a_long_loop_stays_flat(fresh: sk.Mesh, name: str, thorough: bool) -> None:
     turns = 50_000 if thorough else 1000  # of two operations or more
     x = numbered((12, 18), (S0, S1))
 
@@ -98,12 +105,12 @@ def test_a_long_loop_stays_flat(mesh: sk.Mesh, name: str, thorough: bool) -> Non
         nonlocal x
         for _ in range(count):
             x = TURNS[name](x)
-        held = mesh.stats().held_bytes
+        held = fresh.stats().held_bytes
         gc.collect()
         return held, sys.getallocatedblocks()
 
     held, blocks = loop(200)
-    with Footprint(mesh) as cost:
+    with Footprint(fresh) as cost:
         held_later, blocks_later = loop(turns)
     assert held_later <= held
     assert blocks_later - blocks < 1000  # one object left by each turn would reach this
