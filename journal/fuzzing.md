@@ -67,6 +67,10 @@ that lasts means a lost message (`cluster/deadlocks.py`). Beside a computation o
 took 70 s with a deadline of 2 s. It now takes 24 s with the default of 15 s. A wait for
 the computing rank itself was [mended later](mpi.md#a-cut-from-a-rank-that-computes).
 
+**A later run found two wrong arrays in 30,000 spoilt NetCDF 4 files**, which netCDF4 itself refused. We had turned
+its cache of chunks off, to save memory. It then reads a plain chunk straight from the address in its index, and
+ignores the size beside it. The cache now holds one chunk.
+
 ## What is left
 
 - A damaged index of chunks in NetCDF 4 can crash the worker that reads it, as it does the netCDF4

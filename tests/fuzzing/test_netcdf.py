@@ -81,3 +81,15 @@ def test_files_that_crash_or_spin_the_netcdf_library(reader, tmp_path, monkeypat
         with replaced(path, content), pytest.raises(sk.StoreError, match=words):
             sk.open_netcdf(path, device=reader.mesh)
         assert_array_equal(reader.read(sk.open_netcdf, path, "x"), DATA)
+
+
+def test_a_chunk_of_the_wrong_size_is_refused_as_netcdf4_refuses_it(reader, tmp_path):
+    """The library looks at a plain chunk's size only if it reads it through its cache."""
+    path = written(tmp_path, "NETCDF4")
+    content = bytearray(path.read_bytes())
+    entry = content.rindex(b"TREE") + 24  # the first chunk's size, mask, three offsets and address
+    content[entry : entry + 4], content[entry + 32 : entry + 40] = bytes(4), bytes(8)
+    path.write_bytes(content)
+    with pytest.raises(RuntimeError, match="HDF error"):
+        netcdf_gives(path)
+    assert reader.read(sk.open_netcdf, path, "x") is None

@@ -1,5 +1,6 @@
 """NetCDF 3 and 4, through the netCDF4 package."""
 
+import math
 import os
 from typing import Any
 
@@ -28,9 +29,8 @@ class NetcdfFile(File):
     def read(self, key: Key) -> np.ndarray:
         if self._dataset is None:
             self._dataset = _open(self.path)
-            # Every chunk is asked for once, so the library's cache would only take memory.
             if self._dataset.data_model.startswith("NETCDF4"):
-                self._dataset[self.variable].set_var_chunk_cache(0)
+                _cache_one_chunk(self._dataset[self.variable])
         return np.asarray(self._dataset[self.variable][key or ...])
 
     def stamp(self, part: tuple[int, ...]) -> int:
@@ -67,6 +67,14 @@ def _describe(path: str, variable: str | None, decode: bool) -> File | dict[str,
             return describe(node)
         plain = {n: v for n, v in node.variables.items() if isinstance(v.datatype, np.dtype)}
         return {name: describe(found) for name, found in plain.items()}
+
+
+def _cache_one_chunk(variable: Any) -> None:
+    """Every chunk is asked for once, so more would only take memory. But with no cache at all, the
+    library does not notice that its index gives a chunk the wrong size, and reads other bytes."""
+    if isinstance(chunk := variable.chunking(), list):
+        usual, one = variable.get_var_chunk_cache()[0], math.prod(chunk) * variable.dtype.itemsize
+        variable.set_var_chunk_cache(min(usual, one))
 
 
 def _open(path: str) -> Any:
