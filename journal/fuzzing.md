@@ -69,7 +69,10 @@ the computing rank itself was [mended later](mpi.md#a-cut-from-a-rank-that-compu
 
 **A later run found two wrong arrays in 30,000 spoilt NetCDF 4 files**, which netCDF4 itself refused. We had turned
 its cache of chunks off, to save memory. It then reads a plain chunk straight from the address in its index, and
-ignores the size beside it. The cache now holds one chunk.
+ignores the size beside it. The cache now holds one chunk. Timing that showed a worse fault, in sound files: resizing
+a variable's cache makes the library reopen it by name, so a variable `x(t)` beside a dimension `x` **read as zeros**.
+The size is now set before the file is opened. Summing 1.7 GB of plain chunks on four workers takes 1.06 to 1.23 s, where it
+took 0.95 to 1.11 (six warm runs each, on a busy computer), and no more memory.
 
 ## What is left
 

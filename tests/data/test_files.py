@@ -387,3 +387,14 @@ def test_to_zarr_refuses_what_it_would_ignore_or_destroy(mesh, tmp_path):
     with pytest.raises(ValueError, match="array"):
         sk.to_zarr(sk.ones(3), stored(tmp_path), "c", overwrite=True)
     assert_array_equal(zarr.open_array(tmp_path)[...], DATA)
+
+
+@pytest.mark.parametrize("dimensions", [("t",), ("t", "x")])
+def test_a_netcdf_variable_may_share_its_name_with_a_dimension(mesh, tmp_path, dimensions):
+    """The library files it under another name, and forgets that if its cache is resized."""
+    data = np.arange(1.0, 1 + 6 ** len(dimensions)).reshape([6] * len(dimensions))
+    with netCDF4.Dataset(tmp_path / "a.nc", "w") as dataset:
+        dataset.createDimension("t", 6)
+        dataset.createDimension("x", 6)
+        dataset.createVariable("x", "f8", dimensions, chunksizes=[2] * data.ndim)[:] = data
+    assert np.array_equal(sk.open_netcdf(tmp_path / "a.nc", "x").to_numpy(), data)

@@ -2,6 +2,7 @@
 
 import math
 import os
+import sys
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,7 @@ class NetcdfFile(File):
         self.path, self.variable, self.name = os.path.abspath(path), variable, f"{path}:{variable}"
         self.shape, self.dtype = shape, dtype
         self.grain = tuple(chunks) if isinstance(chunks, (list, tuple)) else contiguous_grain(shape)
+        self._chunk_bytes = math.prod(self.grain) * dtype.itemsize
         self._dataset: Any = None
 
     def check(self) -> None:
@@ -28,9 +30,9 @@ class NetcdfFile(File):
 
     def read(self, key: Key) -> np.ndarray:
         if self._dataset is None:
-            self._dataset = _open(self.path)
-            if self._dataset.data_model.startswith("NETCDF4"):
-                _cache_one_chunk(self._dataset[self.variable])
+            # Every chunk is asked for once. But with no cache at all, the library does not notice
+            # that its index gives a chunk the wrong size, and reads other bytes.
+            self._dataset = _open(self.path, cache=self._chunk_bytes)
         return np.asarray(self._dataset[self.variable][key or ...])
 
     def stamp(self, part: tuple[int, ...]) -> int:
@@ -69,17 +71,16 @@ def _describe(path: str, variable: str | None, decode: bool) -> File | dict[str,
         return {name: describe(found) for name, found in plain.items()}
 
 
-def _cache_one_chunk(variable: Any) -> None:
-    """Every chunk is asked for once, so more would only take memory. But with no cache at all, the
-    library does not notice that its index gives a chunk the wrong size, and reads other bytes."""
-    if isinstance(chunk := variable.chunking(), list):
-        usual, one = variable.get_var_chunk_cache()[0], math.prod(chunk) * variable.dtype.itemsize
-        variable.set_var_chunk_cache(min(usual, one))
-
-
-def _open(path: str) -> Any:
+def _open(path: str, cache: int = sys.maxsize) -> Any:
+    """`cache` is the most bytes of chunks to keep. It is set beforehand, as a variable whose own
+    cache is resized is mistaken for any dimension of the same name."""
     import netCDF4
 
-    dataset = netCDF4.Dataset(path)
+    usual = netCDF4.get_chunk_cache()[0]
+    netCDF4.set_chunk_cache(min(usual, cache))
+    try:
+        dataset = netCDF4.Dataset(path)
+    finally:
+        netCDF4.set_chunk_cache(usual)
     dataset.set_auto_maskandscale(False)
     return dataset
