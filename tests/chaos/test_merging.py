@@ -35,6 +35,15 @@ def test_a_fault_is_timed_by_its_witnesses():
     assert [fault[key] for key in ("doomed", "time", "ended", "until")] == [["a"], 10, 29, 47]
 
 
+@pytest.mark.parametrize(("heard", "broken"), [(9.97, set()), (9.5, {"no_false_alarm"})])
+def test_a_kill_may_be_heard_of_first_by_a_clock_that_is_a_little_slow(heard, broken):
+    parts = cut_off() | {"gap": [], "failure": call("step", 9, heard, raised="MeshError")}
+    parts["fault"][0] |= {"harm": "kill_worker", "time": 10}
+    effect = {"hit": [11], "confined": True}
+    parts["struck"] = [{"kind": "struck", "time": 10, "fault": 7} | effect]
+    assert {found.promise for found in checker.check({"real": merged(parts)})} == broken
+
+
 def test_one_that_nobody_noticed_is_a_miss():
     (fault,) = merged(cut_off() | {"gap": []}).faults
     assert not fault["hit"]

@@ -2,9 +2,9 @@
 
     python -m tests.chaos.real.merge FOLDER OUTPUT
 
-FOLDER has every machine's files, at any depth. Their clocks must agree. A fault counts only if
-there is evidence that it struck: a worker that a driver had listed, files that were changed, or a
-silence that other machines noticed.
+FOLDER has every machine's files, at any depth. Their clocks must agree to 0.1 s.
+A fault counts only if there is evidence that it struck: a worker that a driver had listed, files
+that were changed, or a silence that other machines noticed.
 """
 
 import json
@@ -19,6 +19,7 @@ from tests.chaos.record import Event
 
 _FATAL = 20.0  # seconds of silence that no mesh with the default deadline may outlive
 _EARLY, _LATE = 4.0, 10.0  # seconds by which a fault may come before or after its announcement
+_SKEW = 0.1  # seconds by which clocks may differ: a driver can hear of a kill within a millisecond
 _LEAST_LOST = 10  # datagrams
 
 
@@ -47,7 +48,7 @@ class Evidence:
             effect = {"hit": hit, "harmless": harm == "lose_packets"}
             fatal = bool(hit) and (harm in POWER_CUTS or ended - began >= _FATAL)
         else:
-            began = ended = fault["time"]
+            began, ended = fault["time"] - _SKEW, fault["time"]
             effect = next(iter(self.of("struck", fault=number)), {"hit": []})
             fatal = harm.endswith("_worker")
 
