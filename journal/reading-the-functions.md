@@ -28,13 +28,12 @@ operand in three dtypes and placements, gave the same bits fused, unfused, and a
 wrong equality.
 
 `var` and `std` with an integer `dtype`, `arange` of complex numbers, and `cov` with `fweights` that are not whole
-all differed too, and are now refused. An unsigned `ddof` no longer wraps round.
+all differed too, and are now refused. An unsigned `ddof` no longer wraps round, nor does `einsum` into wider integers.
 
 ## Left
 
 - `einsum` sums an index before it multiplies where it can, and `polyfit` multiplies by a pseudo-inverse. With
   infinities in the data, either may give an infinity where NumPy gives NaN.
-- An `out=` of wider integers does not widen `einsum`, so narrow ones still wrap round. `dtype=` does.
 - `round(s, 1)` of a `float32` scalar is a Python float.
 - These raise, though NumPy takes them: `arange(stop=5)`, `roll` by a float, `tensordot` with its axes in an array, and
   `pad` with a float `stat_length`.

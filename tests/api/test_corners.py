@@ -89,6 +89,11 @@ def test_a_sum_is_worked_in_the_wider_dtype_of_out(mesh, text):
     assert_matches(got, want)
 
 
+def test_einsum_works_in_the_wider_integers_of_out(mesh):
+    x = sk.full((50, 2), 100, dtype="i1")
+    assert np.einsum("ij,ij->j", x, x, out=sk.zeros(2, dtype=int)).tolist() == [500_000] * 2
+
+
 def test_reducing_no_axes_makes_a_copy(mesh):
     x = sk.ones(5)
     np.subtract.reduce(x, ()).fill(0)

@@ -109,7 +109,7 @@ def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Functi
             if not _is_among(value := keywords.pop(key), _HARMLESS.get(key, ())):
                 raise TypeError(f"{name} does not take {key}={value!r} for arrays on a mesh")
         if out is not None and "dtype" in ours and keywords.get("dtype") is None:
-            keywords["dtype"] = dtype_for(out, positional)
+            keywords["dtype"] = dtype_for(out, positional, integers=name == "numpy.einsum")
         result = function(*positional, **keywords)
         if out is not None and np.shape(out) != result.shape:
             raise ValueError(f"out has shape {np.shape(out)}, and the result {result.shape}")
@@ -119,13 +119,16 @@ def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Functi
     return operation(adapted)
 
 
-def dtype_for(out: Any, arguments: Sequence[Any]) -> np.dtype | None:
-    """NumPy adds up in the floats of `out`, if they are wider than the operands'."""
+def dtype_for(out: Any, arguments: Sequence[Any], integers: bool = False) -> np.dtype | None:
+    """NumPy adds up in the floats of `out`, if they are wider than the operands'. Its `integers`
+    matter only to a function that does not widen them anyway."""
     given = [x.dtype for x in arguments if isinstance(x, (Array, np.ndarray))]
     if not given or not isinstance(out, (Array, np.ndarray)):
         return None
     own = np.result_type(*given)
-    wider = own != out.dtype and np.can_cast(np.result_type(own, 1.0), out.dtype)
+    wider = own != out.dtype and np.can_cast(
+        own if integers else np.result_type(own, 1.0), out.dtype
+    )
     return out.dtype if wider else None
 
 
