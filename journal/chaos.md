@@ -24,6 +24,7 @@ docs/reliability.md describes the harness, and has the last counts.
 | `recover()` **queued** until a cut healed, beside free cores | It followed a replay that had been refused, after which the launcher asked as for a new mesh | A failed replay counts as a failure | `test_ray.py` |
 | A silent bucket was again reported late, **after 36 s** | Each worker waited once, but not at the same time: one that had nothing left to read of an array waited for the others, and then for the bucket | After each array the workers pool what they know; see below | `test_found_by_chaos.py`, long form |
 | With the head cut off, a driver could hear of its mesh **after about 32 s** | On 16 machines it took 27.4 s, and a reader worked out the worst case. A save looked for the head for 13 s, though the mesh had failed meanwhile | The search for the disks ends when the mesh fails | `test_ray.py` |
+| A crash went **unreported for 123 s** while the driver waited for a hung file | By hand, after the last mend had proved too narrow. In campaigns, kills took up to 16 s beside a silent disk | Every wait of a save or a load ends when the mesh fails, until the commit begins; see below | `test_found_by_chaos.py` |
 | `skerry store verify` called an array **LOST** that was being saved over | In most lanes | It looks again if the version has changed | `test_found_by_chaos.py` |
 | `tensordot` down to no dimensions gave a scalar, so `+=` changed its **dtype** | One random program in 3,000 | It is an array, as in NumPy | `test_views.py` |
 | A write to a reshaped broadcast of transposed data was refused for the wrong reason | One random program in 5,000 | The right message | `test_views.py` |
@@ -44,6 +45,10 @@ fails. With a second copy to fall back on, the waits would still add up, one for
 for each disk up the tree. They do not simply believe one another: across a cut between two machines each would
 condemn the other's disk, and a chunk on just those two would be refused. Such a disk is asked last, and
 given up only if some worker's read has failed anyway.
+
+**A commit is seen through.** The first version ended every wait, the commit's too, which the protocol allows. But
+`save(load("x") + 1, "x")` removes what its array came from. If it raises after that, the recovery has never heard of the
+new version, and refuses. So a crash during a commit on a stuck store is still reported late.
 
 ## Found in the tests
 
@@ -70,6 +75,8 @@ given up only if some worker's read has failed anyway.
 - The fault tests that were changed late were checked by planting faults. The count of wakings, the narrower
   cut of MPI's links and the test that replaced a mock each caught theirs, and the checker still times all that it did.
   One test had grown weaker, as the echoes' message also matched what it expected of a knot; it now asks for the knot's.
+- On 16 machines, four kills were heard of 3 to 29 ms before they happened, by two machines' clocks. They passed
+  for misses, and two of them for four false alarms. A fault is now taken to begin 0.1 s early.
 - Any fault excused any driver's failure, and a fault that hit nothing was counted.
 - On 16 machines the saves were too small to spread: five disks held no chunk at all.
 - Stand-in machines are cut by port, and MPI's next mesh took the same ports. It now takes any.

@@ -15,6 +15,7 @@ import pytest
 import skerry as sk
 from skerry.cli import main
 from skerry.store.catalog import Catalog, Draft
+from skerry.store.disks.fleet import Fleet
 from skerry.store.disks.keys import key_of
 from tests.store.conftest import s3_server
 from tests.store.support import chunk_files, field, same_bits
@@ -85,6 +86,40 @@ def test_one_hung_file_in_a_shared_folder_is_not_waited_for_for_ever(tmp_path, m
         os.mkfifo(record)
         with pytest.raises(sk.StoreError, match="stuck"):
             sk.load("x")
+
+
+@pytest.mark.parametrize("call", [sk.load, lambda name: sk.save(sk.ones(3), name)])
+def test_a_crash_is_reported_while_the_driver_waits_for_a_hung_file(tmp_path, call):
+    with sk.Mesh(2, store=f"file://{tmp_path}") as mesh:
+        sk.save(sk.ones(3), "x")
+        mesh._store.close()
+        record = tmp_path / ".skerry" / "records" / key_of("x")
+        record.unlink()
+        os.mkfifo(record)
+        threading.Timer(2, os.kill, (mesh.workers[1].pid, signal.SIGKILL)).start()
+        began = time.monotonic()
+        with pytest.raises(sk.MeshError, match=r"rank 1 .* was killed"):
+            call("x")
+        assert time.monotonic() - began < 30
+
+
+def test_a_commit_is_seen_through_though_the_mesh_fails(tmp_path, monkeypatch):
+    """It removes the version that `x` came from, so a recovery must know of the new one."""
+    call = Fleet.call
+    with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+        sk.save(sk.ones(10**6), "x")
+        x, victims = sk.load("x") + 1, [mesh.workers[1].pid]
+
+        def slowly(fleet, disk, method, *arguments, **more):
+            found = call(fleet, disk, method, *arguments, **more)
+            if method == "drop" and victims:
+                os.kill(victims.pop(), signal.SIGKILL)
+                time.sleep(3)
+            return found
+
+        monkeypatch.setattr(Fleet, "call", slowly)
+        sk.save(x, "x")
+        assert not victims and float(x.sum()) == 2 * 10**6
 
 
 def test_a_load_that_is_always_saved_over_gives_up(tmp_path, monkeypatch):

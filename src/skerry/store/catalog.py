@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
 
-from skerry.errors import NotSavedError, StoreError
+from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.store.disks.fleet import Fleet
 from skerry.store.disks.keys import key_of, split_version, version_folder
 from skerry.store.format.manifest import Saved
@@ -72,6 +72,7 @@ class Catalog:
                 self._view, patience = None, _WHILE_BUSY if isinstance(error, Busy) else _PATIENCE
                 if time.monotonic() - start > patience and pause > 0.04:
                     raise StoreError(f"cannot {doing}: {error}{self.fleet.troubles()}") from None
+            self.fleet.check()
             time.sleep(random.uniform(0, pause := min(2 * pause, 2.0)))
 
     def ready(self, without: Sequence[str] = (), dead: Sequence[str] = ()) -> Roster:
@@ -158,6 +159,8 @@ class Catalog:
         return self.persist(doing, attempt)
 
     def _commit(self, doing: str, name: str, stamp: str, arrays: object) -> None:
+        # The caller must learn the outcome, as its arrays may come from the version that goes.
+        self.fleet.check = lambda: None
         key, record = key_of(name), {"name": name, "version": stamp, "arrays": arrays}
         try:
             found = self.persist(
@@ -192,8 +195,9 @@ class Catalog:
         members, ended = self.view().roster.members, threading.Event()
 
         def renew() -> None:
-            while not ended.wait(RENEWAL):
-                self.fleet.ask(members, "renew", folder)
+            with contextlib.suppress(MeshError):  # the save will hear of it too
+                while not ended.wait(RENEWAL):
+                    self.fleet.ask(members, "renew", folder)
 
         self.fleet.ask(members, "renew", folder)
         thread = threading.Thread(target=renew, name="skerry-lease", daemon=True)

@@ -41,8 +41,9 @@ class Store:
 
     @contextlib.contextmanager
     def catalog(self, check: Callable[[], object] = lambda: None) -> Iterator[Catalog]:
-        """Finding the disks is slow while a head is silent, so `check` may raise to end it."""
-        with contextlib.closing(Fleet(attended(self.addresses, check, every=1))) as fleet:
+        """`check` is called while a head or a disk is slow, and may raise to end the wait."""
+        addresses = attended(self.addresses, check, every=1)
+        with contextlib.closing(Fleet(addresses, check=check)) as fleet:
             yield Catalog(fleet, self.copies)
 
     def publish(self, name: str, folder: str | None) -> None:

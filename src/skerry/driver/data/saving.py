@@ -211,7 +211,7 @@ def store_of(program: Program) -> Store:
 
 
 def _catalog(program: Program) -> contextlib.AbstractContextManager[Catalog]:
-    """The news that the mesh has failed must not wait until the disks have been looked for."""
+    """The news that the mesh has failed must not wait for a slow store."""
 
     def check() -> None:
         if program.session and (failure := program.session.failure):

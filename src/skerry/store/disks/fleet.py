@@ -31,10 +31,11 @@ class Fleet:
         addresses: Iterable[DiskAddress],
         own: str | None = None,
         silent: set[str] | None = None,  # shared with the operation's earlier fleets
+        check: Callable[[], object] = lambda: None,  # may raise, to end a wait for `each`
     ) -> None:
         self.addresses = {address.name: address for address in addresses}
         self.errors: dict[str, OSError] = {}  # each disk's latest
-        self._own = own
+        self._own, self.check = own, check
         self._open: dict[str, Any] = {}
         self.silent = set[str]() if silent is None else silent
 
@@ -58,7 +59,7 @@ class Fleet:
 
     def each(self, calls: Sequence[Call]) -> list[Any]:
         """The result of each call, or its `OSError`."""
-        return in_parallel(lambda call: self.call(*call), calls)
+        return in_parallel(lambda call: self.call(*call), calls, waiting=self.check)
 
     def ask(self, disks: Sequence[str], method: str, *arguments: Any) -> dict[str, Any]:
         """The answers of those that did as they were asked."""
