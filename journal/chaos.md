@@ -25,6 +25,7 @@ docs/reliability.md describes the harness, and has the last counts.
 | A silent bucket was again reported late, **after 36 s** | Each worker waited once, but not at the same time: one that had nothing left to read of an array waited for the others, and then for the bucket | After each array the workers pool what they know; see below | `test_found_by_chaos.py`, long form |
 | With the head cut off, a driver could hear of its mesh **after about 32 s** | On 16 machines it took 27.4 s, and a reader worked out the worst case. A save looked for the head for 13 s, though the mesh had failed meanwhile | The search for the disks ends when the mesh fails | `test_ray.py` |
 | A crash went **unreported for 123 s** while the driver waited for a hung file | By hand, after the last mend had proved too narrow. In campaigns, kills took up to 16 s beside a silent disk | Every wait of a save or a load ends when the mesh fails, until the commit begins; see below | `test_found_by_chaos.py` |
+| Ctrl-C was **ignored** | A test failed once on two crowded cores, and then 13 times in 1,092. Python drops an exception that is raised in a finaliser | The finalisers of values and views run no Python. Those of the standard library's weak dictionaries still do, but seldom run | `test_ctrl_c.py` |
 | `skerry store verify` called an array **LOST** that was being saved over | In most lanes | It looks again if the version has changed | `test_found_by_chaos.py` |
 | `tensordot` down to no dimensions gave a scalar, so `+=` changed its **dtype** | One random program in 3,000 | It is an array, as in NumPy | `test_views.py` |
 | A write to a reshaped broadcast of transposed data was refused for the wrong reason | One random program in 5,000 | The right message | `test_views.py` |

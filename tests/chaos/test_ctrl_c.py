@@ -88,3 +88,17 @@ def test_an_interrupted_result_takes_no_later_array_with_it():
                 assert (later.to_numpy() == data * 2).all(), point
             del later
             mesh.wait()
+
+
+def test_ctrl_c_as_an_array_is_freed_is_not_lost():
+    """Python drops an exception that is raised in a finaliser, so ours must run no Python."""
+    with sk.Mesh((2,), shard_above=0) as mesh:
+        for point in range(1, 8):
+            x = sk.arange(10)
+            arrays, went_on = [x, x[::2]], False
+            del x
+            with ctrl_c_at(point) as left:
+                arrays.clear()
+                went_on = True
+            assert not (went_on and left[0] <= 0), point
+        assert mesh.stats().held_bytes == 0

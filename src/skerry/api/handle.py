@@ -37,10 +37,10 @@ class Family:
         self.doubtful = False  # some member has had a doubtful view
 
     def join(self, member: "Handle") -> None:
-        leave = partial(
-            _leave_later, self.root.program.chores.append, weakref.ref(self), id(member)
-        )
-        self.members[id(member)] = weakref.ref(member, leave)
+        leave = partial(_leave, weakref.ref(self), id(member))
+        # This adds the chore without running any Python, which could swallow a Ctrl-C.
+        later = partial(next, map(self.root.program.chores.append, [leave]))
+        self.members[id(member)] = weakref.ref(member, later)
         self.fresh.add(id(member))
         member._family = self
 
@@ -55,14 +55,9 @@ class Family:
             survivor._family, survivor._chain = None, ()
 
 
-def _leave_later(
-    defer: Callable[[Callable[[], None]], None], family: weakref.ref[Family], key: int, _: object
-) -> None:
-    def leave() -> None:
-        if found := family():
-            found.leave(key)
-
-    defer(leave)
+def _leave(family: weakref.ref[Family], key: int) -> None:
+    if found := family():
+        found.leave(key)
 
 
 class Handle:

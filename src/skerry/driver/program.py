@@ -52,7 +52,7 @@ class Program:
         self.closed = False
         self.has_deferred = False  # some value has been, so operands need a second look
         # Filled by finalisers, from any thread at any moment, and emptied under the lock.
-        self.dropped: deque[tuple[int, int]] = deque()
+        self.dropped: deque[list[int]] = deque()  # each value's name, and what it held
         self.chores: deque[Callable[[], None]] = deque()
         self._outbox = Outbox()
         self._fusion = fusion.Fusion(fuse)

@@ -2,6 +2,8 @@
 
 import weakref
 from collections.abc import Sequence
+from functools import partial
+from operator import attrgetter
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -50,10 +52,20 @@ class Value:
 
     def __init__(self, program: "Program", id: int, spec: Spec, holds: int) -> None:
         self.program, self.id, self.spec = program, id, spec
-        self.holds = holds  # bytes on one worker, as the ledger has them
+        self._entry = [id, holds]
+        self._drop = partial(program.dropped.append, self._entry)
 
-    def __del__(self) -> None:
-        self.program.dropped.append((self.id, self.holds))
+    # A finaliser that ran any Python could be where Ctrl-C lands, and would swallow it.
+    __del__ = property(attrgetter("_drop"))
+
+    @property
+    def holds(self) -> int:
+        """Bytes on one worker, as the ledger has them."""
+        return self._entry[1]
+
+    @holds.setter
+    def holds(self, nbytes: int) -> None:
+        self._entry[1] = nbytes
 
     def derive(self, step: Step, operands: Sequence["Value"]) -> None:
         """Note what this result of `step` inherits from its operands."""
