@@ -51,6 +51,14 @@ given up only if some worker's read has failed anyway.
 `save(load("x") + 1, "x")` removes what its array came from. If it raises after that, the recovery has never heard of the
 new version, and refuses. So a crash during a commit on a stuck store is still reported late.
 
+**Not mended.** A review found these after the last campaigns had begun. None gives a wrong value or loses a save.
+
+- `discard` in `shelve` opens its catalog with no check, so beside a hung record a crash was reported after 121 s. It must ask
+  the mesh's present session: the checkpoint's own program keeps the one that it was made with.
+- The `MeshError` from `_catalog` lacks the user's line: 9 of 767 did. `Session.check` would add it.
+- Since that check, a slow `drop` in `Catalog.saving` can raise `MeshError` in place of Ctrl-C, and `"recover"` then starts the
+  save again. Suppressing it around both calls of `drop` cured the one script that showed it.
+
 ## Found in the tests
 
 - The generator of random programs could loop for ever, when none of its few entries fitted. It
@@ -77,7 +85,11 @@ new version, and refuses. So a crash during a commit on a stuck store is still r
   cut of MPI's links and the test that replaced a mock each caught theirs, and the checker still times all that it did.
   One test had grown weaker, as the echoes' message also matched what it expected of a knot; it now asks for the knot's.
 - On 16 machines, four kills were heard of 3 to 29 ms before they happened, by two machines' clocks. They passed
-  for misses, and two of them for four false alarms. A fault is now taken to begin 0.1 s early.
+  for misses, and two of them for four false alarms. A fault is now taken to begin 0.1 s early. A second reader found
+  that this excuses a false alarm only in the 0.1 s before a fault that would have excused it anyway.
+- Of 200,000 more random programs, three failed, through the harness. One ran it out of memory. In two, a square
+  product was 36 and 82 eps from NumPy's, with 301 and 345 terms. That is within the documented bound, but `_count` takes
+  such a product to have one term. It is left so, as it errs on the strict side (seeds 6170500 and 6156625).
 - Any fault excused any driver's failure, and a fault that hit nothing was counted.
 - On 16 machines the saves were too small to spread: five disks held no chunk at all.
 - Stand-in machines are cut by port, and MPI's next mesh took the same ports. It now takes any.
