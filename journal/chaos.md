@@ -126,12 +126,27 @@ overloaded by other work throughout, with 50 to 90 processes waiting for 32 core
 | One computer | `1ff77e2` | 40660 | 515 | `isin` | 20.9 s |
 | One computer | `d551d98` | 750122 | 515 | Two long waits | 17.3 s |
 | One computer | `7c17312` | 402669 | 516 | Nothing | 27.2 s |
+| One computer | `3b4701f`, the same library | 448200 | 517 | Nothing | 22.0 s |
+| One computer | `3b4701f` | 622945 | 520 | The harness's "dead" worker | 21.4 s |
+| One computer | `3b4701f` | 20012 | 512 | The bucket's 36 s | 17.9 s |
+| 16 machines, with cuts of 48 s from here on | `3b4701f` | 485799 | 64 | The untimed meshes | 27.4 s |
+| One computer, silent buckets alone | After that mend | 497765 | 193 | Nothing | 22.9 s |
+| One computer, twice | `5ad555d` | 530415, 201558 | 518, 514 | Nothing | Under 30 s |
+| One computer, twice | `e78e33c` | 13705, 565583 | 519, 515 | Nothing | 23.5 s |
+| 16 machines | `e78e33c` | 115373 | 58, or 62 allowing for skew | **Four violations**, from the clocks' skew | 19.6 s |
+| One computer, twice | `5673788` | 588259, 784988 | 518, 516 | Nothing | 22.7 s |
+| 16 machines | `5673788` | 492458 | 63 | Nothing | 20.5 s |
+| One computer, twice | `0daff30` | 637117, 715002 | 518, 517 | Nothing | 22.4 s |
 
 The 23.1 s was a save that had failed after the deadline, and then waited for the paused machine's
 disk to clear up; that may take 8 s more. In the 27.1 s the head was cut off, and two saves were refused after
 13 s each before the driver heard of its mesh.
 
 ## Wrong guesses
+
+We took the clean campaign at `7c17312` to mean that only the real machines were left to do. The third campaign after it, on the same
+library, broke the 30 s. And close reading then found some fifty wrong answers that 200,000 random programs had not,
+nearly all in options, dtypes and files that those never draw.
 
 Ctrl-C in the middle of the driver's bookkeeping, replay of formulas and opened files, and work after
 a refusal all looked fragile. None gave a wrong value. Nor did the commit protocol lose a save.

@@ -98,6 +98,10 @@ in the arithmetic around it. Each has a test that fails without its mend.
 After the first mend, 804 pairs of a lazy operand and a reader of it were run fused and not. Only the casts
 differed, which is how they were found.
 
+The product's mend is on the main job's path. At "medium", old and new in turn six times each, with most of the other
+late mends too: `run` took 7.4 to 8.8 s before and 7.3 to 8.5 after, and a warm one 7.2 to 8.3 and 7.1 to 8.0. **The warm
+median rose by 5%**, and by 9% in three earlier turns. Seven turns on another computer showed no steady difference.
+
 **Left.** The median or `unique` of complex numbers with a NaN gives `nan+0j`, where NumPy keeps the other part, and
 a complex median that is infinite may differ likewise. `beta` with both parameters under about 1e-308 gives NaN.
 `ufunc.at` refuses casts that NumPy makes unsafely. Where NumPy itself overflows in `float16`, as in `bins="scott"`, we
