@@ -131,7 +131,7 @@ overloaded by other work throughout, with 50 to 90 processes waiting for 32 core
 | One computer | `3b4701f` | 20012 | 512 | The bucket's 36 s | 17.9 s |
 | 16 machines, with cuts of 48 s from here on | `3b4701f` | 485799 | 64 | The untimed meshes | 27.4 s |
 | One computer, silent buckets alone | After that mend | 497765 | 193 | Nothing | 22.9 s |
-| One computer, twice | `5ad555d` | 530415, 201558 | 518, 514 | Nothing | Under 30 s |
+| One computer, twice | `5ad555d` | 530415, 201558 | 518, 514 | Nothing | 22.6 s |
 | One computer, twice | `e78e33c` | 13705, 565583 | 519, 515 | Nothing | 23.5 s |
 | 16 machines | `e78e33c` | 115373 | 58, or 62 allowing for skew | **Four violations**, from the clocks' skew | 19.6 s |
 | One computer, twice | `5673788` | 588259, 784988 | 518, 516 | Nothing | 22.7 s |
@@ -145,8 +145,8 @@ disk to clear up; that may take 8 s more. In the 27.1 s the head was cut off, an
 ## Wrong guesses
 
 We took the clean campaign at `7c17312` to mean that only the real machines were left to do. The third campaign after it, on the same
-library, broke the 30 s. And close reading then found some fifty wrong answers that 200,000 random programs had not,
-nearly all in options, dtypes and files that those never draw.
+library, broke the 30 s. And close reading then found some fifty faults, mostly silent wrong answers, that
+random programs had not. Nearly all were in options, dtypes and files that those never draw.
 
 Ctrl-C in the middle of the driver's bookkeeping, replay of formulas and opened files, and work after
 a refusal all looked fragile. None gave a wrong value. Nor did the commit protocol lose a save.
