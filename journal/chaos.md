@@ -137,6 +137,7 @@ overloaded by other work throughout, with 50 to 90 processes waiting for 32 core
 | One computer, twice | `5673788` | 588259, 784988 | 518, 516 | Nothing | 22.7 s |
 | 16 machines | `5673788` | 492458 | 63 | Nothing | 20.5 s |
 | One computer, twice | `0daff30` | 637117, 715002 | 518, 517 | Nothing | 22.4 s |
+| 16 machines | `0daff30` | 227162 | 63 | Nothing | 19.2 s |
 
 The 23.1 s was a save that had failed after the deadline, and then waited for the paused machine's
 disk to clear up; that may take 8 s more. In the 27.1 s the head was cut off, and two saves were refused after
