@@ -5,8 +5,8 @@ from collections import defaultdict
 from pathlib import Path
 
 import skerry.api as sk  # unlike `skerry`, this loads every rule at once
-from skerry.rules.operation import RULES
-from skerry.rules.partials import PASSES
+from skerry.plan.operation import RULES
+from skerry.plan.partials import PASSES
 
 PAGE = Path(__file__).with_name("rules.md")
 KINDS = {"b": "booleans", "i": "integers", "f": "floats", "c": "complex"}

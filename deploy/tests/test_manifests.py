@@ -8,7 +8,7 @@ from pathlib import Path
 import yaml
 from kubernetes_validate import validate
 
-from skerry import cli
+from skerry.tools import cli
 
 DEPLOY = Path(__file__).parents[1]
 KUBERNETES = "1.34"

@@ -9,7 +9,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import skerry as sk
-from skerry import cli
+from skerry.tools import cli
 
 # By the name of the module that defines them. Any other module's name is its own title.
 TITLES = {

@@ -11,13 +11,13 @@ __version__ = "0.1.0"
 if TYPE_CHECKING:
     from skerry.api import *
     from skerry.api import Array, Mesh, MeshError, Partial, PlanError, Replicate, Shard, StoreError
-    from skerry.diagnostics import *
+    from skerry.tools import *
 else:
 
     def __getattr__(name):
         public = _public()
         if "__all__" not in globals():
-            import_module("skerry.interop").adjust_xarray()
+            import_module("skerry.api.adapters").adjust_xarray()
         globals().update(public, __all__=list(public))
         if name not in globals():
             raise AttributeError(f"module 'skerry' has no attribute {name!r}")
@@ -27,5 +27,5 @@ else:
         return list(_public())
 
     def _public():
-        packages = map(import_module, ("skerry.api", "skerry.diagnostics"))
+        packages = map(import_module, ("skerry.api", "skerry.tools"))
         return {name: getattr(package, name) for package in packages for name in package.__all__}

@@ -12,8 +12,8 @@ import pytest
 import skerry as sk
 from skerry import Partial, Replicate, Shard
 from skerry.driver import operations
-from skerry.kernels.generated import generators
-from skerry.kernels.tiles import TILE
+from skerry.layout.tiles import TILE
+from skerry.ops.generated import generators
 from tests.support.arrays import assert_matches
 
 BAD = [

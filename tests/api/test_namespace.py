@@ -7,7 +7,7 @@ from collections import defaultdict
 import numpy as np
 
 import skerry as sk
-from skerry import api, diagnostics
+from skerry import api, tools
 
 NAMESPACES = ("fft", "lib", "linalg", "random")
 
@@ -29,4 +29,4 @@ def test_namespaces_can_be_imported_like_numpys():
 
 
 def test_no_diagnostic_hides_one_of_numpys_names():
-    assert not set(diagnostics.__all__) & set(dir(np))
+    assert not set(tools.__all__) & set(dir(np))

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import psutil
 
-from skerry import cli
+from skerry.tools import cli
 from tests.chaos import harms
 from tests.chaos.checker import PATIENCE, PROMISE
 from tests.chaos.record import Event, Writer

@@ -17,10 +17,10 @@ import psutil
 import pytest
 
 import skerry as sk
-from skerry import cli
 from skerry.cluster import numerics
 from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.launcher import RemoteLauncher
+from skerry.tools import cli
 from tests.support import faults, network
 from tests.support.clusters import command, family, free_ports, has, wait_for
 from tests.support.faults import signal_all, strike

@@ -13,7 +13,7 @@ import skerry as sk
 from skerry.cluster.channel import frame
 from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
-from skerry.transport.auth import Dial, Door, call, listen
+from skerry.net.auth import Dial, Door, call, listen
 from skerry.units import MiB
 from tests.support import faults
 

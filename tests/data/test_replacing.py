@@ -12,7 +12,7 @@ from numpy.testing import assert_array_equal
 from zarr.storage import LocalStore
 
 import skerry as sk
-from skerry.formats import replacing
+from skerry.io.formats import replacing
 
 OLD, NEW = np.arange(48.0).reshape(8, 6), -np.arange(30)
 cloudpickle.register_pickle_by_value(sys.modules[__name__])  # workers lack `tests`

@@ -8,8 +8,8 @@ from skerry.cluster import numerics
 from skerry.cluster.channel import frame
 from skerry.cluster.messages import HostInfo
 from skerry.cluster.remote.protocol import Machine
-from skerry.transport.auth import Door, listen
-from skerry.transport.sockets import Endpoint
+from skerry.net.auth import Door, listen
+from skerry.net.sockets import Endpoint
 from tests.fuzzing.harm import PYTHON, altered, damaged
 
 KEY = b"a secret of some length"

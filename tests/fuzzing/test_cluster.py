@@ -16,7 +16,7 @@ from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder, ask_nodes, best_head
 from skerry.cluster.remote.launcher import RemoteLauncher
 from skerry.cluster.remote.queue import Ticket, schedule
-from skerry.node import config, daemon
+from skerry.tools.node import config, daemon
 from skerry.units import GiB
 from tests.fuzzing.harm import PYTHON, altered, damaged
 from tests.fuzzing.peers import KEY, MACHINE, Peer, host_at, spoilt

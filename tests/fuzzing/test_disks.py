@@ -11,15 +11,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from skerry.store.disks import wire
-from skerry.store.disks.disk import Disk
-from skerry.store.disks.documents import StoredDocuments
-from skerry.store.disks.volume import Folder
-from skerry.store.format.manifest import Saved
-from skerry.store.format.zarr3 import Codec
-from skerry.store.places import StandIns
-from skerry.store.protocol.voter import Refused, Voter
-from skerry.transport import checksums
+from skerry.io.store.disks import wire
+from skerry.io.store.disks.disk import Disk
+from skerry.io.store.disks.documents import StoredDocuments
+from skerry.io.store.disks.volume import Folder
+from skerry.io.store.format.manifest import Saved
+from skerry.io.store.format.zarr3 import Codec
+from skerry.io.store.places import StandIns
+from skerry.io.store.protocol.voter import Refused, Voter
+from skerry.net import checksums
 
 KEY = "a" * 32
 VERSION = f"{KEY}-{'0' * 16}-{'0' * 8}"

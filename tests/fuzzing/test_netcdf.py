@@ -6,7 +6,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.formats import classic, scout
+from skerry.io.formats import classic, scout
 from tests.fuzzing.harm import damaged
 from tests.fuzzing.reading import DATA, netcdf_gives, replaced
 

@@ -9,10 +9,10 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.store.disks import wire
-from skerry.store.disks.disk import Disk
-from skerry.store.places import open_store
-from skerry.store.repair import repair
+from skerry.io.store.disks import wire
+from skerry.io.store.disks.disk import Disk
+from skerry.io.store.places import open_store
+from skerry.io.store.repair import repair
 from tests.fuzzing.harm import damaged
 from tests.fuzzing.reading import DATA
 

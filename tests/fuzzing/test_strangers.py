@@ -18,9 +18,9 @@ from hypothesis import strategies as st
 
 import skerry as sk
 from skerry.cluster.channel import Channel, frame
-from skerry.transport.auth import Dial, Door, listen
-from skerry.transport.base import Tag
-from skerry.transport.link import Link
+from skerry.net.auth import Dial, Door, listen
+from skerry.net.base import Tag
+from skerry.net.link import Link
 
 SIZES = st.lists(st.integers(1, 70), min_size=1, max_size=5)
 TAG = Tag(5, 77)

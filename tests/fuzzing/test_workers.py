@@ -15,9 +15,9 @@ from types import SimpleNamespace
 import numpy as np
 
 import skerry as sk
-from skerry.kernels.fused import compiler, loops, writing
-from skerry.transport.mpi import joining
+from skerry.net.mpi import joining
 from skerry.units import MiB
+from skerry.worker.fused import compiler, loops, writing
 from skerry.worker.spmd.roll_call import Call, RollCall
 from tests.fuzzing.harm import damaged
 
@@ -83,9 +83,9 @@ def receive_anything(count):
     """A job of one rank, which sends itself messages of any tag and size."""
     from mpi4py import MPI
 
-    from skerry.transport.base import Tag
-    from skerry.transport.mpi.messages import MpiTransport
-    from skerry.transport.sockets import Endpoint
+    from skerry.net.base import Tag
+    from skerry.net.mpi.messages import MpiTransport
+    from skerry.net.sockets import Endpoint
 
     rng, endpoint = np.random.default_rng(), Endpoint(0, 0, ("127.0.0.1", 1), "", False)
     transport = MpiTransport(MPI, [endpoint], 2.0, lambda _: None, lambda *_: None)

@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.kernels.functions import Cast, is_exact
-from skerry.kernels.fused import listing, loops, writing
-from skerry.kernels.fused.compiler import compile_loop
-from skerry.kernels.fused.formula import Formula
-from skerry.kernels.lazy import Patchwork, readers
-from skerry.kernels.memory import address
-from skerry.kernels.tiles import whole
+from skerry.layout.tiles import whole
+from skerry.ops.functions import Cast, is_exact
+from skerry.worker.fused import listing, loops, writing
+from skerry.worker.fused.compiler import compile_loop
+from skerry.worker.fused.formula import Formula
+from skerry.worker.lazy import Patchwork, readers
+from skerry.worker.memory import address
 from tests.support.programs import assert_same_bits, generate, run
 
 DTYPES = ["?", "i1", "u2", "i4", "u8", "i8", "f4", "f8"]

@@ -3,8 +3,8 @@ import itertools
 import numpy as np
 import pytest
 
-from skerry.kernels.base import Wanted
-from skerry.kernels.reductions import Reduce, Scan
+from skerry.ops.reductions import Reduce, Scan
+from skerry.plan.kernel import Wanted
 
 
 @pytest.mark.parametrize(

@@ -6,8 +6,8 @@ import numpy as np
 from footprint import Footprint
 
 import skerry as sk
-from skerry.kernels import memory
 from skerry.units import MiB
+from skerry.worker import memory
 
 
 def test_a_small_array_costs_a_spare_shard_only_its_own_size() -> None:

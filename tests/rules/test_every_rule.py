@@ -3,7 +3,7 @@ import zlib
 
 import pytest
 
-from skerry.rules.operation import RULES
+from skerry.plan.operation import RULES
 from tests.rules.cases import CASES
 from tests.support.checker import Checker
 

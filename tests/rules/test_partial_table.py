@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skerry.layout import MONOIDS
-from skerry.rules.partials import PASSES, Passage
+from skerry.plan.partials import PASSES, Passage
 from tests.support.arrays import DTYPES, edge_values
 
 STRUCTURAL = {

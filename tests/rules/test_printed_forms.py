@@ -3,9 +3,9 @@
 import numpy as np
 
 from skerry.layout import Layout, Replicate, Shard, Spec
+from skerry.ops import signatures
 from skerry.plan.engine import plan_for
 from skerry.plan.policy import Policy
-from skerry.rules import signatures
 
 
 def test_a_product_and_its_plan():

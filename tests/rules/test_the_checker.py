@@ -5,9 +5,9 @@ from unittest import mock
 
 import pytest
 
-from skerry.kernels.reductions import Reduce
-from skerry.rules import index_maps, signatures
-from skerry.rules.partials import PASSES, Passage
+from skerry.ops import index_maps, signatures
+from skerry.ops.reductions import Reduce
+from skerry.plan.partials import PASSES, Passage
 from tests.rules.cases import CASES
 from tests.support.checker import Checker
 

@@ -15,9 +15,9 @@ from collections.abc import Callable, Generator, Iterator
 from functools import cache
 from typing import Any, NamedTuple
 
-from skerry.store.protocol import membership, records
-from skerry.store.protocol.terms import NoQuorum, Roster, Round, stamp
-from skerry.store.protocol.voter import BLANK_ENTRY, BLANK_SEAT, SEAT, Refused, Voter
+from skerry.io.store.protocol import membership, records
+from skerry.io.store.protocol.terms import NoQuorum, Roster, Round, stamp
+from skerry.io.store.protocol.voter import BLANK_ENTRY, BLANK_SEAT, SEAT, Refused, Voter
 
 KEY, FIRST = "name", stamp(1, "5")
 Actor = Callable[[], Generator[Any, Any, None]]  # yields a Round, or an event for the history

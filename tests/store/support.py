@@ -4,8 +4,8 @@ from pathlib import Path
 
 import numpy as np
 
-from skerry.store.places import open_store
-from skerry.store.repair import inspect
+from skerry.io.store.places import open_store
+from skerry.io.store.repair import inspect
 
 SHAPE = (301, 703)  # several chunks for each of a few workers
 

@@ -14,11 +14,11 @@ import pytest
 
 import skerry as sk
 from skerry.driver.data.saving import _describe
+from skerry.io.store import chunks, repair
+from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.format import zarr3
+from skerry.io.store.places import Store
 from skerry.layout import Layout, Spec
-from skerry.store import chunks, repair
-from skerry.store.disks.link import DiskAddress
-from skerry.store.format import zarr3
-from skerry.store.places import Store
 from skerry.worker.context import Worker
 from tests.store.support import eventually, version_folders
 
@@ -150,7 +150,7 @@ def test_a_save_that_was_taken_for_abandoned_cannot_commit(tmp_path):
 SAVER = """
 import itertools, os, signal, sys
 import skerry as sk
-from skerry.store.catalog import Draft
+from skerry.io.store.catalog import Draft
 with sk.Mesh(3, machines=3, store=sys.argv[1], shard_above=0):
     sk.save(sk.full((301, 703), 1), "x")
     Draft.finish = lambda _: os.kill(os.getpid(), signal.SIGKILL)

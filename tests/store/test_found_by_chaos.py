@@ -13,10 +13,10 @@ import psutil
 import pytest
 
 import skerry as sk
-from skerry.cli import main
-from skerry.store.catalog import Catalog, Draft
-from skerry.store.disks.fleet import Fleet
-from skerry.store.disks.keys import key_of
+from skerry.io.store.catalog import Catalog, Draft
+from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.keys import key_of
+from skerry.tools.cli import main
 from tests.store.conftest import s3_server
 from tests.store.support import chunk_files, field, same_bits
 
@@ -77,7 +77,7 @@ def test_a_stuck_disk_is_done_without_or_refused_in_time(in_memory, monkeypatch,
 
 
 def test_one_hung_file_in_a_shared_folder_is_not_waited_for_for_ever(tmp_path, monkeypatch):
-    monkeypatch.setattr("skerry.store.disks.fleet.LONGEST_CALL", 5)
+    monkeypatch.setattr("skerry.io.store.disks.fleet.LONGEST_CALL", 5)
     with sk.Mesh(1, store=f"file://{tmp_path}") as mesh:
         sk.save(sk.ones(3), "x")
         mesh._store.close()  # or its caretaker would hang too

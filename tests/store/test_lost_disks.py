@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.cli import main
-from skerry.store import chunks
-from skerry.store.catalog import Draft
-from skerry.store.disks.fleet import Fleet
-from skerry.store.places import StandIns
+from skerry.io.store import chunks
+from skerry.io.store.catalog import Draft
+from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.places import StandIns
+from skerry.tools.cli import main
 from tests.store.support import (
     chunk_files,
     eventually,

@@ -2,9 +2,9 @@
 
 import pytest
 
-from skerry.store.protocol import records
-from skerry.store.protocol.terms import Roster, stamp
-from skerry.store.protocol.voter import Voter
+from skerry.io.store.protocol import records
+from skerry.io.store.protocol.terms import Roster, stamp
+from skerry.io.store.protocol.voter import Voter
 from tests.store import model
 from tests.store.model import Scenario, Violation, changer, cleaner, explore, loader, saver
 

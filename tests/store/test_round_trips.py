@@ -13,11 +13,11 @@ from obstore.store import S3Store
 from zarr.storage import ObjectStore
 
 import skerry as sk
-from skerry.cli import main
 from skerry.driver.data import saving
+from skerry.io.store.catalog import Draft
+from skerry.io.store.format.grids import grid_for, reading_layout
 from skerry.layout import Layout, Spec
-from skerry.store.catalog import Draft
-from skerry.store.format.grids import grid_for, reading_layout
+from skerry.tools.cli import main
 from tests.store.support import field, same_bits
 
 PLACEMENTS = list(itertools.product([sk.Shard(0), sk.Shard(1), sk.Replicate()], repeat=2))

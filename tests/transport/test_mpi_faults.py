@@ -15,8 +15,8 @@ import pytest
 
 import skerry as sk
 from skerry.cluster.remote import secret
-from skerry.transport import health
-from skerry.transport.mpi.runtime import Runtime
+from skerry.net import health
+from skerry.net.mpi.runtime import Runtime
 from tests.support import faults, network
 from tests.support.clusters import command, has, wait_for
 from tests.support.faults import strike

@@ -205,17 +205,17 @@ class Array(Handle):
         return format(self._scalar(), spec) if spec else repr(self)
 
     def __repr__(self) -> str:
-        from skerry.diagnostics import forms
+        from skerry.tools import forms
 
         return forms.array_text(self)
 
     def _repr_html_(self) -> str:
-        from skerry.diagnostics import forms
+        from skerry.tools import forms
 
         return forms.array_html(self)
 
     def _repr_inline_(self, max_width: int) -> str:
-        from skerry.diagnostics import forms
+        from skerry.tools import forms
 
         return forms.array_inline(self, max_width)
 

@@ -10,8 +10,8 @@ from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
-from skerry.formats import groups, netcdf, replacing, zarrs
-from skerry.formats.base import File, opening
+from skerry.io.formats import groups, netcdf, replacing, zarrs
+from skerry.io.formats.base import File, opening
 
 
 @operation

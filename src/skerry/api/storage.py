@@ -11,8 +11,8 @@ from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
 from skerry.driver.data import saving
 from skerry.driver.mesh import Mesh
+from skerry.io.store.format.manifest import Saved
 from skerry.layout import Layout
-from skerry.store.format.manifest import Saved
 
 
 @operation

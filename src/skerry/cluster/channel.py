@@ -10,8 +10,8 @@ from collections import deque
 from typing import Any
 
 from skerry.cluster.schemas import checker_for
-from skerry.transport import checksums
-from skerry.transport.checksums import HEADER, Garbled
+from skerry.net import checksums
+from skerry.net.checksums import HEADER, Garbled
 
 _READ = 2**16
 

@@ -23,11 +23,11 @@ from skerry.cluster.rank import run_rank
 from skerry.cluster.ration import Ration
 from skerry.cluster.relay import Child, Relay, describe
 from skerry.cluster.watch import Watched, is_stopped
-from skerry.kernels.fused import loops
-from skerry.transport import direct, health
-from skerry.transport.auth import Door, listen
-from skerry.transport.sockets import Endpoint
+from skerry.net import direct, health
+from skerry.net.auth import Door, listen
+from skerry.net.sockets import Endpoint
 from skerry.worker.context import Slot
+from skerry.worker.fused import loops
 
 _BACKLOG = 4096
 _GRACE = 2.0  # seconds for a worker to raise its error before it is killed

@@ -5,7 +5,7 @@ import os
 from skerry.cluster import numerics
 from skerry.cluster.local import LocalLauncher
 from skerry.cluster.session import Launcher
-from skerry.store.places import Store, open_store
+from skerry.io.store.places import Store, open_store
 
 
 def choose_launcher(

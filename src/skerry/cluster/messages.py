@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from skerry.transport.sockets import Endpoint
+from skerry.net.sockets import Endpoint
 
 DRIVER = -1  # its identity on a link; a host's is its machine's number
 

@@ -16,14 +16,14 @@ import numpy as np
 from skerry.cluster.channel import Channel, frame
 from skerry.cluster.messages import Done, Failed, HostSettings, Start, Stop, Work
 from skerry.errors import MeshError
-from skerry.kernels.memory import spares
 from skerry.linux import allow_descendants_of, end_with_parent, is_readable
-from skerry.transport.base import LinkCut, Transport
-from skerry.transport.mpi.joining import join
-from skerry.transport.mpi.messages import MpiTransport
-from skerry.transport.sockets import SocketTransport
+from skerry.net.base import LinkCut, Transport
+from skerry.net.mpi.joining import join
+from skerry.net.mpi.messages import MpiTransport
+from skerry.net.sockets import SocketTransport
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
+from skerry.worker.memory import spares
 
 _SPARES_KEPT = 1.0  # seconds of idleness: longer than a read keeps a large mesh waiting
 

@@ -8,8 +8,8 @@ from typing import Any
 
 from skerry.cluster.channel import Channel, frame
 from skerry.cluster.messages import DRIVER, Beat, Done, Failed, HostInfo, Start, Work
-from skerry.transport import health
-from skerry.transport.auth import Dial
+from skerry.net import health
+from skerry.net.auth import Dial
 
 _FROM_A_HOST = Done | Beat | Failed
 

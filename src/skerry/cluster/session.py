@@ -14,8 +14,8 @@ from skerry.cluster.deadlocks import Deadlocks
 from skerry.cluster.messages import DRIVER, Done, Failed, HostInfo, Reading, Start, Stop, Work
 from skerry.cluster.relay import Child, Relay
 from skerry.errors import MeshError
-from skerry.transport import health
-from skerry.transport.checksums import Garbled
+from skerry.net import health
+from skerry.net.checksums import Garbled
 
 Parcel = tuple[Sequence[int], Any]  # some ranks, and what only they need
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from skerry.cluster.messages import Beat, Failed, Reading
 from skerry.linux import stat_of
-from skerry.transport import health
+from skerry.net import health
 from skerry.worker.context import Slot, State
 
 

@@ -255,17 +255,17 @@ class Mesh:
 
     def dashboard(self, port: int = 0, *, host: str = "127.0.0.1") -> str:
         """Serve a live page of the workers until the mesh closes. Returns its secret link."""
-        from skerry.diagnostics import live
+        from skerry.tools import live
 
         return live.serve(self, port, host)
 
     def __repr__(self) -> str:
-        from skerry.diagnostics import forms
+        from skerry.tools import forms
 
         return forms.mesh_text(self)
 
     def _repr_html_(self) -> str:
-        from skerry.diagnostics import forms
+        from skerry.tools import forms
 
         return forms.mesh_html(self)
 

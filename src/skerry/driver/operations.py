@@ -11,19 +11,19 @@ import numpy as np
 from skerry.driver.deferred import side_by_side
 from skerry.driver.program import TWO_MESHES, Program
 from skerry.driver.value import Value
-from skerry.kernels.base import Kernel
-from skerry.kernels.functions import Cast, Function
-from skerry.kernels.generated import generators
-from skerry.kernels.views import Broadcast
 from skerry.layout import Dim, Layout, Spec
+from skerry.ops import signatures
+from skerry.ops.functions import Cast, Function
+from skerry.ops.generated import generators
+from skerry.ops.index_maps import Remapping
+from skerry.ops.views import Broadcast
 from skerry.plan.engine import plan_for
+from skerry.plan.kernel import Kernel
 from skerry.plan.movement import alignment, resolved
+from skerry.plan.operation import Rule
 from skerry.plan.plans import Plan
 from skerry.plan.remapping import remap_plan, reshape_plan
 from skerry.plan.steps import Compute, Generate
-from skerry.rules import signatures
-from skerry.rules.index_maps import Remapping
-from skerry.rules.operation import Rule
 
 _PLAIN = frozenset({bool, int, float, complex, np.float64})
 

@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 from skerry.layout import Dim, Layout, Shard, Spec
 from skerry.layout.defaults import spread
-from skerry.rules.operation import Label, Labels, Operation
-from skerry.rules.partials import passages
+from skerry.plan.operation import Label, Labels, Operation
+from skerry.plan.partials import passages
 
 _MOST_ASSIGNMENTS = 1024  # beyond this, as on a mesh of many axes, only the likely ones are tried
 

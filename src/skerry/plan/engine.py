@@ -6,16 +6,16 @@ from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from skerry.errors import PlanError
-from skerry.kernels.reductions import Reduce
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import spread_dims
+from skerry.ops.reductions import Reduce
 from skerry.plan.choices import Choice, choices
 from skerry.plan.movement import Route, resolved, route
+from skerry.plan.operation import Operation, Rule
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Compute
 from skerry.plan.streaming import Stream, find_stream, streamed
-from skerry.rules.operation import Operation, Rule
 from skerry.units import KiB, format_bytes
 
 _LATENCY = 2 * KiB  # what starting a collective costs each worker, as bytes

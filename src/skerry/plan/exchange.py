@@ -12,9 +12,9 @@ from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.folding import FAN_IN
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import overlap
+from skerry.ops.index_maps import Maps
 from skerry.plan.rounds import Rounds, in_phases
 from skerry.plan.steps import Step
-from skerry.rules.index_maps import Maps
 from skerry.units import MiB
 
 _BUFFERS_PER_SHARD = 16

@@ -5,8 +5,8 @@ from functools import cached_property
 from typing import NamedTuple
 
 from skerry.layout import Spec
+from skerry.plan.operation import Operation
 from skerry.plan.steps import Compute, Step
-from skerry.rules.operation import Operation
 
 
 class Call(NamedTuple):

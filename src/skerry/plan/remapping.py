@@ -3,17 +3,17 @@
 from collections.abc import Callable, Hashable
 from functools import lru_cache
 
-from skerry.kernels.views import Reshape
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import default_layout
 from skerry.layout.overlap import can_overlap
 from skerry.layout.reshaping import reshaping
+from skerry.ops.index_maps import Maps, Remapping
+from skerry.ops.views import Reshape
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.movement import resolved, route
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Compute
-from skerry.rules.index_maps import Maps, Remapping
 
 
 @lru_cache(maxsize=4096)

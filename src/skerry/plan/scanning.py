@@ -4,15 +4,15 @@ from functools import lru_cache
 
 import numpy as np
 
-from skerry.kernels.reductions import Reduce, Scan
 from skerry.layout import Dim, DimMap, Spec
+from skerry.ops import signatures
+from skerry.ops.reductions import Reduce, Scan
 from skerry.plan.engine import plan_for
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.movement import resolved, route
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Compute
-from skerry.rules import signatures
 
 _SHORTEST = 8  # with thinner shards than this, the totals are nearly as large as the array
 

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
 
-from skerry.kernels.base import Kernel
-from skerry.kernels.tiles import TILE
-from skerry.kernels.views import Reshape, Transpose
 from skerry.layout import Layout, Spec
+from skerry.layout.tiles import TILE
+from skerry.ops.views import Reshape, Transpose
+from skerry.plan.kernel import Kernel
 
 
 class Step:

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.transport.base import Message, OnWait, Tag, Transport
+from skerry.net.base import Message, OnWait, Tag, Transport
 
 
 class State(IntEnum):

@@ -7,15 +7,14 @@ from typing import Any
 
 import numpy as np
 
-from skerry.kernels import memory
-from skerry.kernels.lazy import Local, Patchwork, runs_in_c_order
-from skerry.kernels.tiles import Box, extent, inside
 from skerry.layout import MONOIDS
 from skerry.layout.layout import parts_by_rank
+from skerry.layout.tiles import Box, extent, inside
 from skerry.plan.exchange import Exchange
-from skerry.worker import pieces
+from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.head_start import AHEAD, HeadStart
+from skerry.worker.lazy import Local, Patchwork, runs_in_c_order
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
 

@@ -7,12 +7,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.errors import MeshError
-from skerry.kernels.lazy import Local, readers
-from skerry.kernels.memory import meter
 from skerry.plan.instructions import Batch, Fault
 from skerry.plan.steps import Step, Store
 from skerry.worker.context import Slot, Worker
 from skerry.worker.handlers import Handler, prepare
+from skerry.worker.lazy import Local, readers
+from skerry.worker.memory import meter
 from skerry.worker.sweeps import Sweep
 from skerry.worker.timeline import timed
 

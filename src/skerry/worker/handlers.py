@@ -7,16 +7,16 @@ from typing import Any
 
 import numpy as np
 
-from skerry.kernels import memory
-from skerry.kernels.base import Wanted
-from skerry.kernels.lazy import Generated, Local, read_contiguous, stored
-from skerry.kernels.tiles import Box, tiles
 from skerry.layout import MONOIDS
+from skerry.layout.tiles import Box, tiles
 from skerry.plan import steps
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
+from skerry.plan.kernel import Wanted
+from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
+from skerry.worker.lazy import Generated, Local, read_contiguous, stored
 from skerry.worker.tree import Gatherer, Tree
 
 Handler = Callable[[list[Any], tuple[Any, ...]], Sequence[Local]]

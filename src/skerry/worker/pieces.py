@@ -9,11 +9,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
-from skerry.kernels.tiles import Box, inside, whole
 from skerry.layout import Dim, DimMap, Layout
 from skerry.layout.folding import folds
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import Run, flat_boxes, overlap
+from skerry.layout.tiles import Box, inside, whole
 from skerry.plan.exchange import Source
 
 

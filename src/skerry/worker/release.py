@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
-from skerry.kernels import memory
+from skerry.worker import memory
 
 _MOST_GRAINS = 2**16
 _SLABS = 16

@@ -4,10 +4,10 @@ from typing import Any
 
 import numpy as np
 
-from skerry.kernels.lazy import stored
 from skerry.layout import Layout
 from skerry.plan.steps import Task
 from skerry.worker.context import Worker
+from skerry.worker.lazy import stored
 
 
 def same(worker: Worker, shards: list[Any]) -> list[Any]:

@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skerry.kernels.base import Wanted
-from skerry.kernels.lazy import Local, readers
-from skerry.kernels.reductions import Reduce, Reduction, sweep
 from skerry.layout import Layout
+from skerry.ops.reductions import Reduce, Reduction, sweep
+from skerry.plan.kernel import Wanted
 from skerry.plan.steps import Compute, Step
+from skerry.worker.lazy import Local, readers
 
 
 class Member(NamedTuple):

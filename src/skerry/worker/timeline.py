@@ -4,8 +4,8 @@ import time
 from collections.abc import Callable, Container
 from typing import NamedTuple, ParamSpec, TypeVar
 
-from skerry.kernels.memory import meter
 from skerry.worker.context import Slot, Worker
+from skerry.worker.memory import meter
 
 MOST_SPANS = 200_000
 _BRIEF = 100_000  # nanoseconds; shorter steps of one line, that move nothing, share a span

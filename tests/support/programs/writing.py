@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.kernels.tiles import TILE
+from skerry.layout.tiles import TILE
 from skerry.plan.policy import Policy
 from tests.support.arrays import DTYPES, sample
 from tests.support.checker import POLICIES

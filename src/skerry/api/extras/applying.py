@@ -22,13 +22,13 @@ from skerry.api.extras.padding import pad
 from skerry.api.standard.manipulation import broadcast_arrays, expand_dims, moveaxis
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.kernels.base import Wanted
-from skerry.kernels.captured import Captured, Guarded, Looped, as_results
-from skerry.kernels.windows import Overlapped
 from skerry.layout import Spec
+from skerry.ops import signatures
+from skerry.ops.captured import Captured, Guarded, Looped, as_results
+from skerry.ops.windows import Overlapped
 from skerry.plan.halos import halo_plan, trimmed
+from skerry.plan.kernel import Wanted
 from skerry.plan.steps import Compute
-from skerry.rules import signatures
 
 Function = Callable[..., Any]
 _CORES = r"\((?:\w+(?:,\w+)*,?)?\)"

@@ -14,7 +14,7 @@ from skerry.api.standard.elementwise import clip, conj, sqrt, unless
 from skerry.api.standard.manipulation import broadcast_to, concat
 from skerry.api.standard.reducing import Axis
 from skerry.driver import operations
-from skerry.rules import signatures
+from skerry.ops import signatures
 
 
 @operation

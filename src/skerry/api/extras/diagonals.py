@@ -16,7 +16,7 @@ from skerry.api.standard.elementwise import where
 from skerry.api.standard.manipulation import moveaxis
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.rules import signatures
+from skerry.ops import signatures
 
 
 @operation

@@ -17,7 +17,7 @@ from skerry.api.standard.creation import asarray, generated
 from skerry.api.standard.manipulation import concat, perhaps_copied, stack
 from skerry.api.standard.ranges import arange, linspace, meshgrid
 from skerry.driver.mesh import Mesh
-from skerry.kernels.generated import generators
+from skerry.ops.generated import generators
 
 _DType = DTypeLike | None
 

@@ -23,7 +23,7 @@ from skerry.api.standard.reducing import (
     widened,
 )
 from skerry.driver import operations
-from skerry.kernels.windows import Rolling, RollingMoment
+from skerry.ops.windows import Rolling, RollingMoment
 
 _DType = DTypeLike | None
 

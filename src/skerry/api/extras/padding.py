@@ -13,8 +13,8 @@ from skerry.api.standard.elementwise import rint
 from skerry.api.standard.manipulation import broadcast_to, concat, flip
 from skerry.api.standard.ranges import linspace
 from skerry.driver import operations
-from skerry.kernels.generated import generators
 from skerry.layout import Dim, Spec
+from skerry.ops.generated import generators
 
 _OPTIONS = {
     "constant": {"constant_values": 0},

@@ -13,12 +13,12 @@ from skerry.api.extras.padding import pad
 from skerry.api.standard.manipulation import concat
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.kernels.base import Wanted
-from skerry.kernels.blockwise import WithOptions
-from skerry.kernels.generated import fourier
 from skerry.layout import Dim, Layout, Spec
+from skerry.ops import signatures
+from skerry.ops.blockwise import WithOptions
+from skerry.ops.generated import fourier
+from skerry.plan.kernel import Wanted
 from skerry.plan.movement import redistribution
-from skerry.rules import signatures
 
 _SHORTEST = 16  # a line that is worth splitting
 

@@ -14,8 +14,8 @@ from skerry.driver.routed import counts, indices
 from skerry.driver.routed.indices import Index
 from skerry.driver.special.repeated import repeated
 from skerry.driver.value import Value
-from skerry.kernels.indices import check_bounds
 from skerry.layout import Layout
+from skerry.ops.indices import check_bounds
 
 # Those whose result does not depend on the order of the updates, rounding aside.
 _UNORDERED = {

@@ -11,7 +11,7 @@ from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.layout import Spec
-from skerry.rules import index_maps, signatures
+from skerry.ops import index_maps, signatures
 
 
 class Selection(NamedTuple):

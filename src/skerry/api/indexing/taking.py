@@ -14,9 +14,9 @@ from skerry.api.standard.manipulation import concat
 from skerry.api.standard.ranges import arange
 from skerry.driver import operations
 from skerry.driver.routed import tasks
-from skerry.kernels.blockwise import WithOptions
-from skerry.kernels.indices import Digit, Ravel
-from skerry.rules import signatures
+from skerry.ops import signatures
+from skerry.ops.blockwise import WithOptions
+from skerry.ops.indices import Digit, Ravel
 
 _LONGEST_ON_DRIVER = 2**20  # of a mask
 

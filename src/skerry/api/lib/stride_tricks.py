@@ -10,7 +10,7 @@ from skerry.api.calls import operation, publish
 from skerry.api.handle import View
 from skerry.api.standard.manipulation import Axes
 from skerry.driver.special.windows import sliding
-from skerry.kernels.windows import reach_of
+from skerry.ops.windows import reach_of
 
 
 @operation

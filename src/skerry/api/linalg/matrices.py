@@ -10,9 +10,9 @@ from skerry.api.array import Array
 from skerry.api.calls import value_of
 from skerry.driver import operations
 from skerry.errors import PlanError
-from skerry.kernels.base import Wanted
-from skerry.kernels.blockwise import WithOptions
-from skerry.rules import signatures
+from skerry.ops import signatures
+from skerry.ops.blockwise import WithOptions
+from skerry.plan.kernel import Wanted
 
 
 def sides(x: Array) -> tuple[int, int]:

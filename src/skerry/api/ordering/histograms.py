@@ -18,9 +18,9 @@ from skerry.api.standard.manipulation import stack, unstack
 from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.errors import PlanError
-from skerry.kernels.base import Wanted
-from skerry.kernels.ordering import lookups
-from skerry.rules import signatures
+from skerry.ops import signatures
+from skerry.ops.ordering import lookups
+from skerry.plan.kernel import Wanted
 
 _INTP, _FLOAT = np.dtype(np.intp), np.dtype(float)
 

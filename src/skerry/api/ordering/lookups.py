@@ -13,10 +13,10 @@ from skerry.api.standard.manipulation import concat
 from skerry.driver import operations
 from skerry.driver.routed import order
 from skerry.driver.value import Value
-from skerry.kernels.base import Wanted
-from skerry.kernels.blockwise import WithOptions
-from skerry.kernels.ordering.lookups import Interpolated, Member, Position, Side, digitize_by
-from skerry.rules import signatures
+from skerry.ops import signatures
+from skerry.ops.blockwise import WithOptions
+from skerry.ops.ordering.lookups import Interpolated, Member, Position, Side, digitize_by
+from skerry.plan.kernel import Wanted
 
 _INTP = np.dtype(np.intp)
 

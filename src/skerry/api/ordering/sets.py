@@ -19,12 +19,12 @@ from skerry.api.standard.ranges import arange
 from skerry.api.standard.statistics import count_nonzero, cumsum
 from skerry.driver import operations
 from skerry.driver.routed import order, tasks
-from skerry.kernels.base import Wanted
-from skerry.kernels.generated import generators
-from skerry.kernels.ordering import lookups
-from skerry.kernels.tiles import TILE
 from skerry.layout import Spec
-from skerry.rules import signatures
+from skerry.layout.tiles import TILE
+from skerry.ops import signatures
+from skerry.ops.generated import generators
+from skerry.ops.ordering import lookups
+from skerry.plan.kernel import Wanted
 
 _INTP = np.dtype(np.intp)
 

@@ -21,9 +21,9 @@ from skerry.api.standard.manipulation import expand_dims
 from skerry.api.standard.ranges import arange
 from skerry.api.standard.reducing import prepared, reduce, widened
 from skerry.driver import operations
-from skerry.kernels.captured import Captured
-from skerry.kernels.functions import Output
 from skerry.layout import MONOID_OF, MONOIDS
+from skerry.ops.captured import Captured
+from skerry.ops.functions import Output
 
 _PRODUCTS: dict[str, Callable[..., Array]] = {
     "matmul": products.matmul,

@@ -19,8 +19,8 @@ from skerry.api.placing import Placements
 from skerry.api.standard.creation import Shape, asarray, generated
 from skerry.api.standard.elementwise import exp, expm1, log, sqrt, unless
 from skerry.driver import operations
-from skerry.kernels.generated import sampling
 from skerry.layout import Partial, Replicate
+from skerry.ops.generated import sampling
 
 Size = Shape | None
 

@@ -17,10 +17,10 @@ from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.driver.value import Value
-from skerry.kernels.functions import Cast
-from skerry.kernels.generated import generators
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import scattered
+from skerry.ops.functions import Cast
+from skerry.ops.generated import generators
 from skerry.plan.movement import redistribution
 
 Shape = int | Sequence[int]

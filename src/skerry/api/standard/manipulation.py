@@ -13,7 +13,7 @@ from skerry.api.calls import operation, publish, value_of
 from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.rules import index_maps, signatures
+from skerry.ops import index_maps, signatures
 
 Axes = int | Sequence[int]
 

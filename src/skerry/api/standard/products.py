@@ -10,8 +10,8 @@ from skerry.api.array import Array
 from skerry.api.calls import operation, publish, value_of
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.rules import signatures
-from skerry.rules.operation import Labels
+from skerry.ops import signatures
+from skerry.plan.operation import Labels
 
 
 @operation

@@ -13,7 +13,7 @@ from skerry.api.standard.creation import asarray, checked_shape, generated
 from skerry.api.standard.elementwise import floor, where
 from skerry.api.standard.manipulation import broadcast_to
 from skerry.driver.mesh import Mesh
-from skerry.kernels.generated import generators
+from skerry.ops.generated import generators
 
 _DType = DTypeLike | None
 _Device = Mesh | None

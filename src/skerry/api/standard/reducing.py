@@ -16,10 +16,10 @@ from skerry.api.standard.manipulation import expand_dims
 from skerry.driver import operations
 from skerry.driver.special import windows
 from skerry.driver.value import Value
-from skerry.kernels.base import Kernel
-from skerry.kernels.windows import Rolling
 from skerry.layout import MONOIDS
-from skerry.rules import signatures
+from skerry.ops import signatures
+from skerry.ops.windows import Rolling
+from skerry.plan.kernel import Kernel
 
 Axis = int | Sequence[int] | None
 Term = Callable[[Array], Array]

@@ -14,7 +14,7 @@ from skerry.driver import operations
 from skerry.driver.routed import counts
 from skerry.driver.value import Value
 from skerry.errors import PlanError
-from skerry.rules import signatures
+from skerry.ops import signatures
 
 
 @operation

@@ -25,9 +25,9 @@ from skerry.api.standard.reducing import (
 )
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.kernels.generated import generators
-from skerry.kernels.windows import RollingMoment
 from skerry.layout import MONOIDS, Dim, Spec
+from skerry.ops.generated import generators
+from skerry.ops.windows import RollingMoment
 from skerry.plan.scanning import scan_plan
 
 _DType = DTypeLike | None

@@ -31,9 +31,9 @@ from skerry.cluster.remote.protocol import (
 )
 from skerry.cluster.remote.queue import Ticket, schedule
 from skerry.cluster.remote.survey import Survey
-from skerry.transport import health
-from skerry.transport.auth import Door
-from skerry.transport.checksums import Garbled
+from skerry.net import health
+from skerry.net.auth import Door
+from skerry.net.checksums import Garbled
 
 _log = logging.getLogger(__name__)
 

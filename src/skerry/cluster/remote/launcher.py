@@ -30,8 +30,8 @@ from skerry.cluster.remote.protocol import (
 )
 from skerry.cluster.session import FalseStart
 from skerry.errors import MeshError
-from skerry.transport import health
-from skerry.transport.checksums import Garbled
+from skerry.net import health
+from skerry.net.checksums import Garbled
 
 _log = logging.getLogger("skerry")
 

@@ -7,8 +7,8 @@ from typing import Any, NamedTuple
 
 from skerry.cluster.channel import Channel
 from skerry.cluster.messages import HostInfo
-from skerry.transport.auth import call
-from skerry.transport.checksums import Garbled
+from skerry.net.auth import call
+from skerry.net.checksums import Garbled
 
 Place = tuple[str, int]  # a host and a port
 

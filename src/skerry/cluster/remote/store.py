@@ -7,8 +7,8 @@ from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
 from skerry.errors import MeshError, StoreError
-from skerry.store.disks.link import DiskAddress
-from skerry.store.places import Store
+from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.places import Store
 
 _GIVEN_UP = 8.0  # seconds of silence, after which a machine's disk is not even asked
 

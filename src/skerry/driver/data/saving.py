@@ -17,20 +17,23 @@ from skerry.driver.program import Program
 from skerry.driver.recovery.record import Fetch, Source
 from skerry.driver.value import Value
 from skerry.errors import MeshError, StoreError
+from skerry.io.store import chunks
+from skerry.io.store.catalog import Catalog, Interrupted, Version, nonce
+from skerry.io.store.disks.keys import key_of
+from skerry.io.store.format.grids import Grid, grid_for, reading_layout, trade
+from skerry.io.store.format.manifest import Saved
+from skerry.io.store.places import Store
 from skerry.layout import Layout, Spec
 from skerry.plan.movement import resolved, route
 from skerry.plan.plans import Plan
 from skerry.plan.steps import Task
-from skerry.store import chunks
-from skerry.store.catalog import Catalog, Interrupted, Version, nonce
-from skerry.store.disks.keys import key_of
-from skerry.store.format.grids import Grid, grid_for, reading_layout, trade
-from skerry.store.format.manifest import Saved
-from skerry.store.places import Store
 from skerry.units import MiB
 from skerry.worker.shards import CHECK
 
-MODULES = ("skerry.store.chunks", "skerry.store.format.zarr3")  # too slow to import in each worker
+MODULES = (
+    "skerry.io.store.chunks",
+    "skerry.io.store.format.zarr3",
+)  # too slow to import in each worker
 _ATTEMPTS = 3
 _RESTARTS = 20  # of a load whose version is saved over while it is read
 _BATCH = 8 * MiB  # on one worker
@@ -52,7 +55,7 @@ class Load(Task):
 
 
 def save(program: Program, name: str, values: Mapping[str | None, Value]) -> None:
-    from skerry.store.format import zarr3
+    from skerry.io.store.format import zarr3
 
     key_of(name)
     for label, value in values.items():
@@ -106,7 +109,7 @@ def _commit(
 def _attempt(
     program: Program, name: str, values: Mapping[str | None, Value]
 ) -> tuple[Version, str | None]:
-    from skerry.store.format import zarr3
+    from skerry.io.store.format import zarr3
 
     store = store_of(program)
     with _catalog(program) as catalog:

@@ -8,7 +8,7 @@ import cloudpickle
 
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.formats import blocks, zarrs
+from skerry.io.formats import blocks, zarrs
 from skerry.layout import Spec, chunks
 from skerry.plan.steps import Task
 from skerry.units import MiB

@@ -18,15 +18,15 @@ from skerry.driver.deferred import Deferred, Kept
 from skerry.driver.program import Program
 from skerry.driver.routed import indices
 from skerry.driver.value import Value
-from skerry.formats import blocks
-from skerry.formats.base import File
-from skerry.formats.joined import Joined
+from skerry.io.formats import blocks
+from skerry.io.formats.base import File
+from skerry.io.formats.joined import Joined
 from skerry.layout import Dim, Layout, Placement, Shard, Spec, chunks
 from skerry.layout.chunks import Positions, Window
 from skerry.layout.defaults import default_layout
+from skerry.ops import index_maps, signatures
 from skerry.plan.movement import redistribution
 from skerry.plan.steps import Step, Task
-from skerry.rules import index_maps, signatures
 
 _UNEVEN = 1.5  # how much larger than its share a shard may be, for the sake of whole chunks
 _SHARED = 1.1  # how often a chunk may be decoded, on average, to save moving it

@@ -11,8 +11,8 @@ from skerry.driver import operations, progress
 from skerry.driver.program import Program
 from skerry.driver.value import Value
 from skerry.errors import MeshError, PlanError
-from skerry.kernels.tiles import Box, inside, tiles
 from skerry.layout import Layout, Spec
+from skerry.layout.tiles import Box, inside, tiles
 from skerry.plan.movement import readable, redistribution
 from skerry.plan.steps import Allocate, Download, Upload
 from skerry.units import KiB, MiB, format_bytes

@@ -1,1 +1,1 @@
-"""Laying out the operands of `skerry.algorithms`, and issuing its tasks. Values in, values out."""
+"""Laying out the operands of `ops.algorithms`, and issuing its tasks."""

@@ -9,16 +9,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skerry.algorithms.indexing import Pull, Push, PushPositions, Side
-from skerry.algorithms.pairings import ByCount, Totals
 from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.driver.routed.indices import spread_over
 from skerry.driver.value import Value
 from skerry.layout import Dim, Factor, Layout, Spec
 from skerry.layout.layout import parts_by_rank
+from skerry.ops import index_maps
+from skerry.ops.algorithms.indexing import Pull, Push, PushPositions, Side
+from skerry.ops.algorithms.pairings import ByCount, Totals
 from skerry.plan.scanning import scan_plan
-from skerry.rules import index_maps
 
 _INT64 = np.dtype(np.int64)
 

@@ -9,16 +9,16 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from skerry.algorithms.indexing import Pull, Push, Side
-from skerry.algorithms.pairings import ByIndex
 from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.routed import tasks
 from skerry.driver.value import Value
-from skerry.kernels.generated import generators
-from skerry.kernels.indices import InBounds
 from skerry.layout import MONOID_OF, MONOIDS, Dim, Layout, Spec
 from skerry.layout.defaults import nested, spread
+from skerry.ops.algorithms.indexing import Pull, Push, Side
+from skerry.ops.algorithms.pairings import ByIndex
+from skerry.ops.generated import generators
+from skerry.ops.indices import InBounds
 
 Index = Value | np.ndarray  # one from NumPy has been checked, and counts from the front
 

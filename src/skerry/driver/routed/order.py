@@ -9,18 +9,18 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from skerry.algorithms.searching import Search
-from skerry.algorithms.selection import LongQuantiles
-from skerry.algorithms.sorting import Distinct, Front, SortLines
 from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.driver.value import Value
-from skerry.kernels.base import Wanted
-from skerry.kernels.ordering.lookups import Lookup
-from skerry.kernels.ordering.quantiles import Quantiles
-from skerry.kernels.ordering.sorting import Sort
 from skerry.layout import Dim, Layout, Spec
-from skerry.rules import signatures
+from skerry.ops import signatures
+from skerry.ops.algorithms.searching import Search
+from skerry.ops.algorithms.selection import LongQuantiles
+from skerry.ops.algorithms.sorting import Distinct, Front, SortLines
+from skerry.ops.ordering.lookups import Lookup
+from skerry.ops.ordering.quantiles import Quantiles
+from skerry.ops.ordering.sorting import Sort
+from skerry.plan.kernel import Wanted
 
 _INTP = np.dtype(np.intp)
 # More rounds take less memory. An argsort's buffers are several times the size of a sort's.

@@ -8,14 +8,14 @@ from typing import Any
 
 import numpy as np
 
-from skerry.algorithms.indexing import Route, Side
-from skerry.algorithms.pairings import Pairing
 from skerry.driver import operations, sites
 from skerry.driver.data import transfers
 from skerry.driver.program import Program
 from skerry.driver.value import Value
 from skerry.errors import UpperBoundWarning
 from skerry.layout import Dim, Layout, Spec
+from skerry.ops.algorithms.indexing import Route, Side
+from skerry.ops.algorithms.pairings import Pairing
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Task
 from skerry.units import KiB, MiB

@@ -11,12 +11,12 @@ import numpy as np
 from skerry.driver import operations
 from skerry.driver.deferred import Deferred
 from skerry.driver.value import Value
-from skerry.kernels.lazy import Generated, Local
-from skerry.kernels.tiles import Box
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import spread_dims
+from skerry.layout.tiles import Box
 from skerry.plan.steps import Step, Task
 from skerry.worker.context import Worker
+from skerry.worker.lazy import Generated, Local
 
 _LONGEST_INDEX = 2**18  # it travels inside the instruction
 

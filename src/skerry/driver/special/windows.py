@@ -8,10 +8,10 @@ import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.kernels.base import Kernel
-from skerry.kernels.windows import Windows, WindowView, reach_of
 from skerry.layout import Dim, Layout, Spec
+from skerry.ops.windows import Windows, WindowView, reach_of
 from skerry.plan.halos import halo_plan, trimmed
+from skerry.plan.kernel import Kernel
 
 
 class Windowed(NamedTuple):

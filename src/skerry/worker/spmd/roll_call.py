@@ -15,8 +15,8 @@ import numpy as np
 
 from skerry.errors import misuse
 from skerry.layout.folding import relatives
-from skerry.transport import texts
-from skerry.transport.health import TICK
+from skerry.net import texts
+from skerry.net.health import TICK
 from skerry.worker.context import Worker
 
 _FAN_IN = 32

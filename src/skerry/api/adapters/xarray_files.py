@@ -1,0 +1,121 @@
+"""The file behind one of xarray's lazy variables.
+
+xarray wraps a backend's array in layers that index and decode it. The usual layers are turned into
+our own, so that workers need not import xarray. Any other stack is sent to them as it is.
+"""
+
+import os
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from skerry.io.formats import packing
+from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, stamp_of_path
+from skerry.io.formats.netcdf import NetcdfFile
+from skerry.io.formats.zarrs import ZarrFile
+
+_TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
+
+
+class Wrapped(File):
+    """Any array that can be sliced. It is watched for changes if `origin` or `path` is known."""
+
+    def __init__(self, array: Any, grain: tuple[int, ...], origin: File | None, path: Any) -> None:
+        self.array, self.grain, self.origin, self.path = array, grain, origin, path
+        self.shape, self.dtype = tuple(array.shape), np.dtype(array.dtype)
+        self.name = origin.name if origin else str(path or type(array).__name__)
+
+    @property
+    def part_shape(self) -> tuple[int, ...]:
+        return self.origin.part_shape if self.origin else super().part_shape
+
+    def check(self) -> None:
+        if self.origin:
+            self.origin.check()
+
+    def read(self, key: Key) -> np.ndarray:
+        return np.array(self.array[key])
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        if self.origin:
+            return self.origin.stamp(part)
+        return stamp_of_path(self.path) if self.path else 0
+
+    def survey(self) -> np.ndarray:
+        return self.origin.survey() if self.origin else super().survey()
+
+
+def innermost(data: Any) -> Any:
+    return _layers(data)[-1]
+
+
+def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
+    """A file, and the basic index that gives `data` from it."""
+    *layers, backend = _layers(data)
+    file, key, decoders = _backend_file(backend), None, []
+    known: list[Decoder] | None
+    for layer in reversed(layers):
+        if type(layer).__name__ == "LazilyIndexedArray" and key is None:
+            key = layer.key.tuple
+            known = [] if type(layer.key).__name__ == "BasicIndexer" else None
+        else:
+            known = _decoders(layer)
+        if known is None or file is None:
+            break
+        decoders += known
+    else:
+        if file is not None:
+            file.dtype, file.decoders = np.dtype(data.dtype), decoders
+            return file, (*(key or ()), ...)
+    indexed = [layer.key.tuple for layer in layers if hasattr(layer, "key")]
+    untouched = data.shape == backend.shape and all(
+        isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
+    )
+    origin = file if untouched else None
+    grain = origin.grain if origin else chunks or contiguous_grain(data.shape)
+    return Wrapped(data, grain, origin, _path(backend)), ...
+
+
+def _layers(data: Any) -> list[Any]:
+    found = [data]
+    while type(found[-1]).__module__.startswith("xarray.") and hasattr(found[-1], "array"):
+        found.append(found[-1].array)
+    return found
+
+
+def _backend_file(backend: Any) -> File | None:
+    kind = type(backend).__name__
+    if kind == "ZarrArrayWrapper":
+        return ZarrFile(backend.get_array())
+    if kind == "NetCDF4ArrayWrapper" and (path := _path(backend)):
+        found = backend.get_array()
+        place = f"{found.group().path}/{found.name}".lstrip("/")
+        return NetcdfFile(path, place, found.shape, backend.dtype, found.chunking())
+    return None
+
+
+def _path(backend: Any) -> str | None:
+    manager = getattr(getattr(backend, "datastore", None), "_manager", None)
+    path = next(iter(getattr(manager, "_args", ())), None)
+    named = isinstance(path, (str, os.PathLike)) and os.path.isfile(path)
+    return os.path.abspath(str(path)) if named else None
+
+
+def _decoders(layer: Any) -> list[Decoder] | None:
+    """What one layer does to the elements, or None if that is not known."""
+    kind, function = type(layer).__name__, getattr(layer, "func", None)
+    if kind in _TRANSPARENT:
+        return []
+    cast = packing.Cast(np.dtype(layer.dtype))
+    if kind in ("NativeEndiannessArray", "BooleanTypeArray"):
+        return [cast]
+    if kind != "_ElementwiseFunctionArray" or not isinstance(function, partial) or function.args:
+        return None
+    name, given = function.func.__name__, function.keywords
+    if name == "_apply_mask":
+        fills, replacement = given["encoded_fill_values"], given["decoded_fill_value"]
+        return [cast, packing.Mask.of(fills, cast.dtype, replacement)]
+    if name == "_scale_offset_decoding":
+        return [cast, packing.Scale(given["scale_factor"], given["add_offset"])]
+    return None

@@ -1,0 +1,5 @@
+"""The entry point of the `skerry` command."""
+
+from skerry.tools.cli import main
+
+__all__ = ["main"]

@@ -1,3 +1,0 @@
-"""The live page. The driver serves it from what the hosts already tell it each second."""
-
-from skerry.diagnostics.live.server import serve

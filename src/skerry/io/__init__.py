@@ -1,0 +1,1 @@
+"""Arrays at rest: the store, and Zarr and NetCDF files."""

@@ -1,0 +1,93 @@
+"""NetCDF 3 and 4, through the netCDF4 package."""
+
+import math
+import os
+import sys
+from typing import Any
+
+import numpy as np
+
+from skerry.io.formats import classic, scout
+from skerry.io.formats.base import (
+    File,
+    Key,
+    NoSuchVariable,
+    contiguous_grain,
+    opening,
+    stamp_of_path,
+)
+from skerry.io.formats.packing import unpacking
+
+
+class NetcdfFile(File):
+    """One variable. `variable` is its path, which may lead through groups."""
+
+    def __init__(
+        self, path: str, variable: str, shape: tuple[int, ...], dtype: np.dtype, chunks: Any
+    ) -> None:
+        self.path, self.variable, self.name = os.path.abspath(path), variable, f"{path}:{variable}"
+        self.shape, self.dtype = shape, dtype
+        self.grain = tuple(chunks) if isinstance(chunks, (list, tuple)) else contiguous_grain(shape)
+        self._chunk_bytes = math.prod(self.grain) * dtype.itemsize
+        self._dataset: Any = None
+
+    def check(self) -> None:
+        super().check()
+        classic.check_length(self.path)
+
+    def read(self, key: Key) -> np.ndarray:
+        if self._dataset is None:
+            # Every chunk is asked for once. But with no cache at all, the library does not notice
+            # that its index gives a chunk the wrong size, and reads other bytes.
+            self._dataset = _open(self.path, cache=self._chunk_bytes)
+        return np.asarray(self._dataset[self.variable][key or ...])
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        return stamp_of_path(self.path)
+
+    def close(self) -> None:
+        if self._dataset is not None:
+            self._dataset.close()
+            self._dataset = None
+
+
+def open_netcdf(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:
+    with opening(path):
+        return scout.call(_describe, os.path.abspath(path), variable, decode)
+
+
+def _describe(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:
+    import netCDF4
+
+    def describe(found: Any) -> File:
+        place = f"{found.group().path}/{found.name}".lstrip("/")
+        file = NetcdfFile(path, place, found.shape, np.dtype(found.dtype), found.chunking())
+        if decode:
+            file.dtype, file.decoders = unpacking(file.dtype, found.__dict__)
+        return file
+
+    with _open(path) as dataset:
+        try:
+            node = dataset if variable is None else dataset[variable]
+        except (IndexError, KeyError):
+            names = ", ".join([*dataset.variables, *dataset.groups])
+            raise NoSuchVariable(f"{path} has no {variable!r}; it has {names}") from None
+        if isinstance(node, netCDF4.Variable):
+            return describe(node)
+        plain = {n: v for n, v in node.variables.items() if isinstance(v.datatype, np.dtype)}
+        return {name: describe(found) for name, found in plain.items()}
+
+
+def _open(path: str, cache: int = sys.maxsize) -> Any:
+    """`cache` is the most bytes of chunks to keep. It is set beforehand, as a variable whose own
+    cache is resized is mistaken for any dimension of the same name."""
+    import netCDF4
+
+    usual = netCDF4.get_chunk_cache()[0]
+    netCDF4.set_chunk_cache(min(usual, cache))
+    try:
+        dataset = netCDF4.Dataset(path)
+    finally:
+        netCDF4.set_chunk_cache(usual)
+    dataset.set_auto_maskandscale(False)
+    return dataset

@@ -1,0 +1,279 @@
+"""Zarr 2 and 3, through zarr-python, which is imported only once it is needed."""
+
+import base64
+import functools
+import math
+import os
+import re
+import struct
+import sys
+import zipfile
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from skerry.io.formats.base import File, Key, NoSuchVariable, opening, stamp_of, stamp_of_path
+from skerry.io.formats.packing import unpacking
+
+Options = Mapping[str, Any] | None
+_MARK = np.frombuffer(b"not yet decoded.", np.uint8)
+_OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
+
+
+class ZarrFile(File):
+    """It keeps the metadata that it was opened with, so only the chunks can change under it."""
+
+    def __init__(self, array: Any) -> None:
+        self.array = portable(array)
+        self.name = str(array.store_path).removeprefix("file://")
+        self.shape, self.dtype, self.grain = array.shape, array.dtype, array.chunks
+
+    @property
+    def part_shape(self) -> tuple[int, ...]:
+        return tuple(self.array.shards or self.array.chunks)
+
+    def read(self, key: Key) -> np.ndarray:
+        return np.asarray(self._guarded[key])
+
+    @functools.cached_property
+    def _guarded(self) -> Any:
+        """Made by each worker, since it would not survive pickling."""
+        import zarr
+
+        from skerry.io.formats.guards import guarded
+
+        array = self.array
+        metadata = guarded(array.metadata, math.prod(self.grain) * array.dtype.itemsize)
+        return zarr.Array(zarr.AsyncArray(metadata, array.store_path, array.config))
+
+    def read_into(self, key: Key, out: np.ndarray) -> bool:
+        """One whole chunk of a plain kind. zarr would copy it twice, which doubles the time."""
+        from skerry.io.formats.guards import check
+
+        array = self.array
+        whole = out.shape == self.grain and all(
+            side.step == 1 and side.start % size == 0 for side, size in zip(key, self.grain)
+        )
+        if not whole or out.dtype != array.dtype or not (codec := _only_codec(array)):
+            return False
+        part = tuple(side.start // size for side, size in zip(key, self.grain, strict=True))
+        found = sync((array.store_path / array.metadata.encode_chunk_key(part)).get())
+        if found is None:
+            return False
+        check(codec.codec_id, found.as_numpy_array(), out.nbytes)
+        # A chunk that decodes to too little would leave this in place, and goes to zarr instead.
+        tail, mark = out.reshape(-1).view(np.uint8)[-len(_MARK) :], _MARK[-out.nbytes :]
+        tail[...] = mark
+        codec.decode(found.as_numpy_array(), out)
+        return not np.array_equal(tail, mark)
+
+    def stamp(self, part: tuple[int, ...]) -> int:
+        place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
+        try:
+            return Stamps(place.store).of(place.path)
+        except FileNotFoundError:
+            return 0
+
+    def survey(self) -> np.ndarray:
+        """One listing, which reads no chunk."""
+        grid = [-(-size // part) for size, part in zip(self.shape, self.part_shape, strict=True)]
+        stamps = np.zeros(grid, np.uint32)
+        if not grid:
+            return super().survey()
+        for key, stamp in Stamps(self.array.store).under(self.array.path):
+            part = tuple(map(int, re.findall(r"\d+", key)))
+            inside = len(part) == len(grid) and all(k < n for k, n in zip(part, grid))
+            if inside and self.array.metadata.encode_chunk_key(part) == key:
+                stamps[part] = stamp
+        return stamps
+
+
+class Stamps:
+    """Zarr's own interface tells nothing of when a key was written, so each store is asked in
+    its own way. One in memory has no stamps and needs none: workers get a copy of it."""
+
+    def __init__(self, store: Any) -> None:
+        self.store, self.kind = _unwrapped(store), _kind(store)
+
+    def of(self, key: str) -> int:
+        store = self.store
+        if self.kind == "LocalStore":
+            return stamp_of_path(os.path.join(store.root, key))
+        if self.kind == "ObjectStore":
+            return _object_stamp(store.store.head(key))
+        if self.kind == "FsspecStore":
+            return _fsspec_stamp(sync(store.fs._info(f"{store.path}/{key}", refresh=True)))
+        if self.kind == "ZipStore":
+            return stamp_of_path(store.path) if sync(store.exists(key)) else 0
+        return 0
+
+    def under(self, prefix: str) -> Iterator[tuple[str, int]]:
+        store, skip = self.store, len(prefix) + bool(prefix)
+        if self.kind == "LocalStore":
+            top = os.path.join(store.root, prefix, "")
+            for folder, below, names in os.walk(top, followlinks=True):
+                below[:] = [name for name in below if not _is_loop(folder, name)]
+                paths = (os.path.join(folder, name) for name in names)
+                yield from ((path[len(top) :], stamp_of_path(path)) for path in paths)
+        elif self.kind == "ObjectStore":
+            for page in store.store.list(prefix or None, chunk_size=1000):
+                yield from ((entry["path"][skip:], _object_stamp(entry)) for entry in page)
+        elif self.kind == "FsspecStore":
+            top = store.fs._strip_protocol(f"{store.path}/{prefix}").rstrip("/")
+            for path, entry in sync(store.fs._find(top, detail=True)).items():
+                yield path[len(top) + 1 :], _fsspec_stamp(entry)
+        elif self.kind == "ZipStore":
+            keys = (key for key in store._zf.namelist() if key.startswith(prefix))
+            yield from ((key[skip:], stamp_of_path(store.path)) for key in keys)
+
+
+def open_zarr(
+    where: Any, variable: str | None, decode: bool, options: Options
+) -> File | dict[str, File]:
+    import zarr
+
+    def describe(array: Any) -> File:
+        file = ZarrFile(array)
+        if decode:
+            file.dtype, file.decoders = unpacking(file.dtype, _attributes(array))
+        return file
+
+    store = store_at(where, options, read_only=True)
+    with opening(where):
+        node: Any = where
+        if not isinstance(where, (zarr.Array, zarr.Group)):
+            node = zarr.open(store, mode="r")
+        if variable is not None:
+            names = isinstance(node, zarr.Group)
+            if not names or variable not in node:
+                has = ", ".join(sorted(node.keys())) if names else "one array and no variables"
+                raise NoSuchVariable(f"{where} has no {variable!r}; it has {has}")
+            node = node[variable]
+        if isinstance(node, zarr.Array):
+            return describe(node)
+        return {name: describe(array) for name, array in sorted(node.arrays())}
+
+
+def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
+    """A path or a URL as a Zarr store. A URL's credentials are found once, by the driver."""
+    from zarr.storage import FsspecStore, LocalStore, ObjectStore, ZipStore
+
+    if not isinstance(where, (str, os.PathLike)):
+        return where
+    where = os.fspath(where).removeprefix("file://")
+    if where.startswith(_OBJECT_STORES):
+        from obstore.store import from_url
+
+        return ObjectStore(
+            from_url(where, **_with_environment(where, options)), read_only=read_only
+        )
+    if "://" in where:
+        return FsspecStore.from_url(where, dict(options or {}), read_only)
+    if read_only and os.path.isfile(where):
+        with opening(where), zipfile.ZipFile(where) as archive:  # which would believe any size
+            if sum(own.compress_size for own in archive.infolist()) > os.path.getsize(where):
+                raise ValueError("its members are larger than it is")
+        return ZipStore(os.path.abspath(where))
+    return LocalStore(os.path.abspath(os.path.expanduser(where)), read_only=read_only)
+
+
+def portable(array: Any) -> Any:
+    """The same array, at a path that does not depend on the working directory."""
+    from zarr.storage import LocalStore, StorePath
+
+    store = array.store
+    if type(store) is LocalStore:
+        store = LocalStore(store.root.absolute(), read_only=store.read_only)
+    return placed_at(array, StorePath(store, array.path))
+
+
+def placed_at(array: Any, place: Any) -> Any:
+    """An array with the metadata of `array` and its chunks at `place`. Nothing is written."""
+    import zarr
+
+    return zarr.Array(zarr.AsyncArray(array.metadata, place, array.config))
+
+
+def is_shared(store: Any) -> bool:
+    """Whether what a worker writes to its copy of `store` is seen by everyone."""
+    kind = _kind(store)
+    if kind == "ObjectStore":
+        return type(_unwrapped(store).store).__name__ != "MemoryStore"
+    if kind == "FsspecStore":
+        return not {"memory", "zip"} & set(np.ravel(_unwrapped(store).fs.protocol))
+    return kind == "LocalStore"
+
+
+def _with_environment(url: str, options: Options) -> dict[str, Any]:
+    """Workers on other machines do not have the analyst's environment."""
+    names = ("access_key_id", "secret_access_key", "session_token", "region", "endpoint_url")
+    given = dict(options or {})
+    if not url.startswith("s3://") or "config" in given:
+        return given
+    found = {name: os.environ.get(f"AWS_{name.upper()}") for name in names}
+    found["endpoint"] = found.pop("endpoint_url") or os.environ.get("AWS_ENDPOINT")
+    given = {name: value for name, value in found.items() if value} | given
+    if given.get("endpoint", "").startswith("http://"):
+        given["client_options"] = {"allow_http": True, **given.get("client_options", {})}
+    return given
+
+
+def _only_codec(array: Any) -> Any:
+    """The decompressor, if a chunk is only its elements, in C order, compressed in a usual way."""
+    import numcodecs
+
+    metadata = array.metadata
+    if metadata.zarr_format == 2:
+        plain = metadata.compressor and not metadata.filters and metadata.order == "C"
+        name = metadata.compressor.codec_id if plain else None
+    else:
+        first, *rest = (codec.to_dict() for codec in metadata.codecs)
+        order = first.get("configuration", {}).get("endian", sys.byteorder)
+        plain = first["name"] == "bytes" and order == sys.byteorder and len(rest) == 1
+        name = rest[0]["name"] if plain else None
+    return numcodecs.get_codec({"id": name}) if name in ("zstd", "blosc") else None
+
+
+def _attributes(array: Any) -> dict[str, Any]:
+    """xarray keeps the fill value in the array's metadata in Zarr 2, and in base 64 in Zarr 3."""
+    found = dict(array.attrs)
+    if "_ARRAY_DIMENSIONS" in found and array.metadata.zarr_format == 2:
+        found.setdefault("_FillValue", array.fill_value)
+    if isinstance(fill := found.get("_FillValue"), str) and array.dtype.kind == "f":
+        packed = len(fill) == 12 and fill.endswith("=")
+        found["_FillValue"] = struct.unpack("<d", base64.b64decode(fill)) if packed else float(fill)
+    return found
+
+
+def _is_loop(folder: str, name: str) -> bool:
+    """Whether it is a link to a folder above it. Two of those would be followed for ever."""
+    path = Path(folder, name)
+    return path.is_symlink() and any(path.samefile(above) for above in path.parents)
+
+
+def _unwrapped(store: Any) -> Any:
+    from zarr.storage import WrapperStore
+
+    return _unwrapped(store._store) if isinstance(store, WrapperStore) else store
+
+
+def _kind(store: Any) -> str:
+    classes = type(_unwrapped(store)).__mro__
+    return next((c.__name__ for c in classes if c.__module__.startswith("zarr.storage")), "")
+
+
+def _object_stamp(entry: Mapping[str, Any]) -> int:
+    return stamp_of(entry["size"], str(entry["e_tag"] or entry["last_modified"]).strip('"'))
+
+
+def _fsspec_stamp(entry: Mapping[str, Any]) -> int:
+    marks = (entry.get(name) for name in ("ETag", "etag", "mtime"))
+    return stamp_of(entry["size"], next(filter(None, marks), None))
+
+
+def sync(coroutine: Any) -> Any:
+    import zarr.core.sync
+
+    return zarr.core.sync.sync(coroutine)

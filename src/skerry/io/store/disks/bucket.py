@@ -1,0 +1,95 @@
+"""A volume in an S3 bucket. The usual AWS_* variables give the endpoint and the credentials."""
+
+import contextlib
+import errno
+import threading
+import time
+from collections.abc import Iterator
+from datetime import timedelta
+from typing import Any
+
+import obstore
+from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
+from obstore.store import S3Store
+
+from skerry.io.store.disks.volume import Bytes, Conflict
+
+_SILENCE = 9.0  # seconds; a failure that takes longer has used up its retries, or its time
+
+
+class Bucket:
+    """There are no locks: a replacement is conditional on the blob being as it was last read."""
+
+    def __init__(self, url: str) -> None:
+        with _as_os_errors():
+            self._store = S3Store.from_url(
+                url,
+                client_options={"allow_http": True, "timeout": timedelta(seconds=20)},
+                retry_config={"max_retries": 4, "retry_timeout": timedelta(seconds=10)},
+            )
+        self._here = threading.local()
+
+    def read(self, key: str, into: memoryview | None = None) -> Bytes:
+        seen = getattr(self._here, "seen", {})
+        try:
+            with _as_os_errors():
+                result = obstore.get(self._store, key)
+                seen.setdefault(key, {"e_tag": result.meta["e_tag"]})
+                return result.bytes().to_bytes()
+        except FileNotFoundError:
+            seen.setdefault(key, "create")
+            raise
+
+    def create(self, key: str, data: Bytes) -> None:
+        self._put(key, data, "overwrite")
+
+    def replace(self, key: str, data: Bytes) -> None:
+        self._put(key, data, getattr(self._here, "seen", {}).pop(key, "overwrite"))
+
+    def make_folder(self, key: str) -> None:
+        """A bucket has no folders."""
+
+    sync_folder = make_folder
+
+    def sizes(self, key: str) -> dict[str, int]:
+        with _as_os_errors():
+            found = obstore.list_with_delimiter(self._store, key)
+        paths = dict.fromkeys(found["common_prefixes"], 0)
+        paths |= {blob["path"]: blob["size"] for blob in found["objects"]}
+        return {path.rpartition("/")[2]: size for path, size in paths.items()}
+
+    def age(self, key: str) -> float:
+        with _as_os_errors():
+            return time.time() - obstore.head(self._store, key)["last_modified"].timestamp()
+
+    def remove(self, key: str) -> None:
+        with _as_os_errors():
+            for blobs in obstore.list(self._store, key, chunk_size=1000):
+                obstore.delete(self._store, [blob["path"] for blob in blobs])
+            obstore.delete(self._store, key)
+
+    @contextlib.contextmanager
+    def locked(self) -> Iterator[None]:
+        self._here.seen = {}
+        try:
+            yield
+        finally:
+            del self._here.seen
+
+    def _put(self, key: str, data: Bytes, mode: Any) -> None:
+        with _as_os_errors():
+            obstore.put(self._store, key, memoryview(data), mode=mode, use_multipart=False)
+
+
+@contextlib.contextmanager
+def _as_os_errors() -> Iterator[None]:
+    began = time.monotonic()
+    try:
+        yield
+    except (AlreadyExistsError, PreconditionError) as error:
+        raise Conflict(str(error)) from None
+    except BaseError as error:
+        reason = str(error).partition("\n")[0]
+        if time.monotonic() - began > _SILENCE:
+            raise TimeoutError(errno.ETIMEDOUT, reason) from None
+        raise OSError(reason) from None

@@ -1,0 +1,204 @@
+"""What `store=` means: one shared folder or bucket, or a disk on each machine."""
+
+import contextlib
+import os
+import pickle
+import re
+import secrets
+import socket
+import subprocess
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+
+from skerry.booting import python_command
+from skerry.errors import StoreError
+from skerry.io.store.catalog import Catalog
+from skerry.io.store.disks.fleet import Fleet, attended
+from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.repair import Caretaker
+
+_PATIENCE = 2.0  # seconds for killed servers to go
+_INSIDE = ".skerry"  # a shared folder keeps everything here, and links each name to its version
+_STAND_IN = re.compile(r"machine-\d+")
+
+
+class Store:
+    """Machines' own disks, wherever they are served. Each chunk goes to two of them."""
+
+    copies = 2
+    has_one_disk = False  # so the analyst is warned
+    rejoining = 0.0  # seconds that sound machines may be away for, after another has been lost
+
+    def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
+        self.addresses = addresses
+
+    def disk_of(self, machine: int | str) -> str | None:
+        """The disk that is on one of the mesh's machines."""
+        return None
+
+    @contextlib.contextmanager
+    def catalog(self, check: Callable[[], object] = lambda: None) -> Iterator[Catalog]:
+        """`check` is called while a head or a disk is slow, and may raise to end the wait."""
+        addresses = attended(self.addresses, check, every=1)
+        with contextlib.closing(Fleet(addresses, check=check)) as fleet:
+            yield Catalog(fleet, self.copies)
+
+    def publish(self, name: str, folder: str | None) -> None:
+        """Show other programs which version is current, if this kind of store can."""
+
+    def location(self, folder: str) -> str | None:
+        """Where a version can be opened as a Zarr group, if it is whole in one place."""
+        return None
+
+    def watch(self) -> None:
+        """Repair and clean up in the background, unless the machines do that themselves."""
+
+    def close(self) -> None:
+        pass
+
+
+class _Watched(Store):
+    _caretaker: Caretaker | None = None
+
+    def watch(self) -> None:
+        self._caretaker = Caretaker(self.catalog, grace=0.0)
+
+    def close(self) -> None:
+        if self._caretaker:
+            self._caretaker.stop()
+
+
+class Shared(_Watched):
+    """A folder or a bucket that every machine sees. Keeping it safe is its owner's business."""
+
+    copies = 1
+
+    def __init__(self, root: str, has_one_disk: bool) -> None:
+        self._root, self.has_one_disk = root, has_one_disk
+        self._is_bucket = root.startswith("s3://")
+        self._where = root if self._is_bucket else f"{root}/{_INSIDE}"
+        super().__init__(lambda: [DiskAddress("store", self._where)])
+
+    def location(self, folder: str) -> str:
+        return f"{self._where}/versions/{folder}"
+
+    def publish(self, name: str, folder: str | None) -> None:
+        """The link is a convenience that no load relies on. It never replaces anything else."""
+        path, root = Path(self._root, name), Path(self._root)
+        if self._is_bucket or any(
+            (root / parent).is_symlink() or _STAND_IN.fullmatch(str(parent))
+            for parent in Path(name).parents[:-1]
+        ):
+            return
+        with contextlib.suppress(OSError):
+            if os.path.lexists(path) and f"{_INSIDE}/versions/" not in os.readlink(path):
+                return
+            if folder is None:
+                path.unlink()
+                return
+            path.parent.mkdir(parents=True, exist_ok=True)
+            draft = Path(self._where, f"link-{secrets.token_hex(4)}")
+            draft.symlink_to(os.path.relpath(self.location(folder), path.parent))
+            try:
+                draft.rename(path)
+            finally:
+                draft.unlink(missing_ok=True)
+
+
+class StandIns(_Watched):
+    """Folders that stand in for machines' disks, each behind a server process of its own.
+
+    One that is there is served even if this mesh has fewer machines, as a real one would be.
+    """
+
+    def __init__(self, root: str, machines: int) -> None:
+        self._root, self._secret, self._lock = root, secrets.token_bytes(32), threading.Lock()
+        self._own = {f"machine-{k}" for k in range(machines)}
+        self._servers: dict[str, subprocess.Popen[bytes]] = {}
+        self._found: dict[str, DiskAddress] = {}
+        self._end = weakref.finalize(self, _end, self._servers, os.getpid())
+        super().__init__(self._running)
+        self._running()
+
+    def _running(self) -> list[DiskAddress]:
+        """Folders come and go, as when a larger mesh uses the same store, and servers may die."""
+        names = sorted({*self._own, *_stand_ins(self._root)})
+        with self._lock:
+            if not self._end.alive:
+                raise StoreError("this store has been closed")
+            for name in names:
+                if name in self._servers and self._servers[name].poll() is not None:
+                    _end({name: self._servers.pop(name)}, os.getpid())
+                if name not in self._servers:
+                    self._found[name] = self._serve(name)
+            return [self._found[name] for name in names]
+
+    def _serve(self, name: str) -> DiskAddress:
+        folder, secret = f"{self._root}/{name}", self._secret
+        with socket.create_server(("127.0.0.1", 0), backlog=4096) as listener:
+            server = subprocess.Popen(
+                python_command("skerry.io.store.disks.server"),
+                stdin=subprocess.PIPE,
+                pass_fds=[listener.fileno()],
+                process_group=0,
+            )
+            self._servers[name] = server
+            assert server.stdin
+            pickle.dump((name, folder, secret, listener.fileno()), server.stdin)
+            server.stdin.flush()
+            return DiskAddress(name, folder, listener.getsockname(), secret)
+
+    def disk_of(self, machine: int | str) -> str:
+        return f"machine-{machine}"
+
+    def close(self) -> None:
+        super().close()
+        with self._lock:
+            self._end()
+
+
+def _end(servers: Mapping[str, subprocess.Popen[bytes]], parent: int) -> None:
+    """A server in a write to a stuck disk dies only when that returns, so it may be left to."""
+    if os.getpid() != parent:
+        return
+    for server in servers.values():
+        server.kill()
+    give_up = time.monotonic() + _PATIENCE
+    for server in servers.values():
+        assert server.stdin
+        server.stdin.close()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            server.wait(max(0.0, give_up - time.monotonic()))
+
+
+def open_store(
+    where: str | os.PathLike[str], machines: int = 1, *, local: bool = True, idle: bool = False
+) -> Store:
+    """The store at a path or URL. docs/saving.md says how its kind is told.
+
+    Args:
+        machines: How many stand-in machines a local mesh has.
+        local: Whether the mesh is on this computer alone.
+        idle: Start no process, as only records will be read.
+    """
+    text = os.fspath(where)
+    scheme, found, rest = text.partition("://")
+    if found and scheme == "s3":
+        return Shared(text.rstrip("/"), has_one_disk=False)
+    if found and scheme != "file":
+        raise ValueError(f"store must be a folder, or a file:// or s3:// URL; got {text!r}")
+    root = os.path.abspath(os.path.expanduser(rest if found else text))
+    if found or not local:
+        return Shared(root, has_one_disk=False)
+    if os.path.isdir(f"{root}/{_INSIDE}") or (machines == 1 and not _stand_ins(root)):
+        return Shared(root, has_one_disk=True)
+    if idle:
+        return Store(lambda: [DiskAddress(name, f"{root}/{name}") for name in _stand_ins(root)])
+    return StandIns(root, machines if machines > 1 else 0)
+
+
+def _stand_ins(root: str) -> list[str]:
+    return list(filter(_STAND_IN.fullmatch, os.listdir(root) if os.path.isdir(root) else ()))

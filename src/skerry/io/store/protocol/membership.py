@@ -1,0 +1,106 @@
+"""Finding the roster, and changing it: one run of Paxos for each epoch.
+
+Accepting a next roster freezes a disk's records, so the new members start from all that the old
+ones committed. An empty disk may help to choose its own refilling, but nothing is read from it.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from skerry.io.store.protocol.terms import (
+    Busy,
+    Document,
+    NoQuorum,
+    Procedure,
+    Roster,
+    ask,
+    counter_of,
+    stamp,
+)
+from skerry.io.store.protocol.voter import is_behind, merged_by_key
+
+MOST_MEMBERS = 7  # any number of disks hold chunks, but only so many vote
+
+
+class View(NamedTuple):
+    roster: Roster
+    seats: dict[str, Document]  # of the disks that answered
+
+    @property
+    def absent(self) -> list[str]:
+        return [member for member in self.roster.members if member not in self.seats]
+
+    def wanted(self, without: Sequence[str] = ()) -> tuple[str, ...]:
+        """The members there should be, if some are given up. It never drops below two."""
+        kept = [member for member in self.roster.members if member not in without]
+        kept += [disk for disk in sorted(self.seats) if disk not in kept]
+        return tuple(sorted(kept[:MOST_MEMBERS] if len(kept) > 1 else self.roster.members or kept))
+
+    def is_ready(self, members: Sequence[str]) -> bool:
+        """Whether the roster has these members, and all of them that answered can vote."""
+        seats = [self.seats[member] for member in members if member in self.seats]
+        return tuple(members) == self.roster.members and all(
+            Roster.of(seat["roster"]) == self.roster and seat["caught_up"] and not seat["next"]
+            for seat in seats
+        )
+
+
+def survey(disks: Sequence[str]) -> Procedure[View]:
+    seats = yield from ask(disks, "seat")
+    rosters = [Roster.of(seat["roster"]) for seat in seats.values()]
+    if len({roster.store for roster in rosters if roster.epoch}) > 1:
+        raise NoQuorum("these disks belong to different stores; take the strangers away")
+    newest = max(rosters, key=lambda roster: roster.epoch, default=Roster())
+    if not newest.epoch and len(seats) < len(disks):
+        raise NoQuorum("no disk that answers has the store's records")
+    return View(newest, seats)
+
+
+def change(
+    view: View, members: Sequence[str], nonce: str, dead: Sequence[str] = ()
+) -> Procedure[None]:
+    """Move to the next epoch: with `members`, unless another proposal got there first.
+
+    Someone has sworn that the `dead` members will never return, so no quorum counts them.
+    """
+    old, present = view.roster, sorted(view.seats)
+    yield from _catch_up(view)
+    voters = [member for member in old.members if member not in dead] if old.epoch else present
+    quorum = old._replace(members=voters)
+    to_write, to_read = (quorum.to_write, quorum.to_read) if old.epoch else (len(voters), 0)
+
+    highest = max((seat["promised"] for seat in view.seats.values()), default="")
+    ballot = stamp(counter_of(highest) + 1, nonce)
+    seats = yield from ask(sorted({*present, *voters}), "prepare", old, ballot)
+    promises = [seat for disk, seat in seats.items() if disk in voters]
+    if any(seat["promised"] > ballot for seat in promises):
+        raise Busy("the roster is being changed")
+    _need(len(promises), max(1, to_write), voters)
+    _need(sum(seat["caught_up"] for seat in promises), to_read, voters)
+    earlier = max(promises, key=lambda seat: seat["ballot"])["next"]
+    new = Roster.of(earlier or (old.store or nonce, old.epoch + 1, members))
+
+    replies = yield from ask(voters, "propose", old, ballot, new)
+    tables = [reply["entries"] for reply in replies.values() if reply["caught_up"]]
+    _need(len(replies), to_write, voters)
+    _need(len(tables), to_read, voters)
+    installed = yield from ask(new.members, "install", new, merged_by_key(tables))
+    if installed and (others := [disk for disk in present if disk not in new.members]):
+        yield from ask(others, "install", new, {})  # so that no old roster outlives this one
+
+
+def _catch_up(view: View) -> Procedure[None]:
+    """Finish the last change, for members that missed its end."""
+    roster, seats = view
+    behind = [m for m in roster.members if m in seats and is_behind(seats[m], roster)]
+    if behind:
+        replies = yield from ask(roster.members, "entries", roster)
+        current = any(reply["current"] for reply in replies.values())
+        _need(len(replies) if current else 0, roster.to_read, roster.members)
+        entries = merged_by_key(reply["entries"] for reply in replies.values())
+        yield from ask(behind, "install", roster, entries)
+
+
+def _need(count: int, least: int, voters: Sequence[str]) -> None:
+    if count < least:
+        raise NoQuorum(f"{least} of the disks {', '.join(voters)} must agree, and {count} could")

@@ -1,0 +1,128 @@
+"""Committing and finding the record of one name. The highest stamp wins.
+
+A record's `version` is the stamp that its save took before writing any chunk. So once a record
+is *settled*, on a majority, no version with a lower stamp can ever be current, save its own.
+"""
+
+import contextlib
+from typing import NamedTuple
+
+from skerry.io.store.protocol.terms import (
+    Document,
+    NoQuorum,
+    Procedure,
+    Roster,
+    ask,
+    counter_of,
+    just_above,
+    stamp,
+)
+from skerry.io.store.protocol.voter import merged, merged_by_key
+
+NOTHING: Document = {"version": "", "arrays": None}  # the record of a name that was never saved
+
+
+class Found(NamedTuple):
+    stamp: str
+    record: Document
+    settled: bool
+
+    def outdates(self, version: str) -> bool:
+        """Whether that version's chunks can go."""
+        return self.settled and version < self.stamp and version != self.record["version"]
+
+
+class Overtaken(Exception):
+    """The save was taken for abandoned, and can never commit."""
+
+
+def reserve(roster: Roster, key: str, clock: int, nonce: str) -> Procedure[str]:
+    """A stamp above that of every earlier save, finished or not. The clock only saves a round."""
+    taken = stamp(clock, nonce)
+    replies = yield from ask(roster.members, "reserve", roster, key, taken)
+    _need(len(replies), max(roster.to_read, roster.to_write), roster)
+    known = merged(replies.values())
+    if (highest := max(known["reserved"], known["promised"], known["stamp"])) > taken:
+        taken = stamp(counter_of(highest) + 1, nonce)
+        replies = yield from ask(roster.members, "reserve", roster, key, taken)
+        _need(len(replies), roster.to_write, roster)
+    return taken
+
+
+def commit(roster: Roster, key: str, record: Document) -> Procedure[Found]:
+    """Settle `record`, or that of a save that began later and so replaces it."""
+    found = yield from settle(roster, key, record["version"], record)
+    if not found.settled:
+        raise NoQuorum(f"fewer than {roster.to_write} of {_listed(roster)} took the commit")
+    if found.record["version"] < record["version"]:
+        raise Overtaken
+    return found
+
+
+def look_up(roster: Roster, key: str) -> Procedure[Found]:
+    """The current record. One that a crash left on few disks is spread, so that it stays."""
+    entries = yield from _read(roster, key)
+    newest = merged(entries.values())
+    if any(entry["stamp"] < newest["stamp"] for entry in entries.values()):
+        with contextlib.suppress(NoQuorum):  # a load needs no disk to be writable
+            return (yield from settle(roster, key, newest["stamp"], newest["record"]))
+    return Found(newest["stamp"], newest["record"] or NOTHING, settled=False)
+
+
+def look_up_all(roster: Roster) -> Procedure[tuple[dict[str, Document], set[str]]]:
+    """Every name's entry, and the names whose record some disk that answered lacks."""
+    replies = yield from ask(roster.members, "entries", roster)
+    _check_read(roster, replies)
+    tables = [reply["entries"] for reply in replies.values()]
+    entries = merged_by_key(tables)
+    return entries, {
+        key
+        for key, entry in entries.items()
+        if any(table.get(key, {}).get("stamp", "") < entry["stamp"] for table in tables)
+    }
+
+
+def settle(roster: Roster, key: str, at: str, record: Document) -> Procedure[Found]:
+    """Offer a record to every member, and then any higher one that turns up."""
+    while True:
+        replies = yield from ask(roster.members, "accept", roster, key, at, record)
+        stamps = [entry["stamp"] for entry in replies.values()]
+        if (settled := stamps.count(at) >= roster.to_write) or max(stamps, default="") <= at:
+            return Found(at, record, settled)
+        newest = merged(replies.values())
+        at, record = newest["stamp"], newest["record"]
+
+
+def abandon(roster: Roster, key: str, version: str, nonce: str) -> Procedure[Found]:
+    """Decide for good whether a silent save is current, by settling a record above its stamp.
+
+    Every member must promise, as a majority would leave no room for one that forgets.
+    """
+    known = merged((yield from _read(roster, key)).values())
+    ballot = just_above(max(version, known["promised"]), nonce)
+    replies = yield from ask(roster.members, "promise", roster, key, ballot)
+    _need(len(replies), len(roster.members), roster)
+    newest = merged(replies.values())
+    return (
+        yield from settle(roster, key, max(ballot, newest["stamp"]), newest["record"] or NOTHING)
+    )
+
+
+def _read(roster: Roster, key: str) -> Procedure[dict[str, Document]]:
+    replies = yield from ask(roster.members, "read", roster, key)
+    _check_read(roster, replies)
+    return {disk: reply["entry"] for disk, reply in replies.items()}
+
+
+def _check_read(roster: Roster, replies: dict[str, Document]) -> None:
+    current = any(reply["current"] for reply in replies.values())
+    _need(len(replies) if current else 0, roster.to_read, roster)
+
+
+def _need(count: int, least: int, roster: Roster) -> None:
+    if count < least:
+        raise NoQuorum(f"{least} of {_listed(roster)} must answer, and {count} did")
+
+
+def _listed(roster: Roster) -> str:
+    return f"the store's {len(roster.members)} voting disks ({', '.join(roster.members)})"

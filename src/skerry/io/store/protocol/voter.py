@@ -1,0 +1,162 @@
+"""One disk's side of the protocol. Each method runs under the disk's lock, and syncs its writes."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Protocol
+
+from skerry.io.store.protocol.terms import MOVED, Document, Roster
+
+SEAT = "roster"
+BLANK_SEAT: Document = {
+    "roster": Roster(),
+    "caught_up": False,  # it holds all that was committed before this epoch
+    "promised": "",  # no proposal for the next roster below this is accepted
+    "ballot": "",
+    "next": None,  # once it has accepted a next roster, its records are frozen
+}
+BLANK_ENTRY: Document = {
+    "reserved": "",  # the highest stamp that any save has taken
+    "promised": "",  # no record below this is accepted
+    "stamp": "",
+    "record": None,
+}
+
+
+class Refused(OSError):
+    """This disk has no right to answer."""
+
+
+class _Moved(Exception):
+    pass
+
+
+class Documents(Protocol):
+    def get(self, key: str) -> Document | None:
+        """Raises `Refused` if it is damaged."""
+
+    def put(self, key: str, document: Document) -> None: ...
+
+    def names(self) -> Iterable[str]:
+        """The keys of all entries."""
+
+
+class Voter:
+    READS = frozenset({"seat", "read", "entries"})
+    WRITES = frozenset({"reserve", "promise", "accept", "prepare", "propose", "install"})
+
+    def __init__(self, documents: Documents) -> None:
+        self._documents = documents
+
+    def answer(self, method: str, *arguments: Any) -> Any:
+        try:
+            return getattr(self, method)(*arguments)
+        except _Moved:
+            return MOVED
+
+    def seat(self) -> Document:
+        return self._intact(SEAT) or BLANK_SEAT
+
+    def read(self, roster: Sequence[Any], key: str) -> Document:
+        return {"current": self._is_current(roster), "entry": self._entry(key)}
+
+    def entries(self, roster: Sequence[Any]) -> Document:
+        return {"current": self._is_current(roster), "entries": self._entries()}
+
+    def reserve(self, roster: Sequence[Any], key: str, stamp: str) -> Document:
+        return self._merge(roster, key, reserved=stamp)
+
+    def promise(self, roster: Sequence[Any], key: str, stamp: str) -> Document:
+        self._entry(key)  # a damaged entry cannot say what it has accepted
+        return self._merge(roster, key, promised=stamp)
+
+    def accept(self, roster: Sequence[Any], key: str, stamp: str, record: Document) -> Document:
+        if stamp < (self._intact(key) or BLANK_ENTRY)["promised"]:
+            return self._merge(roster, key)
+        return self._merge(roster, key, stamp=stamp, record=record)
+
+    def prepare(self, roster: Sequence[Any], ballot: str) -> Document:
+        seat, asked = self.seat(), Roster.of(roster)
+        if _epoch(seat, asked) < asked.epoch:
+            seat = BLANK_SEAT | {"roster": asked}
+        return self._put(SEAT, seat | {"promised": max(ballot, seat["promised"])})
+
+    def propose(self, roster: Sequence[Any], ballot: str, successor: Sequence[Any]) -> Document:
+        seat, asked = self.seat(), Roster.of(roster)
+        if _epoch(seat, asked) < asked.epoch:
+            raise Refused("this disk has forgotten the proposal")
+        if seat["promised"] > ballot:
+            raise _Moved
+        self._put(SEAT, seat | {"promised": ballot, "ballot": ballot, "next": Roster.of(successor)})
+        return {"caught_up": seat["caught_up"], "entries": self._entries()}
+
+    def install(self, roster: Sequence[Any], entries: Mapping[str, Document]) -> bool:
+        new = Roster.of(roster)
+        if _epoch(self.seat(), new) < new.epoch:
+            for key, entry in entries.items():
+                old = self._intact(key)
+                if (both := merged([old or BLANK_ENTRY, entry])) != old:
+                    self._put(key, both)
+            self._put(SEAT, BLANK_SEAT | {"roster": new, "caught_up": True})
+        return True
+
+    def _is_current(self, roster: Sequence[Any]) -> bool:
+        """False for a disk that has yet to hear of this epoch, and so has missed all of it."""
+        seat, asked = self.seat(), Roster.of(roster)
+        if _epoch(seat, asked) == asked.epoch and seat["caught_up"]:
+            return True
+        if is_behind(seat, asked):
+            return False
+        raise Refused("this disk is empty, and has not caught up")
+
+    def _merge(self, roster: Sequence[Any], key: str, **changes: Any) -> Document:
+        if not self._is_current(roster):
+            raise Refused("this disk has not caught up")
+        if self.seat()["next"]:
+            raise _Moved
+        # Written even if unchanged: whoever wrote it may have died before it was synced.
+        return self._put(key, merged([self._intact(key) or BLANK_ENTRY, BLANK_ENTRY | changes]))
+
+    def _entry(self, key: str) -> Document:
+        return self._documents.get(key) or BLANK_ENTRY
+
+    def _entries(self) -> dict[str, Document]:
+        return {key: entry for key in self._documents.names() if (entry := self._intact(key))}
+
+    def _intact(self, key: str) -> Document | None:
+        try:
+            return self._documents.get(key)
+        except Refused:
+            return None
+
+    def _put(self, key: str, document: Document) -> Document:
+        self._documents.put(key, document)
+        return document
+
+
+def _epoch(seat: Document, asked: Roster) -> int:
+    """This disk's epoch, which must be the one asked about or lead up to it."""
+    own = Roster.of(seat["roster"])
+    if own.epoch > asked.epoch or (own.epoch and own.store != asked.store):
+        raise _Moved
+    return own.epoch
+
+
+def is_blank(seat: Document) -> bool:
+    return not Roster.of(seat["roster"]).epoch and not seat["promised"]
+
+
+def is_behind(seat: Document, roster: Roster) -> bool:
+    own = Roster.of(seat["roster"])
+    return not is_blank(seat) and own.epoch < roster.epoch
+
+
+def merged(entries: Iterable[Document]) -> Document:
+    """All that several disks know of one name."""
+    entries = list(entries)
+    newest = max(entries, key=lambda entry: entry["stamp"])
+    return newest | {mark: max(e[mark] for e in entries) for mark in ("reserved", "promised")}
+
+
+def merged_by_key(tables: Iterable[Mapping[str, Document]]) -> dict[str, Document]:
+    tables = list(tables)
+    keys = sorted({key for table in tables for key in table})
+    return {key: merged(table[key] for table in tables if key in table) for key in keys}

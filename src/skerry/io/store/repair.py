@@ -1,0 +1,188 @@
+"""Making lost copies again, and clearing away what abandoned saves left."""
+
+import contextlib
+import logging
+import math
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from skerry.errors import StoreError
+from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
+from skerry.io.store.disks.fleet import in_parallel
+from skerry.io.store.disks.keys import split_version
+from skerry.io.store.format.manifest import Index, Saved, file_name
+from skerry.io.store.protocol import records
+from skerry.io.store.protocol.terms import NoQuorum
+
+_log = logging.getLogger("skerry")
+
+ABANDONED_AFTER = 60 * RENEWAL  # seconds of silence. Being wrong fails that save, and no more
+_INTERVAL = 2.0  # seconds between looks, at least
+_DISKS_A_SECOND = 30  # a look asks every disk, so a large store is looked at less often
+_SCRUB_INTERVAL = 24 * 3600.0  # seconds between readings of every chunk
+_LAST_WORDS = 10.0  # seconds that a closing mesh gives to a repair
+
+
+class Health(NamedTuple):
+    """Counts of one version's chunks."""
+
+    chunks: int
+    short: int  # with too few sound copies
+    lost: int  # with none
+    copied: int = 0
+
+
+def inspect(catalog: Catalog, version: Version, *, deep: bool, mend: bool = False) -> Health:
+    """Count the copies, by their sizes or, if `deep`, their checksums. `mend` makes more first."""
+    counts, copied = list[int](), 0
+    for saved in version.arrays.values():
+        holders = _holders(catalog, saved, deep)
+        if mend:
+            copied += _copy(catalog, version, saved, holders)
+        counts += map(len, holders.values())
+    return Health(len(counts), sum(n < catalog.copies for n in counts), counts.count(0), copied)
+
+
+def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> None:
+    """Spread records that some disk lacks, and remove the versions that can never be current."""
+    fleet, (roster, seats) = catalog.fleet, catalog.view()
+    held = fleet.ask(list(seats), "versions")
+    entries, uneven = fleet.run(records.look_up_all(roster))
+    ages: dict[str, dict[str, float]] = defaultdict(dict)
+    for folders in held.values():
+        for folder, age in folders.items():
+            key, stamp = split_version(folder)
+            ages[key][stamp] = min(age, ages[key].get(stamp, math.inf))
+    for key in sorted({*uneven, *ages} & set(entries)):
+        at, record = entries[key]["stamp"], entries[key]["record"] or records.NOTHING
+        others = ages[key].keys() - {record["version"]}
+        with contextlib.suppress(NoQuorum):
+            if others and max(others) > at and min(ages[key].values()) > abandoned_after:
+                found = fleet.run(records.abandon(roster, key, max(others), nonce()))
+            elif key in uneven or (others and min(others) < at):
+                found = fleet.run(records.settle(roster, key, at, record))
+            else:
+                continue
+            catalog.collect(key, found, held)
+
+
+def repair(
+    catalog: Catalog,
+    *,
+    deep: bool,
+    without: Sequence[str] = (),
+    dead: Sequence[str] = (),
+    abandoned_after: float = ABANDONED_AFTER,
+) -> dict[str, Health]:
+    """One whole pass. Absent members in `without` lose their votes, if a majority remains."""
+    if not catalog.persist("repair the store", catalog.view).roster.epoch:
+        return {}
+    with contextlib.suppress(StoreError):  # chunks can be copied even so
+        catalog.persist("change the roster", lambda: catalog.ready(without, dead))
+    catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
+    return {v.name: inspect(catalog, v, deep=deep, mend=True) for v in catalog.versions()}
+
+
+def _holders(catalog: Catalog, saved: Saved, deep: bool) -> dict[Index, list[str]]:
+    fleet, size = catalog.fleet, saved.file_size
+    holders: dict[Index, list[str]] = {index: [] for index in saved.indices()}
+    indices = {file_name(index): index for index in holders}
+    copies = [
+        (disk, indices[name])
+        for disk, sizes in fleet.ask(catalog.answering(), "sizes", saved.folder).items()
+        for name in sizes
+        if name in indices and sizes[name] == size
+    ]
+    if deep:
+        sound = fleet.each([(d, "is_sound", saved.key(i), size, saved.mark(i)) for d, i in copies])
+        copies = [copy for copy, verdict in zip(copies, sound) if verdict is True]
+    for disk, index in copies:
+        holders[index].append(disk)
+    return holders
+
+
+def _copy(catalog: Catalog, version: Version, saved: Saved, holders: dict[Index, list[str]]) -> int:
+    """Have disks fetch what is short from one another, and add them to `holders`."""
+    short = [index for index, disks in holders.items() if 0 < len(disks) < catalog.copies]
+    if not short:
+        return 0
+    from skerry.io.store.format.zarr3 import metadata_files
+
+    fleet = catalog.fleet
+    metadata = metadata_files(version.name, version.folder, [saved])
+    disks = list(fleet.ask(catalog.answering(), "begin", metadata))
+
+    def copy(index: Index) -> bool:
+        (source,) = holders[index]
+        chunk = saved.key(index), saved.file_size, saved.mark(index)
+        request = *chunk, source, fleet.addresses[source].server
+        for disk in saved.preference(saved.block_of(index), set(disks) - {source})[:3]:
+            with contextlib.suppress(OSError):
+                fleet.call(disk, "fetch", *request)
+                holders[index].append(disk)
+                return True
+        return False
+
+    copied = sum(in_parallel(copy, short, threads=min(64, 4 * len(disks) + 1)))
+    fleet.ask(disks, "finish", saved.folder)
+    return copied
+
+
+class Caretaker:
+    """Repairs a store in the background. Any number may run at once.
+
+    Args:
+        grace: Seconds for which a member may be absent before its vote and chunks are moved.
+        on_duty: Asked before each look, so that of many machines only one does the work.
+    """
+
+    def __init__(
+        self,
+        open_catalog: Callable[[], contextlib.AbstractContextManager[Catalog]],
+        grace: float,
+        on_duty: Callable[[], bool] = lambda: True,
+    ) -> None:
+        self._open_catalog, self._grace, self._on_duty = open_catalog, grace, on_duty
+        self._last_seen: dict[str, float] = {}
+        self._scrubbed = time.monotonic()
+        self._stopping = threading.Event()
+        self._thread = threading.Thread(target=self._run, name="skerry-repair", daemon=True)
+        self._thread.start()
+
+    def stop(self) -> None:
+        """Let a pass that has begun go on for a while, so that even a short job repairs."""
+        self._stopping.set()
+        self._thread.join(_LAST_WORDS)
+
+    def _run(self) -> None:
+        while True:
+            start, pause = time.thread_time(), _INTERVAL
+            try:
+                if not self._on_duty():
+                    self._last_seen = {}
+                else:
+                    with self._open_catalog() as catalog:
+                        self._look(catalog)
+                        pause += len(catalog.fleet.addresses) / _DISKS_A_SECOND
+            except (OSError, NoQuorum) as error:
+                _log.info("the store cannot be repaired for now: %s", error)
+            except Exception:
+                _log.exception("repairing the store failed")
+            if self._stopping.wait(max(pause, 100 * (time.thread_time() - start))):
+                return
+
+    def _look(self, catalog: Catalog) -> None:
+        now, view = time.monotonic(), catalog.view()
+        seen = self._last_seen = dict.fromkeys(view.absent, now) | self._last_seen
+        seen |= dict.fromkeys(view.seats, now)
+        if any(0 <= now - when < self._grace for d, when in seen.items() if d not in view.seats):
+            return  # it may only be restarting
+        deep = now - self._scrubbed > _SCRUB_INTERVAL
+        for name, health in repair(catalog, deep=deep, without=view.absent).items():
+            if health.copied:
+                _log.info("made %d lost copies of %r again", health.copied, name)
+        if deep:
+            self._scrubbed = now

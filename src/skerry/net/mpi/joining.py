@@ -1,0 +1,99 @@
+"""Making running workers into an MPI job. They arrange it over their authenticated sockets."""
+
+import faulthandler
+import functools
+import importlib
+import json
+import os
+import socket
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from skerry.errors import misuse
+from skerry.net import texts
+from skerry.net.base import Tag, Transport
+from skerry.net.mpi.runtime import Runtime, interface_of, is_loopback
+from skerry.net.sockets import Endpoint
+
+_TAG = Tag(0, 0)
+_kept: list[Runtime] = []
+
+
+def job_order(endpoints: Sequence[Endpoint]) -> list[int]:
+    """Our ranks in MPI's order, which goes computer by computer."""
+    return [rank for ranks in _computers(endpoints) for rank in ranks]
+
+
+def _computers(endpoints: Sequence[Endpoint]) -> list[list[int]]:
+    """The ranks on each. Stand-in machines share one."""
+    found: dict[str, list[int]] = {}
+    for rank, endpoint in enumerate(endpoints):
+        found.setdefault("" if is_loopback(endpoint.tcp[0]) else endpoint.tcp[0], []).append(rank)
+    return list(found.values())
+
+
+def join(
+    rank: int,
+    endpoints: Sequence[Endpoint],
+    sockets: Transport,
+    ports: range | None,
+    on_work: Callable[[], None],
+) -> Any:
+    """Every rank calls this together. Returns mpi4py's `MPI` module, initialised."""
+    computers, patience = _computers(endpoints), 25 + len(endpoints) / 16
+    near, address = next(ranks for ranks in computers if rank in ranks), endpoints[rank].tcp[0]
+    leaders, commands, environments = [ranks[0] for ranks in computers], [], []
+    if rank in leaders:
+        _kept.append(runtime := Runtime(address, ports, patience))
+        if rank == leaders[0]:
+            commands = runtime.launch([len(ranks) for ranks in computers], on_work)
+        command = _deal(sockets, rank, leaders, commands)
+        first = job_order(endpoints).index(rank)
+        environments = runtime.join(command, range(first, first + len(near)), on_work)
+    os.environ.update(_deal(sockets, rank, near, environments))
+    # Open MPI files what it knows of a machine under its host name, and would abort in silence.
+    if int(os.environ.get("OMPI_COMM_WORLD_LOCAL_SIZE", len(near))) != len(near):
+        raise misuse(
+            f"MPI takes this machine for another, as both are called {socket.gethostname()}. "
+            f'Give each machine a host name of its own, or use transport="tcp"'
+        )
+    stand_ins = len({endpoints[own].machine for own in near}) > 1
+    for name, value in _settings(address, ports, stand_ins).items():
+        os.environ.setdefault(name, value)  # a site's own settings come first
+    on_work()
+    return _initialised(patience)
+
+
+def _deal(sockets: Transport, rank: int, group: Sequence[int], items: Sequence[Any]) -> Any:
+    """The first of `group` hands one of its `items` to each member."""
+    transfer = functools.partial(sockets.transfer, _TAG)
+    if rank == group[0]:
+        texts.send(transfer, group[1:], [json.dumps(item).encode() for item in items[1:]])
+        return items[0]
+    return json.loads(*texts.receive(transfer, group[:1]))
+
+
+def _settings(address: str, ports: range | None, stand_ins: bool) -> dict[str, str]:
+    settings = {
+        "btl_sm_backing_directory": os.environ["SKERRY_MPI_FOLDER"],
+        "btl_tcp_if_include": "lo" if is_loopback(address) else interface_of(address),
+        "mpi_yield_when_idle": "0",  # waiting is ours to do
+    }
+    if is_loopback(address):  # looking for a fabric would be a waste of time
+        settings |= {"pml": "ob1", "btl": "self,sm", "osc": "sm", "mtl": "^ofi"}
+    if stand_ins:
+        settings |= {"pml": "ob1", "btl": "self,tcp"}
+    if ports:
+        settings |= {"btl_tcp_port_min_v4": str(ports[0]), "btl_tcp_port_range_v4": str(len(ports))}
+    return {f"OMPI_MCA_{name}": value for name, value in settings.items()}
+
+
+def _initialised(patience: float) -> Any:
+    settings = importlib.import_module("mpi4py").rc
+    settings.finalize, settings.thread_level = False, "serialized"  # finalising waits for all
+    # Starting MPI has no time limit and cannot be interrupted, so a stuck worker must end itself.
+    faulthandler.dump_traceback_later(patience, exit=True)
+    try:
+        return importlib.import_module("mpi4py.MPI")
+    finally:
+        faulthandler.cancel_dump_traceback_later()

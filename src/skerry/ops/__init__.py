@@ -1,0 +1,1 @@
+"""One module for each family of operations: its rules, kernels and algorithms together."""

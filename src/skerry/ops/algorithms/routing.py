@@ -1,0 +1,112 @@
+"""Sending each item to the member that owns it, in bounded memory however skewed the owners are.
+
+Each member takes a batch of its items, and all learn how many they will be sent. If anyone would
+be swamped, the batch goes in *waves*, in each of which a member hears from only a few others.
+Members with nothing to say to each other exchange no data.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.ops.algorithms.group import Group
+from skerry.ops.algorithms.rows import numbers
+from skerry.ops.ordering.sorting import stable_order
+
+_SLACK = 2  # a member may be sent this many batches' worth at once
+
+
+class Batch(NamedTuple):
+    here: np.ndarray | slice  # where each item is in this member's shard
+    owner: np.ndarray | None  # None if all are this member's own
+    there: np.ndarray  # what the owner needs to know: a place in its shard, or a key
+    copies: np.ndarray | None = None  # if repeats were merged: for each item, its entry in `there`
+
+
+class Wave:
+    """`going` are stretches of the batch, and `coming` are stretches of what arrives."""
+
+    def __init__(
+        self, group: Group, distances: np.ndarray, ends: np.ndarray, incoming: np.ndarray
+    ) -> None:
+        self._group = group
+        takers, givers = ((group.own + way * distances) % group.size for way in (1, -1))
+        self.going = _stretches(takers, ends[takers], ends[takers + 1])
+        stops = np.cumsum(incoming[givers])
+        self.coming = _stretches(givers, stops - incoming[givers], stops)
+        self._count = int(stops[-1])
+
+    def forward(self, items: np.ndarray) -> np.ndarray:
+        """Send one entry for each item of the batch, and return those that come here."""
+        if self._group.size == 1:
+            return items
+        items = np.ascontiguousarray(items)
+        arrived = np.empty((self._count, *items.shape[1:]), items.dtype)
+        self._group.transfer(_cut(items, self.going), _cut(arrived, self.coming))
+        return arrived
+
+    def back(self, answers: np.ndarray, into: np.ndarray) -> None:
+        """Answer each item that came here. `into` has an entry for each item of the batch."""
+        answers = np.ascontiguousarray(answers, into.dtype)
+        self._group.transfer(_cut(answers, self.coming), _cut(into, self.going))
+
+
+def rounds(
+    group: Group, batches: Iterator[Batch], limit: int, dtype: np.dtype, merge: bool = False
+) -> Iterator[tuple[Batch, list[Wave]]]:
+    """Each batch, in order of owner, and its waves. A member that runs out gets empty batches.
+
+    No batch has more than `limit` items, and `dtype` is that of their `there`. With `merge`,
+    once anyone has been swamped, a row that a batch wants many times is asked for only once.
+    """
+    idle = Batch(slice(0, 0), None, np.empty(0, dtype))
+    upcoming, more, swamped = next(batches, idle), True, False
+    while more:
+        batch, ends = _by_owner(_merged(upcoming) if merge and swamped else upcoming, group)
+        upcoming = next(batches, idle)
+        incoming = group.transpose(np.diff(ends))
+        news = np.array([upcoming is not idle, incoming.sum(), incoming.max()])
+        more, busiest, longest = group.all_reduce(news, np.maximum).tolist()
+        width = group.size if busiest <= _SLACK * limit else max(1, _SLACK * limit // longest)
+        swamped |= width < group.size
+        distances = np.split(np.arange(group.size), range(width, group.size, width))
+        yield batch, [Wave(group, own, ends, incoming) for own in distances]
+
+
+def _by_owner(batch: Batch, group: Group) -> tuple[Batch, np.ndarray]:
+    """The batch, stably sorted, and where each member's items begin and end in it."""
+    here, owner, there, copies = batch
+    if owner is None:
+        return batch, np.where(np.arange(group.size + 1) > group.own, len(there), 0)
+    owner = owner.astype(np.min_scalar_type(group.size))  # short keys get a radix sort
+    if (owner[1:] < owner[:-1]).any():
+        order = np.argsort(owner, stable=True)
+        here = order + here.start if isinstance(here, slice) else here.take(order)
+        owner, there = owner.take(order), there.take(order)
+    ends = np.searchsorted(owner, np.arange(group.size + 1, dtype=owner.dtype))
+    return Batch(here, owner, there, copies), ends
+
+
+def _merged(batch: Batch) -> Batch:
+    """The batch in order of owner, with each row there named once."""
+    here, owner, there, _ = batch
+    if owner is None:
+        return batch
+    order = stable_order(keys := owner * (there.max() + 1) + there)
+    new = np.diff(keys.take(order), prepend=-1) != 0
+    firsts = order[new]
+    return Batch(
+        numbers(here).take(order), owner.take(firsts), there.take(firsts), new.cumsum() - 1
+    )
+
+
+def _stretches(
+    members: np.ndarray, starts: np.ndarray, stops: np.ndarray
+) -> list[tuple[int, slice]]:
+    found = np.stack([members, starts, stops], 1)[starts < stops]
+    return [(member, slice(start, stop)) for member, start, stop in found.tolist()]
+
+
+def _cut(items: np.ndarray, stretches: list[tuple[int, slice]]) -> list[tuple[int, np.ndarray]]:
+    return [(member, items[stretch]) for member, stretch in stretches]

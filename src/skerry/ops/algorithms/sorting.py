@@ -1,0 +1,209 @@
+"""Sorting lines that are split, and finding their distinct values.
+
+`select` cuts the merged order exactly into equal *buckets*, several for each member. In each
+round every member is sent one bucket, in the senders' order, and sorts it. So the result is even
+whatever the data, stable, and built with buffers that are a fraction of a shard.
+"""
+
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from skerry.layout import Layout
+from skerry.layout.tiles import TILE, tiles
+from skerry.net.base import Message
+from skerry.ops.algorithms.group import Group
+from skerry.ops.algorithms.selection import select
+from skerry.ops.ordering.sorting import sort_in_place, stable_order
+from skerry.worker import memory
+from skerry.worker.context import Worker
+
+
+@dataclass(frozen=True)
+class SortLines:
+    """Along a plain dimension. The result's is cut evenly, by the same mesh axes."""
+
+    source: Layout
+    result: Layout
+    axis: int
+    descending: bool
+    positions: bool  # argsort
+    rounds: int
+
+    def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        dim, way = self.source.dims[self.axis], -1 if self.descending else 1
+        # A stable descending sort is a stable ascending one, seen in a mirror.
+        group = Group(worker, dim.axes, backwards=self.descending)
+        lengths = self.result.dims[self.axis].lengths[::way]
+        dtype = np.dtype(np.intp) if self.positions else shards[0].dtype
+        out = memory.untouched(self.result.local_shape(worker.rank), dtype)
+        spare = way == 1 and memory.reused(shards, 0, (shards[0].size,), dtype) is not None
+        lines, into = (np.moveaxis(x, self.axis, -1)[..., ::way] for x in (shards[0], out))
+        for index in np.ndindex(lines.shape[:-1]):
+            line = lines[index]
+            run = line if spare and not self.positions else memory.meter.count(line.copy())
+            sort_in_place(run)
+            buckets = Buckets(group, run, lengths, self.rounds)
+            if self.positions:
+                marks = buckets.marks(run)
+                del run
+                held = range(*dim.spans[self.source.part(self.axis, worker.rank)][0])[::way]
+                _send_positions(
+                    buckets, line, _grouped(line, buckets.cuts, *marks), held, into[index]
+                )
+            else:
+                _send_values(buckets, run, into[index])
+                del run
+        return [out]
+
+
+@dataclass(frozen=True)
+class Distinct:
+    """The distinct values that are not NaN, in order, and how many of them each member has.
+
+    They lie at the front of a shard with room for `capacity`, whose other pages cost nothing.
+    """
+
+    axes: tuple[int, ...]
+    capacity: int
+    rounds: int
+
+    def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        (x,), group, count = shards, Group(worker, self.axes), 0
+        run = memory.untouched((x.size,), x.dtype)
+        for box in tiles(x.shape, 2 * TILE):  # few distinct values then cost little memory
+            tile = np.sort(x[box], None, stable=x.itemsize == 1)
+            tile = _drop_repeats(tile[~np.isnan(tile)] if np.isnan(tile[-1]) else tile)
+            run[count : (count := count + len(tile))] = tile
+            memory.meter.adjust(run, tile.nbytes)
+        run[:count].sort()
+        run = _drop_repeats(run[:count])
+
+        total = group.all_reduce(np.array([len(run)]), np.add)[0]
+        lengths = np.diff(np.arange(group.size + 1) * total // group.size)
+        out = memory.untouched((self.capacity,), x.dtype)
+        share = out[: lengths[group.own]]
+        rounds = min(self.rounds, 1 + int(total) // group.size // TILE)
+        _send_values(Buckets(group, run, lengths.tolist(), rounds), run, share)
+        before = group.concatenate(share[-1:])[: np.count_nonzero(lengths[: group.own])]
+        kept = _drop_repeats(share, before[-1:])
+        _give_back(share[len(kept) :])
+        return [out, group.concatenate(np.array([len(kept)]))]
+
+
+@dataclass(frozen=True)
+class Front:
+    """The part of each shard that `Distinct` filled."""
+
+    layout: Layout
+
+    def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        return [shards[0][: self.layout.local_shape(worker.rank)[0]]]
+
+
+class Buckets:
+    """Bucket `member * rounds + round` is the stretch of this member's run between two `cuts`."""
+
+    def __init__(self, group: Group, run: np.ndarray, lengths: Sequence[int], rounds: int) -> None:
+        self.group, self.rounds = group, rounds
+        starts = (np.cumsum(lengths) - lengths)[:, None]
+        targets = starts + np.outer(lengths, np.arange(rounds)) // rounds
+        self.cuts = np.append(select(group, run, targets.reshape(-1))[1], len(run))
+        self._incoming = group.transpose(np.diff(self.cuts).reshape(group.size, rounds))
+
+    def marks(self, run: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """The value at each cut within the run, and how many equal ones come before the cut."""
+        cuts = self.cuts[self.cuts < len(run)]
+        return run[cuts], cuts - run.searchsorted(run[cuts])
+
+    def places(self) -> Iterator[tuple[int, slice]]:
+        """Each round, and the stretch of this member's result that it fills."""
+        ends = [0, *np.cumsum(self._incoming.sum(0)).tolist()]
+        return enumerate(itertools.starmap(slice, itertools.pairwise(ends)))
+
+    def going(self, index: int) -> list[slice]:
+        cuts = self.cuts[index:]
+        return list(map(slice, cuts[:: self.rounds].tolist(), cuts[1 :: self.rounds].tolist()))
+
+    def exchange(self, index: int, read: Callable[[slice], np.ndarray], into: np.ndarray) -> None:
+        """One round. Pairs meet in order of distance, so each may pause where it likes."""
+        group, going = self.group, self.going(index)
+        coming = np.split(into, np.cumsum(self._incoming[:-1, index]))
+        sends: list[Message] = []
+        receives: list[Message] = []
+        held = 0
+        for distance in range(group.size):
+            taker, giver = (group.own + distance) % group.size, (group.own - distance) % group.size
+            sends.append((taker, read(going[taker])))
+            receives.append((giver, coming[giver]))
+            held += len(sends[-1][1])
+            if held > max(2 * len(into), TILE) or distance == group.size - 1:
+                group.transfer(sends, receives)
+                sends, receives, held = [], [], 0
+
+
+def _send_values(buckets: Buckets, run: np.ndarray, out: np.ndarray) -> None:
+    """The run's pages are handed back as the result's are filled."""
+    for index, place in buckets.places():
+        bucket = out[place] if out.flags.c_contiguous else np.empty_like(out[place], order="C")
+        buckets.exchange(index, run.__getitem__, bucket)
+        memory.meter.adjust(out, bucket.nbytes)
+        for stretch in buckets.going(index):
+            _give_back(run[stretch])
+        if buckets.group.size > 1:
+            sort_in_place(bucket)
+        out[place] = bucket
+
+
+def _send_positions(
+    buckets: Buckets, line: np.ndarray, order: np.ndarray, held: range, out: np.ndarray
+) -> None:
+    for index, place in buckets.places():
+        keys, positions = (np.empty(len(out[place]), x.dtype) for x in (line, out))
+        buckets.exchange(index, lambda own: line[order[own]], keys)
+        buckets.exchange(
+            index, lambda own: order[own].astype(np.intp) * held.step + held.start, positions
+        )
+        out[place] = positions.take(stable_order(keys))
+        memory.meter.adjust(out, positions.nbytes)
+        for stretch in buckets.going(index):
+            _give_back(order[stretch])
+
+
+def _grouped(line: np.ndarray, cuts: np.ndarray, marks: np.ndarray, ties: np.ndarray) -> np.ndarray:
+    """The line's positions, bucket by bucket, with equal elements in their order in the line.
+
+    It goes a tile at a time, because one argsort of the whole line would take two more shards.
+    """
+    order = memory.empty(line.shape, np.min_scalar_type(len(line)))
+    filled = cuts[:-1].copy()
+    for (side,) in tiles(line.shape, max(2 * TILE, 4 * len(cuts))):
+        own = stable_order(tile := np.ascontiguousarray(line[side]))
+        tile = tile.take(own)
+        first = tile.searchsorted(marks)
+        taken = np.minimum(ties, tile.searchsorted(marks, "right") - first)
+        ties = ties - taken
+        ends = np.append(first + taken, np.full(len(cuts) - len(marks), len(tile)))
+        sizes = np.diff(ends)
+        order[np.repeat(filled - ends[:-1], sizes) + np.arange(len(tile))] = own + side.start
+        filled += sizes
+    return order
+
+
+def _drop_repeats(run: np.ndarray, before: Any = ()) -> np.ndarray:
+    """Move a sorted run's distinct values to its front, leaving out one that came just `before`."""
+    count = 0
+    for box in tiles(run.shape, 2 * TILE):
+        tile = run[box]
+        new = np.append(not len(before) or before[0] != tile[0], tile[1:] != tile[:-1])
+        before, kept = tile[-1:].copy(), tile if new.all() else tile[new]
+        run[count : (count := count + len(kept))] = kept
+    return run[:count]
+
+
+def _give_back(stretch: np.ndarray) -> None:
+    if stretch.nbytes > memory.PAGE:
+        memory.give_back(stretch, start := memory.address(stretch), start + stretch.nbytes)

@@ -1,0 +1,176 @@
+"""Random numbers as functions of a key and an element's position, so that no cut can change them.
+
+Each element has 64 random `bits`. A distribution that needs more uses them to seed its own stream.
+"""
+
+import functools
+import math
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from skerry.ops.generated.generators import Positions, grid
+
+# The increment and the two multipliers of SplitMix64 (Steele, Lea and Flood, 2014).
+_GOLDEN, _FIRST, _SECOND = 0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB
+_WORD = 2**64
+
+
+def bits_at(positions: Positions, strides: tuple[int, ...], key: tuple[int, int]) -> Any:
+    state = np.full(1, key[0], np.uint64)
+    for index, stride in zip(grid(positions), strides, strict=True):
+        state = state + index.astype(np.uint64) * (stride * _GOLDEN % _WORD)
+    return _mixed(state, key[1]).reshape([len(own) for own in positions])
+
+
+def _mixed(state: np.ndarray, salt: int = 0) -> np.ndarray:
+    """The salt goes in half way, so that one key's stream is not another's, shifted."""
+    spare = state >> 30
+    state ^= spare
+    state *= _FIRST
+    if salt:
+        state ^= salt
+    state ^= np.right_shift(state, 27, out=spare)
+    state *= _SECOND
+    state ^= np.right_shift(state, 31, out=spare)
+    return state
+
+
+def _next(bits: np.ndarray, k: int = 1) -> np.ndarray:
+    return _mixed(bits + k * _GOLDEN % _WORD)
+
+
+def _flat(sampler: Callable[..., np.ndarray]) -> Callable[..., np.ndarray]:
+    """Give a sampler's operands one dimension and one length."""
+
+    @functools.wraps(sampler)
+    def flattened(*operands: Any) -> np.ndarray:
+        arrays = np.broadcast_arrays(*operands)
+        return sampler(*(x.ravel() for x in arrays)).reshape(arrays[0].shape)
+
+    return flattened
+
+
+def uniform(bits: np.ndarray) -> np.ndarray:
+    """From 0 to just under 1."""
+    return (bits >> 11).view(np.int64) * 2.0**-53
+
+
+def uniform_single(bits: np.ndarray) -> np.ndarray:
+    return (bits >> 40).astype(np.float32) * np.float32(2.0**-24)
+
+
+def exponential(bits: np.ndarray) -> np.ndarray:
+    return np.abs(np.log(1 - uniform(bits)))
+
+
+@_flat
+def normal(bits: np.ndarray) -> np.ndarray:
+    """By the ziggurat method. All but one in a hundred fall where they are accepted at once."""
+    layer = (bits & 255).view(np.int64)
+    across = (bits.view(np.int64) >> 11) * 2.0**-52  # from -1 to 1
+    found = across * _EDGES.take(layer)
+    (doubtful,) = np.nonzero(np.abs(across) >= _INNER.take(layer))
+    if doubtful.size:
+        found[doubtful] = _beyond(bits[doubtful], layer[doubtful], found[doubtful])
+    return found
+
+
+def _beyond(bits: np.ndarray, layer: np.ndarray, x: np.ndarray) -> np.ndarray:
+    height = _HEIGHTS[layer] + uniform(_next(bits)) * (_HEIGHTS[layer + 1] - _HEIGHTS[layer])
+    (again,) = np.nonzero((height >= np.exp(-0.5 * x * x)) & (layer > 0))
+    (tail,) = np.nonzero(layer == 0)
+    while tail.size:
+        bits[tail] = own = _next(bits[tail], 2)
+        further = exponential(own) / _EDGES[1]
+        x[tail] = np.copysign(_EDGES[1] + further, x[tail])
+        tail = tail[2 * exponential(_next(own)) <= further**2]
+    if again.size:  # a fresh normal deviate by any method will do, and Box and Muller's ends here
+        own = bits[again]
+        x[again] = np.sqrt(2 * exponential(_next(own, 2))) * np.cos(
+            2 * np.pi * uniform(_next(own, 3))
+        )
+    return x
+
+
+def _ziggurat(edge: float = 3.6541528853610088, area: float = 4.92867323399e-3) -> np.ndarray:
+    """The widths of 256 layers of equal area that cover the bell curve."""
+    edges = [area / math.exp(-0.5 * edge**2), edge]
+    for _ in range(254):
+        edges.append(math.sqrt(-2 * math.log(area / edges[-1] + math.exp(-0.5 * edges[-1] ** 2))))
+    return np.array([*edges, 0.0])
+
+
+_EDGES = _ziggurat()
+_INNER, _HEIGHTS = _EDGES[1:] / _EDGES[:-1], np.exp(-0.5 * _EDGES**2)
+
+
+@_flat
+def up_to(bits: np.ndarray, most: np.ndarray) -> np.ndarray:
+    """From 0 to `most`, both unsigned, with none favoured."""
+    count = np.maximum(most + 1, 1)
+    found = np.where(most == _WORD - 1, bits, bits % count)
+    (unfair,) = np.nonzero(bits - found > ~most)  # from the last, incomplete run of `count`
+    if unfair.size:
+        found[unfair] = up_to(_next(bits[unfair]), most[unfair])
+    return found
+
+
+@_flat
+def gamma(bits: np.ndarray, shape: np.ndarray) -> np.ndarray:
+    """By Marsaglia and Tsang's method."""
+    small = shape < 1
+    d = shape + small - 1 / 3
+    x = normal(_next(bits))
+    v = (1 + x / np.sqrt(9 * d)) ** 3
+    found = d * v
+    (again,) = np.nonzero(
+        (v <= 0) | (-exponential(_next(bits, 2)) >= x * x / 2 + d * (1 - v + np.log(v)))
+    )
+    if again.size:
+        found[again] = gamma(_next(bits[again], 3), (shape + small)[again])
+    if small.any():
+        found[small] *= uniform(_next(bits[small], 4)) ** (1 / shape[small])
+    return found
+
+
+@_flat
+def beta(bits: np.ndarray, a: np.ndarray, b: np.ndarray) -> np.ndarray:
+    """A ratio of gammas, by their logarithms, since those of small shapes underflow."""
+    first, second = (
+        np.log(gamma(_next(bits, k), own + 1)) - exponential(_next(bits, k + 2)) / own
+        for k, own in ((1, a), (2, b))
+    )
+    return 1 / (1 + np.exp(second - first))
+
+
+@_flat
+def binomial(bits: np.ndarray, n: np.ndarray, p: np.ndarray) -> np.ndarray:
+    """The middle one of n uniform deviates is a beta deviate, and settles half of the trials."""
+    found, (left,) = np.zeros(bits.shape, np.int64), np.nonzero(n > 0)
+    if left.size:
+        bits, n, p = bits[left], n[left], p[left]
+        rank = (n + 1) // 2
+        middle = beta(_next(bits), rank, n + 1 - rank)
+        below = middle < p
+        rest = (
+            np.where(below, n - rank, rank - 1),
+            np.where(below, (p - middle) / (1 - middle), p / middle),
+        )
+        found[left] = below * rank + binomial(_next(bits, 2), *rest)
+    return found
+
+
+@_flat
+def poisson(bits: np.ndarray, mean: np.ndarray) -> np.ndarray:
+    """Counts the arrivals before time `mean`, many at a stride while that is far off."""
+    found, (left,) = np.zeros(bits.shape, np.int64), np.nonzero(mean > 0)
+    if left.size:
+        bits, mean = bits[left], mean[left]
+        stride = np.maximum(1, mean * 7 // 8).astype(np.int64)
+        time = gamma(_next(bits), stride)
+        later = stride + poisson(_next(bits, 2), mean - time)
+        earlier = binomial(_next(bits, 2), np.where(time < mean, 0, stride - 1), mean / time)
+        found[left] = np.where(time < mean, later, earlier)
+    return found

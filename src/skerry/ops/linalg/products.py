@@ -1,0 +1,155 @@
+"""The product of two operands, summed over the labels that the result lacks."""
+
+import itertools
+import math
+from collections.abc import Hashable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from skerry.layout.tiles import TILE, Box, extent, tiles
+from skerry.ops.linalg import blas
+from skerry.plan.kernel import Kernel, Wanted
+from skerry.worker import memory
+from skerry.worker.fused import writing
+from skerry.worker.lazy import Local, read, stored, stored_strides
+
+Labels = tuple[Hashable, ...]
+
+_THICK = 128  # BLAS repacks blocks this large, so their strides cannot change its bits
+_PANEL = 640  # terms that are centred at once. Fewer take more passes over the result
+
+
+@dataclass(frozen=True)
+class Product(Kernel):
+    """Blocked matrix products. A dimension labelled None has length 1 and broadcasts."""
+
+    left: Labels
+    right: Labels
+    result: Labels
+    accumulates = True
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        a, b, *earlier = shards
+        out = earlier[0] if earlier else memory.empty(*wanted[0])
+        assert isinstance(out, np.ndarray)
+        sizes = dict(zip(self.left + self.right, a.shape + b.shape, strict=True))
+        batch = [x for x in self.result if x in self.left and x in self.right]
+        rows = [x for x in self.result if x not in self.right]
+        columns = [x for x in self.result if x not in self.left]
+        inner = [x for x in self.left if x is not None and x not in self.result]
+        groups = batch, rows, columns, inner
+        shapes = [[sizes[label] for label in group] for group in groups]
+        if not earlier and 0 in shapes[3]:
+            out[...] = 0
+        lengths = [max(1, math.prod(shape)) for shape in shapes]
+        thick = (
+            len(rows) == len(columns) == len(inner) == 1
+            and min(lengths[1:]) >= _THICK
+            and blas.has_gemm(out.dtype)
+        )
+        limits = _block_sizes(*lengths, thick=thick)
+        dense = None if thick else out.dtype
+        for boxes in itertools.product(*map(tiles, shapes, limits)):
+            sides = dict(zip(itertools.chain(*groups), itertools.chain(*boxes), strict=True))
+            x = _matrices(a, self.left, sides, (batch, rows, inner), dense)
+            y = _matrices(b, self.right, sides, (batch, inner, columns), dense)
+            into = read(out, tuple(sides[label] for label in self.result))
+            into = into.transpose([self.result.index(x) for x in batch + rows + columns])
+            add = bool(earlier) or any(side.start for side in boxes[3])
+            if thick:
+                blas.gemm(x[0], y[0], into[(0,) * len(batch)], add=add)
+                continue
+            if np.may_share_memory(x, y):
+                y = y.copy(order="K")  # or NumPy may pick a symmetric routine with other bits
+            block = np.matmul(x, y).reshape(into.shape)
+            del x, y  # so that the next blocks are packed into the same warm memory
+            if add:
+                into += block
+            elif lengths[3] <= limits[3]:  # nothing more will be added
+                writing.write(into, block)
+            else:
+                into[...] = block
+        return [out]
+
+
+@dataclass(frozen=True)
+class CentredProduct(Kernel):
+    """Of two matrices, less the means of the first's rows and of the second's columns. The second
+    is conjugated. A few terms are centred at a time, so no centred copy is ever stored."""
+
+    weighted: bool  # an operand after the means has a weight for each term
+    accumulates = True
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        a, b, of_rows, of_columns, *out = shards
+        weights, dtype = out.pop(0) if self.weighted else None, wanted[0].dtype
+        of_rows, of_columns = stored(of_rows), stored(of_columns)
+        mirrored = _is_transpose(a, b) and of_rows.tobytes() == of_columns.tobytes()
+        (rows, terms), columns = a.shape, b.shape[1]
+        count = max(1, -(-terms // max(_PANEL, 2 * TILE // max(1, rows, columns))))
+        rooms = [memory.empty((n * -(-terms // count),), dtype) for n in (rows, columns)]
+        for k in range(count):
+            panel = slice(k * terms // count, (k + 1) * terms // count)
+            x = _less(a, (slice(0, rows), panel), of_rows[:, None], rooms[0])
+            y = x.T if mirrored else _less(b, (panel, slice(0, columns)), of_columns, rooms[1])
+            if weights is not None:
+                x = x * read(weights, (panel,)).astype(dtype)
+            out = [*Product(("i", "k"), ("k", "j"), ("i", "j"))([x, y.conj(), *out], wanted)]
+        return out
+
+
+def _less(shard: Local, box: Box, means: np.ndarray, room: np.ndarray) -> np.ndarray:
+    """A block less its means, made in `room`, and transposed in memory if the shard is."""
+    block, turned = read(shard, box), _is_turned(shard, box, [0], [1])
+    out = room[: block.size].reshape(block.shape, order="F" if turned else "C")
+    return np.subtract(block, means, out=out, dtype=out.dtype, casting="unsafe")
+
+
+def _is_transpose(a: Local, b: Local) -> bool:
+    """Whether `_less` would make the same of both, in the same order in memory."""
+    if isinstance(a, np.ndarray) and isinstance(b, np.ndarray):
+        plain = 0 < min(a.strides) < max(a.strides)
+        return plain and a.T.__array_interface__ == b.__array_interface__
+    return False
+
+
+def _block_sizes(batch: int, *lengths: int, thick: bool) -> tuple[int, ...]:
+    """Limits for the batch, rows, columns and inner length of one call to BLAS."""
+    largest = batch * max(a * b for a, b in itertools.combinations(lengths, 2))
+    side = min(1024, max(256, math.isqrt(largest // 8)))
+    sizes = [min(length, side) for length in lengths]
+    if thick:  # no block of the result is made, so a shallow panel can be taken in long strips
+        stretch = 2 if lengths[2] <= side else 1
+        return 1, stretch * side, stretch * side, side
+    for d, length in enumerate(lengths):  # a thin product's long side takes up the slack
+        sizes[d] = min(length, max(sizes[d], 2 * TILE // max(sizes[:d] + sizes[d + 1 :])))
+    area = max(a * b for a, b in itertools.combinations(sizes, 2))
+    return max(1, 2 * TILE // area), *sizes
+
+
+def _matrices(
+    shard: Local,
+    labels: Labels,
+    sides: dict[Hashable, slice],
+    groups: tuple[list[Hashable], ...],
+    dense: np.dtype | None,
+) -> np.ndarray:
+    """One block as a stack of matrices, packed by rows or by columns if given a `dense` dtype."""
+    box: Box = tuple(sides.get(label, slice(0, 1)) for label in labels)
+    batch, down, across = ([labels.index(label) for label in group] for group in groups)
+    turned, lengths = _is_turned(shard, box, down, across), extent(box)
+    dims = (batch, across, down) if turned else (batch, down, across)
+    order = [*itertools.chain(*dims), *(d for d, label in enumerate(labels) if label is None)]
+    shape = [math.prod([lengths[d] for d in own]) for own in dims]
+    block = read(shard, box).transpose(order).reshape(shape)
+    block = block if dense is None else np.ascontiguousarray(block, dense)
+    return block.mT if turned else block
+
+
+def _is_turned(shard: Local, box: Box, down: list[int], across: list[int]) -> bool:
+    """Whether a block lies column by column. It is then left so, which changes a thin product's
+    bits. So this asks the shard and not the block, whose order depends on what has been stored."""
+    strides, lengths = stored_strides(shard), extent(box)
+    steps = [[strides[d] for d in dims if lengths[d] > 1] for dims in (down, across)]
+    return all(steps) and 0 < steps[0][-1] < steps[1][-1]

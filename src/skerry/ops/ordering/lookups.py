@@ -1,0 +1,163 @@
+"""Looking values up in a sorted table, and counting them into bins."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import numpy as np
+
+from skerry.layout.tiles import TILE, tiles
+from skerry.plan.kernel import Kernel, Wanted
+from skerry.worker import memory
+from skerry.worker.lazy import Local, read_contiguous, stored
+
+Side = Literal["left", "right"]
+_FEW = 4096  # up to this many bins, sorting a tile beats finding each value's own
+
+
+class Lookup:
+    """Called with the tables, of which the first is sorted, and then the values.
+
+    If the tables are split, a value goes to the part where it would be inserted on `side`.
+    """
+
+    side: Side
+
+    def __call__(self, *operands: np.ndarray) -> np.ndarray:
+        raise NotImplementedError
+
+    def in_part(self, start: int, before: Sequence[np.ndarray], *operands: Any) -> np.ndarray:
+        """The answer from a part that begins at `start`, just after the entries `before`."""
+        return self(*operands)
+
+
+@dataclass(frozen=True)
+class Position(Lookup):
+    side: Side
+
+    def __call__(self, *operands: np.ndarray) -> np.ndarray:
+        table, values = operands
+        if values.size < 1024 or not _is_even(table):
+            return self._search(table, values)
+        # Work each position out, and search only for those that this gets wrong.
+        low, last, flat = float(table[0]), len(table) - 1, values.reshape(-1)
+        guess = np.subtract(flat, low, dtype=float)
+        guess *= last / (float(table[-1]) - low)
+        found = guess.astype(np.intp).clip(0, last - 1)
+        passed = np.less if self.side == "left" else np.less_equal
+        wrong = np.flatnonzero(passed(table[found], flat) <= passed(table[1:][found], flat))
+        found += 1
+        found[wrong] = self._search(table, flat[wrong])
+        return found.reshape(values.shape)
+
+    def _search(self, table: np.ndarray, values: np.ndarray) -> np.ndarray:
+        if len(table) <= 64:
+            return np.asarray(table.searchsorted(values, self.side))
+        # In order, each search follows the last one's path, which is cached and predicted.
+        order, found = values.argsort(None), np.empty(values.size, np.intp)
+        found[order] = table.searchsorted(values.take(order), self.side)
+        return found.reshape(values.shape)
+
+    def in_part(self, start: int, before: Sequence[np.ndarray], *operands: Any) -> np.ndarray:
+        return self(*operands) + start
+
+
+@dataclass(frozen=True)
+class Member(Lookup):
+    side = "left"
+
+    def __call__(self, *operands: np.ndarray) -> np.ndarray:
+        table, values = operands
+        dense = (
+            table.dtype.kind in "iu" and len(table) and int(table[-1]) - int(table[0]) < 4 * TILE
+        )
+        if len(table) <= 32 or dense:
+            # Given two integers that round to one float, NumPy takes one for the table's.
+            return np.isin(values.astype(np.result_type(values, table), copy=False), table)
+        return np.asarray(table.take(Position("left")(table, values), mode="clip") == values)
+
+
+@dataclass(frozen=True)
+class Interpolated(Lookup):
+    # As bytes of the heights' dtype, since a plan for 0.0 would be found again for -0.0.
+    left_and_right: tuple[bytes | None, ...]
+    side = "right"
+
+    def __call__(self, *operands: np.ndarray) -> np.ndarray:
+        knots, heights, values = operands
+        left, right = (
+            None if end is None else np.frombuffer(end, heights.dtype)[0]
+            for end in self.left_and_right
+        )
+        return np.asarray(np.interp(values, knots, heights, left, right))
+
+    def in_part(self, start: int, before: Sequence[np.ndarray], *operands: Any) -> np.ndarray:
+        found, (*tables, values) = self(*operands), operands
+        if start:
+            early = ~(values >= tables[0][0])  # NaN too, to which a lone knot gives its height
+            bridge = [np.append(last, table[0]) for last, table in zip(before, tables, strict=True)]
+            found[early] = self(*bridge, values[early])
+        return found
+
+
+@dataclass(frozen=True)
+class Tally(Kernel):
+    """`function(totals, tables, tiles)` adds a tile of each of the samples to the totals."""
+
+    function: Callable[..., None]
+    tables: int
+    samples: int
+    accumulates = True
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        tables, rest = [stored(x) for x in shards[: self.tables]], shards[self.tables :]
+        samples, earlier = rest[: self.samples], rest[self.samples :]
+        out = stored(earlier[0]) if earlier else memory.meter.count(np.zeros(*wanted[0]))
+        for box in tiles(samples[0].shape, 2 * TILE):
+            self.function(out, tables, [read_contiguous(x, box).reshape(-1) for x in samples])
+        return [out]
+
+
+def occurrences(out: np.ndarray, tables: list[np.ndarray], samples: list[np.ndarray]) -> None:
+    """How often each entry of a short table occurs."""
+    values = np.sort(samples[0], stable=samples[0].itemsize == 1)
+    out += values.searchsorted(tables[0], "right") - values.searchsorted(tables[0], "left")
+
+
+def histogram(out: np.ndarray, edges: list[np.ndarray], samples: list[np.ndarray]) -> None:
+    """One sample for each set of edges, and then perhaps the weights."""
+    if len(samples) == 1 and len(out) <= _FEW:
+        values = np.sort(samples[0], stable=samples[0].itemsize == 1)
+        ends = values.searchsorted(edges[0])
+        ends[-1] = values.searchsorted(edges[0][-1], "right")
+        out += np.diff(ends)
+        return
+    inside = np.logical_and.reduce([(e[0] <= x) & (x <= e[-1]) for e, x in zip(edges, samples)])
+    samples = samples if inside.all() else [x[inside] for x in samples]
+    bins: Any = 0
+    for own, values in zip(edges, samples):
+        bins = bins * (len(own) - 1) + Position("right")(own, values).clip(1, len(own) - 1) - 1
+    weights = samples[-1].astype(out.dtype) if len(samples) > len(edges) else np.ones((), out.dtype)
+    combine_at(np.add, out.reshape(-1), bins, weights)
+
+
+def digitize_by(bins: np.ndarray, values: np.ndarray, right: bool) -> np.ndarray:
+    np.digitize(0, bins)  # for NumPy's error, unless they rise or fall
+    if len(bins) and bins[0] < bins[-1]:
+        return Position("left" if right else "right")(bins, values)
+    return np.asarray(np.digitize(values, bins, right))
+
+
+def combine_at(ufunc: np.ufunc, out: np.ndarray, places: np.ndarray, values: np.ndarray) -> None:
+    """`ufunc.at`. Its quick loop needs one dimension and NumPy's own dtype, not a pickled copy."""
+    ufunc.at(out.view(out.dtype.char), places, values.view(values.dtype.char))
+
+
+def _is_even(table: np.ndarray) -> bool:
+    """Whether a few probes suggest equal steps, as in most coordinates and bins."""
+    if table.dtype.kind not in "iuf" or len(table) < 8 or not table[0] < table[-1]:
+        return False
+    probes = np.arange(8) * (len(table) - 1) // 7
+    heights = table[probes].astype(float)
+    places = (heights - heights[0]) / (heights[-1] - heights[0]) * (len(table) - 1)
+    return bool(np.abs(places - probes).max() < 0.1)

@@ -1,0 +1,153 @@
+"""Kernels whose operand is a shard followed by its halo."""
+
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from skerry.layout.tiles import TILE, Box, tiles
+from skerry.plan.kernel import Kernel, Wanted
+from skerry.worker import memory
+from skerry.worker.lazy import Local, read, read_contiguous, stored
+
+Windows = tuple[tuple[int, int], ...]  # each window's axis and length
+
+
+def reach_of(windows: Windows, ndim: int) -> tuple[int, ...]:
+    """For each dimension, how many more elements are read than there are results."""
+    return tuple(sum(length - 1 for axis, length in windows if axis == d) for d in range(ndim))
+
+
+@dataclass(frozen=True)
+class WindowView(Kernel):
+    windows: Windows
+    view = True
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        if 0 in wanted[0].shape:
+            return [np.empty(*wanted[0])]
+        x = stored(shards[0])
+        strides = (*x.strides, *(x.strides[axis] for axis, _ in self.windows))
+        # Unlike `as_strided`, this keeps the buffer as its base, by which memory is counted.
+        buffer = memory.owner(x)
+        start = memory.address(x) - memory.address(buffer)
+        view = np.ndarray(wanted[0].shape, x.dtype, buffer, start, strides)
+        view.flags.writeable = False
+        return [view]
+
+
+@dataclass(frozen=True)
+class Rolling(Kernel):
+    """Reduces every window, in about log2(length) passes over each block."""
+
+    windows: Windows
+    combine: np.ufunc
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        out = memory.empty(*wanted[0])
+        for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim)):
+            block = np.ascontiguousarray(read(shards[0], wider), out.dtype)
+            out[box] = _rolled(self.combine, block, self.windows)
+        return [out]
+
+
+@dataclass(frozen=True)
+class RollingMoment(Kernel):
+    """Each window's mean or, given `ddof`, its variance about that mean. For real numbers."""
+
+    windows: Windows
+    skip_nan: bool
+    ddof: float | None = None
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        out = memory.empty(*wanted[0])
+        for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim)):
+            block = np.ascontiguousarray(read(shards[0], wider), out.dtype)
+            terms, count = block, math.prod(length for _, length in self.windows)
+            if holes := self.skip_nan and (missing := np.isnan(block)).any():
+                terms = np.where(missing, 0, block)
+                count = _rolled(np.add, (~missing).astype(np.min_scalar_type(count)), self.windows)
+            mean = np.divide(_rolled(np.add, terms, self.windows), count, dtype=out.dtype)
+            out[box] = mean if self.ddof is None else self._variance(block, mean, count, holes)
+        return [out]
+
+    def _variance(self, block: np.ndarray, mean: np.ndarray, count: Any, holes: Any) -> Any:
+        total, gap = mean - mean, np.empty_like(mean)  # NaN where the mean is not finite
+        axes, lengths = zip(*self.windows, strict=True)
+        view = np.lib.stride_tricks.sliding_window_view(block, lengths, axes)
+        for offset in np.ndindex(*lengths):
+            np.square(np.subtract(view[(..., *offset)], mean, out=gap), out=gap)
+            total += np.fmax(gap, 0, out=gap) if holes else gap
+        freedom = np.asarray(count, total.dtype) - self.ddof
+        return total / np.where(freedom > 0, freedom, np.nan if self.skip_nan else 0)
+
+
+@dataclass(frozen=True)
+class Overlapped(Kernel):
+    """Calls its argument on blocks with `depths` more on each side, and keeps each one's middle."""
+
+    depths: tuple[tuple[int, int], ...]
+    # For each dimension: 0 if the operands are padded; else its length, where the blocks stop.
+    ends: tuple[int, ...]
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        out, ndim = memory.empty(*wanted[0]), len(self.depths)
+        function: Any = shards.pop()
+        arrays, positions = shards[:-ndim], [stored(x) for x in shards[-ndim:]]
+        for box, wider in _blocks(out.shape, tuple(map(sum, self.depths)), 8 * TILE):
+            given, middle = [], []
+            for side, wide, (before, after), end, own in zip(
+                box, wider, self.depths, self.ends, positions, strict=True
+            ):
+                first, last = int(own[side.start]), int(own[side.stop - 1])
+                front = max(0, before - first) if end else 0
+                back = max(0, last + 1 + after - end) if end else 0
+                given.append(slice(wide.start + front, wide.stop - back))
+                middle.append(slice(before - front, before - front + side.stop - side.start))
+            blocks = [read_contiguous(x, tuple(given)) for x in arrays]
+            (result,) = function(*blocks)
+            if result.shape != blocks[0].shape:
+                raise ValueError(
+                    f"the function returned shape {result.shape}, not {blocks[0].shape}"
+                )
+            out[box] = result[tuple(middle)]
+        return [out]
+
+
+def _rolled(combine: np.ufunc, x: np.ndarray, windows: Windows) -> Any:
+    """Spans of 1, 2, 4, ... elements are made from each other, and joined as the length's bits
+    say. So a window's result depends on its own elements alone, wherever the cuts fall."""
+    for axis, length in windows:
+        x = np.moveaxis(x, axis, 0)
+        count, total, done, span = len(x) - length + 1, None, 0, 1
+        while span <= length:
+            if length & span:
+                part = x[done : done + count]
+                total = part if total is None else combine(total, part)
+                done += span
+            if 2 * span <= length:
+                x = combine(x[:-span], x[span:])
+            span *= 2
+        x = np.moveaxis(np.asarray(total), 0, axis)
+    return x
+
+
+def _blocks(
+    shape: tuple[int, ...], reach: tuple[int, ...], limit: int = TILE
+) -> Iterator[tuple[Box, Box]]:
+    """Boxes of the result, long enough that their halos are a small part, and what each reads."""
+    least = [min(n, max(1, 4 * extra)) for n, extra in zip(shape, reach, strict=True)]
+    if not math.prod(shape):
+        return
+    coarse = [n // unit for n, unit in zip(shape, least, strict=True)]
+    for cells in tiles(coarse, max(16 if not reach[-1] else 1, limit // math.prod(least))):
+        ends = zip(cells, shape, coarse, strict=True)
+        box = tuple(slice(c.start * n // count, c.stop * n // count) for c, n, count in ends)
+        yield box, tuple(itertools.starmap(_widened, zip(box, reach, strict=True)))
+
+
+def _widened(side: slice, extra: int) -> slice:
+    return slice(side.start, side.stop + extra)

@@ -1,0 +1,37 @@
+"""What every kernel looks like."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from typing import ClassVar, NamedTuple
+
+import numpy as np
+
+from skerry.worker.lazy import Local
+
+
+class Wanted(NamedTuple):
+    """One result, as this worker is to hold it."""
+
+    shape: tuple[int, ...]
+    dtype: np.dtype
+
+
+class Kernel(ABC):
+    """Local work. It must be picklable, and must not write to its operands."""
+
+    view: ClassVar[bool] = False  # its result shares its operand's memory
+    lazy: ClassVar[bool] = False  # its result is lazy, if that is larger than a tile
+    in_order: ClassVar[bool] = False  # it goes through its operands once, in C order
+    accumulates: ClassVar[bool] = False  # it can add to an earlier result, given as a last operand
+
+    @property
+    def costly(self) -> bool:
+        """Whether it takes much longer than reading its result from memory."""
+        return True
+
+    @property
+    def may_raise(self) -> bool:
+        return True
+
+    @abstractmethod
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]: ...

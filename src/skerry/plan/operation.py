@@ -1,0 +1,68 @@
+"""The form of a signature rule, and the register of them."""
+
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TypeVar
+
+from skerry.plan.kernel import Kernel, Wanted
+
+Label = Hashable
+Labels = tuple[Label, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class Operation:
+    """One label for each dimension of each operand and result.
+
+    A label that is in the results is *mapped*: it may be split, and splits them too. One that is
+    not is *reduced* by `monoid`: splitting it leaves a partial. A dimension labelled None is
+    *needed whole*, as is one of length 1 that broadcasts.
+    """
+
+    name: str
+    inputs: tuple[Labels, ...]
+    outputs: tuple[Labels, ...]
+    results: tuple[Wanted, ...]
+    kernel: Kernel
+    monoid: str | None = None
+    scalars: int = 0  # how many more operands come with each call
+    reduced_at_once: bool = False  # so a partial result is a temporary, and had better be small
+
+    @cached_property
+    def mapped(self) -> Labels:
+        return tuple(label for label in self.outputs[0] if label is not None)
+
+    @cached_property
+    def reduced(self) -> Labels:
+        seen = dict.fromkeys(label for labels in self.inputs for label in labels)
+        return tuple(label for label in seen if label is not None and label not in self.mapped)
+
+    def __str__(self) -> str:
+        def side(arrays: tuple[Labels, ...]) -> str:
+            return ", ".join(
+                "(" + " ".join("*" if x is None else str(x) for x in labels) + ")"
+                for labels in arrays
+            )
+
+        ending = f" by {self.monoid}" if self.reduced else ""
+        return f"{side(self.inputs)} -> {side(self.outputs)}{ending}"
+
+
+# Takes the operands' specs, then hashable parameters. Raises what NumPy would for bad ones.
+Rule = Callable[..., Operation]
+_R = TypeVar("_R", bound=Callable[..., object])
+
+RULES: dict[str, Callable[..., object]] = {}
+
+
+def rule(function: _R) -> _R:
+    """Register a rule. The rule checker fails until one of its cases uses it."""
+    RULES[function.__name__] = function
+    return function
+
+
+def broadcast_labels(shape: tuple[int, ...], result: tuple[int, ...]) -> Labels:
+    """Label an operand's dimensions by the result's, aligned at the right."""
+    first = len(result) - len(shape)
+    return tuple(d if size == result[d] else None for d, size in enumerate(shape, first))

@@ -1,0 +1,59 @@
+"""The few operations that may be applied to each term of a partial.
+
+All others have their operands reduced first, so a missing entry costs time and never an answer.
+An entry must hold for every value of its dtypes, including the identity that an empty shard
+holds. That is why no float is scaled here: terms of either sign times infinity give NaN. Nor is
+one subtracted, which would turn the identity, -0.0, into 0.0.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from skerry.layout import MONOIDS, Spec
+from skerry.plan.operation import Operation
+
+
+class Passage(NamedTuple):
+    kinds: str  # dtype kinds
+    alone: bool = False  # one operand is partial and the rest are not; otherwise all must be
+
+
+_NUMBERS, _INTEGERS, _ANY = "iufc", "iu", "biufc"
+
+PASSES: dict[tuple[str, str], Passage] = {
+    # Combining partials by their own monoid.
+    ("add", "sum"): Passage(_NUMBERS),
+    ("multiply", "prod"): Passage(_INTEGERS),
+    ("maximum", "max"): Passage(_ANY),
+    ("minimum", "min"): Passage(_ANY),
+    ("logical_or", "any"): Passage("b"),
+    ("logical_and", "all"): Passage("b"),
+    # Linear maps, exact because integers wrap.
+    ("subtract", "sum"): Passage(_INTEGERS),
+    ("negative", "sum"): Passage(_INTEGERS),
+    ("multiply", "sum"): Passage(_INTEGERS, alone=True),
+    ("product", "sum"): Passage(_INTEGERS, alone=True),
+    # Reducing further by the same monoid, and only rearranging.
+    **{(name, name): Passage(monoid.kinds) for name, monoid in MONOIDS.items()},
+    **{(op, name): Passage(_ANY) for name in MONOIDS for op in ("transpose", "rearrange")},
+}
+
+
+def passages(operation: Operation, operands: Sequence[Spec], axis: int) -> list[tuple[int, ...]]:
+    """Each set of operands that may stay partial along a mesh axis."""
+    dtype, found = operation.results[0].dtype, list[tuple[int, ...]]()
+    for monoid in dict.fromkeys(x.layout.monoid for x in operands if axis in x.layout.partial):
+        passage = PASSES.get((operation.name, str(monoid)))
+        if passage is None or dtype.kind not in passage.kinds:
+            continue
+        # Promotion is a hidden cast, which no partial survives.
+        able = tuple(
+            index
+            for index, (layout, own) in enumerate(operands)
+            if axis in layout.partial and layout.monoid == monoid and own == dtype
+        )
+        if passage.alone:
+            found += [(index,) for index in able]
+        elif len(able) == len(operands) + operation.scalars:
+            found.append(able)
+    return found

@@ -1,0 +1,61 @@
+"""Every plan that the engine could have taken for one operation, and why it did not."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from skerry.plan.engine import Candidate, candidates
+from skerry.plan.plans import Plan
+from skerry.plan.policy import Policy
+from skerry.tools.text import brief, placed, table
+from skerry.units import format_bytes
+
+_MOST_SHOWN = 5  # of those that cost more, and again of those that are not allowed
+
+
+def compare(plan: Plan, policy: Policy) -> Iterator[str]:
+    assert plan.origin
+    operands = plan.specs[: plan.arity]
+    # The sort is stable, so ties fall as they do in the engine.
+    ranked = sorted(candidates(plan.origin, operands, policy), key=lambda c: c.cost)
+    best, *dearer = (c for c in ranked if not c.objection)
+    refused = [c for c in ranked if c.objection]
+    rows = [_row(best, "chosen")]
+    rows += [_row(c, _why_not(c, best)) for c in dearer[:_MOST_SHOWN]]
+    rows += [_row(c, f"not allowed: {c.objection}") for c in refused[:_MOST_SHOWN]]
+    yield f"Plans for {plan.name} of {' and '.join(map(brief, operands))}:"
+    yield from table(["operands as", "result", "collectives", "moved", "verdict"], rows, {3}, "  ")
+    if rest := len(ranked) - len(rows):
+        yield f"  and {rest} more, which cost more still or are not allowed"
+
+
+def _row(candidate: Candidate, verdict: str) -> list[str]:
+    plan = candidate.plan()
+    names = _counted(call.step.name for call in plan.calls if call.step.moved)
+    gives = [plan.specs[slot] for slot in plan.results]
+    needs = (
+        placed([new]) + " recut" * (new != old and placed([new]) == placed([old]))
+        for old, new in zip(candidate.operands, candidate.needs, strict=True)
+    )
+    return [", ".join(needs), placed(gives), names, format_bytes(plan.moved), verdict]
+
+
+def _counted(names: Iterable[str]) -> str:
+    counts = Counter(names).items()
+    return ", ".join(name + (f" x{n}" if n > 1 else "") for name, n in counts) or "none"
+
+
+def _why_not(loser: Candidate, best: Candidate) -> str:
+    if loser.cost == best.cost:
+        return "costs the same, and comes later in the fixed order"
+    if loser.cost.swollen > best.cost.swollen:
+        return "holds a partial that is larger than a shard"
+    if loser.cost.moves_largest > best.cost.moves_largest:
+        return "moves the largest array"
+    if (extra := loser.plan().moved - best.plan().moved) > 0:
+        return f"moves {format_bytes(extra)} more"
+    owed, least = (sum(s.moved for steps in c.put_off for s in steps) for c in (loser, best))
+    if owed > least:
+        return f"leaves a partial, which takes {format_bytes(owed)} to reduce"
+    if loser.misshapen > best.misshapen:
+        return "its result lies badly for later operations"
+    return "takes more steps, or sends more to the busiest worker"

@@ -1,0 +1,112 @@
+"""An explanation, as figures and as text."""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from skerry.driver import sites
+from skerry.tools.explaining.alternatives import compare
+from skerry.tools.explaining.recorder import Entry
+from skerry.tools.text import brief, grid, placed, table
+from skerry.units import format_bytes
+
+_KEY = "S(d): Shard(d).  R: Replicate().  P(op): Partial(op).  Fused results are never stored."
+_HEADINGS = ["operation", "in", "out", "collectives", "moved", "peak"]
+
+
+@dataclass
+class Line:
+    """One of the user's lines, with every pass through it."""
+
+    filename: str
+    number: int
+    operations: list[Entry]
+
+    @property
+    def bytes_moved(self) -> int:
+        return sum(entry.bytes_moved for entry in self.operations)
+
+    @property
+    def peak_bytes(self) -> int:
+        return max(entry.peak_bytes for entry in self.operations)
+
+
+class Explanation:
+    """`bytes_moved` is between all workers. `peak_bytes` is on one, and counts every array that
+    the function touches, but not the mesh's others."""
+
+    stopped = False  # the function did not get to its end, and `notes` says why
+    refused = False  # some operation has no plan, or the peak is over the memory_limit
+
+    def __init__(
+        self, mesh: tuple[int, ...], operations: list[Entry], notes: list[str], by_cost: bool
+    ) -> None:
+        self._mesh, self.operations, self.notes = mesh, operations, notes
+        by_site: dict[int, list[Entry]] = {}
+        for entry in operations:
+            by_site.setdefault(entry.site, []).append(entry)
+        self.lines = [Line(*sites.place_of(site), own) for site, own in by_site.items()]
+        if by_cost:
+            self.lines.sort(key=lambda line: (-line.bytes_moved, -line.peak_bytes))
+        self.bytes_moved = sum(line.bytes_moved for line in self.lines)
+        self.peak_bytes = max((line.peak_bytes for line in self.lines), default=0)
+        self.upper_bound = any(entry.upper_bound for entry in operations)
+
+    def why(self, line: int) -> str:
+        """For each operation on the line with this number, the plans that lost, and why."""
+        found = [own for own in self.lines if own.number == line]
+        if not found:
+            known = ", ".join(map(str, sorted({own.number for own in self.lines})))
+            raise ValueError(f"line {line} has no operation; these lines do: {known or 'none'}")
+        return "\n\n".join(_alternatives(own) for own in found)
+
+    def text(self, top: int | None = None) -> str:
+        """The table, of only the first `top` lines if that is given."""
+        lines = self.lines[:top]
+        groups = [list(_rows(line)) for line in lines]
+        rendered = table(_HEADINGS, list(itertools.chain(*groups)), {4, 5}, "    ")
+        parts = [self._summary(), _KEY, "", next(rendered)]
+        for line, rows in zip(lines, groups, strict=True):
+            parts += [sites.brief(line.operations[0].site), *itertools.islice(rendered, len(rows))]
+        if rest := len(self.lines) - len(lines):
+            parts.append(f"and {rest} more lines")
+        if len(self.operations) == 1 and not self.stopped:
+            parts += ["", _alternatives(self.lines[0])]
+        return "\n".join(parts + [""] * bool(self.notes) + self.notes)
+
+    __str__ = text
+
+    def __repr__(self) -> str:
+        return f"<{self._summary()}>"
+
+    def _summary(self) -> str:
+        count, bound = len(self.operations), "at most " * self.upper_bound
+        return (
+            f"{count} operation{'s' * (count != 1)} on a mesh of {grid(self._mesh)}: "
+            f"{bound}{format_bytes(self.bytes_moved)} moved, and a peak of "
+            f"{format_bytes(self.peak_bytes)} on one worker"
+        )
+
+
+def _rows(line: Line) -> Iterator[list[str]]:
+    """Passes of a loop that look alike share a row, which has their total."""
+    alike: dict[tuple[str, ...], list[Entry]] = {}
+    for entry in line.operations:
+        out = ", ".join(map(brief, entry.results[:2])) + ", ..." * (len(entry.results) > 2)
+        names = ", ".join(entry.collectives) or ("none, fused" if entry.fused else "none")
+        alike.setdefault((entry.name, placed(entry.operands), out, names), []).append(entry)
+    for (name, *rest), entries in alike.items():
+        bound = "<= " * any(entry.upper_bound for entry in entries)
+        yield [
+            name + (f" x{len(entries)}" if len(entries) > 1 else ""),
+            *rest,
+            bound + format_bytes(sum(entry.bytes_moved for entry in entries)),
+            format_bytes(max(entry.peak_bytes for entry in entries)),
+        ]
+
+
+def _alternatives(line: Line) -> str:
+    plans = {plan: entry.policy for entry in line.operations for plan in entry.plans}
+    telling = [plan for plan in plans if not all(call.step.view for call in plan.calls)]
+    found = ["\n".join(compare(plan, plans[plan])) for plan in telling or plans]
+    return "\n\n".join(found) or "No plans lost: the placements leave only one way to do this."

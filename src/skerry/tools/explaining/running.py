@@ -1,0 +1,108 @@
+"""Running the user's function with every operation turned aside to a recorder."""
+
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from skerry.api.calls import program_for
+from skerry.driver import hooks, sites
+from skerry.driver.current import entered_here
+from skerry.errors import PlanError
+from skerry.tools.explaining.recorder import Entry, ValueRead
+from skerry.tools.explaining.report import Explanation
+from skerry.tools.explaining.twins import Twins, arrays_in
+from skerry.units import format_bytes
+
+
+def explain(
+    fn: Callable[..., Any],
+    *arrays: Any,
+    costliest_first: bool = False,
+    past_reads: bool = False,
+    show: bool = True,
+) -> Explanation:
+    """Print what `fn(*arrays)` would do, line by line, without running it or changing any array.
+
+    If `fn` is one operation, the plans that lost are shown too; otherwise see the result's `why`.
+
+    Args:
+        costliest_first: Order the lines by bytes moved and then by peak memory.
+        past_reads: Where `fn` reads a value, give it zeros and go on. By default
+            the explanation stops there.
+        show: False only returns the explanation.
+    """
+    run = _Run(past_reads)
+    real = program_for(arrays, {})
+    notes: list[str] = []
+    with (
+        hooks.setting(hooks.only_dry, True),
+        hooks.setting(entered_here, (run.twins.program(real).owner,)),
+        hooks.intercepting(run.operation),
+    ):
+        try:
+            kept = fn(*run.twins.of(arrays))
+        except ValueRead as stop:
+            kept = stop
+            notes.append(f"Stopped where a value is read, at {run.last_line()}")
+        except PlanError as refusal:
+            kept = refusal
+            notes.append(f"Refused at {run.last_line()}\n  {refusal}")
+    for recorder in run.twins.recorders.values():
+        recorder.store_all()  # the results, which `kept` keeps alive
+        recorder.flush()
+    refused = bool(notes) and isinstance(kept, PlanError)
+    del kept
+    found = Explanation(run.mesh or real.mesh, run.entries, notes, costliest_first)
+    found.stopped, found.refused = bool(notes), refused
+    if run.reads:
+        notes.append(f"Zeros were made up for each read ({run.reads}), so a real run may differ.")
+    if (limit := real.ledger.limit) is not None and found.peak_bytes > limit:
+        found.refused = True
+        notes.append(f"The peak is over this mesh's memory_limit of {format_bytes(limit)}.")
+    if show:
+        print(found)
+    return found
+
+
+class _Run:
+    def __init__(self, past_reads: bool) -> None:
+        self.twins, self.past_reads = Twins(), past_reads
+        self.entries: list[Entry] = []
+        self.reads = 0
+        self.mesh: tuple[int, ...] = ()  # a script may open its own
+
+    def last_line(self) -> str:
+        return sites.describe(self.entries[-1].site if self.entries else 0)
+
+    def operation(self, call: hooks.Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        """Arrays that `fn` reaches through closures and globals are swapped here."""
+        own, named = self.twins.of((args, kwargs))
+        program = self.twins.program(program_for(own, named))
+        entry = Entry(hooks.name_of(call, args), program.policy, [])
+        entry.operands = [x._spec for x in arrays_in((own, named))]
+        entry.site, bounds = sites.site_of(sys._getframe()), program.ledger.bounds
+        self.entries.append(entry)
+        program.entry, self.mesh = entry, program.mesh
+        try:
+            with hooks.setting(entered_here, (program.owner,)):
+                result = call(*own, **named)
+        except TypeError:
+            self.entries.pop()  # it never ran, and may be tried again with NumPy's signature
+            raise
+        except ValueRead:
+            if not self.past_reads or entry.name != "to_numpy":
+                raise
+            self.reads += 1
+            return np.zeros(own[0].shape, own[0].dtype)
+        finally:
+            program.entry, entry.upper_bound = None, program.ledger.bounds > bounds
+            program._collect()
+            entry.peak_bytes = max(entry.peak_bytes, program.ledger.held)
+        for x in arrays_in(own[:1] if entry.name == "set_item" else result):
+            entry.results.append(x._spec)
+            if x._value is not None:
+                program.returned(x._value, entry)
+        # `x += 1` must leave the name with the user's own array.
+        return args[0] if own and result is own[0] else result

@@ -1,0 +1,101 @@
+"""Stand-ins on a dry-run mesh for real arrays, which are only ever read here."""
+
+import copy
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+from skerry.api.array import Array
+from skerry.api.handle import Family, Handle
+from skerry.driver.data.sources import Opened
+from skerry.driver.mesh import Mesh
+from skerry.driver.program import Program
+from skerry.driver.value import Value
+from skerry.tools.explaining.recorder import Recorder
+
+
+class Twins:
+    """A twin has its original's layout, views and unfinished formulas, so it plans the same."""
+
+    def __init__(self) -> None:
+        self.recorders: dict[Program, Recorder] = {}
+        self._arrays: dict[int, tuple[Handle, Handle]] = {}
+        self._values = weakref.WeakKeyDictionary[Value, weakref.ref[Value]]()
+        self._files: dict[Opened, Opened] = {}
+
+    def of(self, x: Any) -> Any:
+        """`x`, with every array and mesh in it replaced."""
+        if isinstance(x, Handle) and not isinstance(x._program, Recorder):
+            if id(x) not in self._arrays:
+                with x._program.lock:
+                    self._add_family(x)
+            return self._arrays[id(x)][1]
+        if isinstance(x, Mesh):
+            return self.program(x._program).owner
+        if type(x) in (list, tuple):
+            return type(x)(map(self.of, x))
+        return {key: self.of(item) for key, item in x.items()} if type(x) is dict else x
+
+    def program(self, real: Program) -> Recorder:
+        if isinstance(real, Recorder):
+            return real
+        if real not in self.recorders:
+            mesh = Mesh(real.mesh, dry_run=True)
+            mesh._program = self.recorders[real] = Recorder(real)
+            mesh._program.owner, mesh._store = mesh, real.owner._store
+        return self.recorders[real]
+
+    def _add_family(self, x: Handle) -> None:
+        family = Family(self._value(x._family.root)) if x._family else None
+        for member in x._relatives() or [x]:
+            twin = Array.__new__(Array)
+            for slot in set(Handle.__slots__) - {"__weakref__"}:
+                setattr(twin, slot, getattr(member, slot))
+            twin._program, twin._family = self.program(x._program), None
+            if member._value is not None:
+                twin._value = self._value(member._value)
+                twin._value.give_to(twin)
+            if family and x._family:
+                family.join(twin)
+                family.doubtful = x._family.doubtful
+            self._arrays[id(member)] = member, twin
+
+    def _value(self, real: Value) -> Value:
+        if real in self._values and (known := self._values[real]()):
+            return known
+        program = self.program(real.program)
+        twin = Value(program, program.new_id(), real.spec, real.holds)
+        vars(twin).update(vars(real) | vars(twin), _users=())
+        if real.lazy:
+            twin.lazy = copy.copy(real.lazy)
+            twin.lazy.first_reader = twin.lazy.last_reader = None
+        twin.pins = tuple(map(self._value, real.pins))
+        if real.deferred:
+            twin.deferred, program.has_deferred = copy.copy(real.deferred), True
+            vars(twin.deferred).update({k: self._part(x) for k, x in vars(real.deferred).items()})
+        program.has_deferred |= real.program.has_deferred
+        program.ledger.held += real.holds
+        self._values[real] = weakref.ref(twin)
+        return twin
+
+    def _part(self, x: Any) -> Any:
+        """Something that a deferred value keeps."""
+        if isinstance(x, Value):
+            return self._value(x)
+        if isinstance(x, Opened):
+            if x not in self._files:
+                twin = self._files[x] = copy.copy(x)
+                twin.program, twin.kept = self.program(x.program), self._part(x.kept)
+                twin.held = weakref.WeakValueDictionary()
+            return self._files[x]
+        if isinstance(x, weakref.ref):
+            return None
+        return tuple(map(self._part, x)) if type(x) is tuple else x
+
+
+def arrays_in(x: Any) -> Iterator[Handle]:
+    if isinstance(x, Handle):
+        yield x
+    elif isinstance(x, (list, tuple, dict)):
+        for item in x.values() if isinstance(x, dict) else x:
+            yield from arrays_in(item)

@@ -1,0 +1,53 @@
+"""Arrays and meshes as HTML, with no scripts and no style sheets, so that any viewer keeps it."""
+
+from html import escape
+
+from skerry.api.handle import Handle
+from skerry.driver.mesh import Mesh
+from skerry.tools.forms import facts, pictures
+from skerry.tools.text import grid
+from skerry.units import format_bytes
+
+
+def array_html(x: Handle) -> str:
+    spec = x._spec
+    fields = {
+        "shape": str(spec.shape),
+        "dtype": str(spec.dtype),
+        "size": format_bytes(spec.nbytes),
+        "per worker": facts.per_worker(spec),
+        "placements": str(spec.layout.placements),
+        "mesh": grid(spec.layout.mesh),
+    }
+    return _card("skerry.Array", facts.remark(x), fields, pictures.layout_picture(spec))
+
+
+def mesh_html(mesh: Mesh) -> str:
+    program, names = mesh._program, [worker.machine for worker in mesh.workers]
+    numbers = {name: number for number, name in enumerate(dict.fromkeys(names))}
+    fields = {"shape": grid(mesh.shape), "workers": str(mesh.size)}
+    if names:
+        fields["machines"] = str(len(numbers))
+    if mesh.memory_limit:
+        fields["memory limit per worker"] = format_bytes(mesh.memory_limit)
+    body = pictures.machines_picture(
+        mesh.shape, [numbers[name] for name in names] or [0] * mesh.size
+    )
+    state = facts.state(program)
+    if program.session and state == "failed":
+        body += f'<pre style="white-space:pre-wrap">{escape(program.session.failure or "")}</pre>'
+    return _card("skerry.Mesh", state, fields, body)
+
+
+def _card(title: str, remark: str, fields: dict[str, str], body: str) -> str:
+    items = "".join(
+        f'<div><div style="opacity:.6;font-size:11px">{name}</div>{escape(text)}</div>'
+        for name, text in fields.items()
+    )
+    note = f' <span style="color:#c9484a">({remark})</span>' if remark else ""
+    return (
+        '<div style="font:13px sans-serif;border:1px solid #8885;border-radius:6px;'
+        f'padding:10px 14px;width:fit-content;max-width:100%"><b>{title}</b>{note}'
+        f'<div style="display:flex;flex-wrap:wrap;gap:4px 22px;margin:6px 0 10px">{items}</div>'
+        f"{body}</div>"
+    )

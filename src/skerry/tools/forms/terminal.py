@@ -1,0 +1,58 @@
+"""Arrays and meshes as text."""
+
+import itertools
+
+from skerry.api.handle import Handle
+from skerry.driver.mesh import Mesh
+from skerry.layout import Shard
+from skerry.layout.dims import Factor
+from skerry.tools.forms import facts
+from skerry.tools.text import grid, placed
+from skerry.units import format_bytes
+
+_WIDTH = 31
+
+
+def array_text(x: Handle) -> str:
+    spec, layout, remark = x._spec, x._spec.layout, facts.remark(x)
+    lines = [
+        f"Array({spec})",
+        f"  {format_bytes(spec.nbytes)}, {facts.per_worker(spec)} per worker, on a mesh of "
+        f"{grid(layout.mesh)}" + (f" ({remark})" if remark else ""),
+    ]
+    bars = list(facts.bars(layout))
+    digits = max((len(bar.size) for bar in bars), default=0)
+    lines += [f"  {b.label:<6} {b.size:>{digits}} [{_drawn(b.factor)}] {b.note}" for b in bars]
+    lines += [
+        f"  mesh axis {axis}: {facts.role(layout, axis)}"
+        for axis, placement in enumerate(layout.placements)
+        if not isinstance(placement, Shard)
+    ]
+    return "\n".join(lines)
+
+
+def array_inline(x: Handle, width: int) -> str:
+    """The longest form that fits beside a variable's name in xarray's list."""
+    spec = x._spec
+    forms = (
+        f"skerry.Array<{spec.layout.placements}, {facts.per_worker(spec)} per worker>",
+        f"skerry.Array<{spec.layout.placements}>",
+        f"skerry.Array<{placed([spec])}>",
+    )
+    return next((form for form in forms if len(form) <= width), "skerry.Array")
+
+
+def mesh_text(mesh: Mesh) -> str:
+    state = facts.state(mesh._program)
+    return f"Mesh({mesh.shape}{', ' * bool(state)}{state})"
+
+
+def _drawn(factor: Factor) -> str:
+    """One worker's part is filled in, and the cuts are marked."""
+    cells = ["."] * _WIDTH
+    ends = [cut * (_WIDTH + 1) // max(factor.size, 1) - 1 for cut in sorted(set(factor.cuts))]
+    for end in ends[1:-1]:
+        cells[max(end, 0)] = "|"
+    for start, stop in itertools.islice(itertools.pairwise(ends), 1):
+        cells[start + 1 : max(stop, 1)] = "#" * (max(stop, 1) - start - 1)
+    return "".join(cells)

@@ -1,0 +1,105 @@
+"""A small read-only HTTP server, which tells nothing to a caller without the token."""
+
+import hmac
+import json
+import secrets
+import socket
+import threading
+import time
+import weakref
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from importlib import resources
+from urllib.parse import parse_qs
+
+from skerry.cluster.remote import secret
+from skerry.driver.mesh import Mesh
+from skerry.tools.live.snapshot import Snapshots
+
+_LINGER = 2.5  # seconds for which an open page may still ask how the mesh ended
+_MOST_CALLERS = 32
+_HEADERS = {
+    "Cache-Control": "no-store",
+    "Referrer-Policy": "no-referrer",
+    "X-Content-Type-Options": "nosniff",
+    "Content-Security-Policy": "default-src 'none'; script-src 'unsafe-inline'; "
+    "style-src 'unsafe-inline'; img-src data:; connect-src 'self'; frame-ancestors 'none'",
+}
+_serving: "weakref.WeakValueDictionary[int, _Server]" = weakref.WeakValueDictionary()  # by port
+
+
+def serve(mesh: Mesh, port: int, host: str) -> str:
+    """Serve the page until the mesh is closed, and return its link."""
+    if mesh.dry_run:
+        return "(a dry run has no live page)"
+    if mesh._program.closed:
+        mesh._program.check()
+    if (last := _serving.get(port)) and last.mesh._program.closed:
+        last.end()  # it only lingers, and the next mesh wants the same link
+    server = _Server(mesh, (host, port))
+    _serving[server.server_address[1]] = server
+    threading.Thread(target=server.serve_forever, name="skerry-page", daemon=True).start()
+    threading.Thread(target=server.end_with_mesh, daemon=True).start()
+    name = socket.gethostname() if host in ("", "0.0.0.0") else host
+    return f"http://{name}:{server.server_address[1]}/?token={server.token}"
+
+
+class _Server(ThreadingHTTPServer):
+    def __init__(self, mesh: Mesh, address: tuple[str, int]) -> None:
+        shared = mesh.cluster and secret.location().exists()
+        key = secret.read(secret.location()) if shared else secrets.token_bytes(32)
+        super().__init__(address, _Handler)
+        # Derived from the secret, so that a link which gets out cannot be used to run code.
+        message = f"skerry live page {self.server_address[1]}".encode()
+        self.token = hmac.new(key, message, "sha256").hexdigest()[:32]
+        self.mesh = mesh
+        self.snapshots, self.room = Snapshots(mesh), threading.Semaphore(_MOST_CALLERS)
+
+    def verify_request(self, *_: object) -> bool:
+        """Strangers must not be able to fill the analyst's process with threads."""
+        return self.room.acquire(blocking=False)
+
+    def finish_request(self, request: socket.socket, address: object) -> None:  # type: ignore[override]
+        try:
+            super().finish_request(request, address)
+        except OSError:
+            pass  # the browser has gone
+        finally:
+            self.room.release()
+
+    def end_with_mesh(self) -> None:
+        self.mesh._closing.wait()
+        time.sleep(_LINGER)
+        self.end()
+
+    def end(self) -> None:
+        self.shutdown()
+        self.server_close()
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: _Server
+    timeout = 5
+
+    def do_GET(self) -> None:
+        path, _, query = self.path.partition("?")
+        given = parse_qs(query).get("token", [""])[0]
+        if not hmac.compare_digest(given.encode(), self.server.token.encode()):
+            advice = b"Use the whole link that mesh.dashboard() gave, with its token.\n"
+            self._answer(HTTPStatus.FORBIDDEN, "text/plain", advice)
+        elif path == "/state":
+            state = json.dumps(self.server.snapshots.take())
+            self._answer(HTTPStatus.OK, "application/json", state.encode())
+        else:
+            page = resources.files(__package__).joinpath("page.html").read_bytes()
+            self._answer(HTTPStatus.OK, "text/html; charset=utf-8", page)
+
+    def _answer(self, status: HTTPStatus, kind: str, body: bytes) -> None:
+        self.send_response(status)
+        for name, text in {"Content-Type": kind, "Content-Length": len(body), **_HEADERS}.items():
+            self.send_header(name, str(text))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *_: object) -> None:
+        """Every request's address holds the token."""

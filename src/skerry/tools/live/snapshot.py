@@ -1,0 +1,77 @@
+"""A mesh as it is now, for the page. It takes no lock and asks no worker."""
+
+import re
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from skerry.cluster.messages import Reading
+from skerry.driver import sites
+from skerry.driver.mesh import Mesh
+from skerry.tools.forms import facts, pictures
+from skerry.worker.context import State
+
+_LATE = 3.0  # seconds without a new reading, after which a worker is shown as silent
+_NOTICEABLE = 0.1  # how much more of its time a rank must be busy than the median, to be slowest
+
+
+class Snapshots:
+    def __init__(self, mesh: Mesh) -> None:
+        self._mesh = mesh
+        self._seen: dict[int, tuple[Reading, float]] = {}
+
+    def take(self) -> dict[str, Any]:
+        mesh, supervisor = self._mesh, self._mesh._supervisor
+        assert supervisor
+        session, state = supervisor.current, facts.state(mesh._program)
+        readings = {reading.rank: reading for reading in session.readings}
+        states = {rank: self._state(reading) for rank, reading in readings.items()}
+        if state:  # nobody reports any more, and the last figures are worth keeping on show
+            lost = _blamed(session.cause or "")
+            states = {rank: "lost" if rank in lost else "ended" for rank in readings}
+        lines = {site: sites.brief(site) for site in {r.site for r in readings.values()} if site}
+        workers = []
+        for rank, pid, machine in mesh.workers:
+            workers.append({"rank": rank, "pid": pid, "machine": machine, "state": "starting"})
+            if reading := readings.get(rank):
+                line = lines.get(reading.site, "")
+                workers[-1] |= reading._asdict() | {"state": states[rank], "site": line}
+        running = session.busy and not state
+        return {
+            "shape": mesh.shape,
+            "columns": pictures.columns_of(mesh.shape),
+            "limit": mesh.memory_limit,
+            "state": "failed" if session.cause else state or ("running" if running else "idle"),
+            "cause": session.cause or supervisor.last_cause,
+            "recoveries": mesh.recoveries,
+            "line": sites.brief(site) if running and (site := session.oldest_site()) else None,
+            "slowest": _slowest(list(readings.values()), states) if running else None,
+            "workers": workers,
+        }
+
+    def _state(self, reading: Reading) -> str:
+        last, since = self._seen.get(reading.rank, (None, 0.0))
+        if last is not reading:
+            self._seen[reading.rank] = reading, (since := time.monotonic())
+        if time.monotonic() - since > _LATE:
+            return "silent"
+        return "stopped" if reading.stopped else State(reading.state).name.lower()
+
+
+def _blamed(cause: str) -> range:
+    """A cause begins by naming a rank, or a machine and its ranks."""
+    found = re.match(r"(?:machine .*?, )?rank (\d+)(?: to rank (\d+))?", cause)
+    return range(int(found[1]), int(found[2] or found[1]) + 1) if found else range(0)
+
+
+def _slowest(readings: Sequence[Reading], states: dict[int, str]) -> dict[str, Any] | None:
+    """The rank that the others wait for: one that is stuck, or else the one that is busiest."""
+    for rank, state in states.items():
+        if state in ("stopped", "silent"):
+            return {"rank": rank, "why": f"it is {state}"}
+    if not readings:
+        return None
+    ranked = sorted(readings, key=lambda reading: reading.busy_lately)
+    most, usual = ranked[-1].busy_lately, ranked[(len(ranked) - 1) // 2].busy_lately
+    why = f"busy {most:.0%} of the time, against {usual:.0%} for the median rank"
+    return {"rank": ranked[-1].rank, "why": why, "even": most - usual < _NOTICEABLE}

@@ -1,0 +1,160 @@
+"""A node's life: find the head or become it, stay while that works, and start again when not.
+
+There is no vote. Two heads can exist during a cut, which is safe: a mesh lives on one side, and
+the store keeps its own majority. When the cut heals, the head with fewer followers gives way.
+"""
+
+import contextlib
+import logging
+import os
+import secrets
+import socket
+import subprocess
+import time
+
+from skerry.booting import python_command
+from skerry.cluster.channel import frame
+from skerry.cluster.remote import secret
+from skerry.cluster.remote.finding import ask_nodes, best_head
+from skerry.cluster.remote.protocol import ANYONE, NODE, NodeStatus
+from skerry.linux import adopt_orphans
+from skerry.net import health
+from skerry.net.auth import Door
+from skerry.tools.node import processes
+from skerry.tools.node.config import Config, Port
+from skerry.tools.node.membership import Membership
+
+_log = logging.getLogger(__name__)
+
+_HEAD_START = 5.0  # seconds given to the hosts listed earlier, when all start together
+_FOLLOWING = 5  # intervals between a follower's calls, for which one call counts
+_CALLS_A_SECOND = 200  # that the head gets from all its followers together
+_SELDOM = 30.0  # seconds between calls, however many the followers
+_AFTER_FAILURE = 3.0  # seconds before Ray is tried again, if it never started
+_WORTH_SAYING = 5.0  # seconds of silence from the head
+_STARTING = 0.2  # seconds between looks until the machine has joined
+
+
+class Node:
+    def __init__(self, config: Config) -> None:
+        self._config, self._own = config, config.own_entry()
+        self._heads = ",".join(f"{host}:{port}" for host, port in config.heads)
+        self._key = secret.read_or_create(config.secret_file)
+        self._identity, self._born = 1 + secrets.randbits(62), time.monotonic()
+        self._membership: Membership | None = None
+        self._followers: dict[int, float] = {}
+        self._head_silent, self._next_call, self._said = 0.0, 0.0, ""
+
+    def run(self) -> None:
+        """Until an exception, such as `KeyboardInterrupt`, ends it."""
+        config = self._config
+        listener = socket.create_server(config.place(Port.NODE), backlog=1024)
+        Door([listener], self._key, NODE).attend(self._answer)
+        adopt_orphans()
+        ticker, disk = health.Ticker(), self._serve_disk()
+        try:
+            while True:
+                processes.reap()
+                if disk.poll() is not None:
+                    self._say("the disk's server has ended, and is being started again")
+                    time.sleep(health.TICK)
+                    disk = self._serve_disk()
+                if self._membership is None:
+                    self._join()
+                elif reason := self._trouble(self._membership, ticker.tick()):
+                    self._say(f"leaving the cluster: {reason}")
+                    was_ready = self._membership.ready
+                    self._leave(spare=[disk.pid])
+                    time.sleep(0 if was_ready else _AFTER_FAILURE)
+                ready = self._membership and self._membership.ready
+                time.sleep(ticker.remaining() if ready else _STARTING)
+        finally:
+            self._leave(spare=[])
+
+    def _serve_disk(self) -> subprocess.Popen[bytes]:
+        """It ends when its standard input closes, as it does if this process is killed."""
+        config = self._config
+        settings = self._heads, config.name, config.data, *config.place(Port.DISK), config.ports[0]
+        return subprocess.Popen(
+            python_command(
+                "skerry.tools.node.run_disk", *map(str, (*settings, config.repair_after))
+            ),
+            stdin=subprocess.PIPE,
+            env=os.environ | {secret.VARIABLE: str(config.secret_file)},
+            process_group=0,
+        )
+
+    def _join(self) -> None:
+        config = self._config
+        answers = ask_nodes(config.heads, self._key)
+        alive = [place for place, answer in answers.items() if isinstance(answer, NodeStatus)]
+        refused = [
+            place for place, answer in answers.items() if isinstance(answer, PermissionError)
+        ]
+        if head := best_head(answers):
+            place, status = head
+            ask_nodes([place], self._key, self._identity)  # so that it knows to expect us
+            if status.broker:
+                self._membership = Membership(config, place, status.term)
+            else:  # a thousand callers must not keep it from starting
+                time.sleep(status.followers / _CALLS_A_SECOND)
+        elif refused and not (alive and alive[0] == self._own == config.heads[0]):
+            self._say(
+                f"{refused[0][0]} has another secret: copy its file to {config.secret_file}, "
+                f"and start this node again"
+            )
+        elif alive and alive[0] == self._own:
+            if self._own == config.heads[0] or time.monotonic() - self._born > _HEAD_START:
+                self._membership = Membership(config, None)
+        elif not alive:
+            self._say(f"waiting for a head at {self._heads}")
+        self._head_silent = 0.0
+
+    def _trouble(self, membership: Membership, elapsed: float) -> str | None:
+        if reason := membership.trouble(elapsed, self._key):
+            return reason
+        config = self._config
+        if membership.ready:
+            head = "{}:{}".format(*membership.head or config.place(Port.RAY_HEAD))
+            self._say(f"{config.name} has joined {head}" + " as its head" * (not membership.head))
+        if membership.head is None:
+            best = best_head(ask_nodes(config.heads, self._key))
+            return f"{best[0][0]} is the head now" if best and best[0] != self._own else None
+        if time.monotonic() < self._next_call:
+            return None
+        (answer,) = ask_nodes([membership.head], self._key, self._identity).values()
+        if isinstance(answer, NodeStatus):
+            self._head_silent = 0.0
+            self._next_call = time.monotonic() + min(answer.followers / _CALLS_A_SECOND, _SELDOM)
+            return None if answer.term == membership.term else "the head has started again"
+        self._head_silent += elapsed
+        if self._head_silent >= _WORTH_SAYING:
+            _log.info("the head has not answered for %.0f s", self._head_silent)
+        if isinstance(answer, ConnectionRefusedError) or self._head_silent >= config.patience:
+            return f"the head was lost: {answer}"
+        return None
+
+    def _leave(self, spare: list[int]) -> None:
+        membership, self._membership = self._membership, None
+        processes.kill_descendants(spare)
+        if membership:
+            membership.clean_up()
+
+    def _answer(self, identity: int, sock: socket.socket) -> None:
+        now, membership = time.monotonic(), self._membership
+        if identity != ANYONE:
+            self._followers[identity] = now
+        else:  # followers call far more often, and do not need the count
+            since = now - _FOLLOWING * max(health.TICK, len(self._followers) / _CALLS_A_SECOND)
+            self._followers = {k: t for k, t in self._followers.items() if t > since}
+        status = NodeStatus(self._config.heads, "", len(self._followers), None)
+        if membership and membership.head is None:
+            broker = self._config.place(Port.BROKER) if membership.ready else None
+            status = status._replace(term=membership.term, broker=broker)
+        with sock, contextlib.suppress(OSError):
+            sock.send(frame(status))
+
+    def _say(self, news: str) -> None:
+        if news != self._said:
+            _log.info("%s", news)
+        self._said = news

@@ -1,0 +1,136 @@
+"""A formula as a flat list of simple, typed steps, with NumPy's hidden casts written out."""
+
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.ops.functions import Cast, Function
+
+_FLOATS, _INTEGERS = "fd", "bhilBHIL"
+_NUMBERS = _FLOATS + _INTEGERS
+_ALL = _NUMBERS + "?"
+
+# Functions whose every bit IEEE 754 or two's complement fixes, and the dtypes to take them for.
+_SIMPLE: dict[Any, str] = {
+    **dict.fromkeys((np.add, np.subtract, np.multiply, np.square), _NUMBERS),
+    **dict.fromkeys((np.negative, np.absolute, np.maximum, np.minimum), _NUMBERS),
+    **dict.fromkeys((np.divide, np.sqrt, np.isnan, np.isinf, np.isfinite), _FLOATS),
+    **dict.fromkeys((np.floor, np.ceil, np.trunc, np.rint), _FLOATS),
+    **dict.fromkeys((np.left_shift, np.right_shift), _INTEGERS),
+    **dict.fromkeys((np.equal, np.not_equal), _ALL),
+    **dict.fromkeys((np.less, np.less_equal, np.greater, np.greater_equal), _NUMBERS),
+    **dict.fromkeys((np.bitwise_and, np.bitwise_or, np.bitwise_xor, np.invert), _INTEGERS + "?"),
+    **dict.fromkeys((np.logical_and, np.logical_or, np.logical_xor, np.logical_not), _ALL),
+}
+# Which NaN these give depends on the order of operands, which compilers feel free to change.
+# So where their result is stored or merely passed on, every NaN is replaced by the usual one.
+_MAKE_NANS = {
+    "add",
+    "subtract",
+    "multiply",
+    "square",
+    "divide",
+    "sqrt",
+    "maximum",
+    "minimum",
+    "cast",
+}
+
+
+class Line(NamedTuple):
+    """`name` is a ufunc's, or "leaf", "cast", "where" or "tidy". Operands are earlier lines."""
+
+    name: str
+    dtype: str  # of its result, as NumPy's one character
+    operands: tuple[int, ...]  # for a leaf: its place among the leaves
+
+
+class Typed(NamedTuple):
+    name: str
+    operands: tuple[str, ...]  # the dtypes that they must be cast to
+
+
+@lru_cache(maxsize=1024)
+def typed(function: Function, given: tuple[Any, ...], result: np.dtype) -> Typed | None:
+    """How a simple function runs on these dtypes or Python scalar types. None for any other."""
+    if result.char not in _ALL or any(np.dtype(x).char not in _ALL for x in given):
+        return None
+    if isinstance(function, Cast):  # a float out of an integer's range has no agreed result
+        undefined = given[0].char in _FLOATS and result.char in _INTEGERS
+        return None if undefined else Typed("", (result.char,))
+    if function is np.where:
+        return Typed("where", ("?", result.char, result.char))
+    if function not in _SIMPLE:
+        return None
+    assert isinstance(function, np.ufunc)
+    loop = {x.char for x in function.resolve_dtypes((*given, None))[:-1]}
+    if len(loop) > 1 or not loop <= set(_SIMPLE[function]):
+        return None
+    common = "?" if function.__name__.startswith("logical") else loop.pop()
+    return Typed(function.__name__, (common,) * len(given))
+
+
+class Listing:
+    """Built from the leaves up. The last line is the result."""
+
+    def __init__(self) -> None:
+        self.lines: list[Line] = []
+        self.leaves: list[Any] = []
+        self._numbers: dict[Line, int] = {}
+
+    def leaf(self, source: Any) -> int:
+        self.leaves.append(source)
+        return self._add(Line("leaf", source.dtype.char, (len(self.leaves) - 1,)))
+
+    def apply(self, step: Typed, operands: list[int], result: str) -> int:
+        operands = [
+            line if self.lines[line].dtype == dtype else self._add(Line("cast", dtype, (line,)))
+            for line, dtype in zip(operands, step.operands, strict=True)
+        ]
+        if not step.name:
+            return operands[0]
+        if step.name not in _MAKE_NANS and result in _FLOATS:
+            operands = [self.tidy(line) for line in operands]
+        return self._add(Line(step.name, result, tuple(operands)))
+
+    def tidy(self, line: int) -> int:
+        name, dtype, operands = self.lines[line]
+        source = self.lines[operands[0]].dtype if name == "cast" else dtype
+        makes_nans = name in _MAKE_NANS and dtype in _FLOATS and source in _FLOATS
+        return self._add(Line("tidy", dtype, (line,))) if makes_nans else line
+
+    def _add(self, line: Line) -> int:
+        if line not in self._numbers:
+            self._numbers[line] = len(self.lines)
+            self.lines.append(line)
+        return self._numbers[line]
+
+
+@lru_cache(maxsize=1024)
+def _last_uses(lines: tuple[Line, ...]) -> dict[int, int]:
+    return {k: n for n, line in enumerate(lines) if line.name != "leaf" for k in line.operands}
+
+
+def interpret(lines: tuple[Line, ...], leaves: list[np.ndarray]) -> np.ndarray:
+    """Run a listing on one tile. Temporaries go early, so that the next reuses warm memory."""
+    values: list[Any] = []
+    last_use = _last_uses(lines)
+    for number, (name, dtype, operands) in enumerate(lines):
+        if name == "leaf":
+            values.append(leaves[operands[0]])
+            continue
+        given = [values[k] for k in operands]
+        if name == "cast":
+            values.append(given[0].astype(dtype))
+        elif name == "tidy":
+            nans = np.isnan(given[0])
+            values.append(
+                np.where(nans, np.dtype(dtype).type("nan"), given[0]) if nans.any() else given[0]
+            )
+        else:
+            values.append(getattr(np, name)(*given))
+        for k in operands:
+            if last_use[k] == number:
+                values[k] = None
+    return np.asarray(values[-1])
