@@ -59,6 +59,8 @@ new version, and refuses. So a crash during a commit on a stuck store is still r
 - Since that check, a slow `drop` in `Catalog.saving` can raise `MeshError` in place of Ctrl-C, and `"recover"` then starts the
   save again. Suppressing it around both calls of `drop` cured the one script that showed it.
 
+The last two have since been fixed in just those ways, each with a test in `test_found_by_chaos.py`.
+
 ## Found in the tests
 
 - The generator of random programs could loop for ever, when none of its few entries fitted. It

@@ -98,9 +98,35 @@ def test_a_crash_is_reported_while_the_driver_waits_for_a_hung_file(tmp_path, ca
         os.mkfifo(record)
         threading.Timer(2, os.kill, (mesh.workers[1].pid, signal.SIGKILL)).start()
         began = time.monotonic()
-        with pytest.raises(sk.MeshError, match=r"rank 1 .* was killed"):
+        with pytest.raises(sk.MeshError, match=r"rank 1 .* was killed") as caught:
             call("x")
         assert time.monotonic() - began < 30
+        assert f"noticed while running {__file__}" in str(caught.value)
+
+
+def test_ctrl_c_is_not_lost_if_the_mesh_fails_while_a_save_clears_up(tmp_path, monkeypatch):
+    call = Fleet.call
+    with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+        x, victims = sk.ones(10), [mesh.workers[1].pid]
+        finish = Draft.finish
+
+        def interrupted(draft):
+            monkeypatch.setattr(Draft, "finish", finish)
+            raise KeyboardInterrupt
+
+        def slowly(fleet, disk, method, *arguments, **more):
+            if method == "drop" and victims:
+                os.kill(victims.pop(), signal.SIGKILL)
+                time.sleep(3)
+            return call(fleet, disk, method, *arguments, **more)
+
+        monkeypatch.setattr(Draft, "finish", interrupted)
+        monkeypatch.setattr(Fleet, "call", slowly)
+        with pytest.raises(KeyboardInterrupt):
+            sk.save(x, "x")
+        assert not victims and float(x.sum()) == 10
+        with pytest.raises(FileNotFoundError):
+            sk.load("x")
 
 
 def test_a_commit_is_seen_through_though_the_mesh_fails(tmp_path, monkeypatch):

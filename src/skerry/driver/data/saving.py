@@ -15,8 +15,9 @@ import numpy as np
 from skerry.driver import operations, progress
 from skerry.driver.program import Program
 from skerry.driver.recovery.record import Fetch, Source
+from skerry.driver.recovery.supervisor import Supervisor
 from skerry.driver.value import Value
-from skerry.errors import MeshError, StoreError
+from skerry.errors import StoreError
 from skerry.io.store import chunks
 from skerry.io.store.catalog import Catalog, Interrupted, Version, nonce
 from skerry.io.store.disks.keys import key_of
@@ -217,8 +218,9 @@ def _catalog(program: Program) -> contextlib.AbstractContextManager[Catalog]:
     """The news that the mesh has failed must not wait for a slow store."""
 
     def check() -> None:
-        if program.session and (failure := program.session.failure):
-            raise MeshError(failure)
+        session = program.session
+        if session:  # a supervisor's own check would wait for a recovery instead of raising
+            (session.current if isinstance(session, Supervisor) else session).check()
 
     return store_of(program).catalog(check)
 

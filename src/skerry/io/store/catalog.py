@@ -120,7 +120,7 @@ class Catalog:
                 yield draft
                 draft.finish()
             except BaseException as error:
-                self.fleet.ask(draft.disks, "drop", folder)  # never offered, so it cannot win
+                self._clear_up(draft.disks, folder)  # never offered, so it cannot win
                 if isinstance(error, StoreError) and self._is_replaced(name, stamp):
                     return
                 raise
@@ -207,7 +207,13 @@ class Catalog:
         finally:
             ended.set()
             thread.join(RENEWAL)
-            self.fleet.ask(members, "drop", folder, True)
+            self._clear_up(members, folder, keep_chunks=True)
+
+    def _clear_up(self, disks: Sequence[str], folder: str, keep_chunks: bool = False) -> None:
+        """The mesh's failure ends this wait, but must not replace the exception that led here:
+        under "recover" it would start the save again, and a Ctrl-C would be lost."""
+        with contextlib.suppress(MeshError):
+            self.fleet.ask(disks, "drop", folder, keep_chunks)
 
 
 class Draft:
