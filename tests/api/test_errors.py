@@ -13,7 +13,7 @@ import skerry as sk
 from skerry import Partial, Replicate, Shard
 from skerry.driver import operations
 from skerry.layout.tiles import TILE
-from skerry.ops.generated import generators
+from skerry.ops import creation
 from tests.support.arrays import assert_matches
 
 BAD = [
@@ -165,5 +165,5 @@ def test_an_operand_that_workers_could_not_unpickle_does_not_cost_the_mesh(mesh)
     assert (x + flag).dtype == np.int64 and bool((x == flag).all())
     assert int(np.tril(x, x.sum(dtype=int) - 10).sum()) == 3
     with pytest.raises(TypeError, match="pickle"):
-        operations.generate(x._program, x._spec, generators.constant, x)
+        operations.generate(x._program, x._spec, creation.constant, x)
     assert int(x.sum()) == 9

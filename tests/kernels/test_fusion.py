@@ -8,7 +8,7 @@ import pytest
 
 import skerry as sk
 from skerry.layout.tiles import whole
-from skerry.ops.functions import Cast, is_exact
+from skerry.worker.functions import Cast, is_exact
 from skerry.worker.fused import listing, loops, writing
 from skerry.worker.fused.compiler import compile_loop
 from skerry.worker.fused.formula import Formula

@@ -3,7 +3,8 @@ import itertools
 import numpy as np
 import pytest
 
-from skerry.ops.reductions import Reduce, Scan
+from skerry.ops.reductions import Reduce
+from skerry.ops.scans import Scan
 from skerry.plan.kernel import Wanted
 
 

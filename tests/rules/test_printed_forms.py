@@ -3,7 +3,7 @@
 import numpy as np
 
 from skerry.layout import Layout, Replicate, Shard, Spec
-from skerry.ops import signatures
+from skerry.ops import products
 from skerry.plan.engine import plan_for
 from skerry.plan.policy import Policy
 
@@ -12,8 +12,8 @@ def test_a_product_and_its_plan():
     x = Spec(Layout.of((2,), (4, 600), [Shard(0)]), np.dtype("f8"))
     w = Spec(Layout.of((2,), (600, 5), [Replicate()]), np.dtype("f8"))
     labels = ("i", "k"), ("k", "j"), ("i", "j")
-    assert str(signatures.product((x, w), *labels)) == "(i k), (k j) -> (i j) by sum"
-    assert str(plan_for(signatures.product, (x, w), Policy(), *labels)) == (
+    assert str(products.product((x, w), *labels)) == "(i k), (k j) -> (i j) by sum"
+    assert str(plan_for(products.product, (x, w), Policy(), *labels)) == (
         "product: float64[4, 600] (Shard(0),), float64[600, 5] (Replicate(),) "
         "-> float64[4, 5] (Shard(0),)"
     )

@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from skerry.ops import index_maps, signatures
+from skerry.ops import reductions, scans, views
 from skerry.ops.reductions import Reduce
 from skerry.plan.partials import PASSES, Passage
 from tests.rules.cases import CASES
@@ -18,21 +18,21 @@ def passing(operation, monoid, kinds, alone=False):
     return mock.patch.dict(PASSES, {(operation, monoid): Passage(kinds, alone)})
 
 
-def altered(name, change):
+def altered(family, name, change):
     """A signature rule with some fields replaced."""
-    rule = getattr(signatures, name)
+    rule = getattr(family, name)
 
     def wrong(*arguments):
         found = rule(*arguments)
         return dataclasses.replace(found, **change(found))
 
-    return mock.patch.object(signatures, name, wrong)
+    return mock.patch.object(family, name, wrong)
 
 
 def rolled_too_far():
-    rule = index_maps.rolling
+    rule = views.rolling
     return mock.patch.object(
-        index_maps, "rolling", lambda xs, shifts: rule(xs, tuple(n + 1 for n in shifts))
+        views, "rolling", lambda xs, shifts: rule(xs, tuple(n + 1 for n in shifts))
     )
 
 
@@ -48,12 +48,17 @@ FAULTS = {
     "a float partial scaled": ("times infinity", passing("multiply", "sum", "f", alone=True)),
     "a maximum negated": ("negative", passing("negative", "max", "if")),
     "a max before a pending sum": ("max over 1", passing("max", "sum", "if")),
-    "maxima added up": ("max over 1", altered("reduction", lambda _: {"monoid": "sum"})),
+    "maxima added up": (
+        "max over 1",
+        altered(reductions, "reduction", lambda _: {"monoid": "sum"}),
+    ),
     "a reduction by the wrong kernel": (
         "min over 1",
-        altered("reduction", lambda found: {"kernel": Reduce("max", found.kernel.axes)}),
+        altered(
+            reductions, "reduction", lambda found: {"kernel": Reduce("max", found.kernel.axes)}
+        ),
     ),
-    "a split line scanned in pieces": ("cumulative sum", altered("scan", all_mapped)),
+    "a split line scanned in pieces": ("cumulative sum", altered(scans, "scan", all_mapped)),
     "a roll that is off by one": ("roll", rolled_too_far()),
 }
 

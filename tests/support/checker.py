@@ -14,7 +14,8 @@ import numpy as np
 import skerry as sk
 from skerry.api.standard import statistics
 from skerry.driver import operations
-from skerry.plan import engine, scanning
+from skerry.ops import scans
+from skerry.plan import engine
 from skerry.plan.policy import Policy
 from tests.support.arrays import all_placements, assert_matches, random_array, shards_of
 
@@ -134,8 +135,8 @@ class Checker:
 
         with (
             mock.patch.multiple(operations, plan_for=forced, remap_plan=noted),
-            mock.patch.object(scanning, "plan_for", forced),
-            mock.patch.object(statistics, "scan_plan", scanning.scan_plan.__wrapped__),
+            mock.patch.object(scans, "plan_for", forced),
+            mock.patch.object(statistics, "scan_plan", scans.scan_plan.__wrapped__),
         ):
             yield counts
 

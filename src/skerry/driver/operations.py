@@ -12,18 +12,18 @@ from skerry.driver.deferred import side_by_side
 from skerry.driver.program import TWO_MESHES, Program
 from skerry.driver.value import Value
 from skerry.layout import Dim, Layout, Spec
-from skerry.ops import signatures
-from skerry.ops.functions import Cast, Function
-from skerry.ops.generated import generators
-from skerry.ops.index_maps import Remapping
-from skerry.ops.views import Broadcast
+from skerry.ops import creation
+from skerry.ops.elementwise import elementwise as elementwise_rule
+from skerry.ops.views import reshape_plan
 from skerry.plan.engine import plan_for
 from skerry.plan.kernel import Kernel
 from skerry.plan.movement import alignment, resolved
 from skerry.plan.operation import Rule
 from skerry.plan.plans import Plan
-from skerry.plan.remapping import remap_plan, reshape_plan
+from skerry.plan.remapping import Remapping, remap_plan
 from skerry.plan.steps import Compute, Generate
+from skerry.plan.views import Broadcast
+from skerry.worker.functions import Cast, Function
 
 _PLAIN = frozenset({bool, int, float, complex, np.float64})
 
@@ -77,7 +77,7 @@ def elementwise(function: Function, operands: Sequence[Any]) -> Value:
     params = _typed(function, *kinds)
     if values[0].program.has_deferred:
         values = side_by_side(values)
-    return apply(signatures.elementwise, values, *params, arguments=scalars)[0]
+    return apply(elementwise_rule, values, *params, arguments=scalars)[0]
 
 
 @lru_cache(maxsize=4096)
@@ -128,7 +128,7 @@ def generate(program: Program, spec: Spec, function: Callable[..., Any], *argume
 def indices(program: Program, layout: Layout, axis: int) -> Value:
     """0, 1, 2, ... for one dimension of `layout`, and cut as that is."""
     spec = Spec(Layout(layout.mesh, [layout.dims[axis]]), np.dtype(np.intp))
-    return generate(program, spec, generators.flat_index, (1,))
+    return generate(program, spec, creation.flat_index, (1,))
 
 
 def program_of(operands: Sequence[Value]) -> Program:

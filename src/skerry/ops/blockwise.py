@@ -1,16 +1,62 @@
-"""Any NumPy function that needs some dimensions whole and treats the rest as a batch."""
+"""The signature rules. Each family of operations shares one."""
 
 import math
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import numpy as np
+
 from skerry.layout.tiles import TILE, Box, tiles
 from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.operation import Labels, Operands, Operation, broadcast_labels, common_shape, rule
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read_contiguous
 
-Labels = tuple[Hashable, ...]
+
+@rule
+def batched(
+    operands: Operands,
+    name: str,
+    function: Callable[..., Any] | None,
+    cores: tuple[int, ...],
+    results: tuple[Wanted, ...],
+) -> Operation:
+    """linalg and look-ups: each operand's last `cores` dimensions are whole, and the rest a batch.
+
+    `results` gives each result's own last dimensions.
+    """
+    batches = [x.shape[: len(x.shape) - core] for x, core in zip(operands, cores, strict=True)]
+    batch = common_shape(name, *batches)
+    inputs = tuple(broadcast_labels(own, batch) + (None,) * n for own, n in zip(batches, cores))
+    outputs = tuple((*range(len(batch)), *(None,) * len(shape)) for shape, _ in results)
+    wanted = tuple(Wanted(batch + shape, dtype) for shape, dtype in results)
+    return Operation(f"{name}()", inputs, outputs, wanted, Blockwise(function, inputs, outputs))
+
+
+@rule
+def lines(
+    operands: Operands,
+    name: str,
+    function: Callable[..., Any],
+    axes: tuple[int, ...],
+    place: int,
+    length: int,
+    dtype: np.dtype,
+) -> Operation:
+    """sort, quantile and take_along_axis: `axes` are whole, and become one dimension at `place`.
+
+    Unlike `batched`, it needs nothing transposed, so data moves in the order in which it lies.
+    """
+    shapes = [tuple(1 if d in axes else n for d, n in enumerate(x.shape)) for x in operands]
+    sizes = common_shape(name, *shapes)
+    inputs = tuple(
+        tuple(None if d in axes else d for d in broadcast_labels(shape, sizes)) for shape in shapes
+    )
+    batch = [d for d in range(len(sizes)) if d not in axes]
+    outputs = ((*batch[:place], None, *batch[place:]),)
+    result = Wanted(tuple(length if d is None else sizes[d] for d in outputs[0]), dtype)
+    return Operation(f"{name}()", inputs, outputs, (result,), Blockwise(function, inputs, outputs))
 
 
 @dataclass(frozen=True)

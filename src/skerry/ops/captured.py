@@ -110,17 +110,3 @@ def as_results(found: Any, count: int) -> tuple[np.ndarray, ...]:
     if any(type(x) is not np.ndarray and np.ma.is_masked(x) for x in results):
         raise TypeError("a mask would be lost on the mesh; return result.filled(np.nan) instead")
     return tuple(map(np.asarray, results))
-
-
-@dataclass(frozen=True)
-class Unless:
-    """Passes its first operand through, unless its second is true anywhere."""
-
-    error: type[Exception]
-    message: str
-    __name__ = "unless"
-
-    def __call__(self, x: np.ndarray, wrong: np.ndarray) -> np.ndarray:
-        if np.any(wrong):
-            raise self.error(self.message)
-        return np.array(x)

@@ -1,4 +1,4 @@
-"""Reductions and scans, in an order that depends on the shard's shape alone."""
+"""Reductions, in an order that depends on the shard's shape alone."""
 
 import itertools
 import math
@@ -9,12 +9,25 @@ from typing import Any
 import numpy as np
 
 from skerry.layout import MONOIDS
-from skerry.layout.tiles import Box, inside, sides, tiles
+from skerry.layout.tiles import Box, inside, sides
 from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.operation import Operands, Operation, rule
 from skerry.worker import memory
-from skerry.worker.lazy import Lazy, Local, read, read_contiguous, stored
+from skerry.worker.lazy import Lazy, Local, read_contiguous
 
-_SHORT, _FEW_ROWS, _WIDE = 12, 64, 512
+_SHORT, _FEW_ROWS = 12, 64
+
+
+@rule
+def reduction(
+    operands: Operands, monoid: str, axes: tuple[int, ...], keepdims: bool, dtype: np.dtype
+) -> Operation:
+    """sum, prod, min, max, any and all; mean, var, std, argmin and argmax are built on them."""
+    ((x, _),) = operands
+    labels = tuple(range(len(x.shape)))
+    output = tuple(None if d in axes else d for d in labels if keepdims or d not in axes)
+    result = Wanted(tuple(1 if d is None else x.shape[d] for d in output), dtype)
+    return Operation(monoid, (labels,), (output,), (result,), Reduce(monoid, axes), monoid)
 
 
 @dataclass(frozen=True)
@@ -24,7 +37,7 @@ class Reduce(Kernel):
     monoid: str
     axes: tuple[int, ...]
     neutral: bool = False  # start from -0.0, as a scan's totals must, and not from `np.sum`'s 0.0
-    in_order = True
+    in_order = reduces = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         reduction = Reduction(self, shards[0], wanted[0])
@@ -48,7 +61,7 @@ class Reduction:
             self._out[...] = identity(wanted.dtype) if empty is None else empty
 
     def add(self, box: Box) -> None:
-        into = inside(self._out, _collapse(box, self.axes))
+        into = inside(self._out, collapsed(box, self.axes))
         tile = read_contiguous(self.x, box)
         part = _reduced(self._combine, tile, self.axes, into.dtype, **self._start)
         if any(box[d].start for d in self.axes):
@@ -78,36 +91,6 @@ def sweep(reductions: Sequence[Reduction]) -> None:
             reduction.add(box)
 
 
-@dataclass(frozen=True)
-class Scan(Kernel):
-    """A running reduction along `axis`. A second operand is the total of all earlier shards."""
-
-    monoid: str
-    axis: int
-    in_order = True
-
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        combine, axis = MONOIDS[self.monoid].combine, self.axis
-        out = memory.reused(shards, 0, *wanted[0])
-        out = memory.empty(*wanted[0]) if out is None else out
-        carry = stored(shards[1]) if len(shards) > 1 else np.empty(0)
-        for box in tiles(out.shape):
-            tile = out[box]
-            tile[...] = read(shards[0], box)
-            first = tile[(slice(None),) * axis + (slice(0, 1),)]
-            if start := box[axis].start:
-                before = out[(*box[:axis], slice(start - 1, start), *box[axis + 1 :])]
-                combine(before, first, out=first)
-            elif carry.size:
-                combine(carry[_collapse(box, (axis,))], first, out=first)
-            if math.prod(tile.shape[axis + 1 :]) >= _WIDE:  # NumPy would go down each column
-                for above, row in itertools.pairwise(np.moveaxis(tile, axis, 0)):
-                    combine(above, row, out=row)
-            elif tile.shape[axis] > 1:
-                combine.accumulate(tile, axis, out.dtype, tile)
-        return [out]
-
-
 def _reduced(
     combine: np.ufunc, tile: np.ndarray, axes: tuple[int, ...], dtype: np.dtype, **start: Any
 ) -> Any:
@@ -134,5 +117,5 @@ def _reduced(
     return combine.reduce(tile, axes, dtype, keepdims=True, **start)
 
 
-def _collapse(box: Box, axes: tuple[int, ...]) -> Box:
+def collapsed(box: Box, axes: tuple[int, ...]) -> Box:
     return tuple([slice(0, 1) if d in axes else side for d, side in enumerate(box)])

@@ -1,38 +1,132 @@
-"""Kernels that only relabel memory."""
+"""Operations that only move elements about: transposes, broadcasts, reshapes and index maps."""
 
+import itertools
 from collections.abc import Sequence
-from dataclasses import dataclass
+from functools import lru_cache
 
-import numpy as np
-
-from skerry.plan.kernel import Kernel, Wanted
-from skerry.worker.lazy import Local, runs_in_c_order, stored
-
-
-@dataclass(frozen=True)
-class Transpose(Kernel):
-    order: tuple[int, ...]
-    view = True
-
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        return [stored(shards[0]).transpose(self.order)]
-
-
-@dataclass(frozen=True)
-class Reshape(Kernel):
-    """A view if the operand is dense, or if only dimensions of length 1 come or go."""
-
-    may_copy: bool = True
-    view = True
-
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        out = stored(shards[0]).reshape(wanted[0].shape)
-        return [out.copy() if self.may_copy and not runs_in_c_order(out) else out]
+from skerry.layout import Dim, DimMap, Layout, Spec
+from skerry.layout.overlap import within
+from skerry.layout.reshaping import reshaping
+from skerry.plan import views
+from skerry.plan.kernel import Wanted
+from skerry.plan.movement import route
+from skerry.plan.operation import Operands, Operation, broadcast_labels, common_shape, rule
+from skerry.plan.plans import Plan
+from skerry.plan.policy import Policy
+from skerry.plan.remapping import Remapping
+from skerry.plan.steps import Compute
+from skerry.plan.views import Reshape
 
 
-@dataclass(frozen=True)
-class Broadcast(Kernel):
-    view = True
+@rule
+def transpose(operands: Operands, order: tuple[int, ...]) -> Operation:
+    """permute_dims, moveaxis, `.T` and `.mT`."""
+    ((x, dtype),) = operands
+    result = Wanted(tuple(x.shape[d] for d in order), dtype)
+    labels = tuple(range(len(order)))
+    return Operation("transpose", (labels,), (order,), (result,), views.Transpose(order))
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        return [np.broadcast_to(stored(shards[0]), wanted[0].shape)]
+
+@rule
+def rearrange(operands: Operands, kept: tuple[int | None, ...]) -> Operation:
+    """squeeze and expand_dims: the result has the `kept` dimensions, and a new 1 for each None."""
+    ((x, dtype),) = operands
+    labels = tuple(d if d in kept else None for d in range(len(x.shape)))
+    result = Wanted(tuple(1 if d is None else x.shape[d] for d in kept), dtype)
+    return Operation("rearrange", (labels,), (kept,), (result,), views.Reshape(may_copy=False))
+
+
+@rule
+def broadcast(operands: Operands, shape: tuple[int, ...]) -> Operation:
+    """broadcast_to and broadcast_arrays."""
+    ((x, dtype),) = operands
+    if common_shape("broadcast_to", x.shape, shape) != shape:
+        raise ValueError(f"cannot broadcast shape {x.shape} to the smaller shape {shape}")
+    inputs, outputs = (broadcast_labels(x.shape, shape),), (tuple(range(len(shape))),)
+    return Operation("rearrange", inputs, outputs, (Wanted(shape, dtype),), views.Broadcast())
+
+
+@lru_cache(maxsize=4096)
+def reshape_plan(source: Spec, shape: tuple[int, ...], policy: Policy) -> Plan:
+    plan, (layout, dtype) = Plan("reshape", [source]), source
+
+    def relabel(slot: int, new: Layout) -> int:
+        return plan.add(Compute(Reshape(), (Spec(new, dtype),)), slot)
+
+    if layout.size < 2:
+        whole = layout.with_dims(map(Dim.whole, layout.shape))
+        slot = plan.chain(route(source, whole, policy), 0)
+        return plan.returning(relabel(slot, layout.with_dims(map(Dim.whole, shape))))
+    merged, ready, result = reshaping(layout, shape)
+    slot = 0
+    if merged is not ready:
+        steps = route(Spec(merged, dtype), ready, policy, in_place=False)
+        slot = plan.chain(steps, relabel(slot, merged))
+    return plan.returning(relabel(slot, result))
+
+
+@rule
+def slicing(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
+    """Slices and flip. A forward slice only recomputes the cuts."""
+    ((x, _),) = operands
+    maps, dims = [], []
+    for dim, chosen in zip(x.dims, key, strict=True):
+        same = chosen == range(dim.size)
+        maps.append(None if same else DimMap([(chosen, range(len(chosen)))]))
+        if same:
+            dims.append(dim)
+        elif dim.plain and (chosen.step > 0 or len(chosen) < 2):
+            dims.append(Dim.cut(dim.axes, (len(within(chosen, 0, cut)) for cut in dim.cuts)))
+        else:
+            dims.append(Dim.balanced(len(chosen), dim.axes, x.mesh))
+    return Remapping((tuple(maps),), (x.with_dims(dims),))
+
+
+@rule
+def assignment(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
+    """`target[key] = value`, for a value of the slice's shape. The target keeps its layout."""
+    _, (target, _) = operands
+    maps = tuple(
+        None if chosen == range(size) else DimMap([(range(len(chosen)), chosen)])
+        for size, chosen in zip(target.shape, key, strict=True)
+    )
+    return Remapping((maps,), (target,), onto=True)
+
+
+@rule
+def rolling(operands: Sequence[Spec], shifts: tuple[int, ...]) -> Remapping:
+    """roll. The layout stays, so a short shift moves only the boundaries."""
+    ((x, _),) = operands
+    maps = tuple(
+        DimMap([(range(n - shift, n), range(shift)), (range(n - shift), range(shift, n))])
+        if shift
+        else None
+        for n, shift in zip(x.shape, shifts, strict=True)
+    )
+    dims = [
+        dim if dim.plain or not shift else Dim.balanced(dim.size, dim.axes, x.mesh)
+        for dim, shift in zip(x.dims, shifts, strict=True)
+    ]
+    return Remapping((maps,), (x.with_dims(dims),))
+
+
+@rule
+def concatenation(operands: Sequence[Spec], axis: int) -> Remapping:
+    """concat and stack. The result follows the largest operand: cut evenly, or where that is."""
+    ndim = len(operands[0].shape)
+    ends = list(itertools.accumulate((x.shape[axis] for x in operands), initial=0))
+    maps = tuple(
+        tuple(DimMap([(range(b - a), range(a, b))]) if d == axis else None for d in range(ndim))
+        for a, b in itertools.pairwise(ends)
+    )
+    lead = max(
+        range(len(operands)),
+        key=lambda i: (operands[i].layout.size, -len(operands[i].layout.replicas)),
+    )
+    x = operands[lead].layout
+    dim = x.dims[axis]
+    choices = [Dim.balanced(ends[-1], dim.axes, x.mesh)]
+    if dim.plain:
+        choices.append(Dim.cut(dim.axes, (0, *(c + ends[lead] for c in dim.cuts[1:-1]), ends[-1])))
+    even = [choice for choice in choices if choice.longest <= 1.5 * choices[0].longest]
+    return Remapping(maps, tuple(x.with_dim(axis, choice) for choice in even))

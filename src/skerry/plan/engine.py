@@ -8,7 +8,6 @@ from typing import NamedTuple
 from skerry.errors import PlanError
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import spread_dims
-from skerry.ops.reductions import Reduce
 from skerry.plan.choices import Choice, choices
 from skerry.plan.movement import Route, resolved, route
 from skerry.plan.operation import Operation, Rule
@@ -97,7 +96,7 @@ class Candidate:
         slots = [plan.chain(steps, slot) for slot, steps in enumerate(self.routes)]
         kernel, x = self.operation.kernel, self.needs[0]
         large = x.shard_bytes >= max(3 * self.policy.floor, 8 * self.gives[0].shard_bytes)
-        sweep = x.layout if isinstance(kernel, Reduce) and large else None
+        sweep = x.layout if kernel.reduces and large else None
         first = plan.add(Compute(kernel, self.gives, sweep), *slots)
         return plan.returning(*range(first, first + len(self.gives)))
 

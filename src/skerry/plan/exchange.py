@@ -1,4 +1,7 @@
-"""The steps that move data, and exactly how much they move."""
+"""Rules for operations that only move elements about: where each one goes.
+
+Each returns the maps for each operand, and the result layouts worth considering, best first.
+"""
 
 import copy
 import math
@@ -12,10 +15,11 @@ from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.folding import FAN_IN
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import overlap
-from skerry.ops.index_maps import Maps
 from skerry.plan.rounds import Rounds, in_phases
 from skerry.plan.steps import Step
 from skerry.units import MiB
+
+Maps = tuple[DimMap | None, ...]  # one for each dimension; None leaves it as it is
 
 _BUFFERS_PER_SHARD = 16
 _LARGEST_BUFFER = 64 * MiB

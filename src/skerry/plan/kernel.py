@@ -2,11 +2,12 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import ClassVar, NamedTuple
+from typing import TYPE_CHECKING, ClassVar, NamedTuple
 
 import numpy as np
 
-from skerry.worker.lazy import Local
+if TYPE_CHECKING:
+    from skerry.worker.lazy import Local
 
 
 class Wanted(NamedTuple):
@@ -22,6 +23,7 @@ class Kernel(ABC):
     view: ClassVar[bool] = False  # its result shares its operand's memory
     lazy: ClassVar[bool] = False  # its result is lazy, if that is larger than a tile
     in_order: ClassVar[bool] = False  # it goes through its operands once, in C order
+    reduces: ClassVar[bool] = False  # it only reduces its operand, so several may share a pass
     accumulates: ClassVar[bool] = False  # it can add to an earlier result, given as a last operand
 
     @property
@@ -34,4 +36,4 @@ class Kernel(ABC):
         return True
 
     @abstractmethod
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]: ...
+    def __call__(self, shards: list["Local"], wanted: Sequence[Wanted]) -> Sequence["Local"]: ...

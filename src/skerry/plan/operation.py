@@ -5,10 +5,15 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
 
+import numpy as np
+
+from skerry.layout import Spec
 from skerry.plan.kernel import Kernel, Wanted
 
 Label = Hashable
 Labels = tuple[Label, ...]
+
+Operands = tuple[Spec, ...]
 
 
 @dataclass(frozen=True, eq=False)
@@ -66,3 +71,13 @@ def broadcast_labels(shape: tuple[int, ...], result: tuple[int, ...]) -> Labels:
     """Label an operand's dimensions by the result's, aligned at the right."""
     first = len(result) - len(shape)
     return tuple(d if size == result[d] else None for d, size in enumerate(shape, first))
+
+
+def common_shape(name: str, *shapes: tuple[int, ...]) -> tuple[int, ...]:
+    try:
+        return np.broadcast_shapes(*shapes)
+    except ValueError:
+        raise ValueError(
+            f"{name}: shapes {' and '.join(map(str, shapes))} could not be broadcast together; "
+            f"counting from the right, their lengths must be equal or 1"
+        ) from None

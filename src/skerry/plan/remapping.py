@@ -1,19 +1,22 @@
-"""Plans for operations that rearrange: index map rules, and reshapes."""
+"""Plans for operations that only move elements about, as index maps describe them."""
 
 from collections.abc import Callable, Hashable
 from functools import lru_cache
+from typing import NamedTuple
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import default_layout
 from skerry.layout.overlap import can_overlap
-from skerry.layout.reshaping import reshaping
-from skerry.ops.index_maps import Maps, Remapping
-from skerry.ops.views import Reshape
-from skerry.plan.exchange import Exchange, Source
+from skerry.plan.exchange import Exchange, Maps, Source
 from skerry.plan.movement import resolved, route
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
-from skerry.plan.steps import Compute
+
+
+class Remapping(NamedTuple):
+    maps: tuple[Maps, ...]
+    layouts: tuple[Layout, ...]
+    onto: bool = False  # the elements are written over the last operand, which has no maps
 
 
 @lru_cache(maxsize=4096)
@@ -52,25 +55,6 @@ def remap_plan(
     worthwhile = first.moved - first.results[0].nbytes // 8
     step = next((other for other in others if other.moved < worthwhile), first)
     return plan.returning(plan.add(step, *slots))
-
-
-@lru_cache(maxsize=4096)
-def reshape_plan(source: Spec, shape: tuple[int, ...], policy: Policy) -> Plan:
-    plan, (layout, dtype) = Plan("reshape", [source]), source
-
-    def relabel(slot: int, new: Layout) -> int:
-        return plan.add(Compute(Reshape(), (Spec(new, dtype),)), slot)
-
-    if layout.size < 2:
-        whole = layout.with_dims(map(Dim.whole, layout.shape))
-        slot = plan.chain(route(source, whole, policy), 0)
-        return plan.returning(relabel(slot, layout.with_dims(map(Dim.whole, shape))))
-    merged, ready, result = reshaping(layout, shape)
-    slot = 0
-    if merged is not ready:
-        steps = route(Spec(merged, dtype), ready, policy, in_place=False)
-        slot = plan.chain(steps, relabel(slot, merged))
-    return plan.returning(relabel(slot, result))
 
 
 def _plain_where_needed(layout: Layout, other: Layout, maps: Maps) -> Layout:

@@ -7,8 +7,8 @@ from typing import Any
 
 from skerry.layout import Layout, Spec
 from skerry.layout.tiles import TILE
-from skerry.ops.views import Reshape, Transpose
 from skerry.plan.kernel import Kernel
+from skerry.plan.views import Reshape, Transpose
 
 
 class Step:

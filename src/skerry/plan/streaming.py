@@ -14,15 +14,14 @@ from skerry.layout import Dim, DimMap, Spec
 from skerry.layout.defaults import scattered
 from skerry.layout.folding import must_fold
 from skerry.layout.overlap import can_overlap
-from skerry.ops.index_maps import Maps
-from skerry.ops.views import Transpose
 from skerry.plan.choices import Choice
-from skerry.plan.exchange import Exchange, Source
+from skerry.plan.exchange import Exchange, Maps, Source
 from skerry.plan.movement import route
 from skerry.plan.operation import Label, Labels, Operation
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Allocate, Compute
+from skerry.plan.views import Transpose
 
 
 class Stream(NamedTuple):

@@ -9,12 +9,12 @@ import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.tiles import Box, extent, inside
+from skerry.layout.tiles import Box, extent, inside, runs_in_c_order
 from skerry.plan.exchange import Exchange
 from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.head_start import AHEAD, HeadStart
-from skerry.worker.lazy import Local, Patchwork, runs_in_c_order
+from skerry.worker.lazy import Local, Patchwork
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
 

@@ -1,6 +1,5 @@
 """Shards that are worked out a tile at a time, when a kernel reads them."""
 
-import itertools
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
@@ -53,12 +52,6 @@ def stored_strides(shard: Local) -> tuple[int, ...]:
         return shard.strides
     shape = shard.shape
     return tuple(shard.dtype.itemsize * math.prod(shape[d + 1 :]) for d in range(len(shape)))
-
-
-def runs_in_c_order(shard: np.ndarray) -> bool:
-    """Gaps aside. Any shard but a view must, as a checkpoint of it comes back so."""
-    steps = [step for step, length in zip(shard.strides, shard.shape) if length > 1]
-    return shard.flags.c_contiguous or all(a > b for a, b in itertools.pairwise([*steps, 0]))
 
 
 class Patchwork(Lazy):

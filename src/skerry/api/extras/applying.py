@@ -23,10 +23,9 @@ from skerry.api.standard.manipulation import broadcast_arrays, expand_dims, move
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.layout import Spec
-from skerry.ops import signatures
+from skerry.ops import blockwise
 from skerry.ops.captured import Captured, Guarded, Looped, as_results
-from skerry.ops.windows import Overlapped
-from skerry.plan.halos import halo_plan, trimmed
+from skerry.ops.windows import Overlapped, halo_plan, trimmed
 from skerry.plan.kernel import Wanted
 from skerry.plan.steps import Compute
 
@@ -171,7 +170,7 @@ def _batched(
     guarded = Guarded(function, tuple(own.dtype for own in wanted))
     argument = Looped(guarded, cores, wanted) if looped else guarded
     values, params = [x._get() for x in arrays], (function.name, None, cores, wanted)
-    return operations.apply(signatures.batched, values, *params, arguments=(argument,))
+    return operations.apply(blockwise.batched, values, *params, arguments=(argument,))
 
 
 def _cores(signature: str, operands: int) -> list[list[list[str]]]:

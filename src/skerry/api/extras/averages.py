@@ -14,7 +14,7 @@ from skerry.api.standard.elementwise import clip, conj, sqrt, unless
 from skerry.api.standard.manipulation import broadcast_to, concat
 from skerry.api.standard.reducing import Axis
 from skerry.driver import operations
-from skerry.ops import signatures
+from skerry.ops.products import centred_product
 
 
 @operation
@@ -109,7 +109,7 @@ def _centred_products(rows: list[Array], weights: Any, dtype: np.dtype) -> Array
     def products(i: int, j: int) -> Array:
         given = rows[i], rows[j].T, means[i], means[j], weights
         operands = [x._get() for x in given if x is not None]
-        (found,) = operations.apply(signatures.centred_product, operands)
+        (found,) = operations.apply(centred_product, operands)
         found.permuted = False
         return Array(operations.cast(operations.resolve(found), means[i].dtype))
 

@@ -9,7 +9,7 @@ from skerry.api.array import Array, as_array
 from skerry.api.calls import operands_of, operation, publish
 from skerry.api.standard.elementwise import isnan, round, trunc, where
 from skerry.driver import operations
-from skerry.ops.functions import Bound
+from skerry.ops.elementwise import Bound
 
 around = round
 

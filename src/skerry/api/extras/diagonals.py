@@ -16,7 +16,7 @@ from skerry.api.standard.elementwise import where
 from skerry.api.standard.manipulation import moveaxis
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.ops import signatures
+from skerry.ops import products
 
 
 @operation
@@ -33,7 +33,7 @@ def diagonal(x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1) -> Ar
         square = corner[..., :side, :side]._get()
         running().store(square)
         indices = [operations.indices(running(), square.layout, d) for d in (-2, -1)]
-        return operations.apply(signatures.diagonal, [square, *indices])[0]
+        return operations.apply(products.diagonal, [square, *indices])[0]
 
     return x._view(
         View(("diagonal", offset, axes), take, None, lambda a: a.diagonal(offset, *axes))

@@ -17,7 +17,7 @@ from skerry.api.standard.creation import asarray, generated
 from skerry.api.standard.manipulation import concat, perhaps_copied, stack
 from skerry.api.standard.ranges import arange, linspace, meshgrid
 from skerry.driver.mesh import Mesh
-from skerry.ops.generated import generators
+from skerry.ops import creation
 
 _DType = DTypeLike | None
 
@@ -73,7 +73,7 @@ def tri(
     placements: Placements = None,
 ) -> Array:
     shape, k = (operator.index(N), operator.index(N if M is None else M)), operator.index(k)
-    return generated(shape, np.dtype(dtype), device, placements, generators.band, -np.inf, k)
+    return generated(shape, np.dtype(dtype), device, placements, creation.band, -np.inf, k)
 
 
 @operation

@@ -14,7 +14,7 @@ from skerry.api.standard.manipulation import broadcast_to, concat, flip
 from skerry.api.standard.ranges import linspace
 from skerry.driver import operations
 from skerry.layout import Dim, Spec
-from skerry.ops.generated import generators
+from skerry.ops import creation
 
 _OPTIONS = {
     "constant": {"constant_values": 0},
@@ -83,7 +83,7 @@ def _constant(x: Array, axis: int, width: int, fill: Any) -> Array:
     spec = Spec(layout.with_dim(axis, Dim.balanced(width, spread, layout.mesh)), x.dtype)
     element = np.empty((), x.dtype)
     element[()] = fill
-    return Array(operations.generate(running(), spec, generators.constant, element))
+    return Array(operations.generate(running(), spec, creation.constant, element))
 
 
 def _mirrored(x: Array, axis: int, widths: list[int], skip_edge: bool, odd: bool) -> Array:

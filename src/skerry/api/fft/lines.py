@@ -14,9 +14,8 @@ from skerry.api.standard.manipulation import concat
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.layout import Dim, Layout, Spec
-from skerry.ops import signatures
+from skerry.ops import blockwise, fourier
 from skerry.ops.blockwise import WithOptions
-from skerry.ops.generated import fourier
 from skerry.plan.kernel import Wanted
 from skerry.plan.movement import redistribution
 
@@ -50,7 +49,7 @@ def _whole(name: str, x: Array, n: int, norm: str | None, dtype: np.dtype) -> Ar
     function = WithOptions(getattr(np.fft, name), (("n", n), ("norm", norm)))
     result = Wanted((n // 2 + 1 if name in ("rfft", "ihfft") else n,), dtype)
     return Array(
-        operations.apply(signatures.batched, [x._get()], name, function, (1,), (result,))[0]
+        operations.apply(blockwise.batched, [x._get()], name, function, (1,), (result,))[0]
     )
 
 

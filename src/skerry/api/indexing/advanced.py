@@ -15,7 +15,7 @@ from skerry.driver.routed.indices import Index
 from skerry.driver.special.repeated import repeated
 from skerry.driver.value import Value
 from skerry.layout import Layout
-from skerry.ops.indices import check_bounds
+from skerry.ops.indexing import check_bounds
 
 # Those whose result does not depend on the order of the updates, rounding aside.
 _UNORDERED = {

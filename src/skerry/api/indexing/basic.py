@@ -11,7 +11,7 @@ from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.layout import Spec
-from skerry.ops import index_maps, signatures
+from skerry.ops import views
 
 
 class Selection(NamedTuple):
@@ -27,7 +27,7 @@ class Selection(NamedTuple):
     def take(self, x: Value) -> Value:
         if any(chosen != range(size) for chosen, size in zip(self.ranges, x.shape, strict=True)):
             unread = x.deferred and x.deferred.selected(self.ranges)
-            x = unread or operations.remap(index_maps.slicing, [x], self.ranges)
+            x = unread or operations.remap(views.slicing, [x], self.ranges)
         return rearranged(x, self.kept)
 
     def put(self, whole: Value, part: Value) -> Value:
@@ -38,9 +38,9 @@ class Selection(NamedTuple):
         )
         whole = operations.resolve(whole)
         if part.shape != tuple(map(len, ranges)):
-            (layout,) = index_maps.slicing([Spec(whole.layout, whole.dtype)], ranges).layouts
+            (layout,) = views.slicing([Spec(whole.layout, whole.dtype)], ranges).layouts
             part = operations.broadcast_into(part, layout)
-        return operations.remap(index_maps.assignment, [part, whole], ranges)
+        return operations.remap(views.assignment, [part, whole], ranges)
 
     def mimic(self, array: np.ndarray) -> np.ndarray:
         ends = (
@@ -104,7 +104,7 @@ def rearranged(x: Value, kept: tuple[int | None, ...]) -> Value:
     if kept == tuple(range(len(x.shape))):
         return x
     unread = x.deferred and x.deferred.arranged(kept)
-    return unread or operations.apply(signatures.rearrange, [x], kept)[0]
+    return unread or operations.apply(views.rearrange, [x], kept)[0]
 
 
 def _position(item: Any, axis: int, size: int) -> int:

@@ -14,9 +14,9 @@ from skerry.api.standard.manipulation import concat
 from skerry.api.standard.ranges import arange
 from skerry.driver import operations
 from skerry.driver.routed import tasks
-from skerry.ops import signatures
+from skerry.ops import blockwise
 from skerry.ops.blockwise import WithOptions
-from skerry.ops.indices import Digit, Ravel
+from skerry.ops.indexing import Digit, Ravel
 
 _LONGEST_ON_DRIVER = 2**20  # of a mask
 
@@ -50,7 +50,7 @@ def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array
         return advanced.get_item(x, _key_along(x, indices, axis))
     function = WithOptions(np.take_along_axis, (("axis", axis),))
     params = "take_along_axis", function, (axis,), axis, indices.shape[axis], x.dtype
-    return Array(operations.apply(signatures.lines, operands, *params)[0])
+    return Array(operations.apply(blockwise.lines, operands, *params)[0])
 
 
 @operation

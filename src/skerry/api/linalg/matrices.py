@@ -10,7 +10,7 @@ from skerry.api.array import Array
 from skerry.api.calls import value_of
 from skerry.driver import operations
 from skerry.errors import PlanError
-from skerry.ops import signatures
+from skerry.ops import blockwise
 from skerry.ops.blockwise import WithOptions
 from skerry.plan.kernel import Wanted
 
@@ -62,7 +62,7 @@ def each(
     results = tuple(Wanted(*own) for own in zip(shapes, dtypes, strict=True))
     params = function.__name__, kernel, (2,) * len(values), results
     try:
-        return [Array(x) for x in operations.apply(signatures.batched, values, *params)]
+        return [Array(x) for x in operations.apply(blockwise.batched, values, *params)]
     except PlanError as error:
         m, n = values[0].shape[-2:]
         raise PlanError(

@@ -18,8 +18,7 @@ from skerry.api.standard.manipulation import stack, unstack
 from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.errors import PlanError
-from skerry.ops import signatures
-from skerry.ops.ordering import lookups
+from skerry.ops import lookups
 from skerry.plan.kernel import Wanted
 
 _INTP, _FLOAT = np.dtype(np.intp), np.dtype(float)
@@ -184,7 +183,7 @@ def _counts(
         raise ValueError(f"samples and weights differ in shape: {[x.shape for x in samples]}")
     operands = [*map(value_of, edges), *(x._get() for x in samples)]
     wanted = Wanted(tuple(len(own) - 1 for own in edges), dtype)
-    (found,) = operations.apply(signatures.tally, operands, lookups.histogram, len(edges), wanted)
+    (found,) = operations.apply(lookups.tally, operands, lookups.histogram, len(edges), wanted)
     return Array(operations.resolve(found))
 
 

@@ -13,9 +13,9 @@ from skerry.api.standard.manipulation import concat
 from skerry.driver import operations
 from skerry.driver.routed import order
 from skerry.driver.value import Value
-from skerry.ops import signatures
+from skerry.ops import blockwise
 from skerry.ops.blockwise import WithOptions
-from skerry.ops.ordering.lookups import Interpolated, Member, Position, Side, digitize_by
+from skerry.ops.lookups import Interpolated, Member, Position, Side, digitize_by
 from skerry.plan.kernel import Wanted
 
 _INTP = np.dtype(np.intp)
@@ -41,7 +41,7 @@ def digitize(x: Array, /, bins: Any, right: bool = False) -> Array:
     np.digitize(np.zeros(1, values.dtype), known)  # for NumPy's errors
     function = WithOptions(digitize_by, (("right", bool(right)),))
     params = "digitize", function, (1, 0), (Wanted((), _INTP),)
-    return Array(operations.apply(signatures.batched, [table, values], *params)[0])
+    return Array(operations.apply(blockwise.batched, [table, values], *params)[0])
 
 
 @operation

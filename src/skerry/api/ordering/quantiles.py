@@ -17,7 +17,7 @@ from skerry.api.standard.creation import full
 from skerry.api.standard.statistics import Axis
 from skerry.driver import operations
 from skerry.driver.routed import order
-from skerry.ops.ordering.quantiles import Quantiles, of_weighted_lines
+from skerry.ops.quantiles import Quantiles, of_weighted_lines
 
 
 def _median(reference: Callable[..., Any]) -> Callable[..., Array]:

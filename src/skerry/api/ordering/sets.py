@@ -21,9 +21,7 @@ from skerry.driver import operations
 from skerry.driver.routed import order, tasks
 from skerry.layout import Spec
 from skerry.layout.tiles import TILE
-from skerry.ops import signatures
-from skerry.ops.generated import generators
-from skerry.ops.ordering import lookups
+from skerry.ops import creation, lookups
 from skerry.plan.kernel import Wanted
 
 _INTP = np.dtype(np.intp)
@@ -103,7 +101,7 @@ def unique(
         del places
     if return_counts and few:
         params = lookups.occurrences, 1, Wanted(numbers.shape, _INTP)
-        (tally,) = operations.apply(signatures.tally, [numbers._get(), x._get()], *params)
+        (tally,) = operations.apply(lookups.tally, [numbers._get(), x._get()], *params)
         rest = full(values.size - numbers.size, nans if equal_nan else 1, _INTP)
         counts = concat([Array(operations.resolve(tally)), rest])
     results = (values, firsts, inverse if return_inverse else None, counts)
@@ -176,7 +174,7 @@ def _flat_index(x: Array, turn: tuple[Any, ...], like: Array) -> Array:
         strides[len(turn) - 1] *= own.step
     spec = Spec(like._get().layout, _INTP)
     found: Array = (
-        Array(operations.generate(running(), spec, generators.flat_index, tuple(strides))) + start
+        Array(operations.generate(running(), spec, creation.flat_index, tuple(strides))) + start
     )
     return found
 

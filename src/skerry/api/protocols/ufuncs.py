@@ -23,7 +23,7 @@ from skerry.api.standard.reducing import prepared, reduce, widened
 from skerry.driver import operations
 from skerry.layout import MONOID_OF, MONOIDS
 from skerry.ops.captured import Captured
-from skerry.ops.functions import Output
+from skerry.ops.elementwise import Output
 
 _PRODUCTS: dict[str, Callable[..., Array]] = {
     "matmul": products.matmul,

@@ -20,7 +20,7 @@ from skerry.api.standard.creation import Shape, asarray, generated
 from skerry.api.standard.elementwise import exp, expm1, log, sqrt, unless
 from skerry.driver import operations
 from skerry.layout import Partial, Replicate
-from skerry.ops.generated import sampling
+from skerry.ops import sampling
 
 Size = Shape | None
 

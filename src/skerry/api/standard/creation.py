@@ -19,9 +19,9 @@ from skerry.driver.mesh import Mesh
 from skerry.driver.value import Value
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import scattered
-from skerry.ops.functions import Cast
-from skerry.ops.generated import generators
+from skerry.ops import creation
 from skerry.plan.movement import redistribution
+from skerry.worker.functions import Cast
 
 Shape = int | Sequence[int]
 _DType = DTypeLike | None
@@ -110,7 +110,7 @@ def full(
         filled = broadcast_to(asarray(fill_value, dtype), shape).copy()
         return asarray(filled, device=device, placements=placements)
     fill = np.full((), fill_value, dtype)
-    return generated(shape, fill.dtype, device, placements, generators.constant, fill)
+    return generated(shape, fill.dtype, device, placements, creation.constant, fill)
 
 
 @operation
@@ -139,7 +139,7 @@ def full_like(
     if value.repeats:  # like the windows, it takes no memory
         result = operations.broadcast_into(value_of(fill.reshape((1,) * x.ndim)), spec.layout)
     else:
-        result = operations.generate(running(), spec, generators.constant, fill)
+        result = operations.generate(running(), spec, creation.constant, fill)
     result.permuted = value.permuted
     return Array(result)._as_scalar(False)
 
@@ -183,7 +183,7 @@ def eye(
     placements: Placements = None,
 ) -> Array:
     shape, k = checked_shape((n_rows, n_rows if n_cols is None else n_cols)), operator.index(k)
-    return generated(shape, np.dtype(dtype), device, placements, generators.band, k, k)
+    return generated(shape, np.dtype(dtype), device, placements, creation.band, k, k)
 
 
 @operation
@@ -201,7 +201,7 @@ def _banded(x: Array, low: float, high: float) -> Array:
     if not value.shape:
         raise TypeError("a triangle needs an array of at least one dimension")
     mask = operations.generate(
-        running(), Spec(value.layout, np.dtype(bool)), generators.band, low, high
+        running(), Spec(value.layout, np.dtype(bool)), creation.band, low, high
     )
     mask.permuted = value.permuted
     return where(Array(mask), Array(value), np.zeros((), x.dtype))

@@ -13,8 +13,7 @@ from skerry.api.handle import View
 from skerry.api.indexing.subscripts import write_result
 from skerry.api.ordering import searching
 from skerry.driver import operations
-from skerry.ops.captured import Unless
-from skerry.ops.functions import Bits, Bound, Output, WithPart
+from skerry.ops.elementwise import Bits, Bound, Output, Unless, WithPart
 
 _UFUNC_METHODS = ("reduce", "accumulate", "reduceat", "outer", "at")
 

@@ -13,7 +13,7 @@ from skerry.api.calls import operation, publish, value_of
 from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.ops import index_maps, signatures
+from skerry.ops import views
 
 Axes = int | Sequence[int]
 
@@ -135,7 +135,7 @@ def broadcast_to(x: Array, /, shape: Axes) -> Array:
     def take(whole: Value) -> Value:
         if whole.shape == new:
             return whole
-        (found,) = operations.apply(signatures.broadcast, [whole], new)
+        (found,) = operations.apply(views.broadcast, [whole], new)
         found.permuted = True  # NumPy lays a copy of it out with the repeated dimensions last
         return found
 
@@ -161,9 +161,7 @@ def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
     axes = normalize_axis_tuple(axis, len(shifts), allow_duplicate=True)
     for amount, d in np.broadcast(shift, axes) if axes else ():
         shifts[d] = (shifts[d] + operator.index(amount)) % max(1, value.shape[d])
-    return Array(
-        operations.remap(index_maps.rolling, [value], tuple(shifts)) if any(shifts) else value
-    )
+    return Array(operations.remap(views.rolling, [value], tuple(shifts)) if any(shifts) else value)
 
 
 @operation
@@ -189,9 +187,7 @@ def concat(
             return Array(unread)
     dtype = np.result_type(*{x.dtype for x in values})
     return Array(
-        operations.remap(
-            index_maps.concatenation, [operations.cast(x, dtype) for x in values], axis
-        )
+        operations.remap(views.concatenation, [operations.cast(x, dtype) for x in values], axis)
     )
 
 
@@ -231,7 +227,7 @@ def _transposed(x: Value, order: tuple[int, ...]) -> Value:
     if order == tuple(sorted(order)):
         return x
     unread = x.deferred and x.deferred.arranged(order)
-    return unread or operations.apply(signatures.transpose, [x], order)[0]
+    return unread or operations.apply(views.transpose, [x], order)[0]
 
 
 def _is_viewable(x: Array, shape: tuple[int, ...]) -> bool:

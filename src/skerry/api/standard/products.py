@@ -10,7 +10,7 @@ from skerry.api.array import Array
 from skerry.api.calls import operation, publish, value_of
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.ops import signatures
+from skerry.ops import products
 from skerry.plan.operation import Labels
 
 
@@ -63,7 +63,7 @@ def labelled_product(a: Value, b: Value, left: Labels, right: Labels, output: La
     dtype = np.result_type(a.dtype, b.dtype)
     if dtype == np.float16:  # half-precision terms would lose too much between blocks
         a = operations.cast(a, np.dtype(np.float32))
-    (result,) = operations.apply(signatures.product, [a, b], left, right, output)
+    (result,) = operations.apply(products.product, [a, b], left, right, output)
     result.permuted = result.permuted and len(output) > 2
     return Array(operations.cast(result, dtype))
 

@@ -13,7 +13,7 @@ from skerry.api.standard.creation import asarray, checked_shape, generated
 from skerry.api.standard.elementwise import floor, where
 from skerry.api.standard.manipulation import broadcast_to
 from skerry.driver.mesh import Mesh
-from skerry.ops.generated import generators
+from skerry.ops import creation
 
 _DType = DTypeLike | None
 _Device = Mesh | None
@@ -45,7 +45,7 @@ def arange(
             "arange() is only supported for booleans when the result has at most length 2"
         )
     head = np.array([start, start + step][:length], dtype)
-    return generated((length,), head.dtype, device, placements, generators.progression, head)
+    return generated((length,), head.dtype, device, placements, creation.progression, head)
 
 
 @operation
@@ -68,7 +68,7 @@ def linspace(
     ends = np.array([start, stop], np.linspace(start, stop, 0).dtype)
     dtype, shape = np.dtype(ends.dtype if dtype is None else dtype), checked_shape(num)
     arguments = ends, shape[0], endpoint, dtype.kind in "iu"
-    return generated(shape, dtype, device, placements, generators.evenly_spaced, *arguments)
+    return generated(shape, dtype, device, placements, creation.evenly_spaced, *arguments)
 
 
 @operation

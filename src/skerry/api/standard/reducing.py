@@ -17,7 +17,7 @@ from skerry.driver import operations
 from skerry.driver.special import windows
 from skerry.driver.value import Value
 from skerry.layout import MONOIDS
-from skerry.ops import signatures
+from skerry.ops import reductions
 from skerry.ops.windows import Rolling
 from skerry.plan.kernel import Kernel
 
@@ -59,7 +59,7 @@ def reduce(
         result = _finished(monoid, terms, axes, keepdims)
     else:
         (result,) = operations.apply(
-            signatures.reduction, [terms], monoid, axes, bool(keepdims), work
+            reductions.reduction, [terms], monoid, axes, bool(keepdims), work
         )
     if initial is not None:
         first = initial.astype(final)._get() if isinstance(initial, Array) else final.type(initial)

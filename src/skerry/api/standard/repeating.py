@@ -14,7 +14,7 @@ from skerry.driver import operations
 from skerry.driver.routed import counts
 from skerry.driver.value import Value
 from skerry.errors import PlanError
-from skerry.ops import signatures
+from skerry.ops import views
 
 
 @operation
@@ -56,7 +56,7 @@ def _stretched(x: Value, times: Sequence[Any], inner: bool) -> Value:
     pairs = [[(d, size), (None, times[d])][:: 1 if inner else -1] for d, size in enumerate(x.shape)]
     sides = [(d, size) for pair in pairs for d, size in pair if d is not None or size != 1]
     wide = rearranged(x, tuple(d for d, _ in sides))
-    (wide,) = operations.apply(signatures.broadcast, [wide], tuple(size for _, size in sides))
+    (wide,) = operations.apply(views.broadcast, [wide], tuple(size for _, size in sides))
     found = operations.reshape(wide, tuple(a * b for a, b in zip(x.shape, times, strict=True)))
     found.permuted = x.permuted and found.shape == x.shape
     return found

@@ -26,9 +26,9 @@ from skerry.api.standard.reducing import (
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.layout import MONOIDS, Dim, Spec
-from skerry.ops.generated import generators
+from skerry.ops import creation
+from skerry.ops.scans import scan_plan
 from skerry.ops.windows import RollingMoment
-from skerry.plan.scanning import scan_plan
 
 _DType = DTypeLike | None
 
@@ -250,7 +250,7 @@ def _position_of(monoid: str, value: Value, axis: int | None, keepdims: bool) ->
             dim if d in axes else Dim.whole(1) for d, dim in enumerate(layout.dims)
         )
     spec = Spec(layout, np.dtype(np.intp))
-    index = Array(operations.generate(running(), spec, generators.flat_index, strides))
+    index = Array(operations.generate(running(), spec, creation.flat_index, strides))
     return min(elementwise.where(found, index, x.size), axes, keepdims=keepdims)
 
 

@@ -24,7 +24,7 @@ from skerry.io.formats.joined import Joined
 from skerry.layout import Dim, Layout, Placement, Shard, Spec, chunks
 from skerry.layout.chunks import Positions, Window
 from skerry.layout.defaults import default_layout
-from skerry.ops import index_maps, signatures
+from skerry.ops import views
 from skerry.plan.movement import redistribution
 from skerry.plan.steps import Step, Task
 
@@ -236,7 +236,7 @@ def _load(opened: Opened, window: Window, layout: Layout) -> Value:
 def _part_of(value: Value, key: Window) -> Value:
     ranges = tuple(p if isinstance(p, range) else range(n) for p, n in zip(key, value.shape))
     if ranges != tuple(map(range, value.shape)):
-        value = operations.remap(index_maps.slicing, [value], ranges)
+        value = operations.remap(views.slicing, [value], ranges)
     for d, positions in enumerate(key):
         if not isinstance(positions, range):
             value = indices.take(value, (d,), [np.array(positions)], d)
@@ -247,8 +247,8 @@ def _arranged(value: Value, kept: Kept, layout: Layout) -> Value:
     order = tuple(d for d in kept if d is not None)
     order += tuple(d for d in range(len(value.shape)) if d not in order)
     if order != tuple(sorted(order)):
-        (value,) = operations.apply(signatures.transpose, [value], order)
+        (value,) = operations.apply(views.transpose, [value], order)
     places = tuple(None if d is None else order.index(d) for d in kept)
     if places != tuple(range(len(order))):
-        (value,) = operations.apply(signatures.rearrange, [value], places)
+        (value,) = operations.apply(views.rearrange, [value], places)
     return operations.align(value, layout)

@@ -15,10 +15,10 @@ from skerry.driver.routed.indices import spread_over
 from skerry.driver.value import Value
 from skerry.layout import Dim, Factor, Layout, Spec
 from skerry.layout.layout import parts_by_rank
-from skerry.ops import index_maps
-from skerry.ops.algorithms.indexing import Pull, Push, PushPositions, Side
-from skerry.ops.algorithms.pairings import ByCount, Totals
-from skerry.plan.scanning import scan_plan
+from skerry.ops import views
+from skerry.ops.masks import ByCount, PushPositions, Totals
+from skerry.ops.rows import Pull, Push, Side
+from skerry.ops.scans import scan_plan
 
 _INT64 = np.dtype(np.int64)
 
@@ -44,7 +44,7 @@ def count(x: Value, dims: tuple[int, ...], counts: Value, total: int | None = No
     (totals,) = tasks.issue(Totals(tuple(lengths.tolist())), [counts], [spec], may_fault=True)
     ends = operations.follow(scan_plan, totals, "sum", 0, _INT64)
     if total is None:
-        last = operations.remap(index_maps.slicing, [ends], (range(dim.size)[-1:],))
+        last = operations.remap(views.slicing, [ends], (range(dim.size)[-1:],))
         total = int(tasks.read_size(last, counts.layout.size).sum())
     return Counted(Side(layout, dims), (counts, totals, operations.align(ends, spec.layout)), total)
 

@@ -15,10 +15,9 @@ from skerry.driver.routed import tasks
 from skerry.driver.value import Value
 from skerry.layout import MONOID_OF, MONOIDS, Dim, Layout, Spec
 from skerry.layout.defaults import nested, spread
-from skerry.ops.algorithms.indexing import Pull, Push, Side
-from skerry.ops.algorithms.pairings import ByIndex
-from skerry.ops.generated import generators
-from skerry.ops.indices import InBounds
+from skerry.ops import creation
+from skerry.ops.indexing import InBounds
+from skerry.ops.rows import ByIndex, Pull, Push, Side
 
 Index = Value | np.ndarray  # one from NumPy has been checked, and counts from the front
 
@@ -71,7 +70,7 @@ def put(
             # Each worker fills a copy of its own, so no skew in the indices can matter.
             layout = Layout(lead.mesh, map(Dim.whole, x.shape), busy, monoid)
             fill = np.asarray(MONOIDS[monoid].identity(x.dtype), x.dtype)
-            blank = operations.generate(x.program, Spec(layout, x.dtype), generators.constant, fill)
+            blank = operations.generate(x.program, Spec(layout, x.dtype), creation.constant, fill)
             terms = _push(blank, dims, indices, place, lead.dims, values, combine)
             assert combine
             return operations.align(operations.elementwise(combine, [x, terms]), original)

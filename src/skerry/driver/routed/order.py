@@ -13,13 +13,10 @@ from skerry.driver import operations
 from skerry.driver.routed import tasks
 from skerry.driver.value import Value
 from skerry.layout import Dim, Layout, Spec
-from skerry.ops import signatures
-from skerry.ops.algorithms.searching import Search
-from skerry.ops.algorithms.selection import LongQuantiles
-from skerry.ops.algorithms.sorting import Distinct, Front, SortLines
-from skerry.ops.ordering.lookups import Lookup
-from skerry.ops.ordering.quantiles import Quantiles
-from skerry.ops.ordering.sorting import Sort
+from skerry.ops import blockwise
+from skerry.ops.lookups import Lookup, Search
+from skerry.ops.quantiles import LongQuantiles, Quantiles
+from skerry.ops.sorting import Distinct, Front, Sort, SortLines
 from skerry.plan.kernel import Wanted
 
 _INTP = np.dtype(np.intp)
@@ -31,7 +28,7 @@ def sort(x: Value, axis: int, descending: bool, positions: bool) -> Value:
     dtype = _INTP if positions else x.dtype
     if tasks.lines_fit(x, (axis,)):
         params = "sort", Sort(axis, descending, positions), (axis,), axis, x.shape[axis], dtype
-        return operations.apply(signatures.lines, [x], *params)[0]
+        return operations.apply(blockwise.lines, [x], *params)[0]
     x = operations.resolve(x)
     dim = x.layout.dims[axis]
     even = x.layout.with_dim(axis, Dim.balanced(dim.size, dim.axes, x.layout.mesh))
@@ -51,7 +48,7 @@ def quantiles(x: Value, wanted: Quantiles) -> Value:
     axes, count = wanted.axes, len(wanted.q)
     if tasks.lines_fit(x, axes):
         params = "quantile", wanted, axes, 0, count, wanted.dtype
-        return operations.apply(signatures.lines, [x], *params)[0]
+        return operations.apply(blockwise.lines, [x], *params)[0]
     x = operations.resolve(x)
     batch = (dim for d, dim in enumerate(x.layout.dims) if d not in axes)
     result = Spec(x.layout.with_dims([Dim.whole(count), *batch]), wanted.dtype)
@@ -94,7 +91,7 @@ def look_up(lookup: Lookup, tables: Sequence[Value], x: Value, dtype: np.dtype) 
             (*[1] * len(tables), 0),
             (Wanted((), dtype),),
         )
-        return operations.apply(signatures.batched, [*tables, x], *params)[0]
+        return operations.apply(blockwise.batched, [*tables, x], *params)[0]
     x, layout = operations.resolve(x), operations.resolve(tables[0]).layout
     layout = layout if layout.plain else layout.rebalanced()
     tables, (dim,) = [operations.align(table, layout) for table in tables], layout.dims

@@ -14,8 +14,7 @@ from skerry.driver.program import Program
 from skerry.driver.value import Value
 from skerry.errors import UpperBoundWarning
 from skerry.layout import Dim, Layout, Spec
-from skerry.ops.algorithms.indexing import Route, Side
-from skerry.ops.algorithms.pairings import Pairing
+from skerry.ops.rows import Pairing, Route, Side
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Task
 from skerry.units import KiB, MiB

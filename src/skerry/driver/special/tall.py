@@ -8,7 +8,7 @@ import numpy as np
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.layout import Dim, Layout, Spec
-from skerry.ops.linalg.tall import Project, Reflect, Triangulate, triangle_rows
+from skerry.ops.tall import Project, Reflect, Triangulate, triangle_rows
 from skerry.plan.movement import redistribution
 
 _FAN_IN = 2  # with more, one worker might hold all of a matrix that is only fairly tall

@@ -9,8 +9,7 @@ import numpy as np
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.layout import Dim, Layout, Spec
-from skerry.ops.windows import Windows, WindowView, reach_of
-from skerry.plan.halos import halo_plan, trimmed
+from skerry.ops.windows import Windows, WindowView, halo_plan, reach_of, trimmed
 from skerry.plan.kernel import Kernel
 
 

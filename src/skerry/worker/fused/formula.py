@@ -6,8 +6,8 @@ from typing import Any
 import numpy as np
 
 from skerry.layout.tiles import Box, extent, narrow, tiles
-from skerry.ops.functions import Function, call
 from skerry.worker import memory
+from skerry.worker.functions import Function, call
 from skerry.worker.fused import writing
 from skerry.worker.fused.evaluator import Evaluator
 from skerry.worker.fused.listing import Listing, Typed, typed

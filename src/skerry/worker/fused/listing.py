@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.functions import Cast, Function
+from skerry.worker.functions import Cast, Function
 
 _FLOATS, _INTEGERS = "fd", "bhilBHIL"
 _NUMBERS = _FLOATS + _INTEGERS

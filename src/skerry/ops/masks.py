@@ -1,33 +1,18 @@
-"""The two ways in which rows of one array, *here*, are paired with rows of another, *there*."""
+"""Masks and repeats: each row appears as often as its count says, in order."""
 
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any
 
 import numpy as np
 
-from skerry.layout import Dim
-from skerry.layout.tiles import extent, tiles
-from skerry.ops.algorithms.routing import Batch
-from skerry.ops.algorithms.rows import locate
+from skerry.layout import Dim, Layout
+from skerry.layout.tiles import Box, extent, tiles
+from skerry.ops.routing import Batch, numbers
+from skerry.ops.rows import Push, locate, unravel
+from skerry.worker.context import Worker
 from skerry.worker.lazy import read
-
-
-class Pairing(Protocol):
-    def __call__(self, shards: Sequence[Any], there: Sequence[Dim], limit: int) -> Iterator[Batch]:
-        """Batches of at most `limit` pairs, in the order of the rows here."""
-
-
-@dataclass(frozen=True)
-class ByIndex:
-    """Its operands, one for each dimension there, broadcast to the rows here and are in bounds."""
-
-    def __call__(self, shards: Sequence[Any], there: Sequence[Dim], limit: int) -> Iterator[Batch]:
-        indices, start = np.broadcast_arrays(*shards), 0
-        for box in tiles(indices[0].shape, limit):
-            own = [_from_front(read(x, box), dim.size) for x, dim in zip(indices, there)]
-            yield Batch(slice(start, start := start + len(own[0])), *locate(there, own))
 
 
 @dataclass(frozen=True)
@@ -71,11 +56,6 @@ class Totals:
         return [totals]
 
 
-def _from_front(index: np.ndarray, size: int) -> np.ndarray:
-    index = index.astype(np.intp, copy=False).reshape(-1)
-    return np.where(index < 0, index + size, index) if index.min() < 0 else index
-
-
 def _hits(mask: np.ndarray, limit: int) -> Iterator[np.ndarray]:
     """Tiles are pooled, so that a sparse mask takes few rounds."""
     pool: list[np.ndarray] = []
@@ -98,3 +78,31 @@ def _repeats(counts: np.ndarray, limit: int) -> Iterator[np.ndarray]:
             first, last = np.searchsorted(ends, [start, start + limit])
             own: Any = np.diff(ends[first : last + 1].clip(start, start + limit), prepend=start)
             yield np.repeat(np.arange(len(own)) + (side.start + first), own)
+
+
+@dataclass(frozen=True)
+class PushPositions(Push):
+    """Sends the coordinates of each row here, or its flat index, in place of its elements."""
+
+    flat: bool = False
+
+    def _rows(self, worker: Worker, shard: np.ndarray) -> Any:
+        return _Positions(self.route.here.layout, worker.rank, self.flat)
+
+
+class _Positions:
+    dtype = np.dtype(np.intp)
+
+    def __init__(self, layout: Layout, rank: int, flat: bool) -> None:
+        self._layout, self._flat = layout, flat
+        self._spans = [dim.spans[layout.part(d, rank)] for d, dim in enumerate(layout.dims)]
+
+    def get(self, rows: np.ndarray | slice, box: Box) -> np.ndarray:
+        lengths = [stop - start for span in self._spans for start, stop in span]
+        digits, columns = iter(unravel(numbers(rows), lengths)), list[Any]()
+        for dim, span in zip(self._layout.dims, self._spans, strict=True):
+            index = columns.pop() if self._flat and columns else 0
+            for factor, (start, _) in zip(dim.factors, span, strict=True):
+                index = next(digits) + (index * factor.size + start)
+            columns.append(index)
+        return np.stack(columns[box[0]], 1)

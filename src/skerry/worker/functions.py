@@ -1,4 +1,4 @@
-"""Elementwise functions that are not plain ufuncs, and the one way to call any of them."""
+"""The one way to call an elementwise function, so that fusion never changes its bits."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -31,60 +31,6 @@ class Cast:
             # Cast directly, NaN would give one thing in a vector and another alone.
             x = x.astype(np.int64)
         return x.astype(self.dtype)
-
-
-@dataclass(frozen=True)
-class Bits:
-    """The same bits, as another dtype. A boolean stays 0 or 1, which compiled loops rely on."""
-
-    dtype: np.dtype
-    __name__ = "view"
-
-    def __call__(self, x: np.ndarray) -> np.ndarray:
-        return x != 0 if self.dtype.kind == "b" else x.view(self.dtype).copy()
-
-
-@dataclass(frozen=True)
-class Output:
-    """One result of a ufunc that has several."""
-
-    ufunc: np.ufunc
-    index: int
-
-    @property
-    def __name__(self) -> str:
-        return self.ufunc.__name__
-
-    def __call__(self, *operands: Any) -> Any:
-        return self.ufunc(*operands)[self.index]
-
-
-@dataclass(frozen=True)
-class Bound:
-    """A NumPy function whose operands after the first are passed by these `keywords`."""
-
-    function: Function
-    keywords: tuple[str, ...]
-
-    @property
-    def __name__(self) -> str:
-        return self.function.__name__
-
-    def __call__(self, x: Any, *others: Any) -> Any:
-        return self.function(x, **dict(zip(self.keywords, others, strict=True)))
-
-
-@dataclass(frozen=True)
-class WithPart:
-    """Complex numbers with their "real" or "imag" part replaced."""
-
-    name: str
-    __name__ = "with_part"
-
-    def __call__(self, whole: np.ndarray, part: np.ndarray) -> np.ndarray:
-        whole = whole.copy()
-        setattr(whole, self.name, part)
-        return whole
 
 
 def is_exact(function: Function, dtypes: Sequence[np.dtype]) -> bool:

@@ -10,9 +10,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skerry.ops.algorithms.group import Group
-from skerry.ops.algorithms.rows import numbers
-from skerry.ops.ordering.sorting import stable_order
+from skerry.ops.group import Group
+from skerry.ops.sorting import stable_order
 
 _SLACK = 2  # a member may be sent this many batches' worth at once
 
@@ -110,3 +109,7 @@ def _stretches(
 
 def _cut(items: np.ndarray, stretches: list[tuple[int, slice]]) -> list[tuple[int, np.ndarray]]:
     return [(member, items[stretch]) for member, stretch in stretches]
+
+
+def numbers(rows: np.ndarray | slice) -> np.ndarray:
+    return np.arange(rows.start, rows.stop) if isinstance(rows, slice) else rows

@@ -1,23 +1,68 @@
-"""The product of two operands, summed over the labels that the result lacks."""
+"""Products of two operands, summed over the labels that the result lacks, and diagonals."""
 
 import itertools
 import math
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
+from skerry.layout import MONOIDS
 from skerry.layout.tiles import TILE, Box, extent, tiles
-from skerry.ops.linalg import blas
+from skerry.ops import blas
 from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.operation import Labels, Operands, Operation, rule
 from skerry.worker import memory
 from skerry.worker.fused import writing
 from skerry.worker.lazy import Local, read, stored, stored_strides
 
-Labels = tuple[Hashable, ...]
-
 _THICK = 128  # BLAS repacks blocks this large, so their strides cannot change its bits
 _PANEL = 640  # terms that are centred at once. Fewer take more passes over the result
+
+
+@rule
+def product(operands: Operands, left: Labels, right: Labels, output: Labels) -> Operation:
+    """matmul, tensordot and vecdot. A mapped label of length 1 broadcasts."""
+    sizes: dict[Any, int] = {}
+    for labels, x in zip((left, right), operands, strict=True):
+        for label, size in zip(labels, x.shape, strict=True):
+            known = sizes.setdefault(label, size)
+            if known != size and (label not in output or 1 not in (known, size)):
+                raise ValueError(
+                    f"cannot multiply shapes {operands[0].shape} and {operands[1].shape}: "
+                    f"lengths {known} and {size} must match"
+                )
+            sizes[label] = size if known == 1 else known
+    a, b = (
+        tuple(label if size == sizes[label] else None for label, size in zip(labels, x.shape))
+        for labels, x in zip((left, right), operands)
+    )
+    dtype = np.result_type(*(x.dtype for x in operands))
+    result = Wanted(tuple(sizes[label] for label in output), dtype)
+    monoid = "any" if dtype.kind == "b" else "sum"
+    return Operation("product", (a, b), (output,), (result,), Product(a, b, output), monoid)
+
+
+@rule
+def centred_product(operands: Operands) -> Operation:
+    """cov and corrcoef, of two matrices, the means of their variables, and any weights."""
+    a, b, means, _, *weights = operands
+    inputs = (("i", "k"), ("k", "j"), ("i",), ("j",), ("k",))[: len(operands)]
+    result = Wanted((a.shape[0], b.shape[1]), np.promote_types(means.dtype, np.float32))
+    kernel = CentredProduct(bool(weights))
+    return Operation(
+        "centred_product", inputs, (("i", "j"),), (result,), kernel, "sum", reduced_at_once=True
+    )
+
+
+@rule
+def diagonal(operands: Operands) -> Operation:
+    """diagonal and trace, of square matrices and the indices of their rows and columns."""
+    (x, dtype), _, _ = operands
+    batch, monoid = tuple(range(len(x.shape) - 2)), "any" if dtype.kind == "b" else "sum"
+    inputs, result = ((*batch, "i", "j"), ("i",), ("j",)), Wanted(x.shape[:-1], dtype)
+    return Operation("diagonal", inputs, ((*batch, "i"),), (result,), Diagonal(monoid), monoid)
 
 
 @dataclass(frozen=True)
@@ -153,3 +198,18 @@ def _is_turned(shard: Local, box: Box, down: list[int], across: list[int]) -> bo
     strides, lengths = stored_strides(shard), extent(box)
     steps = [[strides[d] for d in dims if lengths[d] > 1] for dims in (down, across)]
     return all(steps) and 0 < steps[0][-1] < steps[1][-1]
+
+
+@dataclass(frozen=True)
+class Diagonal(Kernel):
+    """Takes matrices and their rows' and columns' indices. What lies elsewhere is the identity."""
+
+    monoid: str
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        x, rows, columns = map(stored, shards)
+        out = memory.empty(*wanted[0])
+        out[...] = MONOIDS[self.monoid].identity(out.dtype)
+        _, i, j = np.intersect1d(rows, columns, assume_unique=True, return_indices=True)
+        out[..., i] = x[..., i, j]
+        return [out]

@@ -1,23 +1,46 @@
 """Reading and writing rows that other workers hold. All of advanced indexing comes down to these.
 
-Operands are the array here, the array there, and then the pairing's own; a result is left out.
+A *pairing* matches rows of one array, *here*, with rows of another, *there*. A task's operands are
+the array here, the array there, and then the pairing's own; a result is left out.
 """
 
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any
+from functools import lru_cache
+from typing import Any, Protocol
 
 import numpy as np
 
-from skerry.layout import Layout
+from skerry.layout import Dim, Factor, Layout
 from skerry.layout.tiles import TILE, Box, extent, tiles
-from skerry.ops.algorithms.group import Group
-from skerry.ops.algorithms.pairings import ByIndex, Pairing
-from skerry.ops.algorithms.routing import Batch, Wave, rounds
-from skerry.ops.algorithms.rows import Rows, numbers, unravel
+from skerry.ops.group import Group
+from skerry.ops.lookups import combine_at
+from skerry.ops.routing import Batch, Wave, numbers, rounds
 from skerry.worker import memory
 from skerry.worker.context import Worker
+from skerry.worker.lazy import read
+
+
+class Pairing(Protocol):
+    def __call__(self, shards: Sequence[Any], there: Sequence[Dim], limit: int) -> Iterator[Batch]:
+        """Batches of at most `limit` pairs, in the order of the rows here."""
+
+
+@dataclass(frozen=True)
+class ByIndex:
+    """Its operands, one for each dimension there, broadcast to the rows here and are in bounds."""
+
+    def __call__(self, shards: Sequence[Any], there: Sequence[Dim], limit: int) -> Iterator[Batch]:
+        indices, start = np.broadcast_arrays(*shards), 0
+        for box in tiles(indices[0].shape, limit):
+            own = [_from_front(read(x, box), dim.size) for x, dim in zip(indices, there)]
+            yield Batch(slice(start, start := start + len(own[0])), *locate(there, own))
+
+
+def _from_front(index: np.ndarray, size: int) -> np.ndarray:
+    index = index.astype(np.intp, copy=False).reshape(-1)
+    return np.where(index < 0, index + size, index) if index.min() < 0 else index
 
 
 @dataclass(frozen=True)
@@ -142,34 +165,6 @@ class Push:
         return Rows(np.broadcast_to(shard, side.layout.local_shape(worker.rank)), side.dims)
 
 
-@dataclass(frozen=True)
-class PushPositions(Push):
-    """Sends the coordinates of each row here, or its flat index, in place of its elements."""
-
-    flat: bool = False
-
-    def _rows(self, worker: Worker, shard: np.ndarray) -> Any:
-        return _Positions(self.route.here.layout, worker.rank, self.flat)
-
-
-class _Positions:
-    dtype = np.dtype(np.intp)
-
-    def __init__(self, layout: Layout, rank: int, flat: bool) -> None:
-        self._layout, self._flat = layout, flat
-        self._spans = [dim.spans[layout.part(d, rank)] for d, dim in enumerate(layout.dims)]
-
-    def get(self, rows: np.ndarray | slice, box: Box) -> np.ndarray:
-        lengths = [stop - start for span in self._spans for start, stop in span]
-        digits, columns = iter(unravel(numbers(rows), lengths)), list[Any]()
-        for dim, span in zip(self._layout.dims, self._spans, strict=True):
-            index = columns.pop() if self._flat and columns else 0
-            for factor, (start, _) in zip(dim.factors, span, strict=True):
-                index = next(digits) + (index * factor.size + start)
-            columns.append(index)
-        return np.stack(columns[box[0]], 1)
-
-
 class Turns:
     """Lets the last of several writes to a row win, in whatever order they arrive.
 
@@ -200,3 +195,80 @@ def _writable(shards: list[Any], index: int) -> np.ndarray:
     """The operand itself if nothing else can see it, or else a copy."""
     own = memory.reused(shards, index, shards[index].shape, shards[index].dtype)
     return memory.meter.count(np.array(shards[index], order="C")) if own is None else own
+
+
+class Rows:
+    """The dimensions `dims` number the rows, in C order. The others are each row's `shape`."""
+
+    def __init__(self, shard: np.ndarray, dims: Sequence[int]) -> None:
+        array = np.moveaxis(shard, dims, range(len(dims)))
+        self._lead, self.shape = array.shape[: len(dims)], array.shape[len(dims) :]
+        self.count, self.dtype = math.prod(self._lead), shard.dtype
+        try:
+            self._array = array.reshape((self.count, *self.shape), copy=False)
+            self._lead = (self.count,)
+        except ValueError:
+            self._array = array
+
+    def get(self, rows: np.ndarray | slice, box: Box) -> np.ndarray:
+        simple = len(self._lead) == 1 and extent(box) == self.shape
+        if simple and self._array.flags.c_contiguous and not isinstance(rows, slice):
+            return self._array.take(rows, 0)
+        return self._array[self._key(rows, box)]
+
+    def set(self, rows: np.ndarray | slice, box: Box, values: np.ndarray) -> None:
+        self._array[self._key(rows, box)] = values
+
+    def combine(self, ufunc: np.ufunc, rows: np.ndarray, box: Box, values: np.ndarray) -> None:
+        key, width = self._key(rows, box), math.prod(values.shape[1:])
+        if width >= 512:
+            for *place, row in zip(*key[: len(self._lead)], values):
+                into = self._array[(*place, *box)]
+                ufunc(into, row, out=into)
+        elif self._array.flags.c_contiguous and extent(box) == self.shape:
+            places = rows if width == 1 else rows[:, None] * width + np.arange(width)
+            combine_at(ufunc, self._array.reshape(-1), places.reshape(-1), values.reshape(-1))
+        else:
+            ufunc.at(self._array, key, values)
+
+    def _key(self, rows: np.ndarray | slice, box: Box) -> tuple[Any, ...]:
+        if len(self._lead) == 1:
+            return (rows, *box)
+        return (*unravel(numbers(rows), self._lead), *box)
+
+
+def unravel(flat: np.ndarray, shape: Sequence[int]) -> list[np.ndarray]:
+    """Like NumPy's, which is several times slower than dividing by a scalar."""
+    digits = []
+    for size in shape[:0:-1]:
+        rest = flat // max(size, 1)
+        digits.append(flat - rest * size)
+        flat = rest
+    return [flat, *digits[::-1]]
+
+
+def locate(dims: Sequence[Dim], indices: Sequence[np.ndarray]) -> tuple[Any, np.ndarray]:
+    """Each row's owner (None if nothing is split), and its number among the owner's rows."""
+    owner: Any = None
+    row: Any = None
+    for dim, index in zip(dims, indices, strict=True):
+        digits = unravel(index, [factor.size for factor in dim.factors])
+        for factor, digit in zip(dim.factors, digits, strict=True):
+            if factor.parts == 1:
+                row = digit if row is None else row * factor.size + digit
+                continue
+            cuts, even = _cuts(factor)
+            if even:
+                part = (digit * factor.parts + (factor.parts - 1)) // max(factor.size, 1)
+            else:
+                part = np.searchsorted(cuts, digit, "right") - 1
+            digit = digit - cuts.take(part)
+            row = digit if row is None else row * np.diff(cuts).take(part) + digit
+            owner = part if owner is None else owner * factor.parts + part
+    return owner, row
+
+
+@lru_cache(maxsize=256)
+def _cuts(factor: Factor) -> tuple[np.ndarray, bool]:
+    even = all(cut == k * factor.size // factor.parts for k, cut in enumerate(factor.cuts))
+    return np.array(factor.cuts), even

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.ops.generated.generators import Positions, grid
+from skerry.ops.creation import Positions, grid
 
 # The increment and the two multipliers of SplitMix64 (Steele, Lea and Flood, 2014).
 _GOLDEN, _FIRST, _SECOND = 0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB

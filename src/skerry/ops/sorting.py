@@ -15,9 +15,7 @@ import numpy as np
 from skerry.layout import Layout
 from skerry.layout.tiles import TILE, tiles
 from skerry.net.base import Message
-from skerry.ops.algorithms.group import Group
-from skerry.ops.algorithms.selection import select
-from skerry.ops.ordering.sorting import sort_in_place, stable_order
+from skerry.ops.group import Group
 from skerry.worker import memory
 from skerry.worker.context import Worker
 
@@ -207,3 +205,108 @@ def _drop_repeats(run: np.ndarray, before: Any = ()) -> np.ndarray:
 def _give_back(stretch: np.ndarray) -> None:
     if stretch.nbytes > memory.PAGE:
         memory.give_back(stretch, start := memory.address(stretch), start + stretch.nbytes)
+
+
+def select(group: Group, run: np.ndarray, targets: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """The element at each target place in the merged order, and how many of `run` come before it.
+
+    Each member's `run` is sorted. Equal elements are ordered by member and then by position, so
+    every place is exact however many are equal. It is a quickselect for all targets at once.
+    """
+    count = len(targets)
+    total = group.all_reduce(np.array([len(run)]), np.add)[0]
+    values, cuts = np.zeros(count, run.dtype), np.full(count, len(run))
+    low, high, below, above = (np.full(count, n) for n in (0, len(run), 0, total))
+    offer = np.dtype([("draw", "f8"), ("member", "i8"), ("position", "i8"), ("value", run.dtype)])
+    rng, left = np.random.default_rng(group.own), np.flatnonzero(targets < total)
+    for step in itertools.count(1):
+        if not len(left):
+            break
+        # Aiming is quickest if the runs are alike, and chance guards against the other cases.
+        width, aim = (high - low)[left], (targets - below + 0.5)[left] / (above - below)[left]
+        offers, some = np.zeros(len(left), offer), width > 0
+        share = aim if step % 3 else rng.random(len(left))
+        offers["position"] = low[left] + np.minimum((share * width).astype(np.int64), width - 1)
+        offers["value"][some], offers["member"] = run[offers["position"][some]], group.own
+        offers["draw"] = np.where(some, rng.exponential(size=len(left)) / width.clip(1), np.inf)
+        pivot = group.all_reduce(offers, lambda a, b: np.where(b["draw"] < a["draw"], b, a))
+
+        value, mine = pivot["value"].copy(), pivot["member"] == group.own
+        before = np.where(
+            pivot["member"] < group.own, run.searchsorted(value), run.searchsorted(value, "right")
+        )
+        before[mine] = pivot["position"][mine]
+        place = group.all_reduce(before, np.add)
+        values[left], cuts[left] = value, before
+        early, late = place < targets[left], place > targets[left]
+        low[left[early]], below[left[early]] = (before + mine)[early], place[early] + 1
+        high[left[late]], above[left[late]] = before[late], place[late]
+        left = left[early | late]
+    return values, cuts
+
+
+@dataclass(frozen=True)
+class Sort:
+    axis: int
+    descending: bool
+    positions: bool  # argsort
+
+    def __call__(self, tile: np.ndarray) -> np.ndarray:
+        way = slice(None, None, -1 if self.descending else 1)
+        lines = np.moveaxis(tile, self.axis, -1)[..., way].copy()
+        if not self.positions:
+            sort_in_place(lines)
+        elif self.descending:
+            lines = np.subtract(lines.shape[-1] - 1, stable_order(lines))
+        else:
+            lines = stable_order(lines)
+        return np.moveaxis(lines[..., way], -1, self.axis)
+
+
+def sort_in_place(lines: np.ndarray) -> None:
+    """Sort a contiguous array's last dimension. The only equal reals that differ are zeros."""
+    if lines.dtype.kind == "c" or lines.itemsize == 1:
+        lines.sort(stable=True)
+        return
+    boxes = list(tiles(lines.shape)) if lines.dtype.kind == "f" else []
+    signs = [np.signbit((tile := lines[box])[tile == 0]) for box in boxes]
+    lines.sort()
+    if any(own.any() for own in signs):
+        negative, start = np.concatenate(signs), 0
+        for box in boxes:
+            count = int(np.count_nonzero(zeros := lines[box] == 0))
+            lines[box][zeros] = np.where(negative[start : (start := start + count)], -0.0, 0.0)
+
+
+def stable_order(lines: np.ndarray) -> np.ndarray:
+    """A stable argsort of the last dimension: sort each key's leading bits, with its position.
+
+    It needs several times the memory of its result, so callers give it a piece at a time.
+    """
+    length = lines.shape[-1]
+    if lines.dtype.kind == "c" or not 2 < lines.itemsize <= 8 or length < 16 or not lines.size:
+        return np.argsort(lines, stable=True)
+    keys, bits = _unsigned(lines), (length - 1).bit_length()
+    lost = max(0, int(keys.max()).bit_length() + bits - 64)
+    packed = keys >> lost
+    packed <<= bits
+    packed |= np.arange(length, dtype=np.uint64)
+    packed.sort()
+    packed &= (1 << bits) - 1
+    order = packed.view(np.int64)
+    if lost:  # keys that differ only in the lost bits are out of order, but only among themselves
+        keys = keys.take(order) if keys.ndim == 1 else np.take_along_axis(keys, order, -1)
+        if (keys[..., 1:] < keys[..., :-1]).any():
+            return np.take_along_axis(order, np.argsort(keys, stable=True), -1)
+    return order
+
+
+def _unsigned(values: np.ndarray) -> np.ndarray:
+    """Integers from 0 that are in the same order. All NaNs are equal, and so are both zeros."""
+    if values.dtype.kind == "f":
+        keys = (values + 0).view(f"i{values.itemsize}")
+        highest = np.iinfo(keys.dtype).max
+        keys ^= (keys >> (8 * values.itemsize - 1)) & highest
+        keys[np.isnan(values)] = highest
+        values = keys
+    return (values - values.min()).view(f"u{values.itemsize}").astype(np.uint64, copy=False)

@@ -1,18 +1,33 @@
-"""Looking values up in a sorted table, and counting them into bins."""
+"""The signature rules. Each family of operations shares one."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
 
 import numpy as np
 
+from skerry.layout import Dim
 from skerry.layout.tiles import TILE, tiles
+from skerry.ops.group import Group
+from skerry.ops.routing import Batch, rounds
 from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.operation import Operands, Operation, rule
 from skerry.worker import memory
+from skerry.worker.context import Worker
 from skerry.worker.lazy import Local, read_contiguous, stored
 
 Side = Literal["left", "right"]
 _FEW = 4096  # up to this many bins, sorting a tile beats finding each value's own
+
+
+@rule
+def tally(
+    operands: Operands, function: Callable[..., None], tables: int, result: Wanted
+) -> Operation:
+    """histogram: the first operands are whole `tables`, and the rest are counted into bins."""
+    labels, samples = tuple(range(len(operands[-1].shape))), len(operands) - tables
+    inputs, outputs = ((None,),) * tables + (labels,) * samples, ((None,) * len(result.shape),)
+    return Operation("tally", inputs, outputs, (result,), Tally(function, tables, samples), "sum")
 
 
 class Lookup:
@@ -161,3 +176,38 @@ def _is_even(table: np.ndarray) -> bool:
     heights = table[probes].astype(float)
     places = (heights - heights[0]) / (heights[-1] - heights[0]) * (len(table) - 1)
     return bool(np.abs(places - probes).max() < 0.1)
+
+
+@dataclass(frozen=True)
+class Search:
+    """Each value goes to the part of the tables that would hold it, and the answer comes back."""
+
+    lookup: Lookup
+    dim: Dim  # of the tables. It is plain, and not empty.
+    dtype: np.dtype
+    limit: int
+
+    def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        group, x = Group(worker, self.dim.axes), shards[-1]
+        tables = [np.ascontiguousarray(table) for table in shards[:-1]]
+        holders = np.flatnonzero(self.dim.lengths)
+        lasts = [group.concatenate(table[-1:]) for table in tables]
+        before = [last[holders < group.own][-1:] for last in lasts]
+
+        def batches() -> Iterator[Batch]:
+            start = 0
+            for box in tiles(x.shape, self.limit):
+                values = x[box].reshape(-1)
+                part = lasts[0][:-1].searchsorted(values, self.lookup.side)
+                yield Batch(slice(start, start := start + len(values)), holders[part], values)
+
+        out = memory.empty(x.shape, self.dtype)
+        for batch, waves in rounds(group, batches(), self.limit, x.dtype):
+            found = np.empty(len(batch.there), self.dtype)
+            for wave in waves:
+                asked = wave.forward(batch.there)
+                if len(asked):
+                    asked = self.lookup.in_part(self.dim.cuts[group.own], before, *tables, asked)
+                wave.back(asked if len(asked) else found[:0], found)
+            out.reshape(-1)[batch.here] = found
+        return [out]

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.ops.generated.generators import Positions, grid
+from skerry.ops.creation import Positions, grid
 
 
 def twiddles(positions: Positions, length: int, sign: int) -> Any:

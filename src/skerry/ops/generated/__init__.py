@@ -1,1 +1,0 @@
-"""Functions for the `Generate` step, which make elements from their global positions."""

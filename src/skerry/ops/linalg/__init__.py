@@ -1,1 +1,0 @@
-"""Products, factorisations and diagonals."""

@@ -1,1 +1,0 @@
-"""Sorting, and what is done with sorted elements."""

@@ -1,0 +1,187 @@
+"""Exact quantiles: of whole lines, and of lines too long to bring to one worker."""
+
+import math
+import warnings
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from skerry.layout import Layout
+from skerry.layout.tiles import TILE, tiles
+from skerry.ops.group import Group
+from skerry.ops.sorting import select
+from skerry.worker import memory
+from skerry.worker.context import Worker
+
+# Hyndman and Fan's alpha and beta, for the continuous methods.
+_PLOTTING = {
+    "interpolated_inverted_cdf": (0, 1),
+    "hazen": (1 / 2, 1 / 2),
+    "weibull": (0, 0),
+    "median_unbiased": (1 / 3, 1 / 3),
+    "normal_unbiased": (3 / 8, 3 / 8),
+}
+_ROUNDINGS = {"lower": np.floor, "higher": np.ceil, "nearest": np.rint}
+_DISCRETE = {*_ROUNDINGS, "inverted_cdf", "closest_observation"}
+
+_FEW_RANGES = 8  # up to this many, comparing a tile with each beats sorting it
+_FEW_ELEMENTS = 2**12  # up to this many, sharing them beats the rounds of `select`
+
+
+@dataclass(frozen=True)
+class Quantiles:
+    """Of a tile's `axes`, along a new first dimension. `method` is NumPy's, or "median"."""
+
+    q: tuple[float, ...]
+    precision: np.dtype  # of places. In float32, 0.7 of 10 is 7, though that 0.7 is a little less
+    method: str
+    skip_nan: bool
+    axes: tuple[int, ...]
+    dtype: np.dtype
+
+    def __call__(self, tile: np.ndarray) -> np.ndarray:
+        lines = np.moveaxis(tile, self.axes, range(-len(self.axes), 0)).copy()
+        batch = lines.shape[: lines.ndim - len(self.axes)]
+        lines = lines.reshape(int(np.prod(batch)), -1)
+        lines.sort(stable=lines.itemsize == 1)
+        (count, length), gaps = lines.shape, np.isnan(lines[:, -1:])
+        valid = np.array([[length]])
+        if gaps.any():
+            valid = np.where(gaps, np.isnan(lines).argmax(1, keepdims=True), length)
+        below, above, weight = self.neighbours(valid)
+        starts = np.arange(count)[:, None] * length
+        found = self.between(lines.take(below + starts), lines.take(above + starts), weight)
+        return self.spoiled(found, valid, length).T.reshape(len(self.q), *batch)
+
+    def neighbours(self, valid: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """Among so many `valid` elements: two positions for each `q`, and the second's weight."""
+        q, method = np.array(self.q, self.precision), self.method
+        place, share = ((n.astype(self.precision) * q) for n in (valid - 1, valid))
+        if method in _PLOTTING:
+            alpha, beta = _PLOTTING[method]
+            place = share + (alpha + q * (1 - alpha - beta)) - 1
+        elif method in _ROUNDINGS:
+            place = _ROUNDINGS[method](place)
+        elif method == "midpoint":
+            place = (np.floor(place) + np.ceil(place)) / 2
+        elif method == "closest_observation":
+            place = share - 1 - 0.5
+            place = np.ceil(place) + (place % 2 == 0)
+        elif method == "inverted_cdf":
+            place = np.ceil(share - 1)
+        elif method == "averaged_inverted_cdf":
+            place = share - 1
+        below, last = np.floor(place), np.maximum(valid - 1, 0)
+        first, second = (np.clip(below + step, 0, last).astype(np.intp) for step in (0, 1))
+        if method == "averaged_inverted_cdf":
+            return first, second, np.where(place == below, 0.5, 1)
+        return first, second, place - below
+
+    def between(self, low: np.ndarray, high: np.ndarray, weight: np.ndarray) -> np.ndarray:
+        if self.method in _DISCRETE:
+            return low.astype(self.dtype)
+        if low.dtype.kind not in "fc":
+            low, high = low.astype(self.dtype), high.astype(self.dtype)
+        if self.method == "median":
+            middle = np.add(low, high, dtype=np.promote_types(self.dtype, np.float32)) / 2
+            return np.where(weight > 0, middle, low).astype(self.dtype)
+        gap, rest = high - low, (1 - weight).astype(self.dtype)
+        return np.where(weight < 0.5, low + gap * weight.astype(self.dtype), high - gap * rest)
+
+    def spoiled(self, found: np.ndarray, valid: np.ndarray, length: int) -> np.ndarray:
+        """NaN wherever a line has too few valid elements."""
+        bad = valid < (1 if self.skip_nan else length)
+        return np.where(bad, np.nan, found) if bad.any() else found
+
+
+def of_weighted_lines(
+    function: Callable[..., np.ndarray],
+    q: np.ndarray,
+    cores: int,
+    x: np.ndarray,
+    weights: np.ndarray,
+) -> np.ndarray:
+    """One of NumPy's functions, over the last `cores` dimensions. Its results for `q` come last."""
+    shape = (*x.shape[: x.ndim - cores], -1)
+    lines, weights = (own.reshape(shape) for own in np.broadcast_arrays(x, weights))
+    with warnings.catch_warnings(action="ignore"):  # of lines that are all NaN
+        found = function(lines, q, -1, method="inverted_cdf", weights=weights)
+    return np.moveaxis(found, 0, -1)
+
+
+@dataclass(frozen=True)
+class LongQuantiles:
+    """Quantiles of lines that are too long to bring whole, in two passes over each.
+
+    A sample cuts the values into ranges, and the first pass counts them. The second keeps only
+    the few ranges in which a quantile lies, and `select` finishes among those.
+    """
+
+    quantiles: Quantiles
+    layout: Layout
+
+    def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        own, axes = self.quantiles, self.quantiles.axes
+        group = Group(worker, tuple(a for d in axes for a in self.layout.dims[d].axes))
+        length = math.prod(self.layout.shape[d] for d in axes)
+        lines = np.moveaxis(shards[0], axes, range(-len(axes), 0))
+        out = memory.empty((len(own.q), *lines.shape[: lines.ndim - len(axes)]), own.dtype)
+        for index in np.ndindex(out.shape[1:]):
+            out[(slice(None), *index)] = self._of_line(group, lines[index], length)
+        return [out]
+
+    def _of_line(self, group: Group, line: np.ndarray, length: int) -> np.ndarray:
+        own = self.quantiles
+        size = min(line.size, -(-max(4096, 32 * group.size) * line.size // length))
+        drawn = np.random.default_rng(group.own).integers(max(1, line.size), size=size)
+        sample = group.concatenate(line.flat[drawn])
+        marks = np.unique(sample[~np.isnan(sample)])
+        # Elements before each mark and up to it, and last of all, those that are not NaN.
+        counts = np.zeros(2 * len(marks) + 1, np.int64)
+        for tile in map(_sorted, _tiles(line)):
+            counts[:-1:2] += tile.searchsorted(marks)
+            counts[1::2] += tile.searchsorted(marks, "right")
+            counts[-1] += len(tile) - (np.isnan(tile).sum() if np.isnan(tile[-1]) else 0)
+        counts = group.all_reduce(counts, np.add)
+        if counts[-1] < (1 if own.skip_nan else length):
+            return np.full(len(own.q), np.nan)
+
+        *neighbours, weight = own.neighbours(counts[-1:])
+        targets = np.concatenate(neighbours)
+        slot, found = counts.searchsorted(targets, "right"), np.empty(len(targets), line.dtype)
+        on_mark = slot % 2 == 1
+        found[on_mark] = marks[slot[on_mark] // 2]
+        slots, which = np.unique(slot[~on_mark], return_inverse=True)
+        if len(slots):
+            sizes = np.diff(counts, prepend=0)[slots]
+            pieces = [x for tile in _tiles(line) for x in _between(tile, marks, slots // 2)]
+            kept = memory.meter.count(np.concatenate([np.empty(0, line.dtype), *pieces]))
+            places = targets[~on_mark] + (np.cumsum(sizes) - counts[slots])[which]
+            if sizes.sum() <= _FEW_ELEMENTS:
+                found[~on_mark] = np.sort(group.concatenate(kept))[places]
+            else:
+                kept.sort()
+                found[~on_mark] = select(group, kept, places)[0]
+        return own.between(found[: len(own.q)], found[len(own.q) :], weight)
+
+
+def _tiles(line: np.ndarray) -> Iterator[np.ndarray]:
+    line = line.transpose(np.argsort(np.abs(line.strides))[::-1])  # any order will do
+    return (line[box].reshape(-1) for box in tiles(line.shape, 2 * TILE))
+
+
+def _sorted(tile: np.ndarray) -> np.ndarray:
+    return np.sort(tile, stable=tile.itemsize == 1)
+
+
+def _between(tile: np.ndarray, marks: np.ndarray, ranges: np.ndarray) -> list[np.ndarray]:
+    """The elements strictly between marks k - 1 and k, for each k of `ranges`."""
+    if len(ranges) <= _FEW_RANGES and ranges[0] > 0 and ranges[-1] < len(marks):
+        valid = tile[~np.isnan(tile)] if tile.dtype.kind == "c" else tile
+        return [valid[(marks[k - 1] < valid) & (valid < marks[k])] for k in ranges]
+    tile = _sorted(tile)
+    starts = np.append(0, tile.searchsorted(marks, "right"))[ranges]
+    stops = np.append(tile.searchsorted(marks), len(tile) - np.isnan(tile).sum())[ranges]
+    return [np.concatenate([tile[start:stop] for start, stop in zip(starts, stops)])]
