@@ -10,7 +10,7 @@ import pytest
 
 import skerry as sk
 from skerry.cluster import session
-from skerry.cluster.local import HostProcess, LocalLauncher
+from skerry.cluster.local import AgentProcess, LocalLauncher
 from tests.support import faults, network
 from tests.support.faults import PROMISE, paused, signal_all, strike
 from tests.support.processes import assert_all_end
@@ -63,7 +63,7 @@ def test_hosts_below_a_paused_host_stop_by_themselves(options, monkeypatch):
 @pytest.mark.parametrize("victim", [*long("worker", "host"), "host below a host"])
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
 def test_a_fault_during_start_up(options, monkeypatch, victim, number):
-    real, started = HostProcess.info, []
+    real, started = AgentProcess.info, []
 
     def info(self, give_up):
         found = real(self, give_up)
@@ -72,7 +72,7 @@ def test_a_fault_during_start_up(options, monkeypatch, victim, number):
             os.kill(found.workers[3].pid if victim == "worker" else found.pid, number)
         return found
 
-    monkeypatch.setattr(HostProcess, "info", info)
+    monkeypatch.setattr(AgentProcess, "info", info)
     monkeypatch.setattr(session, "FAN_OUT", 1 if "below" in victim else 2)
     began = time.monotonic()
     with pytest.raises(sk.MeshError, match=r"^(rank 3 on )?machine 1"):

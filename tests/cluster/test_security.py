@@ -13,7 +13,7 @@ import skerry as sk
 from skerry.cluster.channel import frame
 from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
-from skerry.net.auth import Dial, Door, call, listen
+from skerry.net.auth import Acceptor, Connector, call, listen
 from skerry.units import MiB
 from tests.support import faults
 
@@ -62,13 +62,13 @@ def test_junk_neither_stops_a_mesh_nor_grows_it(tmp_path):
 
 def test_a_recorded_handshake_is_worthless():
     with listen("127.0.0.1") as listener:
-        door, address = Door([listener], b"secret", 7), listener.getsockname()
+        door, address = Acceptor([listener], b"secret", 7), listener.getsockname()
 
         def turn():
             select.select([door], [], [], 10)
             return list(door.admit())
 
-        honest = Dial(address, b"secret", 3, 7)
+        honest = Connector(address, b"secret", 3, 7)
         turn()
         select.select([honest.sock], [], [], 10)
         honest.advance()

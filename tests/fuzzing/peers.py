@@ -6,9 +6,9 @@ import socket
 
 from skerry.cluster import numerics
 from skerry.cluster.channel import frame
-from skerry.cluster.messages import HostInfo
+from skerry.cluster.messages import AgentInfo
 from skerry.cluster.remote.protocol import Machine
-from skerry.net.auth import Door, listen
+from skerry.net.auth import Acceptor, listen
 from skerry.net.sockets import Endpoint
 from tests.fuzzing.harm import PYTHON, altered, damaged
 
@@ -17,7 +17,7 @@ MACHINE = Machine("id", "a", "127.0.0.1", 4, 2**30, numerics.versions(), ("v3",)
 
 
 def host_at(address):
-    return HostInfo(0, 9, address, {0: Endpoint(0, 10, address, "\0x", True)}, "a", {"exp": "1"})
+    return AgentInfo(0, 9, address, {0: Endpoint(0, 10, address, "\0x", True)}, "a", {"exp": "1"})
 
 
 def spoilt(messages, rng):
@@ -36,7 +36,7 @@ class Peer:
         self.says, self._callers = b"", queue.SimpleQueue()
         listener = listen("127.0.0.1")
         self.place = listener.getsockname()
-        self.door = Door([listener], key, identity)
+        self.door = Acceptor([listener], key, identity)
         self.door.attend(self._answer)
 
     def _answer(self, _, sock):

@@ -11,7 +11,7 @@ import pytest
 
 import skerry as sk
 from skerry.cluster.channel import Channel, frame
-from skerry.cluster.messages import Beat, Done, Failed, Reading, Start, Stop, Work
+from skerry.cluster.messages import Done, Failed, Heartbeat, Reading, Start, Stop, Work
 from skerry.cluster.relay import Relay
 from skerry.cluster.session import Session
 from tests.fuzzing.harm import PYTHON, altered, damaged
@@ -56,7 +56,12 @@ def test_a_message_of_an_unknown_class_breaks_the_link(monkeypatch):
 def test_a_driver_that_hears_nonsense_from_a_host(trials):
     host = Peer(0)
     reading = Reading(0, 1, False, 1, 0, 0.5, 1, 0, 9, 0.1, 0.1, 0, 0.5, 0.5, 0.5, 0.0)
-    sound = [Done(0, {}), Beat(True, [(0, 1, 2)], (reading,)), Done(1, {0: 7}), Failed("no", 1)]
+    sound = [
+        Done(0, {}),
+        Heartbeat(True, [(0, 1, 2)], (reading,)),
+        Done(1, {0: 7}),
+        Failed("no", 1),
+    ]
 
     def start(secret, _):
         host.door._secret = secret

@@ -18,7 +18,7 @@ from hypothesis import strategies as st
 
 import skerry as sk
 from skerry.cluster.channel import Channel, frame
-from skerry.net.auth import Dial, Door, listen
+from skerry.net.auth import Acceptor, Connector, listen
 from skerry.net.base import Tag
 from skerry.net.link import Link
 
@@ -57,10 +57,10 @@ def pair():
 
 def test_a_door_admits_only_the_true_claim():
     with listen("127.0.0.1") as listener, listen("127.0.0.1") as decoy:
-        door = Door([listener], b"secret", 7)
+        door = Acceptor([listener], b"secret", 7)
 
         def true_claim(nonce):
-            dial = Dial(decoy.getsockname(), b"secret", 3, 7)
+            dial = Connector(decoy.getsockname(), b"secret", 3, 7)
             with dial.sock, decoy.accept()[0] as middle:
                 middle.send(nonce)
                 ready(dial.sock)
@@ -90,7 +90,7 @@ def test_a_caller_believes_no_stranger():
 
         @fuzz(st.binary(max_size=100) | st.binary(min_size=48, max_size=48))
         def check(answer):
-            dial = Dial(listener.getsockname(), b"secret", 3, 7)
+            dial = Connector(listener.getsockname(), b"secret", 3, 7)
             with dial.sock, listener.accept()[0] as stranger, pytest.raises(OSError):
                 stranger.sendall(answer)
                 stranger.shutdown(socket.SHUT_WR)

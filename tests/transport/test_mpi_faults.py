@@ -15,7 +15,7 @@ import pytest
 
 import skerry as sk
 from skerry.cluster.remote import secret
-from skerry.net import health
+from skerry.net import watchdog
 from skerry.net.mpi.runtime import Runtime
 from tests.support import faults, network
 from tests.support.clusters import command, has, wait_for
@@ -164,7 +164,7 @@ def test_echoes_do_not_keep_a_stuck_rank_alive(options):
 
 def probe_a_cut_port():
     network.drop("dport 999")
-    probe = health.Probe(("127.0.0.1", 999))
+    probe = watchdog.Probe(("127.0.0.1", 999))
     assert probe.unanswered_for(1.0) == 1.0
 
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from skerry.booting import python_command
 from skerry.cluster import numerics
-from skerry.cluster.messages import HostInfo, HostSettings
+from skerry.cluster.messages import AgentInfo, AgentSettings
 from skerry.cluster.watch import is_stopped
 from skerry.errors import MeshError
 from skerry.units import MiB
@@ -30,12 +30,12 @@ _ENVIRONMENT = {
 _PATIENCE = 22.0  # seconds for a host to start, or to end
 
 
-class HostProcess:
-    def __init__(self, settings: HostSettings) -> None:
+class AgentProcess:
+    def __init__(self, settings: AgentSettings) -> None:
         self._name = f"{settings.label} (rank {settings.ranks[0]} to rank {settings.ranks[-1]})"
         # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
         self._process = subprocess.Popen(
-            python_command("skerry.cluster.host"),
+            python_command("skerry.cluster.agent"),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             env=os.environ | _ENVIRONMENT | numerics.environment(settings.instruction_set),
@@ -46,7 +46,7 @@ class HostProcess:
             pickle.dump(settings, self._process.stdin)
             self._process.stdin.flush()
 
-    def info(self, give_up: float) -> HostInfo:
+    def info(self, give_up: float) -> AgentInfo:
         assert self._process.stdout
         data, poller = b"", select.poll()
         poller.register(self._process.stdout, select.POLLIN)
@@ -55,7 +55,7 @@ class HostProcess:
                 break
             data += more
         try:
-            info: HostInfo = pickle.loads(data)
+            info: AgentInfo = pickle.loads(data)
         except (EOFError, pickle.UnpicklingError):
             raise MeshError(f"{self._name} did not start its workers") from None
         return info
@@ -87,15 +87,15 @@ class LocalLauncher:
             tuple(range(k * ranks // machines, (k + 1) * ranks // machines))
             for k in range(machines)
         ]
-        self._processes: list[HostProcess] = []
+        self._processes: list[AgentProcess] = []
         self.instruction_set = instruction_set
         self.memory_per_worker = int(0.9 * machine_memory() / ranks)
 
-    def start(self, secret: bytes, deadline: float) -> Sequence[HostInfo]:
+    def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         for machine, ranks in enumerate(self._shares):
-            settings = HostSettings(machine, ranks, "127.0.0.1", secret, deadline, tuple(sys.path))
+            settings = AgentSettings(machine, ranks, "127.0.0.1", secret, deadline, tuple(sys.path))
             settings = settings._replace(preload=self.preload, instruction_set=self.instruction_set)
-            self._processes.append(HostProcess(settings))
+            self._processes.append(AgentProcess(settings))
         return [process.info(time.monotonic() + _PATIENCE) for process in self._processes]
 
     def others_are_queueing(self) -> bool:

@@ -8,7 +8,7 @@ from skerry.net.sockets import Endpoint
 DRIVER = -1  # its identity on a link; a host's is its machine's number
 
 
-class HostSettings(NamedTuple):
+class AgentSettings(NamedTuple):
     """Given to a host on its standard input, where no other user can read the secret."""
 
     machine: int
@@ -29,7 +29,7 @@ class HostSettings(NamedTuple):
         return f"machine {self.name or self.machine}"
 
 
-class HostInfo(NamedTuple):
+class AgentInfo(NamedTuple):
     """A host's answer, on its standard output."""
 
     machine: int
@@ -42,7 +42,7 @@ class HostInfo(NamedTuple):
 
 class Start(NamedTuple):
     mesh: tuple[int, ...]
-    hosts: tuple[HostInfo, ...]
+    hosts: tuple[AgentInfo, ...]
     fan_out: int  # hosts directly below the driver, and below each host
     transport: str = "tcp"
 
@@ -84,7 +84,7 @@ class Reading(NamedTuple):
     call: int = 0  # that call's number, if there is one
 
 
-class Beat(NamedTuple):
+class Heartbeat(NamedTuple):
     """Sent by a host every tick: up the tree, and to the hosts below as a sign of life."""
 
     progress: bool  # some rank below it is computing, or has got further
@@ -92,7 +92,7 @@ class Beat(NamedTuple):
     readings: tuple[Reading, ...] = ()
 
     @classmethod
-    def of(cls, beats: Sequence["Beat"]) -> "Beat":
+    def of(cls, beats: Sequence["Heartbeat"]) -> "Heartbeat":
         waits = [wait for beat in beats for wait in beat.waits][:4]
         readings = tuple(reading for beat in beats for reading in beat.readings)
         return cls(any(beat.progress for beat in beats), waits, readings)

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from skerry.cluster.channel import Channel, frame
-from skerry.cluster.messages import Done, Failed, HostSettings, Start, Stop, Work
+from skerry.cluster.messages import AgentSettings, Done, Failed, Start, Stop, Work
 from skerry.errors import MeshError
 from skerry.linux import allow_descendants_of, end_with_parent, is_readable
 from skerry.net.base import LinkCut, Transport
@@ -30,7 +30,7 @@ _SPARES_KEPT = 1.0  # seconds of idleness: longer than a read keeps a large mesh
 
 def run_rank(
     rank: int,
-    settings: HostSettings,
+    settings: AgentSettings,
     host_pid: int,
     control: socket.socket,
     listeners: Sequence[socket.socket],
@@ -59,7 +59,7 @@ def run_rank(
 
 def _serve(
     rank: int,
-    settings: HostSettings,
+    settings: AgentSettings,
     channel: Channel,
     listeners: Sequence[socket.socket],
     board: memoryview,
@@ -91,7 +91,7 @@ def _serve(
 
 
 def _transport(
-    worker: Worker, start: Start, settings: HostSettings, listeners: Sequence[socket.socket]
+    worker: Worker, start: Start, settings: AgentSettings, listeners: Sequence[socket.socket]
 ) -> Transport:
     found = {rank: endpoint for host in start.hosts for rank, endpoint in host.workers.items()}
     endpoints = [found[rank] for rank in range(len(found))]

@@ -7,11 +7,11 @@ from dataclasses import dataclass
 from typing import Any
 
 from skerry.cluster.channel import Channel, frame
-from skerry.cluster.messages import DRIVER, Beat, Done, Failed, HostInfo, Start, Work
-from skerry.net import health
-from skerry.net.auth import Dial
+from skerry.cluster.messages import DRIVER, AgentInfo, Done, Failed, Heartbeat, Start, Work
+from skerry.net import watchdog
+from skerry.net.auth import Connector
 
-_FROM_A_HOST = Done | Beat | Failed
+_FROM_A_HOST = Done | Heartbeat | Failed
 
 
 @dataclass(eq=False)
@@ -24,18 +24,18 @@ class Child:
     machine: int | None = None  # set for a host
     silent: float = 0.0  # seconds
     heard: bool = False  # since the last tick
-    beat: Beat | None = None
+    beat: Heartbeat | None = None
 
     def lost(self, how: str) -> Failed:
         return Failed(f"{self.name} {how}", suspect=self.machine)
 
 
-def hosts_below(parent: int, start: Start) -> Sequence[HostInfo]:
+def hosts_below(parent: int, start: Start) -> Sequence[AgentInfo]:
     """Hosts are numbered as in a heap whose root is the driver."""
     return start.hosts[(parent - DRIVER) * start.fan_out :][: start.fan_out]
 
 
-def describe(host: HostInfo) -> str:
+def describe(host: AgentInfo) -> str:
     ranks = sorted(host.workers)
     which = f"rank {ranks[0]}" if len(ranks) == 1 else f"rank {ranks[0]} to rank {ranks[-1]}"
     return f"machine {host.name or host.machine} ({host.address[0]}, {which})"
@@ -58,11 +58,11 @@ class Relay:
         self, identity: int, start: Start, secret: bytes, on_tick: Callable[[], None]
     ) -> Failed | None:
         """Adopt the hosts directly below `identity`, or name one that cannot be reached."""
-        ticker, waited, poller = health.Ticker(), 0.0, select.poll()
-        pending: dict[int, tuple[HostInfo, Dial]] = {}
+        ticker, waited, poller = watchdog.Ticker(), 0.0, select.poll()
+        pending: dict[int, tuple[AgentInfo, Connector]] = {}
 
-        def dial(host: HostInfo) -> None:
-            call = Dial(host.address, secret, identity, host.machine)
+        def dial(host: AgentInfo) -> None:
+            call = Connector(host.address, secret, identity, host.machine)
             pending[call.sock.fileno()] = host, call
             poller.register(call.sock, select.POLLIN)
 
@@ -133,7 +133,7 @@ class Relay:
                     yield Done(message.number, replies)
                 else:
                     self._done[message.number] = count + 1, replies
-            elif isinstance(message, Beat):
+            elif isinstance(message, Heartbeat):
                 child.beat = message
             else:
                 yield message
@@ -143,23 +143,23 @@ class Relay:
         """Stop listening to a child that is gone. It still counts, so no batch can complete."""
         self.poller.unregister(child.channel.sock)
 
-    def tick(self, elapsed: float) -> Beat | Failed:
+    def tick(self, elapsed: float) -> Heartbeat | Failed:
         """Sum up the hosts below, or name one that has been silent too long."""
         hosts = self.hosts
         # We may have been held up since we last read, so a beat that is waiting counts.
         unread = {self.children.get(fd) for fd, on in self.poller.poll(0) if on & select.EPOLLIN}
         for child in hosts:
             # If we were held up before we read, that time was not its silence either.
-            gone = min(elapsed, health.TICK) if child.heard else elapsed
+            gone = min(elapsed, watchdog.TICK) if child.heard else elapsed
             child.silent, child.heard = 0.0 if child in unread else child.silent + gone, False
-            if child.silent >= self._deadline + health.SLACK:
+            if child.silent >= self._deadline + watchdog.SLACK:
                 return child.lost(
                     f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"
                 )
         return self.latest()
 
-    def latest(self) -> Beat:
-        return Beat.of([child.beat for child in self.hosts if child.beat])
+    def latest(self) -> Heartbeat:
+        return Heartbeat.of([child.beat for child in self.hosts if child.beat])
 
     def close(self) -> None:
         for child in self.children.values():
@@ -167,7 +167,7 @@ class Relay:
         self.poller.close()
 
 
-def _ranks_from(host: HostInfo, start: Start) -> Iterator[int]:
+def _ranks_from(host: AgentInfo, start: Start) -> Iterator[int]:
     yield from host.workers
     for below in hosts_below(host.machine, start):
         yield from _ranks_from(below, start)

@@ -11,10 +11,10 @@ from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
 from skerry.cluster.deadlocks import Deadlocks
-from skerry.cluster.messages import DRIVER, Done, Failed, HostInfo, Reading, Start, Stop, Work
+from skerry.cluster.messages import DRIVER, AgentInfo, Done, Failed, Reading, Start, Stop, Work
 from skerry.cluster.relay import Child, Relay
 from skerry.errors import MeshError
-from skerry.net import health
+from skerry.net import watchdog
 from skerry.net.checksums import Garbled
 
 Parcel = tuple[Sequence[int], Any]  # some ranks, and what only they need
@@ -33,11 +33,11 @@ class FalseStart(MeshError):
 class Launcher(Protocol):
     lease: float  # see `Request`
     memory_needed: int  # by each worker so far, which a recovery should not go below
-    preload: tuple[str, ...]  # see `HostSettings`
+    preload: tuple[str, ...]  # see `AgentSettings`
     memory_per_worker: int  # known once started
     instruction_set: str | None
 
-    def start(self, secret: bytes, deadline: float) -> Sequence[HostInfo]:
+    def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         """Get every host running, or raise `MeshError`. Hosts are numbered from 0, in order."""
 
     def others_are_queueing(self) -> bool:
@@ -76,7 +76,7 @@ class Session:
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
         self._relay, self._onlooker = Relay(deadline), onlooker
         # A little longer than the deadline, so that a more exact cause gets there first.
-        self._patience = deadline + 3 * health.SLACK
+        self._patience = deadline + 3 * watchdog.SLACK
         self._deadlocks = Deadlocks(self._patience) if transport == "mpi" else None
         # A `Condition` is written in Python, so Ctrl-C within it can leave its lock held for ever.
         self._lock, self._bell = threading.RLock(), threading.Lock()
@@ -202,7 +202,7 @@ class Session:
             self._bell.release()
 
     def _listen(self) -> None:
-        relay, ticker = self._relay, health.Ticker()
+        relay, ticker = self._relay, watchdog.Ticker()
         relay.poller.register(self._wake, select.EPOLLIN)
         try:
             while self.failure is None:
@@ -282,7 +282,7 @@ class Session:
             site = cause.site or self.last_site
             if cause.secondhand and (
                 quiet := [
-                    h for h in self._relay.hosts if h.silent > self._deadline / 2 + health.SLACK
+                    h for h in self._relay.hosts if h.silent > self._deadline / 2 + watchdog.SLACK
                 ]
             ):
                 cause = quiet[0].lost(f"is silent: it is paused, cut off or lost ({cause.reason})")

@@ -9,9 +9,9 @@ import mmap
 import time
 from pathlib import Path
 
-from skerry.cluster.messages import Beat, Failed, Reading
+from skerry.cluster.messages import Failed, Heartbeat, Reading
 from skerry.linux import stat_of
-from skerry.net import health
+from skerry.net import watchdog
 from skerry.worker.context import Slot, State
 
 
@@ -25,7 +25,7 @@ class Watched:
         self._quiet = 0.0
         self._before, self._lately = (time.monotonic(), 0.0, 0.0, 0), 0.0
 
-    def look(self, elapsed: float, deadline: float) -> Beat | Failed:
+    def look(self, elapsed: float, deadline: float) -> Heartbeat | Failed:
         board = self.board
         run_state, work, memory = _from_kernel(self.pid)
         seen = board[Slot.BEATS], board[Slot.PROGRESS], work
@@ -34,12 +34,12 @@ class Watched:
         running = worked or run_state == "R"  # on a crowded core, runnable is as good as running
         alive = not stopped and (state == State.IDLE or beat or advanced or running)
         self._quiet = 0.0 if alive else self._quiet + elapsed
-        if self._quiet >= deadline + health.TICK:  # the first look came partway through a tick
+        if self._quiet >= deadline + watchdog.TICK:  # the first look came partway through a tick
             how = "has been stopped" if stopped else "has neither computed nor done I/O"
             return Failed(f"{self.name} {how} for {deadline:g} s", board[Slot.SITE])
         waits = [(self.rank, board[Slot.PEER], board[Slot.SITE])] if state >= State.WAITING else []
         busy = state < State.WAITING or (state == State.WAITING and run_state == "R")
-        return Beat(advanced or (running and busy), waits, (self._reading(stopped, memory),))
+        return Heartbeat(advanced or (running and busy), waits, (self._reading(stopped, memory),))
 
     def _reading(self, stopped: bool, memory: int) -> Reading:
         board, now = self.board.tolist(), time.monotonic()

@@ -17,7 +17,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 
-from skerry.net import health
+from skerry.net import watchdog
 
 Address = tuple[str, int] | str  # TCP, or a Unix socket in the abstract namespace
 
@@ -49,7 +49,7 @@ def _prepared(sock: socket.socket) -> socket.socket:
     sock.setblocking(False)
     if sock.family != socket.AF_UNIX:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        health.retry_often(sock)
+        watchdog.retry_often(sock)
     return sock
 
 
@@ -64,7 +64,7 @@ def _fill(sock: socket.socket, buffer: bytearray, size: int) -> bool:
     return len(buffer) == size
 
 
-class Door:
+class Acceptor:
     """Accepts connections for `identity`. Poll it like a socket, then call `admit`."""
 
     def __init__(self, listeners: Sequence[socket.socket], secret: bytes, identity: int) -> None:
@@ -135,7 +135,7 @@ class Door:
         return self._pending.pop(fd)[0]
 
 
-class Dial:
+class Connector:
     """A connection being made. Call `advance` whenever `sock` is readable."""
 
     def __init__(self, address: Address, secret: bytes, identity: int, listener: int) -> None:
@@ -169,10 +169,10 @@ class Dial:
 def call(
     address: Address, secret: bytes, identity: int, listener: int, patience: float
 ) -> socket.socket:
-    """Dial and wait. The socket that is returned does not block."""
+    """Connector and wait. The socket that is returned does not block."""
     give_up = time.monotonic() + patience
     while True:
-        dial, poller = Dial(address, secret, identity, listener), select.poll()
+        dial, poller = Connector(address, secret, identity, listener), select.poll()
         poller.register(dial.sock, select.POLLIN)
         try:
             while poller.poll(1000 * max(0.0, give_up - time.monotonic())):

@@ -12,7 +12,7 @@ import numpy as np
 
 from skerry.errors import MeshError
 from skerry.net import direct
-from skerry.net.auth import Dial
+from skerry.net.auth import Connector
 from skerry.net.base import Tag
 
 _HEADER = struct.Struct("<QQQQ")  # sequence, fingerprint, size, address for a direct copy
@@ -31,7 +31,7 @@ class Link:
     def __init__(self, peer: int, pid: int | None) -> None:
         self.peer = peer
         self.sock: socket.socket | None = None
-        self.dial: Dial | None = None
+        self.dial: Connector | None = None
         self.unanswered = 0.0  # seconds
         self._pid = pid  # set if the peer's memory can be read directly
         self._outgoing: deque[Any] = deque()  # headers, and arrays of bytes

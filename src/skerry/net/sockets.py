@@ -11,8 +11,8 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.errors import MeshError
-from skerry.net import health
-from skerry.net.auth import Dial, Door
+from skerry.net import watchdog
+from skerry.net.auth import Acceptor, Connector
 from skerry.net.base import LinkCut, Message, OnWait, Tag
 from skerry.net.link import Link
 
@@ -33,13 +33,13 @@ class Probes:
 
     def __init__(self, endpoints: Sequence[Endpoint], deadline: float) -> None:
         self._endpoints, self._deadline = endpoints, deadline
-        self._by_machine: dict[int, health.Probe] = {}
+        self._by_machine: dict[int, watchdog.Probe] = {}
 
     def check(self, peers: Iterable[int], elapsed: float) -> None:
         for machine, peer in {self._endpoints[peer].machine: peer for peer in peers}.items():
             if machine not in self._by_machine:
-                self._by_machine[machine] = health.Probe(self._endpoints[peer].tcp)
-            if self._by_machine[machine].unanswered_for(elapsed) >= self._deadline + health.TICK:
+                self._by_machine[machine] = watchdog.Probe(self._endpoints[peer].tcp)
+            if self._by_machine[machine].unanswered_for(elapsed) >= self._deadline + watchdog.TICK:
                 raise cut_off(self._endpoints, peer, f"no answer for {self._deadline:g} s")
 
 
@@ -59,7 +59,7 @@ class SocketTransport:
         self._deadline, self._on_wait = deadline, on_wait
         self._links: dict[int, Link] = {}
         self._arrivals, self._bell = deque[tuple[int, socket.socket]](), os.eventfd(0)
-        Door(listeners, secret, rank).attend(self._ring)
+        Acceptor(listeners, secret, rank).attend(self._ring)
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         busy: dict[int, Link] = {}
@@ -78,7 +78,7 @@ class SocketTransport:
 
     def _wait(self, tag: Tag, links: list[Link]) -> None:
         """Only the links that are ready are looked at, since there may be one for every rank."""
-        ticker, poller, probed = health.Ticker(), select.poll(), set[Link]()
+        ticker, poller, probed = watchdog.Ticker(), select.poll(), set[Link]()
         left, by_fd = dict.fromkeys(links), dict[int, Link]()
         probes: Probes | None = None
 
@@ -117,7 +117,7 @@ class SocketTransport:
         for link in probed:  # a thousand machines should not probe links that nobody waits on
             assert link.sock
             link.unanswered = 0
-            health.probe(link.sock, on=False)
+            watchdog.probe(link.sock, on=False)
 
     def _ring(self, peer: int, sock: socket.socket) -> None:
         self._arrivals.append((peer, sock))
@@ -149,13 +149,13 @@ class SocketTransport:
             dial.sock.close()
         theirs = self._endpoints[link.peer]
         address = theirs.unix if self._is_near(link.peer) else theirs.tcp
-        link.dial = Dial(address, self._secret, self._rank, link.peer)
+        link.dial = Connector(address, self._secret, self._rank, link.peer)
 
     def _check(self, link: Link, elapsed: float) -> None:
         if sock := link.sock or (link.dial and link.dial.sock):
-            health.probe(sock, on=True)
-            link.unanswered = link.unanswered + elapsed if health.is_unanswered(sock) else 0
-        if link.unanswered >= self._deadline + health.TICK:
+            watchdog.probe(sock, on=True)
+            link.unanswered = link.unanswered + elapsed if watchdog.is_unanswered(sock) else 0
+        if link.unanswered >= self._deadline + watchdog.TICK:
             raise cut_off(self._endpoints, link.peer, f"no answer for {self._deadline:g} s")
 
     def _link(self, peer: int) -> Link:

@@ -58,7 +58,7 @@ def _is_worker(process: psutil.Process) -> bool:
     """A host's children are its workers, which listen, and its compiler, which does not."""
     with contextlib.suppress(psutil.Error):
         return (
-            all(p and runs(p, "skerry.cluster.host") for p in (process, process.parent()))
+            all(p and runs(p, "skerry.cluster.agent") for p in (process, process.parent()))
             and any(link.status == psutil.CONN_LISTEN for link in process.net_connections("tcp"))
             and time.time() - process.create_time() > _STARTED
             and is_alive(process.pid)

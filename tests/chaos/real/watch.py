@@ -52,7 +52,7 @@ class Watcher:
         before, self.pids = self.pids, set(psutil.pids())
         for pid in self.pids - before:
             with contextlib.suppress(psutil.Error):
-                self.ours |= {pid} if runs(psutil.Process(pid), "skerry.cluster.host") else set()
+                self.ours |= {pid} if runs(psutil.Process(pid), "skerry.cluster.agent") else set()
         for pid in [pid for pid in self.ours if not is_alive(pid)]:
             self.write("process_ended", pid=pid)
             self.ours.remove(pid)

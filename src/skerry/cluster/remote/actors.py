@@ -10,8 +10,8 @@ import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from skerry.cluster import numerics
-from skerry.cluster.local import HostProcess, machine_memory
-from skerry.cluster.messages import HostInfo, HostSettings
+from skerry.cluster.local import AgentProcess, machine_memory
+from skerry.cluster.messages import AgentInfo, AgentSettings
 from skerry.cluster.remote.protocol import NODE_VARIABLE, Machine
 
 
@@ -38,8 +38,8 @@ def _describe(machine: Machine) -> Machine:
 class _Host:
     """The host ends when this process does, since its standard input then closes."""
 
-    def start(self, settings: HostSettings, patience: float) -> HostInfo:
-        self._process = HostProcess(settings)
+    def start(self, settings: AgentSettings, patience: float) -> AgentInfo:
+        self._process = AgentProcess(settings)
         return self._process.info(time.monotonic() + patience)
 
     def stop(self) -> None:

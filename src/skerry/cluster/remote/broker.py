@@ -12,7 +12,7 @@ import ray
 
 from skerry.cluster.channel import Channel, frame
 from skerry.cluster.local import allow_many_files
-from skerry.cluster.messages import HostSettings
+from skerry.cluster.messages import AgentSettings
 from skerry.cluster.remote import actors
 from skerry.cluster.remote.protocol import (
     BROKER,
@@ -31,8 +31,8 @@ from skerry.cluster.remote.protocol import (
 )
 from skerry.cluster.remote.queue import Ticket, schedule
 from skerry.cluster.remote.survey import Survey
-from skerry.net import health
-from skerry.net.auth import Door
+from skerry.net import watchdog
+from skerry.net.auth import Acceptor
 from skerry.net.checksums import Garbled
 
 _log = logging.getLogger(__name__)
@@ -55,7 +55,7 @@ class Broker:
         self._surveyed = self._used = time.monotonic()
         listener = socket.create_server(place, backlog=1024)
         self.place: Place = listener.getsockname()
-        Door([listener], secret, BROKER).attend(
+        Acceptor([listener], secret, BROKER).attend(
             lambda _, sock: threading.Thread(target=self._serve, args=(sock,), daemon=True).start()
         )
 
@@ -69,7 +69,7 @@ class Broker:
                 survey.refresh()
             except Exception as error:  # Ray raises many kinds; drivers notice the silence
                 _log.warning("Ray's head did not answer: %r", error)
-                time.sleep(health.TICK)
+                time.sleep(watchdog.TICK)
                 continue
             self._surveyed = time.monotonic()
             with self._lock:
@@ -85,10 +85,10 @@ class Broker:
             self._changed.wait(0.1 + len(survey.machines) / 1000 if hurry else self._rest())
 
     def is_fresh(self) -> bool:
-        return time.monotonic() - self._surveyed < _FRESH + self._rest() - health.TICK
+        return time.monotonic() - self._surveyed < _FRESH + self._rest() - watchdog.TICK
 
     def _rest(self) -> float:
-        return max(health.TICK, len(self._survey.machines) / _PROBES_A_SECOND)
+        return max(watchdog.TICK, len(self._survey.machines) / _PROBES_A_SECOND)
 
     def _serve(self, sock: socket.socket) -> None:
         with sock, contextlib.suppress(OSError):
@@ -100,7 +100,7 @@ class Broker:
             if isinstance(message, Request):
                 self._serve_mesh(driver := _Driver(self, channel, message.deadline), message)
                 while True:  # it was evicted, and must be able to read that when it wakes
-                    driver.wait(health.TICK)
+                    driver.wait(watchdog.TICK)
             else:
                 channel.send(frame(self._status()))
         self._used = time.monotonic()
@@ -126,7 +126,7 @@ class Broker:
                 driver.tell(_start(driver, request, told, hosts))
             # One that is awake gives way by itself, with a checkpoint.
             while not (self.queueing and driver.quiet > request.lease + request.deadline):
-                driver.wait(health.TICK)
+                driver.wait(watchdog.TICK)
             driver.tell(Evicted())
         finally:
             self._stop(dict(zip(ticket.cores, hosts, strict=False)))
@@ -168,7 +168,7 @@ class _Driver:
 
     def __init__(self, broker: Broker, channel: Channel, deadline: float) -> None:
         self._broker, self._channel, self._deadline = broker, channel, deadline
-        self._ticker, self._unanswered, self._poller = health.Ticker(), 0.0, select.poll()
+        self._ticker, self._unanswered, self._poller = watchdog.Ticker(), 0.0, select.poll()
         self.quiet = 0.0  # seconds since it last said that it was awake
         channel.sock.setblocking(False)
         self._poller.register(channel.sock, select.POLLIN)
@@ -186,9 +186,9 @@ class _Driver:
                 self.quiet = 0.0
         if elapsed := self._ticker.tick():
             self.quiet += elapsed
-            cut_off = health.is_unanswered(channel.sock)
+            cut_off = watchdog.is_unanswered(channel.sock)
             self._unanswered = self._unanswered + elapsed if cut_off else 0.0
-            if self._unanswered >= self._deadline + 2 * health.SLACK:
+            if self._unanswered >= self._deadline + 2 * watchdog.SLACK:
                 raise TimeoutError
             # A sleeper is called seldom, so that its buffers do not fill.
             due = self.quiet < _SELDOM or self.quiet % _SELDOM < elapsed
@@ -197,7 +197,7 @@ class _Driver:
 
 
 def _start(driver: _Driver, request: Request, grant: Granted, hosts: list[Any]) -> object:
-    patience, ticker, waited = max(_START, request.deadline), health.Ticker(), 0.0
+    patience, ticker, waited = max(_START, request.deadline), watchdog.Ticker(), 0.0
     pending, infos = {}, {}
     for number, share in enumerate(grant.shares):
         settings = _settings(request, number, share, grant.instruction_set)
@@ -219,9 +219,9 @@ def _start(driver: _Driver, request: Request, grant: Granted, hosts: list[Any]) 
     return Started(tuple(infos[number] for number in sorted(infos)))
 
 
-def _settings(request: Request, number: int, share: Share, instruction_set: str) -> HostSettings:
+def _settings(request: Request, number: int, share: Share, instruction_set: str) -> AgentSettings:
     machine = share.machine
-    return HostSettings(
+    return AgentSettings(
         number,
         tuple(share.ranks),
         machine.address,

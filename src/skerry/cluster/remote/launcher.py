@@ -14,7 +14,7 @@ from typing import Any
 
 from skerry.cluster import numerics
 from skerry.cluster.channel import Channel, frame
-from skerry.cluster.messages import HostInfo
+from skerry.cluster.messages import AgentInfo
 from skerry.cluster.remote.finding import Finder
 from skerry.cluster.remote.protocol import (
     FROM_THE_BROKER,
@@ -30,7 +30,7 @@ from skerry.cluster.remote.protocol import (
 )
 from skerry.cluster.session import FalseStart
 from skerry.errors import MeshError
-from skerry.net import health
+from skerry.net import watchdog
 from skerry.net.checksums import Garbled
 
 _log = logging.getLogger("skerry")
@@ -69,10 +69,10 @@ class RemoteLauncher:
         self.shares: tuple[Share, ...] = ()
         self.memory_per_worker = 0
 
-    def start(self, secret: bytes, deadline: float) -> Sequence[HostInfo]:
+    def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         began = time.monotonic()
         self._channel = channel = self._finder.connect()
-        self._silent, self._patience = 0.0, max(deadline, _LEAST_SILENCE) + 2 * health.SLACK
+        self._silent, self._patience = 0.0, max(deadline, _LEAST_SILENCE) + 2 * watchdog.SLACK
         self._evicted = False
         request = self._request._replace(
             lease=self.lease,
@@ -136,8 +136,8 @@ class RemoteLauncher:
         enough = -(-request.workers * self.memory_needed // each)
         return max(request.least, min(enough, request.cores))
 
-    def _await_hosts(self, channel: Channel, began: float) -> tuple[Granted, Sequence[HostInfo]]:
-        ticker, poller, grant = health.Ticker(), select.poll(), None
+    def _await_hosts(self, channel: Channel, began: float) -> tuple[Granted, Sequence[AgentInfo]]:
+        ticker, poller, grant = watchdog.Ticker(), select.poll(), None
         reason, said, say_at = "the head is looking at its machines", "", began + _SAY_AFTER
         what = f"a mesh of {self._request.workers} workers at {self._finder.address}"
         poller.register(channel.sock, select.POLLIN)
@@ -177,7 +177,7 @@ class RemoteLauncher:
     def _lost(self, error: OSError) -> str:
         return f"the head of the Ray cluster at {self._finder.address} was lost: {error}"
 
-    def _check_numerics(self, hosts: Sequence[HostInfo], instruction_set: str) -> None:
+    def _check_numerics(self, hosts: Sequence[AgentInfo], instruction_set: str) -> None:
         """Every host must give the bits that the first one did, in this or an earlier start."""
         sample = self._sample or hosts[0].sample
         for host in hosts:
@@ -192,7 +192,7 @@ class RemoteLauncher:
         self._sample = sample
 
 
-def _check_agreement(request: Request, shares: Sequence[Share], hosts: Sequence[HostInfo]) -> None:
+def _check_agreement(request: Request, shares: Sequence[Share], hosts: Sequence[AgentInfo]) -> None:
     """Every rank must be on one host, and the hosts must be those that were granted."""
     if (
         [rank for host in hosts for rank in host.workers] != list(range(request.workers))

@@ -6,7 +6,7 @@ import time
 from typing import Any, NamedTuple
 
 from skerry.cluster.channel import Channel
-from skerry.cluster.messages import HostInfo
+from skerry.cluster.messages import AgentInfo
 from skerry.net.auth import call
 from skerry.net.checksums import Garbled
 
@@ -82,7 +82,7 @@ class Granted(NamedTuple):
 
 
 class Started(NamedTuple):
-    hosts: tuple[HostInfo, ...]
+    hosts: tuple[AgentInfo, ...]
 
 
 class Refused(NamedTuple):

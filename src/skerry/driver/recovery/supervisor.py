@@ -7,7 +7,7 @@ import traceback
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
-from skerry.cluster.messages import HostInfo
+from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, FalseStart, Parcel, Session
 from skerry.driver.program import Program
 from skerry.driver.recovery.aside import Aside
@@ -43,7 +43,7 @@ class Supervisor:
         self._restartable = self._sending = self._torn = False
 
     @property
-    def hosts(self) -> Sequence[HostInfo]:
+    def hosts(self) -> Sequence[AgentInfo]:
         return () if self.released else self.current.hosts
 
     @property

@@ -11,7 +11,7 @@ import numpy as np
 
 from skerry.errors import MeshError
 from skerry.linux import sleep_until_worked
-from skerry.net import health
+from skerry.net import watchdog
 from skerry.net.base import Message, OnWait, Tag
 from skerry.net.mpi.echoes import Echoes, OnTurn
 from skerry.net.mpi.joining import job_order
@@ -104,7 +104,7 @@ class MpiTransport:
     def _wait(self, tag: Tag, requests: list[Any], posted: list[_Posted]) -> None:
         left, probes = dict(enumerate(posted)), Probes(self._endpoints, self._deadline)
         statuses: list[Any] = []
-        ticker, told = health.Ticker(), -1
+        ticker, told = watchdog.Ticker(), -1
         news = turn = time.monotonic()
         while left:
             if done := self._mpi.Request.Testsome(requests, statuses):

@@ -18,8 +18,8 @@ from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
 from skerry.cluster.remote.protocol import ANYONE, NODE, NodeStatus
 from skerry.linux import adopt_orphans
-from skerry.net import health
-from skerry.net.auth import Door
+from skerry.net import watchdog
+from skerry.net.auth import Acceptor
 from skerry.tools.node import processes
 from skerry.tools.node.config import Config, Port
 from skerry.tools.node.membership import Membership
@@ -49,15 +49,15 @@ class Node:
         """Until an exception, such as `KeyboardInterrupt`, ends it."""
         config = self._config
         listener = socket.create_server(config.place(Port.NODE), backlog=1024)
-        Door([listener], self._key, NODE).attend(self._answer)
+        Acceptor([listener], self._key, NODE).attend(self._answer)
         adopt_orphans()
-        ticker, disk = health.Ticker(), self._serve_disk()
+        ticker, disk = watchdog.Ticker(), self._serve_disk()
         try:
             while True:
                 processes.reap()
                 if disk.poll() is not None:
                     self._say("the disk's server has ended, and is being started again")
-                    time.sleep(health.TICK)
+                    time.sleep(watchdog.TICK)
                     disk = self._serve_disk()
                 if self._membership is None:
                     self._join()
@@ -145,7 +145,7 @@ class Node:
         if identity != ANYONE:
             self._followers[identity] = now
         else:  # followers call far more often, and do not need the count
-            since = now - _FOLLOWING * max(health.TICK, len(self._followers) / _CALLS_A_SECOND)
+            since = now - _FOLLOWING * max(watchdog.TICK, len(self._followers) / _CALLS_A_SECOND)
             self._followers = {k: t for k, t in self._followers.items() if t > since}
         status = NodeStatus(self._config.heads, "", len(self._followers), None)
         if membership and membership.head is None:

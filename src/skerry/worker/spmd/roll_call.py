@@ -16,7 +16,7 @@ import numpy as np
 from skerry.errors import misuse
 from skerry.layout.folding import relatives
 from skerry.net import texts
-from skerry.net.health import TICK
+from skerry.net.watchdog import TICK
 from skerry.worker.context import Worker
 
 _FAN_IN = 32

@@ -16,7 +16,7 @@ from skerry.io.store.disks import wire
 from skerry.io.store.disks.disk import Disk, is_sound
 from skerry.io.store.disks.link import DiskAddress, identity_of
 from skerry.io.store.disks.stalls import LONGEST_CALL, Stalls, stuck
-from skerry.net.auth import Door
+from skerry.net.auth import Acceptor
 
 _LONGEST_IDLE = 300.0
 _THREADS = 32
@@ -26,7 +26,7 @@ _WRITES = "put", "mend", "probe"
 class DiskServer:
     def __init__(self, name: str, folder: str, secret: bytes, listener: socket.socket) -> None:
         self._disk, self._secret = Disk(folder), secret
-        self._door = Door([listener], secret, identity_of(name))
+        self._door = Acceptor([listener], secret, identity_of(name))
         self._pool = ThreadPoolExecutor(_THREADS)
         self._stalls = Stalls(folder)
 

@@ -1,7 +1,7 @@
 """The process that forks, feeds and watches one machine's workers for one mesh.
 
-It reads `HostSettings` from its standard input, writes
-`HostInfo` to its standard output, and ends with its workers when that input closes.
+It reads `AgentSettings` from its standard input, writes
+`AgentInfo` to its standard output, and ends with its workers when that input closes.
 """
 
 import gc
@@ -18,13 +18,13 @@ from importlib import import_module
 from skerry.cluster import numerics
 from skerry.cluster.channel import Channel, frame
 from skerry.cluster.local import allow_many_files
-from skerry.cluster.messages import DRIVER, Beat, Failed, HostInfo, HostSettings, Start, Stop
+from skerry.cluster.messages import DRIVER, AgentInfo, AgentSettings, Failed, Heartbeat, Start, Stop
 from skerry.cluster.rank import run_rank
 from skerry.cluster.ration import Ration
 from skerry.cluster.relay import Child, Relay, describe
 from skerry.cluster.watch import Watched, is_stopped
-from skerry.net import direct, health
-from skerry.net.auth import Door, listen
+from skerry.net import direct, watchdog
+from skerry.net.auth import Acceptor, listen
 from skerry.net.sockets import Endpoint
 from skerry.worker.context import Slot
 from skerry.worker.fused import loops
@@ -33,8 +33,8 @@ _BACKLOG = 4096
 _GRACE = 2.0  # seconds for a worker to raise its error before it is killed
 
 
-class Host:
-    def __init__(self, settings: HostSettings) -> None:
+class Agent:
+    def __init__(self, settings: AgentSettings) -> None:
         self._settings, self._launcher = settings, os.getppid()
         self._watched: dict[Child, Watched] = {}
         self._parent: Channel | None = None
@@ -52,9 +52,9 @@ class Host:
         for child in self._watched:
             self._relay.adopt(child)
         listener = listen(settings.interface, settings.ports)
-        self._door = Door([listener], settings.secret, settings.machine)
+        self._door = Acceptor([listener], settings.secret, settings.machine)
         sample = numerics.sample() if settings.instruction_set else {}
-        self.info = HostInfo(
+        self.info = AgentInfo(
             settings.machine, os.getpid(), listener.getsockname(), endpoints, settings.name, sample
         )
 
@@ -87,7 +87,7 @@ class Host:
 
     def serve(self) -> Stop:
         """Pass messages both ways until it is time to stop."""
-        relay, ticker = self._relay, health.Ticker()
+        relay, ticker = self._relay, watchdog.Ticker()
         relay.poller.register(0, select.EPOLLIN)
         relay.poller.register(self._door, select.EPOLLIN)
         while True:
@@ -128,7 +128,7 @@ class Host:
         for message in messages:
             if isinstance(message, Stop):
                 return message
-            if isinstance(message, Beat):
+            if isinstance(message, Heartbeat):
                 continue
             if isinstance(message, Start) and (failure := self._connect(message)):
                 self._tell(failure)
@@ -138,7 +138,7 @@ class Host:
 
     def _connect(self, start: Start) -> Failed | None:
         self._transport = start.transport
-        settings, alive = self._settings, Beat(True, [])
+        settings, alive = self._settings, Heartbeat(True, [])
         return self._relay.connect(
             settings.machine, start, settings.secret, lambda: self._beat(alive)
         )
@@ -156,26 +156,26 @@ class Host:
         deadline = self._settings.deadline
         reports = [self._relay.tick(elapsed)]
         reports += [watched.look(elapsed, deadline) for watched in self._watched.values()]
-        self._beat(Beat.of([report for report in reports if isinstance(report, Beat)]))
+        self._beat(Heartbeat.of([report for report in reports if isinstance(report, Heartbeat)]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)
         if self._failed_for is not None:
             self._failed_for += elapsed
         # A host beats. The driver may be suspended for hours, but its kernel answers our beats.
         silent = self._parent is not None and (
-            not self._is_below_driver or health.is_unanswered(self._parent.sock)
+            not self._is_below_driver or watchdog.is_unanswered(self._parent.sock)
         )
         self._out_of_touch = self._out_of_touch + elapsed if silent else 0.0
         # A tick late, so that the driver blames what is cut off, and not those who then stop.
-        limit = deadline + health.SLACK + health.TICK
+        limit = deadline + watchdog.SLACK + watchdog.TICK
         if self._out_of_touch >= limit or os.getppid() != self._launcher:
             return Stop("the driver cannot be reached")
         return Stop("the mesh has failed") if (self._failed_for or 0) > _GRACE else None
 
-    def _beat(self, beat: Beat) -> None:
+    def _beat(self, beat: Heartbeat) -> None:
         self._tell(beat)
         for child in self._relay.hosts:
-            self._relay.send(child.channel, frame(Beat(False, [])))
+            self._relay.send(child.channel, frame(Heartbeat(False, [])))
 
     def _tell(self, message: object) -> None:
         if isinstance(message, Failed) and self._failed_for is None:
@@ -220,12 +220,12 @@ def _obituary(watched: Watched, transport: str) -> Failed:
 
 
 def main() -> None:
-    settings: HostSettings = pickle.load(sys.stdin.buffer)
+    settings: AgentSettings = pickle.load(sys.stdin.buffer)
     sys.path += [entry for entry in settings.path if entry not in sys.path]
     for module in settings.preload:
         import_module(module)
     allow_many_files()  # a full transposition links every pair
-    host = Host(settings)
+    host = Agent(settings)
     stop = Stop("the host failed")
     try:
         pickle.dump(host.info, sys.stdout.buffer)
