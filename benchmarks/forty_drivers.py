@@ -27,8 +27,8 @@ from scale_common import log
 
 import skerry as sk
 from skerry.cluster.remote.finding import Finder
-from skerry.cluster.remote.store import ClusterStore
 from skerry.driver.recovery.janitor import CHECKPOINTS
+from skerry.io.store.cluster import ClusterStore
 
 PRIME = 1_000_003
 LARGE = (0.75, 0.5, 0.5)  # shares of the cluster

@@ -11,7 +11,7 @@ __version__ = "0.1.0"
 if TYPE_CHECKING:
     from skerry.api import *
     from skerry.api import Array, Mesh, MeshError, Partial, PlanError, Replicate, Shard, StoreError
-    from skerry.tools import *
+    from skerry.tools.public import *
 else:
 
     def __getattr__(name):
@@ -27,5 +27,5 @@ else:
         return list(_public())
 
     def _public():
-        packages = map(import_module, ("skerry.api", "skerry.tools"))
+        packages = map(import_module, ("skerry.api", "skerry.tools.public"))
         return {name: getattr(package, name) for package in packages for name in package.__all__}

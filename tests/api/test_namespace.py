@@ -7,7 +7,8 @@ from collections import defaultdict
 import numpy as np
 
 import skerry as sk
-from skerry import api, tools
+from skerry import api
+from skerry.tools import public
 
 NAMESPACES = ("fft", "lib", "linalg", "random")
 
@@ -29,4 +30,4 @@ def test_namespaces_can_be_imported_like_numpys():
 
 
 def test_no_diagnostic_hides_one_of_numpys_names():
-    assert not set(tools.__all__) & set(dir(np))
+    assert not set(public.__all__) & set(dir(np))

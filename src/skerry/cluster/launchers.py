@@ -1,11 +1,8 @@
-"""Which launcher and which store a mesh's options call for."""
-
-import os
+"""Which launcher a mesh's options call for."""
 
 from skerry.cluster import numerics
 from skerry.cluster.local import LocalLauncher
 from skerry.cluster.session import Launcher
-from skerry.io.store.places import Store, open_store
 
 
 def choose_launcher(
@@ -29,15 +26,3 @@ def choose_launcher(
     return RemoteLauncher(
         cluster, ranks, machines, workers_per_core, queue_timeout, instruction_set
     )
-
-
-def choose_store(
-    where: str | os.PathLike[str] | None, cluster: str | None, machines: int, idle: bool
-) -> Store | None:
-    if where is not None:
-        return open_store(where, machines, local=cluster is None, idle=idle)
-    if cluster is None:
-        return None
-    from skerry.cluster.remote.store import ClusterStore
-
-    return ClusterStore(cluster)

@@ -17,7 +17,7 @@ from typing import Literal, NamedTuple, Self
 
 import numpy as np
 
-from skerry.cluster.launchers import choose_launcher, choose_store
+from skerry.cluster.launchers import choose_launcher
 from skerry.cluster.session import Session
 from skerry.driver import current, hooks, progress, sites
 from skerry.driver.data import saving
@@ -27,6 +27,7 @@ from skerry.driver.recovery.keeper import Keeper
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.driver.stream.ledger import Ledger
 from skerry.errors import MeshError
+from skerry.io.store.cluster import choose_store
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
 

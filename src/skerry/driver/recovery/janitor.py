@@ -14,8 +14,8 @@ import time
 from datetime import date
 
 from skerry.booting import python_command
-from skerry.cluster.launchers import choose_store
 from skerry.errors import NotSavedError, StoreError
+from skerry.io.store.cluster import choose_store
 
 CHECKPOINTS = "skerry-checkpoints"
 _PAUSES = (0, 2, 10, 60, 600)  # seconds before each attempt

@@ -83,7 +83,7 @@ def _look_at(catalog: "Catalog", version: "Version", deep: bool) -> "tuple[Versi
 
 def _open(arguments: argparse.Namespace) -> "tuple[Store, list[str]]":
     from skerry.cluster.remote import secret
-    from skerry.cluster.remote.store import ClusterStore
+    from skerry.io.store.cluster import ClusterStore
     from skerry.io.store.places import open_store
 
     if arguments.cluster:

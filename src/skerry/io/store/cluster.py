@@ -1,6 +1,7 @@
 """The store that is made of the disks of a cluster's machines."""
 
 import hmac
+import os
 from collections import Counter
 
 from skerry.cluster.local import allow_many_files
@@ -8,7 +9,7 @@ from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
 from skerry.errors import MeshError, StoreError
 from skerry.io.store.disks.link import DiskAddress
-from skerry.io.store.places import Store
+from skerry.io.store.places import Store, open_store
 
 _GIVEN_UP = 8.0  # seconds of silence, after which a machine's disk is not even asked
 
@@ -51,3 +52,13 @@ class ClusterStore(Store):
             m.name: DiskAddress(m.name, data, (m.address, port), key) for m, data, port in found
         }
         return [disks[name] for name in sorted(disks)]
+
+
+def choose_store(
+    where: str | os.PathLike[str] | None, cluster: str | None, machines: int, idle: bool
+) -> Store | None:
+    if where is not None:
+        return open_store(where, machines, local=cluster is None, idle=idle)
+    if cluster is None or cluster == "slurm":
+        return None
+    return ClusterStore(cluster)
