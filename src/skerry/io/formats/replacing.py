@@ -5,6 +5,7 @@ within the old one, where the workers are sure to be able to write. Only then is
 deleted, and the draft copied up a level: by hard links, or within the object store.
 """
 
+import asyncio
 import contextlib
 import os
 import re
@@ -83,10 +84,18 @@ def _keys(place: Any) -> list[str]:
 
 
 def _each(function: Any, calls: list[tuple[Any, ...]]) -> None:
-    from zarr.core.common import concurrent_map
+    waiting = iter(calls)
 
-    for start in range(0, len(calls), 16 * _AT_ONCE):
-        sync(concurrent_map(calls[start : start + 16 * _AT_ONCE], function, _AT_ONCE))
+    async def take_turns() -> None:
+        for arguments in waiting:
+            await function(*arguments)
+
+    async def together() -> None:
+        turns = (take_turns() for _ in range(_AT_ONCE))
+        for error in filter(None, await asyncio.gather(*turns, return_exceptions=True)):
+            raise error
+
+    sync(together())
 
 
 async def _delete(place: Any) -> None:

@@ -1,5 +1,6 @@
 """Zarr 2 and 3, through zarr-python, which is imported only once it is needed."""
 
+import asyncio
 import base64
 import functools
 import math
@@ -9,6 +10,7 @@ import struct
 import sys
 import zipfile
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -125,7 +127,8 @@ class Stamps:
             for path, entry in sync(store.fs._find(top, detail=True)).items():
                 yield path[len(top) + 1 :], _fsspec_stamp(entry)
         elif self.kind == "ZipStore":
-            keys = (key for key in store._zf.namelist() if key.startswith(prefix))
+            with zipfile.ZipFile(store.path) as archive:
+                keys = [key for key in archive.namelist() if key.startswith(prefix)]
             yield from ((key[skip:], stamp_of_path(store.path)) for key in keys)
 
 
@@ -254,9 +257,13 @@ def _is_loop(folder: str, name: str) -> bool:
 
 
 def _unwrapped(store: Any) -> Any:
+    """A wrapper has no public name for the store inside it."""
+    from zarr.abc.store import Store
     from zarr.storage import WrapperStore
 
-    return _unwrapped(store._store) if isinstance(store, WrapperStore) else store
+    if not isinstance(store, WrapperStore):
+        return store
+    return _unwrapped(next(x for x in vars(store).values() if isinstance(x, Store)))
 
 
 def _kind(store: Any) -> str:
@@ -274,6 +281,11 @@ def _fsspec_stamp(entry: Mapping[str, Any]) -> int:
 
 
 def sync(coroutine: Any) -> Any:
-    import zarr.core.sync
-
-    return zarr.core.sync.sync(coroutine)
+    """Wait for a call to a store. zarr's own event loop is best, since a store may keep its
+    connections there, but it is not public."""
+    try:
+        from zarr.core.sync import sync as on_zarrs_loop
+    except ImportError:
+        with ThreadPoolExecutor(1) as thread:  # a notebook's own thread is running a loop
+            return thread.submit(asyncio.run, coroutine).result()
+    return on_zarrs_loop(coroutine)

@@ -1,21 +1,17 @@
-"""All that is particular to Zarr. zarr-python makes the metadata and codes the chunks."""
+"""All that is particular to Zarr. zarr-python makes the metadata and numcodecs codes the chunks."""
 
-import json
 import re
 from collections.abc import Iterable
+from typing import Any
 
 import numpy as np
-from zarr.buffer import default_buffer_prototype
+import zarr
+from numcodecs.checksum32 import CRC32C
 from zarr.codecs import BytesCodec, Crc32cCodec
-from zarr.core.array_spec import ArrayConfig
-from zarr.core.group import GroupMetadata
-from zarr.core.metadata import ArrayV3Metadata
-from zarr.dtype import parse_data_type
+from zarr.storage import MemoryStore
 
 from skerry.io.store.disks.volume import Bytes
 from skerry.io.store.format.manifest import Saved
-
-_BUFFERS = default_buffer_prototype()
 
 
 def member_name(label: str | None) -> str:
@@ -33,45 +29,40 @@ def member_name(label: str | None) -> str:
 
 
 def metadata_files(name: str, version: str, arrays: Iterable[Saved]) -> dict[str, str]:
-    group = GroupMetadata(attributes={"skerry_name": name})
-    files = {f"{version}/zarr.json": json.dumps(group.to_dict(), indent=2)}
+    written: dict[str, Any] = {}
+    group = zarr.create_group(MemoryStore(written), attributes={"skerry_name": name}, zarr_format=3)
     for saved in arrays:
-        text = _metadata(saved).to_buffer_dict(_BUFFERS)["zarr.json"]
-        files[f"{saved.folder}/zarr.json"] = text.to_bytes().decode()
-    return files
+        member = saved.folder.rpartition("/")[2]
+        group.create_array(
+            member,
+            shape=saved.shape,
+            dtype=saved.dtype,
+            chunks=saved.chunk,
+            chunk_key_encoding={"name": "default", "separator": "."},
+            filters=(),
+            serializer=BytesCodec(endian="little"),
+            compressors=Crc32cCodec(),
+            dimension_names=[f"{member}_{d}" for d in range(len(saved.shape))],  # xarray needs some
+        )
+    return {f"{version}/{key}": text.to_bytes().decode() for key, text in written.items()}
 
 
 class Codec:
+    """The two codecs that the metadata names: little-endian bytes in C order, then a CRC-32C."""
+
     def __init__(self, saved: Saved) -> None:
-        self._metadata, self._size = _metadata(saved), saved.file_size
-        origin = (0,) * len(saved.shape)
-        self._spec = self._metadata.get_chunk_spec(origin, ArrayConfig("C", True), _BUFFERS)
+        self._shape, self._size = saved.chunk, saved.file_size
+        self._dtype, self._checksum = np.dtype(saved.dtype).newbyteorder("<"), CRC32C()
 
     def encode(self, chunk: np.ndarray) -> memoryview:
-        data = _BUFFERS.nd_buffer.from_numpy_array(chunk)
-        for codec in self._metadata.codecs:
-            data = codec._encode_sync(data, self._spec)  # type: ignore[union-attr]
-        return data.as_numpy_array().data
+        return self._checksum.encode(np.ascontiguousarray(chunk, self._dtype)).data
 
     def decode(self, encoded: Bytes) -> np.ndarray:
         """Raises `ValueError` for a damaged chunk."""
         if len(encoded) != self._size:
             raise ValueError(f"it has {len(encoded)} bytes instead of {self._size}")
-        data = _BUFFERS.buffer.from_array_like(np.frombuffer(encoded, np.uint8))
-        for codec in reversed(self._metadata.codecs):
-            data = codec._decode_sync(data, self._spec)  # type: ignore[union-attr]
-        return data.as_numpy_array()
-
-
-def _metadata(saved: Saved) -> ArrayV3Metadata:
-    dtype, member = parse_data_type(saved.dtype, zarr_format=3), saved.folder.rpartition("/")[2]
-    return ArrayV3Metadata(
-        shape=saved.shape,
-        data_type=dtype,
-        chunk_grid={"name": "regular", "configuration": {"chunk_shape": saved.chunk}},
-        chunk_key_encoding={"name": "default", "configuration": {"separator": "."}},
-        fill_value=dtype.default_scalar(),
-        codecs=(BytesCodec(), Crc32cCodec()),
-        attributes={},
-        dimension_names=[f"{member}_{d}" for d in range(len(saved.shape))],  # xarray needs some
-    )
+        try:
+            data = self._checksum.decode(np.frombuffer(encoded, np.uint8))
+        except RuntimeError as error:
+            raise ValueError(str(error)) from None
+        return data.view(self._dtype).reshape(self._shape)
