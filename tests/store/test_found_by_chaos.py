@@ -1,6 +1,5 @@
 """What the campaigns in tests/chaos found in the store."""
 
-import fcntl
 import os
 import signal
 import tempfile
@@ -16,6 +15,7 @@ import skerry as sk
 from skerry.io.store.catalog import Catalog, Draft
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of
+from skerry.io.store.disks.volume import Conflict, Folder
 from skerry.tools.cli import main
 from tests.store.conftest import s3_server
 from tests.store.support import chunk_files, field, same_bits
@@ -60,7 +60,7 @@ def test_a_stuck_disk_is_done_without_or_refused_in_time(in_memory, monkeypatch,
         if not pipes:
             (saved,) = draft.version.arrays.values()
             pipes.extend(disk / "versions" / saved.key(index) for index in saved.indices())
-            for path in (*pipes, disk / "probe"):
+            for path in pipes:
                 os.mkfifo(path)
 
     monkeypatch.setattr(Draft, "begin", begin_and_stick)
@@ -77,7 +77,7 @@ def test_a_stuck_disk_is_done_without_or_refused_in_time(in_memory, monkeypatch,
 
 
 def test_one_hung_file_in_a_shared_folder_is_not_waited_for_for_ever(tmp_path, monkeypatch):
-    monkeypatch.setattr("skerry.io.store.disks.fleet.LONGEST_CALL", 5)
+    monkeypatch.setattr("skerry.io.store.disks.stalls.HUNG_AFTER", 5)
     with sk.Mesh(1, store=f"file://{tmp_path}") as mesh:
         sk.save(sk.ones(3), "x")
         mesh._store.close()  # or its caretaker would hang too
@@ -278,14 +278,47 @@ def test_closing_does_not_wait_for_a_server_that_a_stuck_disk_keeps_alive(tmp_pa
         stuck.wait()
 
 
-@pytest.mark.long
-@pytest.mark.timeout(200)
-def test_a_save_waits_once_for_a_disk_whose_lock_a_stopped_process_holds(tmp_path):
+def test_a_save_does_not_wait_long_for_a_disk_whose_lock_a_stopped_process_holds(tmp_path):
     with sk.Mesh(3, machines=3, store=tmp_path):
         sk.save(sk.arange(5), "x")
-        with open(tmp_path / "machine-1" / "lock") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
+        with pytest.raises(Conflict), Folder(tmp_path / "machine-1").locked():
             began = time.monotonic()
             sk.save(sk.arange(6), "x")
             assert time.monotonic() - began < 30
         assert int(sk.load("x").sum()) == 15
+
+
+def hang(path):
+    """From now on, opening this file blocks, as on a stuck file server."""
+    path.unlink()
+    os.mkfifo(path)
+
+
+def test_a_load_that_meets_one_hung_chunk_raises_in_time(tmp_path):
+    with sk.Mesh(2, store=tmp_path.as_uri(), shard_above=0):
+        sk.save(sk.asarray(field(0)), "x")
+        sk.save(sk.asarray(field(1)), "y")
+        hang(min((tmp_path / "x/data").glob("c.*")))
+        began = time.monotonic()
+        with pytest.raises(sk.StoreError, match="stuck"):
+            sk.load("x").to_numpy()
+        assert time.monotonic() - began < 30
+        assert same_bits(sk.load("y"), field(1))
+
+
+def test_a_death_during_a_stuck_commit_is_reported_in_time(tmp_path, monkeypatch):
+    finish, killed = Draft.finish, []
+
+    def finish_and_harm(draft, *arguments):
+        finish(draft, *arguments)
+        hang(tmp_path / ".skerry" / "records" / key_of("x"))
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        killed.append(time.monotonic())
+
+    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+        sk.save(sk.ones(3), "x")
+        mesh._store.close()  # or its caretaker would hang too
+        monkeypatch.setattr(Draft, "finish", finish_and_harm)
+        with pytest.raises(sk.MeshError, match=r"rank 0 .* was killed"):
+            sk.save(sk.zeros(3), "x")
+        assert time.monotonic() - killed[0] < 30

@@ -1,8 +1,10 @@
 """Disks that are gone, empty, old, damaged or full."""
 
 import contextlib
+import os
 import resource
 import shutil
+import subprocess
 import threading
 
 import numpy as np
@@ -22,6 +24,7 @@ from tests.store.support import (
     same_bits,
     version_folders,
 )
+from tests.support.lab import run_in_lab
 
 
 @pytest.fixture(scope="module")
@@ -157,6 +160,28 @@ def test_a_full_disk_fails_the_save_and_loses_nothing(histories, tmp_path):
             with pytest.raises(sk.StoreError, match=r"machine-1: .*too large"):
                 sk.save(sk.asarray(field(2)), "x")
             assert same_bits(sk.load("x"), field(1)) and len(version_folders(root)) == 1
+
+
+def test_a_full_store_can_be_emptied():
+    run_in_lab(empty_a_full_store)
+
+
+def empty_a_full_store():
+    def fill():
+        with pytest.raises(OSError, match="No space"), open("disk/filler", "ab", 0) as filler:
+            while True:
+                filler.write(bytes(2**16))
+
+    os.mkdir("disk")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "none", "disk"], check=True)
+    with sk.Mesh(2, store=f"file://{os.getcwd()}/disk/store"):
+        for seed, name in enumerate("abc"):
+            sk.save(sk.asarray(field(seed)), name)
+        for name in "ab":
+            fill()
+            assert main(["store", "rm", "disk/store", name]) == 0
+            assert shutil.disk_usage("disk").free > 0.9 * field(0).nbytes
+        assert same_bits(sk.load("c"), field(2))
 
 
 def test_two_drivers_saving_one_name_never_mix(tmp_path):

@@ -21,6 +21,7 @@ from skerry.io.store.protocol.terms import Busy, Document, NoQuorum, Procedure, 
 
 _T = TypeVar("_T")
 _PATIENCE, _WHILE_BUSY = 0.5, 20.0  # seconds
+_SEEING_THROUGH = 6.0  # seconds for which a commit holds back the news that the mesh has failed
 _LASTING = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, errno.EACCES}
 RENEWAL = 1.0  # seconds between a running save's signs of life
 
@@ -159,8 +160,8 @@ class Catalog:
         return self.persist(doing, attempt)
 
     def _commit(self, doing: str, name: str, stamp: str, arrays: object) -> None:
-        # The caller must learn the outcome, as its arrays may come from the version that goes.
-        self.fleet.check = lambda: None
+        # The caller should learn the outcome, as its arrays may come from the version that goes.
+        self.fleet.check = _after_a_while(self.fleet.check)
         key, record = key_of(name), {"name": name, "version": stamp, "arrays": arrays}
         try:
             found = self.persist(
@@ -172,7 +173,7 @@ class Catalog:
                 f"cannot {doing}: it was silent for so long that it was cleaned up; try again"
             ) from None
         self._note_current(name, found)
-        with contextlib.suppress(NoQuorum):  # it is committed, and a repair can clear up
+        with contextlib.suppress(NoQuorum, MeshError):  # it is committed, and a repair can clear up
             self.collect(key, found, self.fleet.ask(list(self.view().seats), "versions"))
 
     def _note_current(self, name: str, found: Found) -> None:
@@ -252,6 +253,11 @@ class Draft:
         return kind(
             f"cannot save {self.version.name!r}; any earlier version is unharmed{''.join(lines)}"
         )
+
+
+def _after_a_while(check: Callable[[], object]) -> Callable[[], object]:
+    start = time.monotonic() + _SEEING_THROUGH
+    return lambda: time.monotonic() > start and check()
 
 
 def nonce() -> str:

@@ -18,6 +18,7 @@ from skerry.errors import StoreError
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.fleet import Fleet, attended
 from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.disks.volume import Folder
 from skerry.io.store.repair import Caretaker
 
 _PATIENCE = 2.0  # seconds for killed servers to go
@@ -99,7 +100,7 @@ class Shared(_Watched):
             if folder is None:
                 path.unlink()
                 return
-            path.parent.mkdir(parents=True, exist_ok=True)
+            Folder(root).make_folder(os.path.dirname(name))
             draft = Path(self._where, f"link-{secrets.token_hex(4)}")
             draft.symlink_to(os.path.relpath(self.location(folder), path.parent))
             try:

@@ -5,6 +5,7 @@ import fcntl
 import logging
 import os
 import socket
+import stat
 from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
@@ -67,7 +68,11 @@ def claim(data: Path) -> None:
     """Two nodes with one folder would pass off one disk as two. The lock lasts as long as we do."""
     if data.is_file():
         raise ValueError(f"--data must be a folder, and {data} is a file")
-    data.mkdir(parents=True, exist_ok=True)
+    data.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if (mode := data.stat().st_mode) & 0o077:  # other users of the machine must not see the chunks
+        if data.stat().st_uid != os.getuid() or mode & stat.S_ISVTX:
+            raise ValueError(f"others use {data}; give --data a folder of its own, inside it")
+        data.chmod(0o700)
     try:
         fcntl.flock(os.open(data / ".node", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

@@ -110,7 +110,7 @@ class Membership:
             "num-cpus": config.cores,
             "num-gpus": 0,
             "object-store-memory": 80 * MiB,  # the least allowed: no array goes through it
-            "temp-dir": self._folder,
+            "temp-dir": self._folder / "r",  # Ray opens this one to all, so it is inside ours
             "labels": f"skerry-joined={time.time_ns()}",
             "include-log-monitor": "false",
             "node-manager-port": ports[Port.RAYLET],

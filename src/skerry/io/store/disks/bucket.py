@@ -12,6 +12,7 @@ import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import S3Store
 
+from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Bytes, Conflict
 
 _SILENCE = 9.0  # seconds; a failure that takes longer has used up its retries, or its time
@@ -53,9 +54,15 @@ class Bucket:
 
     def sizes(self, key: str) -> dict[str, int]:
         with _as_os_errors():
-            found = obstore.list_with_delimiter(self._store, key)
-        paths = dict.fromkeys(found["common_prefixes"], 0)
-        paths |= {blob["path"]: blob["size"] for blob in found["objects"]}
+            if key.count("/") < 2:
+                found = obstore.list_with_delimiter(self._store, key)
+                paths = dict.fromkeys(found["common_prefixes"], 0)
+                paths |= {blob["path"]: blob["size"] for blob in found["objects"]}
+            else:  # an array's chunks, of which there may be a million
+                paths = {}
+                for blobs in obstore.list(self._store, key, chunk_size=1000):
+                    paths |= {blob["path"]: blob["size"] for blob in blobs}
+                    advance()
         return {path.rpartition("/")[2]: size for path, size in paths.items()}
 
     def age(self, key: str) -> float:
@@ -66,6 +73,7 @@ class Bucket:
         with _as_os_errors():
             for blobs in obstore.list(self._store, key, chunk_size=1000):
                 obstore.delete(self._store, [blob["path"] for blob in blobs])
+                advance()
             obstore.delete(self._store, key)
 
     @contextlib.contextmanager

@@ -3,7 +3,7 @@
 records/roster, records/<key>     the voter's documents
 versions/<key>-<stamp>/           a Zarr group, with this disk's share of its chunks
 leases/<key>-<stamp>              rewritten every second while that save is running
-probe                             empty; written to see that the disk is not stuck
+writers/, ballast                 a folder's lock, and room put by for records; see `Folder`
 """
 
 import contextlib
@@ -13,6 +13,7 @@ from typing import Any
 
 from skerry.io.store.disks.documents import StoredDocuments
 from skerry.io.store.disks.keys import IN_VERSION, VERSION, checked
+from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.volume import Bytes, Conflict, Folder, Volume
 from skerry.io.store.format.manifest import checksum_of
 from skerry.io.store.protocol.voter import Voter
@@ -22,8 +23,7 @@ _MOST_CONFLICTS = 32
 
 class Disk:
     _METHODS = frozenset(
-        {"begin", "renew", "finish", "drop", "versions", "sizes"}
-        | {"put", "mend", "is_sound", "probe"}
+        {"begin", "renew", "finish", "drop", "versions", "sizes"} | {"put", "mend", "is_sound"}
     )
 
     def __init__(self, where: str) -> None:
@@ -32,6 +32,9 @@ class Disk:
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
+        return unless_hung(lambda: self._call(method, arguments, into))
+
+    def _call(self, method: str, arguments: tuple[Any, ...], into: memoryview | None) -> Any:
         if method == "get":
             return self._volume.read(_path(*arguments), into)
         if method in self._METHODS:
@@ -53,6 +56,7 @@ class Disk:
         for key, text in metadata.items():
             self._volume.make_folder(_path(key).rpartition("/")[0])
             self._volume.create(_path(key), text.encode())
+            advance()
 
     def renew(self, version: str) -> None:
         self._volume.make_folder("leases")
@@ -88,9 +92,6 @@ class Disk:
 
     def is_sound(self, key: str, size: int, mark: str) -> bool:
         return is_sound(self._volume.read(_path(key)), size, mark)
-
-    def probe(self) -> None:
-        self._volume.create("probe", b"")
 
 
 def is_sound(chunk: Bytes, size: int, mark: str) -> bool:

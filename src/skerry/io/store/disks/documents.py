@@ -5,6 +5,7 @@ import zlib
 from collections.abc import Iterable
 
 from skerry.io.store.disks.keys import NAME_KEY, checked
+from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Volume
 from skerry.io.store.protocol.terms import Document
 from skerry.io.store.protocol.voter import SEAT, Refused
@@ -17,6 +18,7 @@ class StoredDocuments:
         self._volume = volume
 
     def get(self, key: str) -> Document | None:
+        advance()
         try:
             checksum, _, text = self._volume.read(_path(key)).partition(b"\n")
         except FileNotFoundError:

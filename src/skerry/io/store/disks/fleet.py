@@ -1,24 +1,17 @@
 """All of a store's disks, asked at once."""
 
-import contextlib
-import errno
 import itertools
 import queue
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from functools import partial
 from typing import Any, TypeVar
 
 from skerry.io.store.disks.link import DiskAddress
-from skerry.io.store.disks.stalls import LONGEST_CALL, STUCK_AFTER, stuck
 from skerry.io.store.protocol.terms import Procedure
 
 _T = TypeVar("_T")
 _THREADS = 128  # they only wait, and a thousand disks should not take many turns
-_SUSPICIOUS = 3  # seconds that a direct call waits between looks at its disk
-# These go through every chunk of a version, and a shared folder may have a million.
-_BULK, _LONGEST_BULK = ("finish", "sizes", "drop"), 3600
 
 Call = tuple[Any, ...]  # a disk's name, a method, and its arguments
 
@@ -47,10 +40,7 @@ class Fleet:
         try:
             if disk not in self._open:
                 self._open.setdefault(disk, self.addresses[disk].open(own=disk == self._own))
-            call = partial(self._open[disk].call, method, *arguments, into=into)
-            is_direct = disk == self._own or not self.addresses[disk].server
-            longest = _LONGEST_BULK if method in _BULK else LONGEST_CALL
-            return _unless_stuck(call, self.addresses[disk], longest) if is_direct else call()
+            return self._open[disk].call(method, *arguments, into=into)
         except OSError as error:
             self.errors[disk] = error.with_traceback(None)
             if isinstance(error, TimeoutError):
@@ -81,32 +71,6 @@ class Fleet:
     def close(self) -> None:
         for disk in list(self._open.values()):
             disk.close()
-
-
-def _unless_stuck(call: Callable[[], _T], address: DiskAddress, longest: int) -> _T:
-    """A slow call on a folder may take `longest` seconds, as long as a tiny write still ends."""
-    looks = itertools.count(1)
-
-    def probe() -> None:
-        with contextlib.closing(address.open()) as disk:
-            disk.call("probe")
-
-    def give_up() -> None:
-        raise stuck()
-
-    def look() -> None:
-        if next(looks) * _SUSPICIOUS > longest:
-            give_up()
-        try:
-            if address.server:  # which knows more, and sets its own limit
-                probe()
-            else:
-                attended(probe, give_up, every=int(STUCK_AFTER))
-        except OSError as error:
-            if error.errno == errno.ETIMEDOUT:
-                raise
-
-    return attended(call, look, every=_SUSPICIOUS)
 
 
 def attended(call: Callable[[], _T], look: Callable[[], object], every: int) -> _T:

@@ -3,13 +3,53 @@
 import contextlib
 import errno
 import os
+import queue
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import TypeVar, cast
+
+_T = TypeVar("_T")
 
 STUCK_AFTER = 15.0  # seconds, which leaves a save time to end within the 30 that are promised
-LONGEST_CALL = 120  # seconds, after which even a disk that is getting on is too slow
+HUNG_AFTER = 20  # seconds in which one call gets nowhere, though others may
+LONGEST_CALL = 24 * 3600  # the limits that matter are those on progress
+
+_current = threading.local()
+
+
+def advance() -> None:
+    """A long call says that it is getting on, as after each file or each piece of one."""
+    if (idle := getattr(_current, "idle", None)) is not None:
+        idle[0] = 0
+
+
+def unless_hung(call: Callable[[], _T]) -> _T:
+    """Make a call on a thread, which is left behind if it stops advancing.
+
+    The seconds are counted one by one, so that those in which we were suspended are left out.
+    """
+    idle, outcome = [0], queue.SimpleQueue[tuple[bool, object]]()
+
+    def work() -> None:
+        _current.idle = idle
+        try:
+            outcome.put((True, call()))
+        except Exception as error:
+            outcome.put((False, error))
+
+    threading.Thread(target=work, name="skerry-disk", daemon=True).start()
+    while idle[0] < HUNG_AFTER:
+        try:
+            is_done, result = outcome.get(timeout=1.0)
+        except queue.Empty:
+            idle[0] += 1
+            continue
+        if is_done:
+            return cast(_T, result)
+        raise cast(Exception, result)
+    raise stuck()
 
 
 class Stalls:

@@ -2,18 +2,28 @@
 
 import contextlib
 import errno
-import fcntl
 import os
+import random
 import secrets
-import shutil
+import stat
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Protocol
 
+from skerry.io.store.disks.stalls import advance
+from skerry.units import KiB, MiB
+
 Bytes = Any  # anything with the buffer protocol
 
-_LOCK_PATIENCE = 20.0
+FULL = errno.ENOSPC, errno.EDQUOT
+_WRITERS, _BALLAST = "writers", "ballast"
+_LEAST_BALLAST = 64 * KiB
+_TURN = 3.0  # seconds that one writer of records may keep the others waiting
+_PIECE = 1 * MiB  # is moved between one sign of progress and the next
+_SLOW_WRITE = 2.0  # seconds
 
 
 class Conflict(OSError):
@@ -49,38 +59,55 @@ class Volume(Protocol):
 
 
 class Folder:
+    """Any number of processes, of any members of the folder's group, may use it at once."""
+
     def __init__(self, root: str | Path) -> None:
         self._root = Path(root)
+        self._here = threading.local()  # a thread's state within `locked`
+        self._is_slow = False
 
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
         with open(self._root / key, "rb") as file:
-            return file.read() if into is None else into[: file.readinto(into)]
+            if into is None:
+                return file.read()
+            filled = 0
+            while count := file.readinto(into[filled : filled + _PIECE]):
+                filled += count
+                advance()
+            return into[:filled]
 
     def create(self, key: str, data: Bytes) -> None:
-        fd = os.open(self._root / key, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o666)
-        try:
-            rest = memoryview(data)
+        began, rest = time.monotonic(), memoryview(data)
+        with self._opened(key, os.O_TRUNC) as fd:
             while rest:
-                rest = rest[os.write(fd, rest) :]
+                rest = rest[os.write(fd, rest[:_PIECE]) :]
+                if self._is_slow:  # one long sync could not be told from a hung one
+                    os.fsync(fd)
+                advance()
             os.fsync(fd)
-        finally:
-            os.close(fd)
+        self._is_slow = time.monotonic() - began > _SLOW_WRITE
 
     def replace(self, key: str, data: Bytes) -> None:
-        draft = f"{key}.{secrets.token_hex(4)}.draft"
-        try:
-            self.create(draft, data)
-            os.rename(self._root / draft, self._root / key)
-        except OSError:
-            (self._root / draft).unlink(missing_ok=True)
-            raise
+        def write(draft: str) -> None:
+            try:
+                self.create(draft, data)
+                os.rename(self._root / draft, self._root / key)
+            except OSError:
+                (self._root / draft).unlink(missing_ok=True)
+                raise
+
+        if turn := getattr(self._here, "turn", None):
+            self._here.largest = max(self._here.largest, len(data))
+            self._using_ballast(partial(write, f"{turn}/draft"))
+        else:
+            write(f"{key}.{secrets.token_hex(4)}.draft")
         _sync((self._root / key).parent)
 
     def make_folder(self, key: str) -> None:
         path = self._root / key
         missing = [folder for folder in (path, *path.parents) if not folder.is_dir()]
         for folder in reversed(missing):
-            folder.mkdir(exist_ok=True)
+            self._make(folder)
         for folder in missing:
             _sync(folder.parent)
 
@@ -88,6 +115,7 @@ class Folder:
         """Up to the root's own entry, as whoever made those may not have lived to sync them."""
         for folder in (Path(key), *Path(key).parents):
             _sync(self._root / folder)
+            advance()
         with contextlib.suppress(PermissionError):
             _sync(self._root.parent)
 
@@ -97,6 +125,7 @@ class Folder:
             for entry in entries:
                 with contextlib.suppress(FileNotFoundError):
                     found[entry.name] = entry.stat().st_size
+                advance()
         return found
 
     def age(self, key: str) -> float:
@@ -104,33 +133,91 @@ class Folder:
 
     def remove(self, key: str) -> None:
         path = self._root / key
-        if path.is_dir():
-            shutil.rmtree(path, ignore_errors=True)  # others may be removing it too
-        else:
+        if not path.is_dir():
             path.unlink(missing_ok=True)
+            return
+        for folder, _, names in os.walk(path, topdown=False):  # others may be removing it too
+            for name in names:
+                with contextlib.suppress(OSError):
+                    os.unlink(f"{folder}/{name}")
+                advance()
+            with contextlib.suppress(OSError):
+                os.rmdir(folder)
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:
-        self.make_folder("")
-        fd = os.open(self._root / "lock", os.O_RDWR | os.O_CREAT, 0o666)
+        """A lock that can safely be taken from a holder who is suspended or dead.
+
+        The holder is whoever has the only folder in `writers`, and every replacement is a rename
+        out of that folder. So once another has removed it, the old holder can change nothing.
+        """
+        turn = self._here.turn = self._take_turn()
+        self._here.largest = 0
         try:
-            give_up = time.monotonic() + _LOCK_PATIENCE
-            while not _try_lock(fd):
-                if time.monotonic() > give_up:
-                    # By its number, a caller over a link knows not to wait for this disk again.
-                    raise OSError(errno.ETIMEDOUT, f"a stopped process holds {self._root / 'lock'}")
-                time.sleep(0.002)
             yield
         finally:
+            self._here.turn = None
+            try:
+                (self._root / turn).rmdir()
+            except FileNotFoundError:
+                raise Conflict("this writer was silent for so long that it lost its turn") from None
+        # Even removing an array means writing its record, so a full disk needs room put by.
+        with contextlib.suppress(OSError), self._opened(_BALLAST) as fd:
+            if os.fstat(fd).st_size < (wanted := _LEAST_BALLAST + 3 * self._here.largest):
+                os.posix_fallocate(fd, 0, wanted)
+
+    def _take_turn(self) -> str:
+        self._using_ballast(partial(self.make_folder, _WRITERS))
+        writers, seen = self._root / _WRITERS, dict[str, float]()
+        while True:
+            if not (others := os.listdir(writers)):
+                own = secrets.token_hex(8)
+                self._using_ballast(partial(self._make, writers / own))
+                if os.listdir(writers) == [own]:
+                    return f"{_WRITERS}/{own}"
+                self.remove(f"{_WRITERS}/{own}")
+            for other in others:
+                if other not in seen:
+                    advance()
+                if time.monotonic() - seen.setdefault(other, time.monotonic()) > _TURN:
+                    self.remove(f"{_WRITERS}/{other}")
+            time.sleep(random.uniform(0.001, 0.004))
+
+    def _using_ballast(self, write: Callable[[], None]) -> None:
+        try:
+            write()
+        except OSError as error:
+            if error.errno not in FULL:
+                raise
+            self.remove(_BALLAST)
+            write()
+
+    @cached_property
+    def _shared(self) -> os.stat_result | None:
+        """The nearest folder that exists, if it is one that a group works in together."""
+        status = next(p for p in (self._root, *self._root.parents) if p.exists()).stat()
+        return status if status.st_mode & (stat.S_IWGRP | stat.S_ISVTX) == stat.S_IWGRP else None
+
+    def _make(self, folder: Path) -> None:
+        """In a group's folder, all is made as open as that folder is, whatever the umask."""
+        shared = self._shared
+        with contextlib.suppress(FileExistsError):
+            folder.mkdir()
+            with contextlib.suppress(OSError):  # some file systems have no such permissions
+                if shared:
+                    os.chown(folder, -1, shared.st_gid)
+                    os.chmod(folder, stat.S_IMODE(shared.st_mode) | stat.S_ISGID)
+
+    @contextlib.contextmanager
+    def _opened(self, key: str, flags: int = 0) -> Iterator[int]:
+        fd = os.open(self._root / key, os.O_WRONLY | os.O_CREAT | flags, 0o666)
+        try:
+            with contextlib.suppress(OSError):
+                if self._shared:
+                    os.fchmod(fd, self._shared.st_mode & 0o666)
+            yield fd
+        finally:
             os.close(fd)
-
-
-def _try_lock(fd: int) -> bool:
-    try:
-        fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return False
-    return True
 
 
 def _sync(folder: Path) -> None:

@@ -1,0 +1,107 @@
+"""Several people on the same machines, or in the same folder."""
+
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.io.store.disks.volume import Conflict, Folder
+from tests.support.lab import ALICE, BOB, CLI, NODE, PIPES, STRANGER, Lab, run_in_lab, script
+
+
+def test_a_stranger_can_neither_read_nor_destroy_a_save():
+    run_in_lab(meet_a_stranger)
+
+
+def meet_a_stranger():
+    """Ray writes its logs through any link that is left in their place."""
+    lab = Lab()
+    chunks = [str(x) for x in Path.cwd().glob(f"{NODE}/data*/versions/*/data/c.*")]
+    logs = [str(x) for x in Path.cwd().parent.glob("skerry-*/**/logs/debug_state.txt")]
+    assert chunks and logs and np.full(4, 1234.5).tobytes() in Path(chunks[0]).read_bytes()
+    code = f"""
+        chunks, refused = {chunks}, 0
+        for harm, paths in ((open, chunks), (os.unlink, chunks + {logs})):
+            for path in paths:
+                try:
+                    harm(path)
+                except PermissionError:
+                    refused += 1
+        print(refused)
+        """
+    assert lab.run(STRANGER, script(code), machine=1) == str(2 * len(chunks) + len(logs))
+    assert lab.has_thesis()
+
+
+def test_a_group_shares_a_folder_under_the_usual_umask():
+    run_in_lab(share_a_folder)
+
+
+def share_a_folder():
+    group, folder = 61100, Path("project").absolute()
+    folder.mkdir()
+    os.chown(folder, 0, group)
+    folder.chmod(0o770)
+
+    def run(user, *arguments):
+        become = ["setpriv", f"--reuid={user}", f"--regid={user}", f"--groups={group}"]
+        done = subprocess.run([*become, sys.executable, *arguments], capture_output=True, text=True)
+        return (done.stdout + done.stderr).strip()
+
+    def on_mesh(user, code):
+        return run(user, *script(f"with sk.Mesh(1, store='file://{folder}/store'): {code}"))
+
+    assert on_mesh(ALICE, "sk.save(sk.arange(4), 'run/a')") == ""
+    assert on_mesh(BOB, "sk.save(sk.load('run/a') + 1, 'run/b')") == ""
+    assert on_mesh(ALICE, "print(int(sk.load('run/b').sum()))") == "10"
+    assert sorted(os.listdir(folder / "store/run")) == ["a", "b"]
+    assert run(ALICE, *CLI, "store", "rm", f"{folder}/store", "run/a") == ""
+    assert len(list(folder.glob("store/.skerry/versions/*"))) == 1
+
+
+def test_a_driver_that_is_suspended_in_its_commit_blocks_nobody(tmp_path):
+    code = f"""
+        with sk.Mesh(1, store={tmp_path.as_uri()!r}):
+            import select
+            sk.save(x := sk.ones(9), "theirs")
+            print()
+            while not select.select([0], [], [], 0)[0]:
+                sk.save(x, "theirs")
+            sk.save(x + 1, "theirs")
+        """
+    writers = tmp_path / ".skerry" / "writers"
+    with subprocess.Popen([sys.executable, *script(code)], **PIPES) as other:
+        other.stdout.readline()
+        with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
+            mesh._store.close()  # its caretaker takes the lock too
+            while True:
+                time.sleep(random.uniform(0, 0.01))
+                other.send_signal(signal.SIGSTOP)
+                os.waitpid(other.pid, os.WUNTRACED)
+                if any(writers.iterdir()):
+                    break
+                other.send_signal(signal.SIGCONT)
+            try:
+                sk.save(sk.arange(5), "ours")
+                sk.save(sk.arange(3), "theirs")
+            finally:
+                other.send_signal(signal.SIGCONT)
+            assert other.communicate("\n")[0] == "" and other.returncode == 0
+            assert int(sk.load("ours").sum()) == 10 and int(sk.load("theirs").sum()) == 18
+
+
+def test_a_writer_that_lost_its_turn_changes_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.io.store.disks.volume._TURN", 0.01)
+    slow, quick = Folder(tmp_path), Folder(tmp_path)
+    with pytest.raises(Conflict), slow.locked():
+        with quick.locked():
+            quick.replace("record", b"new")
+        slow.replace("record", b"stale")
+    assert quick.read("record") == b"new"
