@@ -58,9 +58,9 @@ def test_a_bad_index_on_the_mesh_is_a_fault_that_names_its_line(mesh, bad):
     with pytest.raises(IndexError, match=rf"index {bad} is out of bounds(.|\n)*py:{line}\b"):
         (taken[:1] + 1).to_numpy()
     y = x.copy()
-    y[key] = 0
     with pytest.raises(IndexError):
-        y.to_numpy()
+        y[key] = 0
+    assert_matches(y, DATA)
     assert_matches(x, DATA)
 
 

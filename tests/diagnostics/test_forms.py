@@ -1,6 +1,9 @@
+import csv
+import io
 import os
 import signal
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -53,18 +56,18 @@ def test_no_label_is_cut_off_or_lies_on_another(page):
     })""")
 
 
-def test_showing_never_waits_and_outlives_the_mesh():
+def test_showing_a_large_array_never_waits_and_outlives_the_mesh():
     def shown():
         data = xr.Dataset({"x": (("a", "b"), x)})
         forms = (
-            repr(x) + repr(view) + repr(data) + repr(mesh),
+            repr(x) + str(x) + f"{x}" + repr(view) + repr(data) + repr(mesh),
             x._repr_html_(),
             mesh._repr_html_(),
         )
         return [*forms, data._repr_html_()]
 
     with sk.Mesh((2, 1), shard_above=0) as mesh:
-        x = sk.asarray(np.ones((8, 4)))
+        x = sk.asarray(np.ones((800, 400)))
         view, given = x[1:], x + 1
         given.redistribute(x.placements, donate=True)
         assert "donated" in repr(given)
@@ -81,3 +84,38 @@ def test_showing_never_waits_and_outlives_the_mesh():
             mesh.wait()
         assert all("failed" in form for form in shown()) and "rank 0" in mesh._repr_html_()
     assert all("closed" in form for form in shown())
+
+
+def test_small_arrays_print_as_numpys_do(mesh):
+    data = np.arange(12, dtype=np.float32).reshape(3, 4) / 7
+    x, file = sk.asarray(data), io.StringIO()
+    for ours, theirs in ((x, data), (x.max(), data.max()), (x[0, 1, ...], data[0, 1, ...])):
+        assert (str(ours), f"{ours}") == (str(theirs), f"{theirs}")
+    assert f"{x.max():8.2f}" == f"{data.max():8.2f}"
+    with pytest.raises(TypeError):
+        format(x, ".2f")
+    csv.writer(file).writerow(["top", sk.arange(7).max()])
+    assert file.getvalue().strip() == "top,6"
+    assert str(data) in x._repr_html_() and "Shard(0)" in x._repr_html_()
+    wrong = x[sk.asarray([9])]
+    assert "IndexError" in wrong._repr_html_()
+    with pytest.raises(IndexError):
+        str(wrong)
+
+
+def test_a_scalar_with_no_value_says_why():
+    with sk.Mesh(2, dry_run=True):
+        assert "dry run" in f"{sk.ones(3).sum():.2f}" and "dry run" in str(sk.ones(3))
+    with sk.Mesh(2) as mesh:
+        total = sk.ones(3).sum()
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        assert all("failed" in text for text in (str(total), f"{total:.1f}", total._repr_html_()))
+
+
+def test_a_mesh_that_recovers_by_itself_prints_the_number():
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        total = sk.ones(3).sum()
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        while "failed" not in repr(mesh):
+            time.sleep(0.01)
+        assert str(total) == "3.0"

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import importlib
 import operator
+import sys
 from collections.abc import Iterator, Sequence
 from types import ModuleType
 from typing import Any
@@ -13,8 +14,8 @@ from numpy.typing import DTypeLike
 
 from skerry.api.calls import operation, value_of
 from skerry.api.handle import Handle
-from skerry.api.methods import OPERANDS, equality, find, method, operators
-from skerry.api.shuffling import refuse_numpys_shuffle
+from skerry.api.methods import OPERANDS, equality, find, method, operators, unless_repeating
+from skerry.api.shuffling import TYPE_NAME, refuse_numpys_shuffle
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
@@ -101,7 +102,11 @@ class Array(Handle):
                 f"array, and the limit for that is {format_bytes(_IMPLICIT_READ)}. Use the sk "
                 f"function instead, or call to_numpy() to gather it on purpose"
             )
-        return np.asarray(self.to_numpy(), dtype)
+        found = np.asarray(self.to_numpy(), dtype)
+        # Where NumPy would share memory, a write to this copy would be lost, so it must raise.
+        if not copy and found.dtype == self.dtype and not self._is_scalar:
+            found.flags.writeable = False
+        return found
 
     def __array_namespace__(self, *, api_version: str | None = None) -> ModuleType:
         if api_version not in (None, "2021.12", "2022.12", "2023.12", "2024.12"):
@@ -138,9 +143,9 @@ class Array(Handle):
         """A copy in the driver's memory, within the limit on implicit conversion."""
         if copy is False:
             raise BufferError("an array on a mesh cannot be exported without a copy")
-        return np.asarray(self).__dlpack__(
-            stream=stream, max_version=max_version, dl_device=dl_device
-        )
+        can_be_read_only = max_version is not None and max_version >= (1, 0)
+        found = np.array(self, copy=copy if can_be_read_only else True)
+        return found.__dlpack__(stream=stream, max_version=max_version, dl_device=dl_device)
 
     def __dlpack_device__(self) -> tuple[int, int]:
         return np.empty(0).__dlpack_device__()
@@ -202,7 +207,20 @@ class Array(Handle):
         return operator.index(self._scalar())
 
     def __format__(self, spec: str) -> str:
-        return format(self._scalar(), spec) if spec else repr(self)
+        from skerry.tools import forms
+
+        return forms.array_values(self, spec)
+
+    def __str__(self) -> str:
+        """A small array is waited for, and gives NumPy's text. Any other gives its `repr`."""
+        from skerry.tools import forms
+
+        return forms.array_values(self)
+
+    def _repr_pretty_(self, printer: Any, cycle: bool) -> None:
+        from skerry.tools import forms
+
+        printer.text(forms.array_text(self, with_values=True))
 
     def __repr__(self) -> str:
         from skerry.tools import forms
@@ -212,7 +230,9 @@ class Array(Handle):
     def _repr_html_(self) -> str:
         from skerry.tools import forms
 
-        return forms.array_html(self)
+        # xarray asks this of every variable in a dataset, whose summary must not wait for them.
+        for_xarray = sys._getframe(1).f_globals.get("__name__", "").startswith("xarray.")
+        return forms.array_html(self, with_values=not for_xarray)
 
     def _repr_inline_(self, max_width: int) -> str:
         from skerry.tools import forms
@@ -316,7 +336,7 @@ class Array(Handle):
     __abs__, __invert__ = method("abs"), method("bitwise_invert")
     __add__, __radd__, __iadd__ = operators("add")
     __sub__, __rsub__, __isub__ = operators("subtract")
-    __mul__, __rmul__, __imul__ = operators("multiply")
+    __mul__, __rmul__, __imul__ = map(unless_repeating, operators("multiply"))
     __truediv__, __rtruediv__, __itruediv__ = operators("divide")
     __floordiv__, __rfloordiv__, __ifloordiv__ = operators("floor_divide")
     __mod__, __rmod__, __imod__ = operators("remainder")
@@ -333,6 +353,9 @@ class Array(Handle):
     __eq__ = equality("equal")  # type: ignore[assignment]
     __ne__ = equality("not_equal")  # type: ignore[assignment]
     del _
+
+
+Array.__name__ = TYPE_NAME
 
 
 def as_array(x: Any) -> Array:

@@ -4,7 +4,7 @@ import functools
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, ParamSpec, TypeVar
 
 import numpy as np
@@ -16,6 +16,7 @@ from skerry.driver.mesh import Mesh, default_mesh
 from skerry.driver.program import Program
 from skerry.driver.value import Value
 from skerry.layout.defaults import default_layout
+from skerry.worker.shards import CHECK
 
 _P = ParamSpec("_P")
 _R = TypeVar("_R")
@@ -80,6 +81,17 @@ def value_of(x: Any) -> Value:
     program, data = running(), np.asarray(unmasked(x))
     layout = default_layout(program.mesh, data.shape, data.itemsize, program.policy.shard_above)
     return transfers.upload(program, data, layout)
+
+
+def raise_errors_of(values: Sequence[Value]) -> None:
+    """Wait for some values, and raise now any error that reading them would."""
+    if running().session:
+        running().ask(CHECK, values)
+
+
+def is_weak(x: Any) -> bool:
+    """Whether it is one of Python's numbers, which take the dtype of the arrays beside them."""
+    return type(x) in (int, float, complex)
 
 
 def unmasked(x: Any) -> Any:

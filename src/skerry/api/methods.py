@@ -40,6 +40,11 @@ def operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
     """The forward, reflected and in-place forms of one operator."""
 
     def apply(a: Any, b: Any) -> Any:
+        if isinstance(a, np.matrix) or isinstance(b, np.matrix):
+            raise TypeError(
+                "operators mean something else for an np.matrix; convert it with np.asarray, and "
+                "write @ for a matrix product"
+            )
         known = isinstance(a, OPERANDS) and isinstance(b, OPERANDS)
         return find(name)(a, b) if known else NotImplemented
 
@@ -54,12 +59,32 @@ def operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
     return apply, lambda self, other: apply(other, self), in_place
 
 
+def unless_repeating(multiply: _Operator) -> _Operator:
+    """NumPy's scalars leave `[0] * count` to Python, which repeats the list."""
+
+    def apply(self: Array, other: Any) -> Any:
+        repeats = self._is_scalar and isinstance(other, (list, tuple))
+        return NotImplemented if repeats else multiply(self, other)
+
+    return apply
+
+
 def equality(name: str) -> _Operator:
+    """Left to Python, `x == None` or `x == {1}` would be a single False."""
     compare = operators(name)[0]
 
-    def apply(self: Array, other: Any) -> Array:
-        # Left to Python, `x == None` or `x == "a"` would be a single False.
-        # Nothing equals NaN either.
-        return compare(self, np.nan if other is None or isinstance(other, (str, bytes)) else other)
+    def apply(self: Array, other: Any) -> Any:
+        kind = type(other)
+        if isinstance(other, (str, bytes)):
+            return compare(self, np.nan)  # nothing equals NaN either
+        if isinstance(other, OPERANDS):
+            return compare(self, other)
+        if hasattr(kind, "__array_ufunc__") or hasattr(kind, "__array_priority__"):
+            return NotImplemented
+        if (data := np.asarray(other)).ndim or data.dtype != object:
+            return compare(self, data)
+        if isinstance(other, type) or other.__eq__(0) is NotImplemented:
+            return compare(self, np.nan)
+        return find("standard.elementwise.compared_with_object")(getattr(np, name), self, data)
 
     return apply

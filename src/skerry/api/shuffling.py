@@ -7,7 +7,9 @@ has written anything, and a warning can be made an error.
 import re
 import warnings
 
-_WARNING = "you are shuffling a 'Array' object"
+# The warning gives only the type's name, and Dask's and JAX's arrays are called `Array` too.
+TYPE_NAME = "skerry.Array"
+_WARNING = f"you are shuffling a '{TYPE_NAME}' object"
 _FILTER = "error", re.compile(_WARNING, re.IGNORECASE), UserWarning, None, 0
 
 

@@ -50,6 +50,8 @@ class Dim(Interned):
     @classmethod
     def cut(cls, axes: Iterable[int], cuts: Iterable[int]) -> Self:
         cuts = tuple(cuts)
+        if cuts[-1] < 0:  # the last check, before a bad length could reach the workers
+            raise ValueError("negative dimensions are not allowed")
         return cls([Factor(cuts[-1], tuple(axes), cuts)])
 
     @classmethod

@@ -1,8 +1,11 @@
 """Users' own functions, as they were when the operation was called."""
 
+import contextlib
+import io
 import itertools
 import pickle
-from collections.abc import Callable
+import random
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, Self
@@ -29,19 +32,22 @@ class Captured:
     def of(cls, function: Callable[..., Any], name: str | None = None) -> Self:
         name = name or getattr(function, "__name__", type(function).__name__)
         try:
-            found = cls(name, cloudpickle.dumps(function))
+            pickler = _Pickler(file := io.BytesIO())
+            pickler.dump(function)
+            pickler.dump(tuple(pickler.generators))  # by reference to those within the function
+            found = cls(name, file.getvalue())
         except Exception as error:
             raise TypeError(
                 f"{name} cannot be sent to the workers, because it cannot be pickled: {error}"
             ) from None
         # The driver calls the original. Unpickling here would put copies, with frozen globals, in
         # place of the methods of the user's own classes.
-        vars(found)["_loaded"] = function
+        vars(found)["_loaded"] = function, pickler.generators
         return found
 
     def __call__(self, *operands: Any) -> Any:
         try:
-            return self._loaded(*operands)
+            return self._loaded[0](*operands)
         except SystemExit as error:  # which would end the worker
             raise RuntimeError(f"{self.name} raised {error!r}") from None
 
@@ -49,9 +55,37 @@ class Captured:
         return type(self), (self.name, self.blob)
 
     @cached_property
-    def _loaded(self) -> Callable[..., Any]:
-        function: Callable[..., Any] = pickle.loads(self.blob)
-        return function
+    def _loaded(self) -> tuple[Callable[..., Any], Sequence[Any]]:
+        unpickler = pickle.Unpickler(io.BytesIO(self.blob))
+        return unpickler.load(), unpickler.load()
+
+    @contextlib.contextmanager
+    def refusing_draws(self) -> Iterator[None]:
+        """Every worker has a copy of the function's random generators, and of NumPy's global one,
+        so each would draw the same numbers. Merely holding a generator is harmless."""
+
+        def states() -> bytes:
+            return pickle.dumps((self._loaded[1], np.random.get_state(legacy=False)))
+
+        before = states()
+        yield
+        if states() != before:
+            raise ValueError(
+                f"{self.name} draws from a random generator that was made outside it, so every "
+                f"worker would draw the same numbers. Pass it an array from sk.random, or an array "
+                f"of seeds from which it makes its own generators"
+            )
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self.generators: list[Any] = []
+
+    def reducer_override(self, obj: Any) -> Any:
+        if isinstance(obj, (np.random.BitGenerator, random.Random)):
+            self.generators.append(obj)
+        return super().reducer_override(obj)
 
 
 @dataclass(frozen=True)
@@ -62,7 +96,8 @@ class Guarded:
     dtypes: tuple[np.dtype, ...]
 
     def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
-        return self.checked(self.function(*(block.copy() for block in blocks)))
+        with self.function.refusing_draws():
+            return self.checked(self.function(*(block.copy() for block in blocks)))
 
     def checked(self, found: Any) -> tuple[np.ndarray, ...]:
         results = as_results(found, len(self.dtypes))
@@ -85,6 +120,10 @@ class Looped:
     wanted: tuple[Wanted, ...]
 
     def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
+        with self.function.function.refusing_draws():
+            return self._loop(blocks)
+
+    def _loop(self, blocks: Sequence[np.ndarray]) -> tuple[np.ndarray, ...]:
         splits = [(x, x.ndim - core) for x, core in zip(blocks, self.cores, strict=True)]
         places = np.broadcast_shapes(*(x.shape[:d] for x, d in splits))
         whole = [(np.broadcast_to(x, places + x.shape[d:]), x.ndim - d) for x, d in splits]

@@ -1,7 +1,8 @@
 """Users' own NumPy functions, run on the workers a block at a time.
 
 A function is pickled when it is applied, with whatever it refers to. It must give the same answer
-for the same block. If it raises, or a worker cannot import it, reading the result raises that.
+for the same block, so it may not draw from a random generator that outlives the call. If it raises,
+or a worker cannot import it, reading the result raises that.
 """
 
 import contextlib
@@ -33,6 +34,14 @@ Function = Callable[..., Any]
 _CORES = r"\((?:\w+(?:,\w+)*,?)?\)"
 _SIGNATURE = re.compile(rf"{_CORES}(?:,{_CORES})*->{_CORES}(?:,{_CORES})*")
 _LARGEST_TRIAL = 2**23  # elements
+# Dask's and SciPy's names, and `pad`'s. Their "reflect" repeats the edge, and `pad`'s does not.
+_BOUNDARIES = {
+    "none": None,
+    "periodic": "wrap",
+    "nearest": "edge",
+    "reflect": "symmetric",
+    "mirror": "reflect",
+}
 
 
 @operation
@@ -109,7 +118,9 @@ def apply_along_axis(
     if x.mesh.dry_run:
         (first,) = _trial(one, [x], [lines.shape[-1:]], 1, "a real mesh")
     else:
-        (first,) = as_results(one(np.asarray(lines[(0,) * (x.ndim - 1)])), 1)
+        line = np.array(lines[(0,) * (x.ndim - 1)])
+        with one.refusing_draws():
+            (first,) = as_results(one(line), 1)
     wanted = Wanted(first.shape, operations.checked_dtype(first.dtype))
     (found,) = _batched(one, [lines], (1,), (wanted,), looped=True)
     return moveaxis(Array(found), _last(first.ndim), range(axis, axis + first.ndim))
@@ -133,7 +144,8 @@ def map_overlap(
             number for all.
         boundary: What lies beyond the array's edges, for all axes or for each. With None, nothing:
             `func` sees the real edges, so the result is that of `func(*arrays)`. Otherwise a
-            number, or one of `pad`'s modes, such as "wrap" for longitude.
+            number; "periodic", "reflect", "nearest" or "mirror", which mean what they do to Dask
+            and SciPy; or another of `pad`'s modes, such as "wrap" for longitude.
         dtype: The result's. By default it is found by trying `func` on made-up data.
     """
     operands = list(broadcast_arrays(*arrays))
@@ -141,7 +153,7 @@ def map_overlap(
         raise ValueError("map_overlap needs one or more arrays of one or more dimensions")
     shape = operands[0].shape
     depths = tuple(tuple(np.broadcast_to(d, 2).tolist()) for d in _each(depth, len(shape), 0))
-    boundaries = _each(boundary, len(shape), None)
+    boundaries = [_BOUNDARIES.get(own, own) for own in _each(boundary, len(shape), None)]
     for axis, (widths, own) in enumerate(zip(depths, boundaries, strict=True)):
         options: Any = {"mode": own} if isinstance(own, str) else {"constant_values": own or 0}
         operands = [pad(x, {axis: widths}, **options) if any(widths) else x for x in operands]

@@ -7,6 +7,7 @@ import numpy as np
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operands_of, operation, publish
+from skerry.api.standard.creation import asarray
 from skerry.api.standard.elementwise import isnan, round, trunc, where
 from skerry.driver import operations
 from skerry.ops.elementwise import Bound
@@ -79,9 +80,7 @@ def copyto(dst: Array, src: Any, /, casting: Any = "same_kind", where: Any = Tru
     own = np.result_type(dst.dtype, src) if type(src) in (int, float) else as_array(src).dtype
     if not np.can_cast(own, dst.dtype, casting):
         raise TypeError(f"cannot cast from {own} to {dst.dtype} with casting rule {casting!r}")
-    dst[...] = (
-        src if where is True else _call(np.where, where, as_array(src).astype(dst.dtype), dst)
-    )
+    dst[...] = src if where is True else _call(np.where, where, asarray(src, dst.dtype), dst)
 
 
 @operation

@@ -13,7 +13,7 @@ from skerry.api.calls import operation, publish
 from skerry.api.extras.comparing import select
 from skerry.api.extras.shaping import stretch
 from skerry.api.indexing.taking import along, take, unravel_index
-from skerry.api.standard.creation import eye, full, zeros_like
+from skerry.api.standard.creation import asarray, eye, full, zeros_like
 from skerry.api.standard.elementwise import unless, where
 from skerry.api.standard.manipulation import broadcast_to, concat, moveaxis
 from skerry.api.standard.ranges import arange
@@ -24,7 +24,8 @@ from skerry.driver.routed import tasks
 def choose(a: Array, /, choices: Sequence[Any], *, mode: str = "raise") -> Array:
     options = list(choices)
     index = _within(as_array(a), len(options), mode)
-    return select([index == k for k in range(len(options))], options, options[0])
+    found = select([index == k for k in range(len(options))], options, options[0])
+    return found if found.ndim else found[()]
 
 
 @operation
@@ -58,7 +59,7 @@ def resize(a: Array, /, new_shape: Any) -> Array:
 
 @operation
 def putmask(a: Array, /, mask: Any, values: Any) -> None:
-    values = as_array(values).astype(a.dtype, copy=False)
+    values = asarray(values, a.dtype)
     if values.size not in (1, a.size):
         values = take(values, arange(a.size) % values.size)
     shape = () if values.size == 1 else a.shape
@@ -68,7 +69,7 @@ def putmask(a: Array, /, mask: Any, values: Any) -> None:
 @operation
 def place(arr: Array, /, mask: Any, vals: Any) -> None:
     chosen = as_array(mask).astype(bool, copy=False).reshape(arr.shape)
-    values = as_array(vals).reshape(-1)
+    values = asarray(vals, arr.dtype).reshape(-1)
     if values.size == 1:
         arr[chosen] = values[0]
     elif count := int(tasks.read_size(chosen.sum()._get(), arr.size)):
@@ -79,7 +80,7 @@ def place(arr: Array, /, mask: Any, vals: Any) -> None:
 
 @operation
 def put(a: Array, /, ind: Any, v: Any, mode: str = "raise") -> None:
-    index, values = as_array(ind).reshape(-1), as_array(v).reshape(-1)
+    index, values = as_array(ind).reshape(-1), asarray(v, a.dtype).reshape(-1)
     if mode not in ("raise", "wrap", "clip"):
         raise ValueError(f"mode must be one of 'raise', 'wrap' or 'clip'; got {mode!r}")
     if not index.size or not values.size:
@@ -98,16 +99,14 @@ def put(a: Array, /, ind: Any, v: Any, mode: str = "raise") -> None:
 def fill_diagonal(a: Array, /, val: Any) -> None:
     if a.ndim != 2 or np.shape(val) not in ((), (a.shape[1],)):
         raise ValueError("on a mesh, fill_diagonal needs a matrix, and one value or one a column")
-    a[...] = where(
-        eye(len(a), a.shape[1], dtype=bool), as_array(val).astype(a.dtype, copy=False), a
-    )
+    a[...] = where(eye(len(a), a.shape[1], dtype=bool), asarray(val, a.dtype), a)
 
 
 @operation
 def insert(arr: Array, /, obj: Any, values: Any, axis: int | None = None) -> Array:
     """The places are read on the driver, and should be few."""
     x, axis = along(arr, axis)
-    length, new = x.shape[axis], as_array(values).astype(x.dtype, copy=False)
+    length, new = x.shape[axis], asarray(values, x.dtype)
     places = np.arange(*obj.indices(length)) if isinstance(obj, slice) else np.asarray(obj)
     if places.dtype.kind not in "iu" or places.ndim > 1 or (abs(places) > length).any():
         raise IndexError(f"the places must be integers from {-length} to {length}")

@@ -72,18 +72,19 @@ def tri(
     device: Mesh | None = None,
     placements: Placements = None,
 ) -> Array:
-    shape, k = (operator.index(N), operator.index(N if M is None else M)), operator.index(k)
+    shape = tuple(max(operator.index(n), 0) for n in (N, N if M is None else M))
+    k = operator.index(k)
     return generated(shape, np.dtype(dtype), device, placements, creation.band, -np.inf, k)
 
 
 @operation
 def tril_indices(n: int, k: int = 0, m: int | None = None) -> Any:
-    return tri(n, m, k, bool).nonzero()
+    return tuple(index.copy() for index in tri(n, m, k, bool).nonzero())
 
 
 @operation
 def triu_indices(n: int, k: int = 0, m: int | None = None) -> Any:
-    return (~tri(n, m, k - 1, bool)).nonzero()
+    return tuple(index.copy() for index in (~tri(n, m, k - 1, bool)).nonzero())
 
 
 @operation

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import operation, value_of
+from skerry.api.calls import operation, raise_errors_of, value_of
 from skerry.api.indexing.basic import Selection, fitted, rearranged, select
 from skerry.driver import operations
 from skerry.driver.routed import counts, indices
@@ -107,8 +107,11 @@ class Key:
             mask, total = value_of(mask), int(np.count_nonzero(mask))
         return counts.count(part, self.dims, _at_least_1d(mask), total)
 
-    def integers(self) -> tuple[list[Index], tuple[int, ...]]:
-        """A checked index for each of `dims`, and the shape of what they select."""
+    def integers(self, wait: bool = False) -> tuple[list[Index], tuple[int, ...]]:
+        """A checked index for each of `dims`, and the shape of what they select.
+
+        A write must `wait` for the check. Raised at a later read, it would have cost the array.
+        """
         found: list[tuple[Index, int | None]] = []
         for item, axis in self.arrays:
             found += [(x, None) for x in nonzero(item)] if item.dtype == bool else [(item, axis)]
@@ -123,6 +126,9 @@ class Key:
             x if axis is None or not math.prod(shape) else in_bounds(x, axis, self._whole[axis])
             for x, axis in found
         ]
+        given = [x for x, (_, axis) in zip(checked, found) if axis is not None]
+        if wait and (unknown := [x for x in given if isinstance(x, Value)]):
+            raise_errors_of(unknown)
         return checked, self.shape_with(shape)
 
     def shape_with(self, shape: tuple[int, ...]) -> tuple[int, ...]:
@@ -158,7 +164,7 @@ def set_item(x: Array, items: Any, new: Any) -> None:
         values = fitted(new, x, key.shape_with((counted.total,)))
         key.write(x, counts.assign(part, counted, key.place, values))
     else:
-        found, shape = key.integers()
+        found, shape = key.integers(wait=True)
         values = fitted(new, x, shape)
         for own, some in _in_turns(found, values, key.place):
             part = indices.put(part, key.dims, own, key.place, some)
@@ -166,8 +172,11 @@ def set_item(x: Array, items: Any, new: Any) -> None:
 
 
 @operation
-def ufunc_at(ufunc: np.ufunc, x: Array, items: Any, new: Any = None) -> None:
-    """`np.add.at(x, key, new)` and its like: an index that is repeated counts each time."""
+def ufunc_at(ufunc: np.ufunc, x: Array, items: Any, new: Any = None, *, wait: bool = False) -> None:
+    """`np.add.at(x, key, new)` and its like: an index that is repeated counts each time.
+
+    It should `wait` to have the indices checked, unless they are known to be in bounds.
+    """
     if not isinstance(x, Array):
         raise TypeError(f"{ufunc.__name__}.at cannot write to a NumPy array; use sk.asarray first")
     if ufunc not in _UNORDERED or new is None:
@@ -183,7 +192,7 @@ def ufunc_at(ufunc: np.ufunc, x: Array, items: Any, new: Any = None) -> None:
         x[items] = Array(operations.elementwise(ufunc, [x[items]._get(), value_of(new)]))
         return
     key = Key(items, x.shape)
-    found, shape = key.integers()
+    found, shape = key.integers(wait)
     part, values = key.selection.take(x._get()), fitted(new, x, shape, given)
     key.write(x, indices.put(part, key.dims, found, key.place, values, ufunc))
 

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import value_of
+from skerry.api.calls import unmasked, value_of
 from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.value import Value
@@ -84,7 +84,7 @@ def fitted(new: Any, x: Array, shape: tuple[int, ...], dtype: np.dtype | None = 
     dtype = x.dtype if dtype is None else dtype
     if isinstance(new, np.generic):
         np.empty(1, dtype)[:] = new  # for NumPy's error, if it is out of range
-    if not isinstance(new, Array):
+    if not isinstance(unmasked(new), Array):
         new = (
             np.asarray(new).astype(dtype) if isinstance(new, np.ndarray) else np.asarray(new, dtype)
         )

@@ -18,7 +18,7 @@ class Flat:
         return self.base.size
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
-        return np.asarray(self.base, dtype).reshape(-1)
+        return np.array(self.base, dtype, copy=copy).reshape(-1)
 
     def __eq__(self, other: object) -> Any:
         return self.base.reshape(-1) == other
@@ -27,7 +27,11 @@ class Flat:
         return self.base.reshape(-1) != other
 
     def __iter__(self) -> Any:
-        return iter(np.asarray(self))
+        read_from = None
+        for position in range(len(self)):
+            if read_from is None or read_from is not self.base._value:  # it has been written to
+                elements, read_from = np.asarray(self), self.base._value
+            yield elements[position]
 
     def __getitem__(self, key: Any) -> Array:
         if isinstance(key, (int, np.integer)):

@@ -95,7 +95,10 @@ def delete(x: Array, obj: Any, /, axis: int | None = None) -> Array:
 def unravel_index(indices: Array, /, shape: Sequence[int]) -> tuple[Array, ...]:
     shape, flat = tuple(np.atleast_1d(shape).tolist()), operations.resolve(value_of(indices))
     digits = (Digit(shape, d) for d in range(len(shape)))
-    return tuple(Array(operations.elementwise(digit, [flat])) for digit in digits)
+    found = [operations.elementwise(digit, [flat]) for digit in digits]
+    for index in found:
+        index.permuted = len(shape) > 1  # NumPy's are the columns of one array
+    return tuple(map(Array, found))
 
 
 @operation
@@ -105,7 +108,10 @@ def ravel_multi_index(multi_index: Any, /, dims: Sequence[int], mode: Any = "rai
 
 
 def ix_(*indices: Any) -> tuple[Array, ...]:
-    lines = [asarray(index) for index in indices]
+    lines = [
+        asarray(x, None if isinstance(x, (Array, np.ndarray)) or len(x) else np.intp)
+        for x in indices
+    ]
     if any(line.ndim != 1 for line in lines):
         raise ValueError("Cross index must be 1 dimensional")
     return tuple(

@@ -1,8 +1,9 @@
 """Products and diagonals. Unlike their namesakes outside `linalg`, these use the last axes."""
 
-import itertools
+import functools
+import math
 import operator
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -32,12 +33,35 @@ def outer(x1: Array, x2: Array, /) -> Array:
     return contracting.outer(x1, x2)
 
 
+@operation
 def multi_dot(arrays: Sequence[Array], /) -> Array:
+    """In NumPy's order, which shows where integers wrap or dtypes are mixed."""
     if len(arrays) < 2:
         raise ValueError("Expecting at least two arrays.")
-    labels = [[k, k + 1] for k in range(len(arrays))]
-    labels[0], labels[-1] = labels[0][-np.ndim(arrays[0]) :], labels[-1][: np.ndim(arrays[-1])]
-    return contracting.einsum(*itertools.chain(*zip(arrays, labels, strict=True)))
+    first, *middle, last = factors = [as_array(x) for x in arrays]
+    if middle and ({first.ndim, last.ndim} - {1, 2} or any(x.ndim != 2 for x in middle)):
+        raise np.linalg.LinAlgError("only the first and last arrays may be other than matrices")
+    if not middle:
+        return contracting.dot(first, last)
+    sizes = [math.prod(first.shape[:-1]), *map(len, factors[1:]), math.prod(last.shape[1:])]
+
+    @functools.cache
+    def cheapest(start: int, stop: int) -> tuple[int, int]:
+        """The multiplications that these factors take, and where the last product splits them."""
+        ends, splits = sizes[start] * sizes[stop], range(start + 1, stop)
+        costs = (cheapest(start, k)[0] + cheapest(k, stop)[0] + ends * sizes[k] for k in splits)
+        return min(zip(costs, splits), default=(0, 0))
+
+    return _chained(factors, 0, len(factors), cheapest)
+
+
+def _chained(
+    factors: Sequence[Array], start: int, stop: int, cheapest: Callable[..., tuple[int, int]]
+) -> Array:
+    if stop - start == 1:
+        return factors[start]
+    split = cheapest(start, stop)[1]
+    return _chained(factors, start, split, cheapest) @ _chained(factors, split, stop, cheapest)
 
 
 @operation

@@ -181,6 +181,8 @@ def _counts(
     samples = samples if weights is None else [*samples, weights]
     if len({x.shape for x in samples}) > 1:
         raise ValueError(f"samples and weights differ in shape: {[x.shape for x in samples]}")
+    if not all(map(len, edges)):
+        raise ValueError("bins must have at least one edge")
     operands = [*map(value_of, edges), *(x._get() for x in samples)]
     wanted = Wanted(tuple(len(own) - 1 for own in edges), dtype)
     (found,) = operations.apply(lookups.tally, operands, lookups.histogram, len(edges), wanted)

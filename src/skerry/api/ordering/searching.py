@@ -4,7 +4,6 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish, value_of
-from skerry.api.indexing import advanced
 from skerry.api.indexing.basic import select
 from skerry.driver import operations
 from skerry.driver.routed import counts
@@ -15,7 +14,8 @@ from skerry.driver.value import Value
 def nonzero(x: Array, /) -> tuple[Array, ...]:
     if not (mask := _truth(x)).shape:
         raise ValueError("Calling nonzero on 0d arrays is not allowed; reshape it first")
-    return tuple(Array(index) for index in advanced.nonzero(mask) if isinstance(index, Value))
+    table = Array(counts.positions(mask, flat=False))
+    return tuple(table[:, d] for d in range(table.shape[1]))  # views, as NumPy's are
 
 
 @operation

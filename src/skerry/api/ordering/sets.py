@@ -8,7 +8,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api.array import Array
-from skerry.api.calls import operation, publish, running, value_of
+from skerry.api.calls import is_weak, operation, publish, running, value_of
 from skerry.api.indexing.advanced import ufunc_at
 from skerry.api.ordering.lookups import isin, searchsorted
 from skerry.api.ordering.sorting import lexsort, sort
@@ -111,7 +111,8 @@ def unique(
 
 @operation
 def union1d(x1: Array, x2: Array, /) -> Array:
-    found: Array = unique(concat([unique(x1), unique(x2)]))
+    parts = [x if is_weak(x) else unique(x) for x in (x1, x2)]
+    found: Array = unique(concat(parts, axis=None))
     return found
 
 

@@ -110,6 +110,8 @@ def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Functi
                 raise TypeError(f"{name} does not take {key}={value!r} for arrays on a mesh")
         if out is not None and "dtype" in ours and keywords.get("dtype") is None:
             keywords["dtype"] = dtype_for(out, positional, integers=name == "numpy.einsum")
+        elif out is not None and "initial" in keywords and "dtype" not in ours:  # as `max`
+            positional[0] = api.asarray(positional[0], np.result_type(positional[0], out))
         result = function(*positional, **keywords)
         if out is not None and np.shape(out) != result.shape:
             raise ValueError(f"out has shape {np.shape(out)}, and the result {result.shape}")
@@ -126,9 +128,9 @@ def dtype_for(out: Any, arguments: Sequence[Any], integers: bool = False) -> np.
     if not given or not isinstance(out, (Array, np.ndarray)):
         return None
     own = np.result_type(*given)
-    wider = own != out.dtype and np.can_cast(
-        own if integers else np.result_type(own, 1.0), out.dtype
-    )
+    # Each is tried alone: int8 and uint8 both fit in float16, though their common type does not.
+    terms = given if integers else [np.result_type(own, 1.0)]
+    wider = own != out.dtype and all(np.can_cast(x, out.dtype) for x in terms)
     return out.dtype if wider else None
 
 

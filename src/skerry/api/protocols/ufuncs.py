@@ -38,11 +38,11 @@ def array_ufunc(
     ufunc: np.ufunc, method: str, inputs: tuple[Any, ...], options: dict[str, Any]
 ) -> Any:
     if method == "at" and type(inputs[0]) is np.ndarray:
-        advanced.ufunc_at(ufunc, copy := as_array(inputs[0]), *inputs[1:])
+        advanced.ufunc_at(ufunc, copy := as_array(inputs[0]), *inputs[1:], wait=True)
         write_result(inputs[0], copy)
         return None
     if method == "at":
-        return advanced.ufunc_at(ufunc, *inputs)
+        return advanced.ufunc_at(ufunc, *inputs, wait=True)
     if method == "__call__" and not options and not ufunc.signature and ufunc.nout == 1:
         return Array(operations.elementwise(_portable(ufunc), operands_of(inputs)))
     options = {key: x for key, x in options.items() if key not in ("order", "subok")}
@@ -50,6 +50,8 @@ def array_ufunc(
     mask = True if method == "reduce" else options.pop("where", True)
     if method in ("reduce", "accumulate", "reduceat") and options.get("dtype") is None:
         options["dtype"] = dtype_for(targets[0], inputs[:1])
+        if options["dtype"] is None and ufunc in (np.maximum, np.minimum):
+            options["dtype"] = dtype_for(targets[0], inputs[:1], integers=True)
     found = _METHODS[method](ufunc, *inputs, **options)
     results = []
     for result, out in zip(found if ufunc.nout > 1 else [found], targets, strict=True):

@@ -58,8 +58,10 @@ class Generator:
 
     @_distribution
     def uniform(self, low: Any = 0.0, high: Any = 1.0, size: Size = None, **place: Any) -> Array:
-        low, high = (x if np.isscalar(x) else as_array(x) for x in (low, high))
-        return self.random(_shape(size, low, high), **place) * (high - low) + low
+        low, high = _floats(low), _floats(high)  # the span of two small integers could wrap
+        span = _checked(high - low, np.isfinite, "Range exceeds valid bounds", OverflowError)
+        span = _checked(span, lambda span: span >= 0, "high - low < 0")
+        return self.random(_shape(size, low, high), **place) * span + low
 
     @_distribution
     def standard_normal(
@@ -177,7 +179,7 @@ class Generator:
     def permutation(self, x: Any, axis: int = 0) -> Array:
         x = as_array(x) if np.ndim(x) else operator.index(x)
         length = x if isinstance(x, int) else x.shape[normalize_axis_index(axis, x.ndim)]
-        order: Array = argsort(self._bits((length,)))
+        order: Array = argsort(self._bits((max(length, 0),)))
         return order if isinstance(x, int) else take(x, order, axis=axis)
 
     @operation
@@ -193,8 +195,13 @@ class Generator:
         if p is not None:
             if np.shape(p) != (length,):
                 raise ValueError("a and p must have same size")
-            p = as_array(_at_least(0, p))
-            p = unless(p, ~(abs(p.sum() - 1) < 1e-6), ValueError, "probabilities do not sum to 1")
+            p = _checked(
+                _at_least(0, p), lambda p: abs(p.sum() - 1) < 1e-6, "Probabilities do not sum to 1"
+            )
+            if not replace:
+                fewer = "Fewer non-zero entries in p than size"
+                p = _checked(p, lambda p: (p > 0).sum() >= math.prod(shape), fewer)
+            p = as_array(p)
         if replace and p is None:
             index = self.integers(length, size=shape)
         elif replace:
@@ -203,7 +210,8 @@ class Generator:
         elif math.prod(shape) > length:
             raise ValueError("Cannot take a larger sample than population when replace is False")
         else:  # each arrives after a random wait, which is shorter if it is more likely
-            waits = self.standard_exponential(length) / (1 if p is None else p)
+            waits = self.standard_exponential(length)
+            waits = waits if p is None else log(waits) - log(p)  # a quotient could overflow
             index = argsort(waits)[: math.prod(shape)].reshape(shape, copy=True)
         return index if isinstance(a, int) else a[(slice(None),) * (axis % a.ndim) + (index,)]
 
@@ -241,12 +249,18 @@ def _real(dtype: DTypeLike) -> np.dtype:
     return np.dtype(dtype)
 
 
-def _checked(x: Any, allowed: Callable[[Any], Any], message: str) -> Any:
+def _floats(x: Any) -> Any:
+    return x.astype(float, copy=False) if isinstance(x, Array) else np.asarray(x, float)
+
+
+def _checked(
+    x: Any, allowed: Callable[[Any], Any], message: str, error: type[Exception] = ValueError
+) -> Any:
     """As floats. A bad element of one of our arrays raises when the result is read."""
-    if isinstance(x, Array):
-        return unless(x.astype(float), ~allowed(x), ValueError, message)
-    if not np.all(allowed(x := np.asarray(x, float))):
-        raise ValueError(message)
+    if isinstance(x := _floats(x), Array):
+        return unless(x, ~allowed(x), error, message)
+    if not np.all(allowed(x)):
+        raise error(message)
     return x
 
 

@@ -13,6 +13,7 @@ from skerry.api.handle import View
 from skerry.api.indexing.subscripts import write_result
 from skerry.api.ordering import searching
 from skerry.driver import operations
+from skerry.ops.captured import Captured
 from skerry.ops.elementwise import Bits, Bound, Output, Unless, WithPart
 
 _UFUNC_METHODS = ("reduce", "accumulate", "reduceat", "outer", "at")
@@ -151,6 +152,13 @@ def unless(x: Array, wrong: Array, error: type[Exception], message: str) -> Arra
 
 
 @operation
+def compared_with_object(compare: np.ufunc, x: Array, other: np.ndarray) -> Array:
+    """`other` holds one Python object, such as a `Fraction`, that has its own idea of equality."""
+    function = Captured.of(lambda block: compare(block, other), compare.__name__)
+    return Array(operations.elementwise(function, [x._get()]))
+
+
+@operation
 def clip(x: Array, /, min: Any = None, max: Any = None, out: Array | None = None) -> Array:
     given = {name: bound for name, bound in (("min", min), ("max", max)) if bound is not None}
     operands = operands_of([Array(value_of(x)), *given.values()])
@@ -231,4 +239,7 @@ def power_operator(x1: Any, x2: Any) -> Any:
     return pow(x1, x2)
 
 
-publish(globals(), but=["apply_ufunc", "power_operator", "reinterpreted", "unless"])
+publish(
+    globals(),
+    but=["apply_ufunc", "compared_with_object", "power_operator", "reinterpreted", "unless"],
+)

@@ -9,7 +9,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish, value_of
+from skerry.api.calls import is_weak, operation, publish, value_of
 from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.value import Value
@@ -168,6 +168,10 @@ def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
 def concat(
     arrays: Sequence[Array], /, axis: int | None = 0, *, dtype: DTypeLike | None = None
 ) -> Array:
+    if axis is None and dtype is None and any(map(is_weak, arrays)):
+        arrays = [x if is_weak(x) else as_array(x) for x in arrays]
+        common = np.result_type(*arrays)
+        arrays = [as_array(np.array(x).astype(common)) if is_weak(x) else x for x in arrays]
     values = _all_as(arrays, dtype)
     if not values:
         raise ValueError("need at least one array to concatenate")

@@ -262,9 +262,12 @@ def scan(monoid: str, x: Value, axis: int | None, dtype: _DType, include_initial
         )
     axis = normalize_axis_index(axis or 0, len(x.shape))
     monoid, x, final = prepared(monoid, x, dtype)
-    if not include_initial:
-        return Array(operations.follow(scan_plan, x, monoid, axis, final))
     lines, first = Array(x), (slice(None),) * axis + (slice(1),)
+    if not include_initial:
+        found = Array(operations.follow(scan_plan, x, monoid, axis, final))
+        if monoid == "prod" and final.kind == "c":  # an empty shard's 1, times inf + 1j, has a NaN
+            found[first] = lines[first]
+        return found
     edge = lines[first] if x.shape[axis] else lines.sum(axis, keepdims=True)
     signed = monoid == "sum" and x.dtype.kind in "fc"  # 0.0 would take the sign from a -0.0
     start = MONOIDS[monoid].identity(x.dtype) if signed else MONOIDS[monoid].combine.identity

@@ -2,15 +2,15 @@
 
 from html import escape
 
-from skerry.api.handle import Handle
+from skerry.api.array import Array
 from skerry.driver.mesh import Mesh
-from skerry.tools.forms import facts, pictures
+from skerry.tools.forms import facts, pictures, values
 from skerry.tools.text import grid
 from skerry.units import format_bytes
 
 
-def array_html(x: Handle) -> str:
-    spec = x._spec
+def array_html(x: Array, with_values: bool) -> str:
+    spec, shown = x._spec, values.preview(x) if with_values else ""
     fields = {
         "shape": str(spec.shape),
         "dtype": str(spec.dtype),
@@ -19,7 +19,8 @@ def array_html(x: Handle) -> str:
         "placements": str(spec.layout.placements),
         "mesh": grid(spec.layout.mesh),
     }
-    return _card("skerry.Array", facts.remark(x), fields, pictures.layout_picture(spec))
+    body = f'<pre style="margin:0 0 10px;overflow:auto">{escape(shown)}</pre>' if shown else ""
+    return _card("skerry.Array", facts.remark(x), fields, body + pictures.layout_picture(spec))
 
 
 def mesh_html(mesh: Mesh) -> str:

@@ -2,18 +2,31 @@
 
 import itertools
 
+import numpy as np
+
+from skerry.api.array import Array
 from skerry.api.handle import Handle
 from skerry.driver.mesh import Mesh
 from skerry.layout import Shard
 from skerry.layout.dims import Factor
-from skerry.tools.forms import facts
+from skerry.tools.forms import facts, values
 from skerry.tools.text import grid, placed
 from skerry.units import format_bytes
 
 _WIDTH = 31
 
 
-def array_text(x: Handle) -> str:
+def array_values(x: Array, form: str | None = None) -> str:
+    """`str(x)`, or `format(x, form)`."""
+    if form:
+        format(np.zeros((1,) * x.ndim, x.dtype), form)  # for NumPy's errors
+    if (found := values.read_if_small(x)) is not None:
+        return str(found) if form is None else format(found, form)
+    return array_text(x) if x.ndim else f"Array({x._spec}, {facts.remark(x)})"
+
+
+def array_text(x: Array, with_values: bool = False) -> str:
+    shown = values.preview(x) if with_values else ""
     spec, layout, remark = x._spec, x._spec.layout, facts.remark(x)
     lines = [
         f"Array({spec})",
@@ -28,7 +41,7 @@ def array_text(x: Handle) -> str:
         for axis, placement in enumerate(layout.placements)
         if not isinstance(placement, Shard)
     ]
-    return "\n".join(lines)
+    return "\n".join([*lines, shown] if shown else lines)
 
 
 def array_inline(x: Handle, width: int) -> str:
