@@ -17,7 +17,7 @@ else:
     def __getattr__(name):
         public = _public()
         if "__all__" not in globals():
-            import_module("skerry.api.adapters").adjust_xarray()
+            import_module("skerry.api.adapters").install()
         globals().update(public, __all__=list(public))
         if name not in globals():
             raise AttributeError(f"module 'skerry' has no attribute {name!r}")

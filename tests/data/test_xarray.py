@@ -110,7 +110,7 @@ OPERATIONS = {
     "calculus": lambda ds: ds.wind.differentiate("lon").integrate("lat"),
     "dot": lambda ds: xr.dot(ds.wind, ds.wind, dim="time"),
     "corr": lambda ds: xr.corr(ds.sst, ds.wind, "time"),
-    "ffill": lambda ds: (ds.sst.ffill("time", 1) if ds.chunks else _filled(ds.sst)),
+    "ffill": lambda ds: (ds.sst.ffill("time", 1) if ds.sst.chunks else _filled(ds.sst)),
     "interp": lambda ds: ds.wind.astype(float).interp(lat=[-5.0, 12.0], lon=[45.0]),
     "interp in time": lambda ds: ds.sst[:4].resample(time="10D").interpolate(),
     "polyfit": lambda ds: ds.sst.polyfit("lon", 2).polyfit_coefficients,

@@ -7,6 +7,7 @@ import numpy as _np
 
 from skerry.api import docstrings, fft, lib, linalg, random
 from skerry.api.array import Array
+from skerry.api.blocks import *
 from skerry.api.extras import *
 from skerry.api.files import *
 from skerry.api.indexing.taking import *

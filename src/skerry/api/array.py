@@ -13,9 +13,11 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api.calls import operation, value_of
+from skerry.api.chunks import chunks_of
 from skerry.api.handle import Handle
 from skerry.api.methods import OPERANDS, equality, find, method, operators, unless_repeating
 from skerry.api.shuffling import TYPE_NAME, refuse_numpys_shuffle
+from skerry.api.wrappers import PLAIN, is_wrapper
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
@@ -25,15 +27,11 @@ from skerry.units import MiB, format_bytes
 _IMPLICIT_READ = 64 * MiB
 
 
-class Unchunked(tuple[tuple[int, ...], ...]):
-    """The chunks of one of our arrays, which put no limit on how it may be written."""
-
-
 class Array(Handle):
     """An array that lies on a mesh. Its shape, dtype and placements are known at once; its
     elements are computed in the background, and waited for only when they are read."""
 
-    __slots__ = ()
+    __slots__ = ("_labels",)  # its chunks; unset unless some were asked for
     __hash__ = None  # type: ignore[assignment]
 
     @property
@@ -64,9 +62,31 @@ class Array(Handle):
 
     @property
     def chunks(self) -> tuple[tuple[int, ...], ...]:
-        """For xarray, which hands an array that has this to its chunk manager. No operation needs
-        rechunking, so each dimension is one chunk. `placements` tells where the elements lie."""
-        return Unchunked((size,) for size in self.shape)
+        """The chunks that were asked for, in Dask's form, or else one chunk. They are only labels,
+        for `map_blocks`, `to_zarr` and other packages. `placements` tells where elements lie."""
+        return chunks_of(self)
+
+    @property
+    def chunksize(self) -> tuple[int, ...]:
+        """The shape of the largest chunk."""
+        return tuple(map(max, self.chunks))
+
+    @property
+    def numblocks(self) -> tuple[int, ...]:
+        """The number of chunks along each dimension."""
+        return tuple(map(len, self.chunks))
+
+    def map_blocks(self, func: Any, *args: Any, **kwargs: Any) -> Array:
+        """The same as `sk.map_blocks(func, self, ...)`."""
+        return find("map_blocks")(func, self, *args, **kwargs)
+
+    def compute(self, **ignored: Any) -> Any:
+        """Dask's name for `to_numpy`."""
+        return self.to_numpy()[()]
+
+    def persist(self, **ignored: Any) -> Array:
+        """Wait until the workers hold the elements, reading them from their file if need be."""
+        return find("files.persist")(self)
 
     @property
     def mesh(self) -> Mesh:
@@ -115,14 +135,14 @@ class Array(Handle):
 
     def __array_ufunc__(self, ufunc: np.ufunc, how: str, *inputs: Any, **kwargs: Any) -> Any:
         operands = inputs[::2] if how == "at" else inputs  # the key may be a slice
-        if not all(isinstance(x, OPERANDS) for x in operands):
+        if not all(isinstance(x, OPERANDS) and not is_wrapper(type(x)) for x in operands):
             return NotImplemented
         return find("protocols.array_ufunc")(ufunc, how, inputs, kwargs)
 
     def __array_function__(
         self, func: Any, types: Sequence[type], args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Any:
-        if not all(issubclass(kind, (Array, np.ndarray)) for kind in types):
+        if not all(issubclass(own, (Array, np.ndarray)) and not is_wrapper(own) for own in types):
             return NotImplemented
         return find("protocols.array_function")(func, args, kwargs)
 
@@ -325,7 +345,7 @@ class Array(Handle):
     all, any, sum, prod, min, max = map(method, ("all", "any", "sum", "prod", "min", "max"))
     mean, var, std, argmin, argmax = map(method, ("mean", "var", "std", "argmin", "argmax"))
     cumsum, cumprod, clip, round = map(method, ("cumsum", "cumprod", "clip", "round"))
-    squeeze, ravel = map(method, ("squeeze", "ravel"))
+    squeeze, ravel, rechunk = map(method, ("squeeze", "ravel", "rechunk"))
 
     take, put, repeat, nonzero = map(method, ("take", "put", "repeat", "nonzero"))
     argsort, argpartition, searchsorted = map(method, ("argsort", "argpartition", "searchsorted"))
@@ -356,6 +376,7 @@ class Array(Handle):
 
 
 Array.__name__ = TYPE_NAME
+PLAIN.add(Array)
 
 
 def as_array(x: Any) -> Array:

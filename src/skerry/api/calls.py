@@ -9,6 +9,7 @@ from typing import Any, ParamSpec, TypeVar
 
 import numpy as np
 
+from skerry.api import chunks, wrappers
 from skerry.api.handle import Handle
 from skerry.driver import hooks, sites
 from skerry.driver.data import transfers
@@ -28,7 +29,7 @@ class _Running(threading.local):
     program: Program | None = None
 
 
-_running, _hook = _Running(), hooks.around.get
+_running, _hook, _all_plain = _Running(), hooks.around.get, wrappers.PLAIN.issuperset
 
 
 def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
@@ -41,6 +42,9 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
     def bracketed(*args: _P.args, **kwargs: _P.kwargs) -> _R:
         if _running.program is not None:
             return function(*args, **kwargs)
+        searched = kwargs or not _all_plain(map(type, args))
+        if searched and (other := wrappers.handler(function, args, kwargs)):
+            return other(*args, **kwargs)
         if hook := _hook():
             return hook(bracketed, args, kwargs)
         program = _find_program(args) or program_for((), kwargs)
@@ -50,6 +54,8 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
                 _running.program, program.in_operation = program, True
                 result = function(*args, **kwargs)
                 _settle(program, result)
+                if chunks.in_use:
+                    chunks.inherit(function, args, kwargs, result)
                 return result
             except BaseException as error:
                 program.abandon()
@@ -95,6 +101,8 @@ def is_weak(x: Any) -> bool:
 
 
 def unmasked(x: Any) -> Any:
+    """`x`, unless making a NumPy array of it would lose something."""
+    wrappers.refuse([x])
     if np.ma.is_masked(x):
         raise TypeError("a mask would be lost on the mesh; pass data.filled(np.nan) instead")
     return x

@@ -4,14 +4,19 @@ import os
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from skerry.api.array import Array
+from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish, running, value_of
+from skerry.api.chunks import labels_of, normalized
 from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
 from skerry.io.formats import groups, netcdf, replacing, zarrs
 from skerry.io.formats.base import File, opening
+from skerry.layout.tiles import tiles
+from skerry.units import MiB
+
+_THROUGH_DRIVER = 64 * MiB  # at a time, for a target that only the driver can write
 
 
 @operation
@@ -69,7 +74,8 @@ def to_zarr(
     Args:
         store: A path that every worker can see, a URL, or a store of zarr's.
         variable: Where to put it inside `store`, which is then a group.
-        chunks: By default they are a few MiB each, and suit where `x` lies.
+        chunks: By default those that `x` was given. Without any, they are a few MiB each, and suit
+            where `x` lies.
         options: For `zarr.create_array`, such as `shards`, `compressors` or `dimension_names`.
     """
     import zarr
@@ -78,7 +84,7 @@ def to_zarr(
     where, store = store, zarrs.store_at(store, storage_options, read_only=False)
     if not zarrs.is_shared(store):
         raise TypeError(f"workers cannot write to {store!r}; use a path or a URL")
-    chunks = chunks or options.get("shards") or sinks.default_chunks(value.spec)
+    chunks = chunks or options.get("shards") or chunks_to_write(as_array(x))
     # Looking for chunks that hold only the fill value takes longer than writing them.
     options = {"config": {"write_empty_chunks": True}, **options}
     if given := options.keys() & {"name", "shape", "dtype", "data"}:
@@ -119,4 +125,32 @@ def from_file(found: File | dict[str, File], placements: Placements, device: Any
     return Array(sources.open_file(running(), found, placements))
 
 
-publish(globals(), but=["from_file"])
+def chunks_to_write(x: Array) -> tuple[int, ...]:
+    """Zarr's chunks are all alike, so uneven labels give way to their longest."""
+    if not any(labels := labels_of(x)):
+        return sinks.default_chunks(x._spec)
+    found = normalized([own or "auto" for own in labels], x.shape, x.itemsize)
+    return tuple(max(1, *own or ()) for own in found)
+
+
+@operation
+def persist(x: Array) -> Array:
+    sinks.confirm(x._get())
+    return x
+
+
+@operation
+def write_into(x: Array, target: Any, region: Sequence[slice]) -> None:
+    """`target[region] = x`. The workers write a Zarr array that they can reach."""
+    ranges = tuple(range(n)[side] for n, side in zip(target.shape, region, strict=True))
+    if hasattr(target, "store_path") and zarrs.is_shared(target.store):
+        if tuple(map(len, ranges)) != x.shape:
+            raise ValueError(f"an array of shape {x.shape} does not fit the region {region}")
+        return sinks.write(x._get(), target, ranges)
+    x = Array(operations.resolve(x._get()))
+    for box in tiles(x.shape, _THROUGH_DRIVER // x.itemsize):
+        place = tuple(slice(r.start + own.start, r.start + own.stop) for r, own in zip(ranges, box))
+        target[place or ...] = x[(*box, ...)].to_numpy()
+
+
+publish(globals(), but=["chunks_to_write", "from_file", "persist", "write_into"])

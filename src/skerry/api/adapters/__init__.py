@@ -2,30 +2,43 @@
 
 import importlib
 import sys
-from importlib.machinery import ModuleSpec, PathFinder
+from importlib.machinery import ModuleSpec
 from types import ModuleType
 from typing import Any
 
-_ADJUSTMENTS = "skerry.api.adapters.xarray_adjustments"
+# Each library, and the modules here that adapt it.
+_ADAPTERS = {
+    "xarray": ("xarray_adjustments", "xarray_blocks"),
+    "xrft": ("for_xrft",),
+}
 
 
-def adjust_xarray() -> None:
-    """Now if xarray has been imported, and otherwise as soon as it is."""
-    if "xarray" in sys.modules:
-        importlib.import_module(_ADJUSTMENTS)
-    else:
-        sys.meta_path.insert(0, _AfterXarray())
+def install() -> None:
+    """Adapt each library now if it has been imported, and otherwise as soon as it is."""
+    if not any(isinstance(finder, _AfterImport) for finder in sys.meta_path):
+        sys.meta_path.insert(0, _AfterImport())
+        for library in _ADAPTERS:
+            if sys.modules.get(library):
+                _adapt(library)
 
 
-class _AfterXarray:
+def _adapt(library: str) -> None:
+    for name in _ADAPTERS[library]:
+        importlib.import_module(f"{__name__}.{name}")
+
+
+class _AfterImport:
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
-        spec: Any = PathFinder.find_spec(name, path) if name == "xarray" else None
+        if name not in _ADAPTERS:
+            return None
+        others = (finder for finder in sys.meta_path if finder is not self)
+        spec: Any = next(filter(None, (own.find_spec(name, path, target) for own in others)), None)
         if spec and spec.loader:
             execute = spec.loader.exec_module
 
-            def then_adjust(module: ModuleType) -> None:
+            def then_adapt(module: ModuleType) -> None:
                 execute(module)
-                importlib.import_module(_ADJUSTMENTS)
+                _adapt(name)
 
-            spec.loader.exec_module = then_adjust
+            spec.loader.exec_module = then_adapt
         return spec

@@ -1,137 +1,127 @@
 """The places where xarray assumes that a chunked array is Dask's, and has no hook to say otherwise.
 
-Importing this module wraps them. Each wrapper acts only on objects that hold our arrays, so other
-data in the same program, and xarray's options, are left alone. It is imported once both
-libraries have been.
+Importing this module wraps them. It is imported once both libraries have been.
 """
 
-import functools
+import copy
 import importlib
-import pkgutil
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
-import skerry
-from skerry.api.array import Array, Unchunked
-from skerry.driver.data import sinks
-
-sk: Any = skerry  # its names are found at run time
-_Wrapper = Callable[..., Any]
-
-
-def _wraps(*places: str) -> Callable[[_Wrapper], _Wrapper]:
-    """Put `wrapper(original, ...)` in each place. One that xarray no longer has is passed over."""
-
-    def install(wrapper: _Wrapper, place: str) -> None:
-        path, _, name = place.rpartition(".")
-        try:
-            owner = pkgutil.resolve_name(f"xarray.{path}")
-            original = getattr(owner, name)
-        except (ImportError, AttributeError):
-            return
-
-        @functools.wraps(original)
-        def wrapped(*args: Any, **kwargs: Any) -> Any:
-            return wrapper(original, *args, **kwargs)
-
-        setattr(owner, name, wrapped)
-
-    def decorate(wrapper: _Wrapper) -> _Wrapper:
-        for place in places:
-            install(wrapper, place)
-        return wrapper
-
-    return decorate
-
-
-def _mesh_of(obj: Any) -> Any:
-    """The mesh of a Dataset, DataArray or Variable, or None if it holds none of our arrays."""
-    variables = obj.variables.values() if hasattr(obj, "data_vars") else [_variable(obj)]
-    return next((v._data.mesh for v in variables if isinstance(v._data, Array)), None)
-
-
-def _variable(obj: Any) -> Any:
-    return obj.variable if isinstance(obj, importlib.import_module("xarray").DataArray) else obj
+from skerry.api.adapters.wrapping import Function, mesh_of, sk, wraps
+from skerry.api.array import Array
+from skerry.api.chunks import labels_of
+from skerry.api.files import chunks_to_write
 
 
 def _on(mesh: Any) -> dict[str, Any]:
     return {"chunked_array_type": "skerry", "from_array_kwargs": {"mesh": mesh}}
 
 
-@_wraps(
-    "core._aggregations.contains_only_chunked_or_numpy",
-    "core.groupby.contains_only_chunked_or_numpy",
-)
-def _suits_flox(original: _Wrapper, obj: Any) -> Any:
+@wraps("xarray.core.utils:contains_only_chunked_or_numpy")
+def _suits_flox(original: Function, obj: Any) -> bool:
     """flox would take our arrays for NumPy's, and flatten and gather them."""
-    return _mesh_of(obj) is None and original(obj)
+    return False
 
 
-@_wraps("core.dataset.Dataset.chunk", "core.variable.Variable.chunk")
-def _chunk(original: _Wrapper, obj: Any, *args: Any, **kwargs: Any) -> Any:
+@wraps("xarray:Dataset.chunk")
+def _chunk_dataset(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
     """`x.chunk(time=-1)` would wrap our array in one of Dask's."""
-    if (mesh := _mesh_of(obj)) and kwargs.get("chunked_array_type") is None:
-        kwargs |= _on(mesh)
-    return original(obj, *args, **kwargs)
+    if kwargs.get("chunked_array_type") is None:
+        kwargs |= _on(mesh_of(self))
+    return original(self, *args, **kwargs)
 
 
-@_wraps("core.groupby.GroupBy._binary_op")
-def _grouped_arithmetic(original: _Wrapper, groups: Any, other: Any, *args: Any, **kw: Any) -> Any:
-    """A climatology held in NumPy would be given to Dask to expand."""
-    if (mesh := _mesh_of(groups._original_obj)) and getattr(other, "chunks", True) in (None, {}):
-        other = other.chunk(**_on(mesh))
-    return original(groups, other, *args, **kw)
-
-
-@_wraps("backends.zarr.extract_zarr_variable_encoding")
-def _zarr_encoding(original: _Wrapper, variable: Any, *args: Any, **kwargs: Any) -> Any:
-    """Unless its encoding says otherwise, an array would be written as one chunk."""
-    found, x = original(variable, *args, **kwargs), variable._data
-    given = variable.encoding.get("chunks")
-    if isinstance(x, Array) and x.ndim and (given is None or np.size(given) not in (1, x.ndim)):
-        found["chunks"] = found.get("shards") or sinks.default_chunks(x._spec)
+@wraps("xarray:Variable.chunk")
+def _chunk_variable(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
+    """New chunks also replace those that the variable had in its file, so `to_zarr` writes them."""
+    found = _chunk_dataset(original, self, *args, **kwargs)
+    encoding = found.encoding
+    from_file = tuple(encoding.get("preferred_chunks", {}).values())
+    if found.chunks != self.chunks and encoding.get("chunks") == from_file:
+        stale = ("chunks", "shards", "preferred_chunks")
+        found.encoding = {key: own for key, own in encoding.items() if key not in stale}
     return found
 
 
-@_wraps("backends.zarr.validate_grid_chunks_alignment")
-def _check_alignment(original: _Wrapper, nd_v_chunks: Any, *args: Any, **kwargs: Any) -> None:
-    """Our writers never share a chunk. Two jobs still may, so a region's edges are checked."""
-    if not isinstance(nd_v_chunks, Unchunked) or not kwargs.get("allow_partial_chunks"):
-        original(nd_v_chunks, *args, **kwargs)
+@wraps("xarray:Variable._shift_one_dim", "xarray:Variable._roll_one_dim")
+def _keep_chunks(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
+    """xarray restores the chunks after `shift` and `roll` only for Dask's arrays."""
+    found = original(self, *args, **kwargs)
+    if isinstance(found._data, Array) and any(labels := labels_of(self._data)):
+        found = found.copy(deep=False, data=found._data.rechunk(labels))
+    return found
 
 
-@_wraps("core.indexing.ArrayApiIndexingAdapter._vindex_get")
-def _pointwise(original: _Wrapper, adapter: Any, indexer: Any) -> Any:
+@wraps("xarray.computation.apply_ufunc:apply_variable_ufunc")
+def _any_chunks(original: Function, func: Any, *args: Any, **kwargs: Any) -> Any:
+    """A function gets its core dimensions whole, however they are chunked."""
+    if kwargs.get("dask") == "parallelized":
+        given = kwargs.get("dask_gufunc_kwargs") or {}
+        kwargs["dask_gufunc_kwargs"] = {**given, "allow_rechunk": True}
+    return original(func, *args, **kwargs)
+
+
+@wraps("xarray.core.groupby:GroupBy._binary_op")
+def _grouped_arithmetic(original: Function, self: Any, other: Any, *args: Any, **kw: Any) -> Any:
+    """A climatology held in NumPy would be given to Dask to expand, and variables whose chunks
+    differ would be refused."""
+    if not (mesh := mesh_of(self)) or not hasattr(other, "chunk"):
+        return original(self, other, *args, **kw)
+    other = other.unify_chunks() if mesh_of(other) else other.chunk(**_on(mesh))
+    groups = copy.copy(self)
+    groups._original_obj = self._original_obj.unify_chunks()
+    return original(groups, other, *args, **kw)
+
+
+@wraps("xarray.backends.zarr:ZarrStore.set_variables")
+def _zarr_chunks(original: Function, self: Any, variables: Any, *args: Any, **kwargs: Any) -> Any:
+    """Chunks come from the encoding, or else the labels, or else the placement.
+
+    Our writers never share a chunk, so xarray's check of that is shown one block. Two jobs still
+    may, and it goes on checking the edges of a region.
+    """
+    variables = dict(variables)
+    for name, variable in variables.items():
+        if isinstance(x := variable._data, Array) and x.ndim:
+            variables[name] = whole = variable.copy(deep=False, data=x.rechunk(-1))
+            given = whole.encoding.get("chunks")
+            if given is None or np.size(given) not in (1, x.ndim):
+                whole.encoding["chunks"] = whole.encoding.get("shards") or chunks_to_write(x)
+    return original(self, variables, *args, **kwargs)
+
+
+@wraps("xarray.core.indexing:ArrayApiIndexingAdapter._vindex_get")
+def _pointwise(original: Function, self: Any, indexer: Any) -> Any:
     """Selection along a ship's track, which the Array API's adapter refuses."""
-    if not isinstance(adapter.array, Array):
-        return original(adapter, indexer)
+    if not isinstance(self.array, Array):
+        return original(self, indexer)
     key = indexer.tuple
     arrays = [d for d, side in enumerate(key) if not isinstance(side, slice)]
     slices = [d for d in range(len(key)) if d not in arrays]
-    x = sk.permute_dims(adapter.array, arrays + slices)  # xarray wants the arrays' dimensions first
+    x = sk.permute_dims(self.array, arrays + slices)  # xarray wants the arrays' dimensions first
     return x[tuple(key[d] for d in arrays + slices)]
 
 
-@_wraps("core.indexing.ArrayApiIndexingAdapter._oindex_set")
-def _assign_outer(original: _Wrapper, adapter: Any, indexer: Any, value: Any) -> None:
+@wraps("xarray.core.indexing:ArrayApiIndexingAdapter._oindex_set")
+def _assign_outer(original: Function, self: Any, indexer: Any, value: Any) -> None:
     """Lists of latitudes and of longitudes mean every pair. The adapter would zip them."""
     key = indexer.tuple
     chosen = [d for d, side in enumerate(key) if not isinstance(side, slice)]
-    if not isinstance(adapter.array, Array) or len(chosen) < 2:
-        original(adapter, indexer, value)
+    if not isinstance(self.array, Array) or len(chosen) < 2:
+        original(self, indexer, value)
         return
     span = slice(chosen[0], chosen[-1] + 1)  # slices outside it need not become indices
     crossed = importlib.import_module("xarray.core.indexing")._outer_to_numpy_indexer
-    inner = crossed(type(indexer)(key[span]), adapter.array.shape[span])
-    adapter.array[(*key[: span.start], *inner, *key[span.stop :])] = value
+    inner = crossed(type(indexer)(key[span]), self.array.shape[span])
+    self.array[(*key[: span.start], *inner, *key[span.stop :])] = value
 
 
-@_wraps("core.duck_array_ops.push")
-def _fill_forward(original: _Wrapper, x: Any, n: int | None, axis: int, **kwargs: Any) -> Any:
+@wraps("xarray.core.duck_array_ops:push")
+def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kwargs: Any) -> Any:
     """`ffill` and `bfill` would gather the array for bottleneck."""
-    if not isinstance(x, Array):
+    if not isinstance(x := array, Array):
         return original(x, n, axis, **kwargs)
 
     def fill(lines: np.ndarray) -> np.ndarray:
@@ -144,34 +134,53 @@ def _fill_forward(original: _Wrapper, x: Any, n: int | None, axis: int, **kwargs
     return filled
 
 
-@_wraps("core.duck_array_ops.array_any", "core.duck_array_ops.array_all")
-def _without_out(original: _Wrapper, x: Any, *args: Any, **kwargs: Any) -> Any:
+@wraps("xarray.core.duck_array_ops:array_any", "xarray.core.duck_array_ops:array_all")
+def _without_out(original: Function, x: Any, /, *args: Any, **kwargs: Any) -> Any:
     """`np.any(data_array)` passes on an `out=None` that the Array API does not have."""
     if isinstance(x, Array) and kwargs.get("out") is None:
         kwargs.pop("out", None)
     return original(x, *args, **kwargs)
 
 
-@_wraps("core.indexing.apply_indexer")
-def _index_labels(original: _Wrapper, indexable: Any, indexer: Any) -> Any:
+@wraps("xarray.core.indexing:apply_indexer")
+def _index_labels(original: Function, indexable: Any, indexer: Any) -> Any:
     """Labels are on the driver, so an index into them, as from `argmax`, must come there too."""
     ours = [isinstance(side, Array) for side in indexer.tuple]
     if any(ours) and not isinstance(getattr(indexable, "array", None), Array):
         sides = zip(indexer.tuple, ours, strict=True)
-        indexer = type(indexer)(tuple(np.asarray(side) if own else side for side, own in sides))
+        indexer = type(indexer)(tuple(np.asarray(side)[()] if own else side for side, own in sides))
     return original(indexable, indexer)
 
 
-@_wraps("core.duck_array_ops.where")
-def _mask_labels(original: _Wrapper, condition: Any, x: Any, y: Any) -> Any:
+@wraps("xarray.namedarray.pycompat:is_0d_dask_array")
+def _is_one_index(original: Function, x: Any) -> bool:
+    """An index with no dimensions, as from `argmax`, removes its dimension."""
+    return isinstance(x, Array) and not x.ndim
+
+
+@wraps("xarray.core.common:get_chunksizes", always=True)
+def _chunk_sizes(original: Function, variables: Any) -> Any:
+    """An array that was never given chunks along a dimension agrees with any that was."""
+    variables = list(variables)
+    ours = [v for v in variables if isinstance(v._data, Array)]
+    asked = {d: own for v in ours for d, own in zip(v.dims, labels_of(v._data)) if own}
+    for k, v in enumerate(variables):
+        if isinstance(v._data, Array) and not all(labels := labels_of(v._data)):
+            agreeing = [own or asked.get(d) for d, own in zip(v.dims, labels)]
+            variables[k] = v.copy(deep=False, data=v._data.rechunk(agreeing))
+    return original(variables)
+
+
+@wraps("xarray.core.duck_array_ops:where")
+def _mask_labels(original: Function, condition: Any, x: Any, y: Any) -> Any:
     """And so must a mask for them, as in `idxmax` over time."""
-    if isinstance(condition, Array) and isinstance(x, np.ndarray) and x.dtype.kind not in "biufc":
+    if isinstance(condition, Array) and np.result_type(getattr(x, "dtype", 0)).kind not in "biufc":
         condition = np.asarray(condition)
     return original(condition, x, y)
 
 
-@_wraps("computation.fit.least_squares")
-def _fit(original: _Wrapper, design: Any, x: Any, **options: Any) -> Any:
+@wraps("xarray.core.duck_array_ops:least_squares")
+def _fit(original: Function, design: Any, x: Any, /, **options: Any) -> Any:
     """`polyfit` would gather the array. Each place's fit needs only its own line."""
     if not isinstance(x, Array):
         return original(design, x, **options)

@@ -1,32 +1,26 @@
 """xarray's chunk manager for our arrays: `chunked_array_type="skerry"`.
 
-The chunks that xarray asks for are ignored. Placements are the library's to choose, and every
-operation moves what it needs.
+The chunks that xarray asks for are kept as labels. Placements are the library's to choose, and
+every operation moves what it needs.
 """
 
 import functools
 import importlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
-import skerry
-from skerry.api.adapters import adjust_xarray, xarray_files
+from skerry.api import adapters
+from skerry.api.adapters import xarray_files
+from skerry.api.adapters.wrapping import sk
 from skerry.api.array import Array
-from skerry.api.calls import operation
-from skerry.api.files import from_file
-from skerry.driver import operations
-from skerry.driver.data import sinks
-from skerry.io.formats import zarrs
-from skerry.layout.chunks import edges
-from skerry.layout.tiles import tiles
-from skerry.units import MiB
-
-sk: Any = skerry  # its names are found at run time
-_THROUGH_DRIVER = 64 * MiB  # at a time, for a target that only the driver can write
+from skerry.api.blocks import shared_chunks
+from skerry.api.chunks import AUTO_BYTES, normalized
+from skerry.api.files import from_file, write_into
+from skerry.api.wrappers import is_wrapper
 
 
 class SkerryManager(ChunkManagerEntrypoint[Any]):
@@ -44,39 +38,42 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         dtype: Any = None,
         previous_chunks: Any = None,
     ) -> Any:
-        """Always the file's own."""
-        return tuple(
-            own if isinstance(own, tuple) else _lengths(size, own or size)
-            for size, own in zip(shape, previous_chunks or shape, strict=True)
-        )
+        found = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous_chunks, limit)
+        return tuple(own or (size,) for own, size in zip(found, shape, strict=True))
 
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
         """`from_array_kwargs` may give `mesh` and `placements`."""
-        adjust_xarray()
+        adapters.install()
         lazy = type(data).__name__ == "ImplicitToExplicitIndexingAdapter"
         if getattr(data.dtype, "kind", "O") not in "biufc":
             return data.array if lazy else data  # times and names stay on the driver
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
         if isinstance(xarray_files.innermost(data), np.ndarray):
-            return sk.asarray(np.asarray(data), device=mesh, placements=placements)
-        grain = None
-        if isinstance(chunks, tuple) and all(isinstance(own, tuple) for own in chunks):
-            grain = tuple(max(1, *own) for own in chunks)
-        file, key = xarray_files.file_behind(data, grain)
-        return from_file(file, placements, mesh)[key]
+            return sk.asarray(np.asarray(data), device=mesh, placements=placements).rechunk(chunks)
+        if not lazy and is_wrapper(type(data)):
+            raise TypeError(f"chunk the array before wrapping it in a {type(data).__name__}")
+        asked = self.normalize_chunks(chunks, data.shape, dtype=data.dtype)
+        file, key = xarray_files.file_behind(data, tuple(max(1, *own) for own in asked))
+        found = from_file(file, placements, mesh)[key]
+        # One chunk is what xarray asks for when a file has none, and says nothing about writing.
+        return found.rechunk(asked) if any(len(own) > 1 for own in asked) else found
 
     def rechunk(self, data: Array, chunks: Any, **kwargs: Any) -> Array:
-        return data
+        return data.rechunk(chunks)
 
     def unify_chunks(self, *args: Any, **kwargs: Any) -> Any:
-        pairs = zip(args[::2], args[1::2], strict=True)
-        return {d: own for x, dims in pairs for d, own in zip(dims, x.chunks)}, list(args[::2])
+        pairs = list(zip(args[::2], args[1::2], strict=True))
+        shared = shared_chunks(pairs)
+        return shared, [
+            x.rechunk([None if own == shared[d] else shared[d] for d, own in zip(dims, x.chunks)])
+            for x, dims in pairs
+        ]
 
     def compute(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
         return tuple(x.to_numpy() if isinstance(x, Array) else x for x in data)
 
     def persist(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
-        return tuple(_confirmed(x) if isinstance(x, Array) else x for x in data)
+        return tuple(x.persist() if isinstance(x, Array) else x for x in data)
 
     @property
     def array_api(self) -> Any:
@@ -95,8 +92,9 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
 
     def map_blocks(self, func: Any, *args: Any, dtype: Any = None, **kwargs: Any) -> Any:
         """xarray uses it to decode, element by element."""
-        if any(kwargs.pop(name, None) is not None for name in ("chunks", "drop_axis", "new_axis")):
-            raise NotImplementedError("map_blocks cannot change a shape; use xarray.apply_ufunc")
+        reshaping = {name: kwargs.pop(name, None) for name in ("chunks", "drop_axis", "new_axis")}
+        if any(own is not None for own in reshaping.values()):
+            return sk.map_blocks(func, *args, dtype=dtype, **reshaping, **kwargs)
         if dtype is not None and np.dtype(dtype).kind not in "biufc":
             return func(*(np.asarray(x) if isinstance(x, Array) else x for x in args), **kwargs)
         signature = ",".join(["()"] * len(args)) + "->()"
@@ -133,18 +131,18 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if isinstance(sources, Array):
             sources, targets = [sources], [targets]
         regions = kwargs.get("regions") or [None] * len(sources)
-        sources = [_as_it_is_now(x) for x in sources]
+        sources = [x.rechunk({}) for x in sources]  # later writes to `x` must not show
 
         def write() -> None:
             for x, target, region in zip(sources, targets, regions, strict=True):
-                _write(x, target, region or (slice(None),) * x.ndim)
+                write_into(x, target, region or (slice(None),) * x.ndim)
 
         if kwargs.get("compute", True):
             return write()
         return importlib.import_module("dask").delayed(write)()
 
     def get_auto_chunk_size(self) -> int:
-        return 128 * MiB
+        return AUTO_BYTES
 
 
 def _is_time(x: Any) -> bool:
@@ -159,42 +157,13 @@ def _with_times(function: Callable[..., Any], dtypes: dict[int, np.dtype]) -> Ca
     return restored
 
 
-def _lengths(size: int, chunk: int) -> tuple[int, ...]:
-    return tuple(np.diff(edges(range(size), max(1, chunk))).tolist()) or (0,)
-
-
-@operation
-def _as_it_is_now(x: Array) -> Array:
-    """Later writes to `x` do not show in it. Nothing is read or copied."""
-    return Array(x._get())
-
-
-@operation
-def _confirmed(x: Array) -> Array:
-    sinks.confirm(x._get())
-    return x
-
-
-@operation
-def _write(x: Array, target: Any, region: Sequence[slice]) -> None:
-    ranges = tuple(range(n)[side] for n, side in zip(target.shape, region, strict=True))
-    if hasattr(target, "store_path") and zarrs.is_shared(target.store):
-        if tuple(map(len, ranges)) != x.shape:
-            raise ValueError(f"an array of shape {x.shape} does not fit the region {region}")
-        return sinks.write(x._get(), target, ranges)
-    x = Array(operations.resolve(x._get()))
-    for box in tiles(x.shape, _THROUGH_DRIVER // x.itemsize):
-        place = tuple(slice(r.start + own.start, r.start + own.stop) for r, own in zip(ranges, box))
-        target[place or ...] = x[(*box, ...)].to_numpy()
-
-
 @functools.cache
 def _namespace() -> SimpleNamespace:
     """Our own, but its creation functions accept the `chunks` that xarray passes."""
 
     def lenient(function: Callable[..., Array]) -> Callable[..., Array]:
         def create(*args: Any, chunks: Any = None, mesh: Any = None, **kwargs: Any) -> Array:
-            return function(*args, **{"device": mesh, **kwargs})
+            return function(*args, **{"device": mesh, **kwargs}).rechunk(chunks)
 
         return create
 

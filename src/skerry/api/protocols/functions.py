@@ -118,6 +118,7 @@ def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Functi
         return result if out is None else write_result(out, result)
 
     adapted.__name__ = name.rpartition(".")[2]  # for explain and traces
+    vars(adapted)["__signature__"] = theirs
     return operation(adapted)
 
 

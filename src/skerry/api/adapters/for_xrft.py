@@ -1,0 +1,24 @@
+"""xrft takes any array that has chunks for Dask's."""
+
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from skerry.api.adapters.wrapping import Function, wraps
+
+
+@wraps("xrft.xrft:_fft_module")
+def _transforms(original: Function, da: Any) -> Any:
+    return np.fft
+
+
+@wraps("xrft.xrft:_apply_window")
+def _window(original: Function, da: Any, *args: Any, **kwargs: Any) -> Any:
+    """The window is made for a stand-in that has the same labels and takes no memory."""
+    dims = args[0] if args else kwargs["dims"]
+    dims = da.dims if dims is None else [dims] if isinstance(dims, str) else dims
+    coords = {name: own for name, own in da.coords.items() if set(own.dims) <= set(dims)}
+    ones = xr.DataArray(np.broadcast_to(1.0, [da.sizes[d] for d in dims]), coords, dims)
+    window, _ = original(ones, *args, **kwargs)
+    return window, da * window

@@ -1,0 +1,179 @@
+"""`xarray.map_blocks`, which knows only Dask, and would call the function once on the whole."""
+
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from skerry.api.adapters.wrapping import mesh_of, sk, wraps
+from skerry.api.array import Array
+from skerry.api.blocks import Grid, Result, per_block, shared_chunks
+from skerry.api.chunks import bounds
+
+_LABELLED = (xr.DataArray, xr.Dataset)
+_UNNAMED = "<the array>"
+
+
+@wraps("xarray.core.parallel:map_blocks")
+def _map_blocks(
+    original: Any, func: Any, obj: Any, args: Any = (), kwargs: Any = None, template: Any = None
+) -> Any:
+    if not isinstance(args, Sequence):
+        raise TypeError("args must be a sequence (for example, a list or tuple).")
+    if not isinstance(kwargs := {} if kwargs is None else kwargs, Mapping):
+        raise TypeError("kwargs must be a mapping (for example, a dict)")
+    if template is not None and not isinstance(template, _LABELLED):
+        raise TypeError(f"template must be a DataArray or Dataset, not {type(template).__name__}")
+    if mesh_of(obj) is None:
+        return original(func, obj, args, kwargs, template)
+    if mesh_of(dict(kwargs)) is not None:
+        raise TypeError("Cannot pass arrays on a mesh in kwargs. Pass them in args, or load them.")
+
+    given = [obj, *args]
+    places = [k for k, x in enumerate(given) if isinstance(x, _LABELLED)]
+    for k, x in zip(places, xr.align(*(given[k] for k in places), join="exact", copy=False)):
+        given[k] = x
+    parts = [_Parts(x) if k in places else x for k, x in enumerate(given)]
+    operands = [pair for k in places for pair in parts[k].take_arrays()]
+    grid: dict[Hashable, Any] = {name: (n,) for k in places for name, n in given[k].sizes.items()}
+    grid |= shared_chunks(operands)
+    for x, dims in operands:
+        for name, own in zip(dims, x.chunks, strict=True):
+            if len(own) > 1 and own != grid[name]:
+                raise ValueError(f"Chunk sizes along dimension {name!r} are not equal.")
+
+    if template is None:
+        model = _Parts(_inferred(func, given, kwargs))
+        sizes = {name: grid.get(name, (n,)) for name, n in model.sizes.items()}
+        known = {n: v for k in places[::-1] for n, v in given[k].coords.variables.items()}
+        model.variables |= {name: known[name] for name in model.coords if name in known}
+        indexes = {n: i for k in places[::-1] for n, i in given[k].xindexes.items()}
+        model.indexes = {name: indexes.get(name, own) for name, own in model.indexes.items()}
+    else:
+        model = _Parts(template)
+        if not template.chunksizes:
+            raise ValueError("Provided template has no chunked arrays. Give it chunks.")
+        sizes = {name: (n,) for name, n in model.sizes.items()} | dict(template.chunksizes)
+    # Coordinates come from the template, as the labels that stay on the driver must.
+    names = [
+        name
+        for name, variable in model.variables.items()
+        if name not in model.coords or (template is None and _is_blank(variable, sizes))
+    ]
+    results = [Result(model.variables[n].dims, model.variables[n].dtype) for n in names]
+    expected = {name: model.variables[name] for name in model.indexes}
+    call = _OneBlock(func, parts, dict(kwargs), grid, sizes, names, set(model.variables), expected)
+    for name, x in zip(names, per_block(call, operands, grid, results, sizes) if names else ()):
+        old = model.variables[name]
+        model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
+    return model.assembled(model.variables, model.indexes)
+
+
+def _is_blank(variable: Any, sizes: Grid) -> bool:
+    """Whether this coordinate is one that the function made, from the made-up empty arrays."""
+    return any(sum(sizes[name]) != n for name, n in variable.sizes.items())
+
+
+def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
+    def empty(x: Any) -> Any:
+        parts = _Parts(x)
+        variables = {
+            name: xr.Variable(v.dims, np.zeros((0,) * v.ndim, v.dtype), v.attrs)
+            if isinstance(v._data, Array)
+            else v.isel(dict.fromkeys(v.dims, slice(0)))
+            for name, v in parts.variables.items()
+        }
+        return parts.assembled(variables, parts.indexes_within(dict.fromkeys(x.dims, slice(0))))
+
+    try:
+        found = func(*(empty(x) if isinstance(x, _LABELLED) else x for x in given), **kwargs)
+    except Exception as error:
+        raise ValueError(
+            "Cannot infer object returned from running user provided function. "
+            "Please supply the 'template' kwarg to map_blocks."
+        ) from error
+    if not isinstance(found, _LABELLED):
+        raise TypeError(f"Function must return an xarray DataArray or Dataset, not {type(found)}")
+    return found
+
+
+class _Parts:
+    """A DataArray or a Dataset, taken apart so that its variables can be replaced."""
+
+    def __init__(self, x: Any) -> None:
+        self.is_array, self.attrs, self.sizes = isinstance(x, xr.DataArray), x.attrs, dict(x.sizes)
+        self.name = x.name if self.is_array else None
+        own = {_UNNAMED: x.variable, **x.coords.variables} if self.is_array else x.variables
+        self.variables: dict[Hashable, Any] = dict(own)
+        self.coords, self.indexes = list(x.coords), dict(x.xindexes)
+        self.taken: list[Hashable] = []
+
+    def take_arrays(self) -> list[tuple[Array, tuple[Hashable, ...]]]:
+        """Remove our arrays, so that the rest can be pickled."""
+        found = []
+        for name, v in self.variables.items():
+            small = name in self.coords or v.dtype.kind not in "biufc" or v.size < 2**16
+            if isinstance(v._data, Array) or not small:
+                found.append((sk.asarray(v.data), v.dims))
+                self.variables[name] = (v.dims, v.attrs)
+                self.taken.append(name)
+        return found
+
+    def indexes_within(self, box: Mapping[Hashable, slice]) -> dict[Hashable, Any]:
+        cut = {
+            id(own): own.isel({d: box[d] for d in self.variables[name].dims})
+            for name, own in self.indexes.items()
+        }
+        return {
+            name: cut[id(own)] for name, own in self.indexes.items() if cut[id(own)] is not None
+        }
+
+    def block(self, box: Mapping[Hashable, slice], arrays: list[np.ndarray]) -> Any:
+        variables = {
+            name: xr.Variable(v[0], arrays.pop(0), v[1])
+            if name in self.taken
+            else v.isel(box, missing_dims="ignore")
+            for name, v in self.variables.items()
+        }
+        return self.assembled(variables, self.indexes_within(box))
+
+    def assembled(self, variables: Mapping[Hashable, Any], indexes: dict[Hashable, Any]) -> Any:
+        coords = xr.Coordinates({name: variables[name] for name in self.coords}, indexes)
+        if self.is_array:
+            return xr.DataArray(variables[_UNNAMED], coords, name=self.name, attrs=self.attrs)
+        data = {name: v for name, v in variables.items() if name not in self.coords}
+        return xr.Dataset(data, coords, self.attrs)
+
+
+@dataclass
+class _OneBlock:
+    """What a worker does with each block."""
+
+    func: Callable[..., Any]
+    given: Sequence[Any]
+    kwargs: dict[str, Any]
+    grid: Grid
+    result_grid: Grid
+    names: Sequence[Hashable]  # of the variables to return
+    expected: set[Hashable]  # all the result's variables
+    indexes: Mapping[Hashable, Any]
+
+    def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[Any]:
+        arrays, box = list(blocks), _box(self.grid, position)
+        args = [x.block(box, arrays) if isinstance(x, _Parts) else x for x in self.given]
+        found = _Parts(self.func(*args, **self.kwargs))
+        if odd := self.expected ^ set(found.variables):
+            raise ValueError(f"The function's result and the template differ in variables {odd}.")
+        box = _box(self.result_grid, position)
+        for name, whole in self.indexes.items():
+            if not found.variables[name].equals(own := whole.isel(box, missing_dims="ignore")):
+                raise ValueError(
+                    f"Expected index {name!r} to be {own!r}. Received {found.variables[name]!r}."
+                )
+        return [found.variables[name].values for name in self.names]
+
+
+def _box(grid: Grid, position: Mapping[Hashable, int]) -> dict[Hashable, slice]:
+    return {name: slice(*bounds(own)[position.get(name, 0) :][:2]) for name, own in grid.items()}

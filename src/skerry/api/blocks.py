@@ -1,0 +1,304 @@
+"""Functions that give an array's chunks a meaning. See `chunks` for what those are."""
+
+import inspect
+import itertools
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+from numpy.typing import DTypeLike
+
+from skerry.api import chunks as labels
+from skerry.api.array import Array, as_array
+from skerry.api.calls import operation, publish
+from skerry.api.chunks import Lengths
+from skerry.api.extras.applying import apply_gufunc
+from skerry.api.extras.padding import pad
+from skerry.api.indexing.taking import take
+from skerry.api.standard.manipulation import concat, permute_dims, reshape
+from skerry.api.standard.ranges import arange
+
+Names = tuple[Hashable, ...]
+Grid = Mapping[Hashable, Lengths]
+
+
+@operation
+def rechunk(x: Array, /, chunks: Any = "auto", **ignored: Any) -> Array:
+    """The same elements, labelled with other chunks. Nothing is moved or computed.
+
+    `chunks` takes the forms that Dask's does. They matter only to `map_blocks`, to `to_zarr`, and
+    to other packages that read `x.chunks`. Dask's settings for how to rechunk are ignored.
+
+    Examples:
+        >>> sk.rechunk(sk.zeros((5, 4)), {0: 2}).chunks
+        ((2, 2, 1), (4,))
+    """
+    x = as_array(x)
+    found = labels.normalized(chunks, x.shape, x.itemsize, labels.labels_of(x))
+    return labels.set_labels(Array(x._get())._as_scalar(x._is_scalar), found)
+
+
+@operation
+def map_blocks(
+    func: Callable[..., Any],
+    /,
+    *args: Any,
+    dtype: DTypeLike | None = None,
+    chunks: Sequence[Any] | None = None,
+    drop_axis: Any = None,
+    new_axis: Any = None,
+    meta: Any = None,
+    name: str | None = None,
+    token: str | None = None,
+    **kwargs: Any,
+) -> Array:
+    """Call `func` on the workers, once for each chunk, as Dask's function of this name does.
+
+    Each chunk is brought whole to one worker. An array that was never given chunks is one chunk.
+    Arguments that are not our arrays reach every call as they are. If `func` has a parameter
+    called `block_id`, it is given the chunk's position. `name` and `token` are ignored.
+
+    Args:
+        dtype: The result's. By default it is `meta`'s, or is found by trying `func`.
+        chunks: The result's chunks, or the shape of each, if `func` changes the shape.
+        drop_axis: Axes that `func` removes. It gets them whole.
+        new_axis: Where the result has new axes.
+
+    Examples:
+        >>> x = sk.asarray([0.0, 2, 10, 12]).rechunk(2)
+        >>> sk.map_blocks(lambda block: block - block.mean(), x).to_numpy()
+        array([-1.,  1., -1.,  1.])
+    """
+    arrays = [x for x in args if isinstance(x, Array)]
+    if not arrays:
+        raise TypeError("map_blocks needs at least one array on a mesh")
+    ndim = max(x.ndim for x in arrays)
+    # A dimension of length one is broadcast, and so has a name of its own.
+    operands = [
+        (x, tuple((k, d) if n == 1 else d for d, n in enumerate(x.shape, ndim - x.ndim)))
+        for k, x in enumerate(arrays)
+    ]
+    shape = np.broadcast_shapes(*(x.shape for x in arrays))
+    dropped = () if drop_axis is None else normalize_axis_tuple(drop_axis, ndim)
+    grid = {d: (n,) for d, n in enumerate(shape)} | shared_chunks(operands)
+    grid |= {d: (shape[d],) for d in dropped}
+    dims: list[Hashable] = [d for d in range(ndim) if d not in dropped]
+    if new_axis is None:
+        new_axis = range(len(chunks or ()) - len(dims))
+    for axis in sorted(np.atleast_1d(new_axis).tolist()):
+        dims.insert(axis, f"new {axis}")
+    lengths = [grid.get(d, (1,)) for d in dims]
+    if chunks is not None:
+        lengths = [
+            (own,) * len(old) if np.isscalar(own) else tuple(own)  # type: ignore[misc]
+            for own, old in zip(chunks, lengths, strict=True)
+        ]
+    constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
+    call = _WithConstants(func, constants, kwargs, dims if _takes_block_id(func) else None)
+    if dtype is None and meta is not None:
+        dtype = meta.dtype
+    elif dtype is None:
+        with np.errstate(all="ignore"):
+            ones = [np.ones((1,) * x.ndim, x.dtype) for x in arrays]
+            dtype = np.asarray(call(dict.fromkeys(grid, 0), *ones)[0]).dtype
+    result = Result(tuple(dims), np.dtype(dtype))
+    return per_block(call, operands, grid, [result], dict(zip(dims, lengths, strict=True)))[0]
+
+
+def _takes_block_id(func: Callable[..., Any]) -> bool:
+    try:
+        return "block_id" in inspect.signature(func).parameters
+    except (TypeError, ValueError):
+        return False
+
+
+@dataclass
+class _WithConstants:
+    func: Callable[..., Any]
+    constants: dict[int, Any]
+    kwargs: dict[str, Any]
+    id_dims: Sequence[Hashable] | None
+
+    def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> tuple[Any]:
+        args, kwargs = list(blocks), dict(self.kwargs)
+        for place, constant in self.constants.items():
+            args.insert(place, constant)
+        if self.id_dims is not None:
+            kwargs["block_id"] = tuple(position.get(d, 0) for d in self.id_dims)
+        return (self.func(*args, **kwargs),)
+
+
+class Result(NamedTuple):
+    dims: Names
+    dtype: np.dtype
+
+
+def shared_chunks(operands: Sequence[tuple[Any, Names]]) -> dict[Any, Lengths]:
+    """For each named dimension, the chunks that suit all the arrays which have it."""
+    sides: dict[Hashable, list[Lengths]] = {}
+    for x, dims in operands:
+        for name, own in zip(dims, labels.chunks_of(x), strict=True):
+            sides.setdefault(name, []).append(own)
+    return {name: labels.common(own) or (0,) for name, own in sides.items()}
+
+
+@operation
+def per_block(
+    function: Callable[..., Sequence[Any]],
+    operands: Sequence[tuple[Array, Names]],
+    grid: Grid,
+    results: Sequence[Result],
+    result_grid: Grid,
+) -> list[Array]:
+    """Call `function(position, *blocks)` for each block of `grid`.
+
+    It returns a block of each result. `position` gives the block's number along each dimension.
+    A result that lacks one of the grid's dimensions is taken from the first block along it.
+    """
+    for name, lengths in result_grid.items():
+        if len(lengths) != (count := len(grid.get(name, (1,)))):
+            raise ValueError(
+                f"each block gives one block of the result, but along {name!r} there are {count} "
+                f"blocks and the result has {len(lengths)}"
+            )
+    spans = {name: range(len(lengths)) for name, lengths in grid.items() if len(lengths) > 1}
+    found = _over(
+        _Blocks(function, [d for _, d in operands], grid, results, result_grid),
+        [x for x, _ in operands],
+        spans,
+    )
+    return [
+        labels.set_labels(Array(x._get()), (result_grid[name] for name in result.dims))
+        for x, result in zip(found, results, strict=True)
+    ]
+
+
+@dataclass
+class _Blocks:
+    """A function of blocks, as a generalised ufunc of blocks that are padded to one shape."""
+
+    function: Callable[..., Sequence[Any]]
+    dims: Sequence[Names]
+    grid: Grid
+    results: Sequence[Result]
+    result_grid: Grid
+
+    @property
+    def __name__(self) -> str:
+        return "map_blocks"
+
+    def __call__(self, *args: Any, cut: Names, padded: Sequence[tuple[int, ...]]) -> Any:
+        position = dict.fromkeys(self.grid, 0) | dict(zip(cut, map(int, args[len(self.dims) :])))
+
+        def box(grid: Grid, dims: Names) -> tuple[int, ...]:
+            return tuple(grid[name][position.get(name, 0)] for name in dims)
+
+        blocks = [np.asarray(x)[_corner(box(self.grid, dims))] for x, dims in zip(args, self.dims)]
+        found = self.function(position, *blocks)
+        outs = []
+        for block, (dims, dtype), shape in zip(found, self.results, padded, strict=True):
+            if np.shape(block) != (wanted := box(self.result_grid, dims)):
+                raise ValueError(
+                    f"the function returned a block of shape {np.shape(block)}, not {wanted}; "
+                    f"state the result's chunks"
+                )
+            outs.append(np.zeros(shape, dtype))
+            np.copyto(outs[-1][_corner(wanted)], block)
+        return tuple(outs) if len(outs) > 1 else outs[0]
+
+
+def _corner(shape: Sequence[int]) -> Any:
+    return (*map(slice, shape), ...)
+
+
+def _over(call: _Blocks, arrays: Sequence[Array], spans: dict[Hashable, range]) -> list[Array]:
+    """The results for a box of blocks. `arrays` hold those blocks and no others."""
+
+    def lengths(grid: Grid, name: Hashable) -> Lengths:
+        return grid[name][spans[name].start : spans[name].stop] if name in spans else grid[name]
+
+    for name, grid in itertools.product(spans, (call.grid, call.result_grid)):
+        if name in grid and max(own := lengths(grid, name)) * len(own) > 2 * sum(own):
+            return _in_halves(call, arrays, spans, name)  # padding would waste too much memory
+    cut = tuple(spans)
+    args = [
+        _split(x, {name: lengths(call.grid, name) for name in dims}, cut)
+        for x, dims in zip(arrays, call.dims, strict=True)
+    ]
+    for k, span in enumerate(spans.values()):
+        args.append(reshape(arange(span.start, span.stop), (-1, *[1] * (len(cut) - k - 1))))
+    outputs = [{name: lengths(call.result_grid, name) for name in own.dims} for own in call.results]
+    padded = [tuple(map(max, own.values())) for own in outputs]
+    cores = [x.shape[len(cut) :] for x in args[: len(arrays)]] + [()] * len(cut)
+    signature = "->".join(
+        ",".join(f"({','.join(f'n{n}' for n in shape)})" for shape in side)
+        for side in (cores, padded)
+    )
+    found = apply_gufunc(
+        call,
+        signature,
+        *args,
+        vectorize=True,
+        output_dtypes=[own.dtype for own in call.results],
+        output_sizes={f"n{n}": n for shape in padded for n in shape},
+        cut=cut,
+        padded=padded,
+    )
+    found = found if len(outputs) > 1 else [found]
+    return [_rejoined(x, own, cut) for x, own in zip(found, outputs, strict=True)]
+
+
+def _in_halves(
+    call: _Blocks, arrays: Sequence[Array], spans: dict[Hashable, range], name: Hashable
+) -> list[Array]:
+    span, halves = spans[name], []
+    middle = len(span) // 2
+    edge = sum(call.grid[name][span.start : span[middle]])
+    for own, side in ((span[:middle], slice(edge)), (span[middle:], slice(edge, None))):
+        keys = [tuple(side if d == name else slice(None) for d in dims) for dims in call.dims]
+        halves.append(_over(call, [x[key] for x, key in zip(arrays, keys)], spans | {name: own}))
+    return [
+        concat(pair, axis=dims.index(name)) if name in dims else pair[0]
+        for pair, (dims, _) in zip(zip(*halves), call.results, strict=True)
+    ]
+
+
+def _is_regular(lengths: Lengths) -> bool:
+    return set(lengths[:-1]) <= {max(lengths)}
+
+
+def _split(x: Array, sides: Grid, cut: Names) -> Array:
+    """The array as a batch of equal blocks, with one leading dimension for each of `cut`."""
+    for axis, lengths in enumerate(sides.values()):
+        if not _is_regular(lengths):
+            index = np.add.outer(labels.bounds(lengths)[:-1], np.arange(max(lengths)))
+            x = take(x, np.minimum(index, sum(lengths) - 1).ravel(), axis=axis)
+        elif missing := max(lengths) - lengths[-1]:
+            x = pad(x, {axis: (0, missing)})
+    x = reshape(x, [n for lengths in sides.values() for n in (len(lengths), max(lengths))])
+    names = list(sides)
+    order = [2 * names.index(name) for name in cut if name in sides]
+    order += [d for d in range(0, x.ndim, 2) if d not in order] + list(range(1, x.ndim, 2))
+    counts = [len(sides.get(name, (1,))) for name in cut]
+    return reshape(permute_dims(x, order), [*counts, *map(max, sides.values())])
+
+
+def _rejoined(x: Array, sides: Grid, cut: Names) -> Array:
+    """The opposite of `_split`."""
+    x = x[(*(slice(None) if name in sides else 0 for name in cut), ...)]
+    kept, order = [name for name in cut if name in sides], []
+    for axis, name in enumerate(sides, len(kept)):
+        order += [kept.index(name), axis] if name in kept else [axis]
+    x = reshape(permute_dims(x, order), [len(own) * max(own) for own in sides.values()])
+    for axis, lengths in enumerate(sides.values()):
+        if not _is_regular(lengths):
+            wanted = np.arange(max(lengths)) < np.array(lengths)[:, None]
+            x = take(x, np.flatnonzero(wanted), axis=axis)
+        elif sum(lengths) < x.shape[axis]:
+            x = x[(*[slice(None)] * axis, slice(sum(lengths)))]
+    return x
+
+
+publish(globals(), but=["Result", "per_block", "shared_chunks"])

@@ -1,0 +1,77 @@
+"""Other libraries' arrays that mean more than their numbers, such as Pint's with their units.
+
+Converting one would drop that meaning. So the call goes to NumPy's function of the same name,
+whose protocols hand it to the wrapper, which in turn calls us with what it holds.
+"""
+
+import functools
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import numpy as np
+
+# We know what these libraries' arrays hold: numbers, which the caller means to put on the mesh.
+_KNOWN = ("skerry", "numpy", "pandas", "xarray", "dask")
+_PROTOCOLS = ("__array_function__", "__array_ufunc__")
+# These give a wrapper to the user's own function untouched, or refuse it themselves.
+_PASSING_ON = ("apply_gufunc", "apply_along_axis", "local_map", "map_blocks", "map_overlap")
+
+# Types that neither are wrappers nor hold any. Most calls have only these, and are not searched.
+PLAIN: set[type] = {bool, int, float, complex, str, slice, type(None), type(...), np.ufunc}
+# NumPy hands a call straight back if the wrapper is an argument that it does not dispatch on.
+_deferred: set[tuple[int, ...]] = set()
+
+
+def _is_wrapper(kind: type) -> bool:
+    """Whether this type takes over NumPy's functions in a way that we know nothing about."""
+    owners = (next((c for c in kind.__mro__ if p in vars(c)), np.ndarray) for p in _PROTOCOLS)
+    return any(owner.__module__.partition(".")[0] not in _KNOWN for owner in owners)
+
+
+is_wrapper: Callable[[type], bool] = functools.lru_cache(maxsize=256)(_is_wrapper)
+
+
+def unusual(items: Iterable[Any]) -> Iterator[Any]:
+    """Those of `items` that are not plain, looking inside lists, tuples and xarray's objects."""
+    for x in items:
+        if type(x) in PLAIN:
+            continue
+        if isinstance(x, (list, tuple)):
+            yield from unusual(x if len(x) < 64 else (x[0], x[-1]))
+        elif hasattr(type(x), "dims"):
+            yield from unusual([getattr(getattr(x, "variable", x), "_data", None)])
+        else:
+            yield x
+
+
+def refuse(items: Iterable[Any]) -> None:
+    for x in unusual(items):
+        if is_wrapper(type(x)):
+            raise TypeError(
+                f"a {type(x).__name__} would lose what it adds to its numbers, such as units. Put "
+                f"the array on the mesh first, and wrap that"
+            )
+
+
+def handler(function: Callable[..., Any], args: Any, kwargs: Any) -> Callable[..., Any] | None:
+    """What must take this call in place of our own `function`, if anything."""
+    found = [x for x in unusual((*args, *kwargs.values())) if is_wrapper(type(x))]
+    if not found:
+        return None
+    section = getattr(np, function.__module__.removeprefix("skerry.api.").partition(".")[0], np)
+    name = function.__name__.removesuffix("_operator")
+    namesake: Any = getattr(section if section in (np.fft, np.linalg) else np, name, None)
+    if name in _PASSING_ON:
+        return None
+    key = (id(namesake), *map(id, found))
+    if key in _deferred or not isinstance(namesake, (np.ufunc, type(np.sum))):
+        refuse(found)
+
+    def through_numpy(*args: Any, **kwargs: Any) -> Any:
+        _deferred.add(key)
+        try:
+            return namesake(*args, **kwargs)
+        finally:
+            _deferred.discard(key)
+
+    return through_numpy
