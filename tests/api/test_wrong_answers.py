@@ -61,6 +61,9 @@ r = chosen = np.choose(xp.arange(7)[1], [10, 20]); chosen += 1
 r = xp.ix_([0, 1], [])[1]
 r = np.union1d(xp.ones(7, "f4"), 2)
 r = np.concatenate([xp.ones(7, "f4"), 2.5], axis=None)
+r = np.append(xp.ones(7, "f4"), 2.5)
+r = s = xp.ones(7).sum().squeeze(); s += 1
+r = xp.array(0, ndmin=100)
 r = xp.tri(3, -1)
 r = xp.random.default_rng(0).permutation(-1)
 r = xp.random.default_rng(0).choice(5, 4, replace=False, p=[0.5, 0.5, 0, 0, 0])

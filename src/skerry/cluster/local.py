@@ -124,13 +124,18 @@ def allow_many_files() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
-def machine_memory() -> int:
-    """This machine's memory, or its control group's limit if that is lower."""
-    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+def machine_memory(root: Path = Path("/")) -> int:
+    """This machine's memory, or the lowest limit of its control groups, of version 1 or 2."""
+    limits, memberships = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")], []
     with contextlib.suppress(OSError):
-        group = Path("/proc/self/cgroup").read_text().rpartition("::")[2].strip()
-        folder = Path("/sys/fs/cgroup" + group)
-        for path in (parent / "memory.max" for parent in (folder, *folder.parents)):
-            with contextlib.suppress(OSError, ValueError):
+        memberships = (root / "proc/self/cgroup").read_text().splitlines()
+    for _, controllers, group in (line.split(":", 2) for line in memberships):
+        if controllers and "memory" not in controllers.split(","):
+            continue
+        name = "memory.limit_in_bytes" if controllers else "memory.max"
+        # In a container, the top folder is the container's own group, whatever its name.
+        for folder in (own := Path(group.lstrip("/")), *own.parents):
+            with contextlib.suppress(OSError, ValueError):  # no such group, or "max"
+                path = root / "sys/fs/cgroup" / controllers / folder / name
                 limits.append(int(path.read_text()))
     return min(limits)

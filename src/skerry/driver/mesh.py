@@ -30,6 +30,7 @@ from skerry.errors import MeshError
 from skerry.io.store.cluster import choose_store
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
+from skerry.units import parse_bytes
 
 _log = logging.getLogger("skerry")
 _REPORT = Report()
@@ -67,8 +68,8 @@ class Mesh:
         queue_timeout: Seconds to wait for a cluster's cores before raising. By default, no limit.
         instruction_set: Pins the loops that NumPy and BLAS use, as "x86-64-v3" does, for the same
             bits on other processors. By default, the best that all the cluster's machines have.
-        memory_limit: Bytes per worker; an operation that needs more is refused. By default, a
-            worker's share of its machine. A dry run has no default.
+        memory_limit: Bytes per worker, or text such as "4 GiB". An operation that needs more is
+            refused. By default, a worker's share of its machine. A dry run has no default.
         deadline: Seconds of silence after which a worker counts as lost.
         shard_above: Arrays of more bytes than this are sharded by default.
         on_failure: "raise", or "recover" to call `recover()` by itself and carry on.
@@ -89,7 +90,7 @@ class Mesh:
         workers_per_core: int = 1,
         queue_timeout: float | None = None,
         instruction_set: str | None = None,
-        memory_limit: float | None = None,
+        memory_limit: float | str | None = None,
         deadline: float = 15.0,
         shard_above: float = Policy().shard_above,
         on_failure: Literal["raise", "recover"] = "raise",
@@ -106,6 +107,7 @@ class Mesh:
             )
         if not 1 <= machines <= self.size:
             raise ValueError(f"machines must be from 1 to {self.size}, the number of workers")
+        memory_limit = None if memory_limit is None else parse_bytes(memory_limit)
         if deadline <= 0 or shard_above < 0 or (memory_limit is not None and memory_limit <= 0):
             raise ValueError(
                 "deadline and memory_limit must be positive, and shard_above 0 or more"
@@ -118,7 +120,7 @@ class Mesh:
         self.cluster = cluster
         self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
         self._supervisor: Supervisor | None = None
-        ledger = Ledger(None if memory_limit is None else int(memory_limit))
+        ledger = Ledger(memory_limit)
         self._program = program = Program(self.shape, Policy(int(shard_above)), ledger, fuse)
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()

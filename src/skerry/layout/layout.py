@@ -33,7 +33,9 @@ class Layout(Interned):
     ) -> Self:
         partial = tuple(sorted(partial))
         monoid = monoid if partial else None
-        return cls._intern(mesh=mesh, dims=tuple(dims), partial=partial, monoid=monoid)
+        if len(dims := tuple(dims)) > 64:
+            raise ValueError(f"an array can have at most 64 dimensions, and not {len(dims)}")
+        return cls._intern(mesh=mesh, dims=dims, partial=partial, monoid=monoid)
 
     @classmethod
     def replicated(cls, mesh: tuple[int, ...], shape: Sequence[int]) -> Self:

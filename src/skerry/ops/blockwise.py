@@ -7,11 +7,14 @@ from typing import Any
 
 import numpy as np
 
+from skerry.layout import Spec
 from skerry.layout.tiles import TILE, Box, tiles
 from skerry.plan.kernel import Kernel, Wanted
 from skerry.plan.operation import Labels, Operands, Operation, broadcast_labels, common_shape, rule
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read_contiguous
+
+_BLOCK = 4 * TILE  # elements that a function is given at once, unless one line has more
 
 
 @rule
@@ -31,7 +34,8 @@ def batched(
     inputs = tuple(broadcast_labels(own, batch) + (None,) * n for own, n in zip(batches, cores))
     outputs = tuple((*range(len(batch)), *(None,) * len(shape)) for shape, _ in results)
     wanted = tuple(Wanted(batch + shape, dtype) for shape, dtype in results)
-    return Operation(f"{name}()", inputs, outputs, wanted, Blockwise(function, inputs, outputs))
+    kernel = _blockwise(function, inputs, outputs, (*operands, *wanted))
+    return Operation(f"{name}()", inputs, outputs, wanted, kernel)
 
 
 @rule
@@ -56,7 +60,30 @@ def lines(
     batch = [d for d in range(len(sizes)) if d not in axes]
     outputs = ((*batch[:place], None, *batch[place:]),)
     result = Wanted(tuple(length if d is None else sizes[d] for d in outputs[0]), dtype)
-    return Operation(f"{name}()", inputs, outputs, (result,), Blockwise(function, inputs, outputs))
+    kernel = _blockwise(function, inputs, outputs, (*operands, result))
+    return Operation(f"{name}()", inputs, outputs, (result,), kernel)
+
+
+def _blockwise(
+    function: Callable[..., Any] | None,
+    inputs: tuple[Labels, ...],
+    outputs: tuple[Labels, ...],
+    arrays: Sequence[Spec | Wanted],
+) -> "Blockwise":
+    """A line or a matrix larger than a block is copied in and out, and the function's library has
+    a workspace besides. A function says how large, in bytes an element, as its `workspace`."""
+    cores = [
+        math.prod(size for label, size in zip(labels, x.shape, strict=True) if label is None)
+        for labels, x in zip((*inputs, *outputs), arrays, strict=True)
+    ]
+    workspace = getattr(function, "workspace", 0)
+    looks_up = function and not workspace and cores[-1] == 1  # in a table, which it does not copy
+    if max(cores) <= TILE or looks_up:
+        return Blockwise(function, inputs, outputs)
+    copies = sum(core * x.dtype.itemsize for core, x in zip(cores, arrays, strict=True))
+    # A user's function is given a second copy, and is taken to make one temporary.
+    scratch = copies + workspace * max(cores) if function else 2 * copies
+    return Blockwise(function, inputs, outputs, scratch * max(1, _BLOCK // max(cores)))
 
 
 @dataclass(frozen=True)
@@ -65,6 +92,7 @@ class WithOptions:
 
     function: Callable[..., Any]
     options: tuple[tuple[str, Hashable], ...]
+    workspace: int = 0  # bytes that it takes for each element of its longest operand or result
 
     def __call__(self, *operands: Any) -> Any:
         return self.function(*operands, **dict(self.options))
@@ -77,6 +105,7 @@ class Blockwise(Kernel):
     function: Callable[..., Any] | None  # None: it is the instruction's argument
     inputs: tuple[Labels, ...]
     outputs: tuple[Labels, ...]
+    scratch: int = 0
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         function: Any = self.function or shards.pop()
@@ -88,7 +117,7 @@ class Blockwise(Kernel):
             batch.update({label: size for label, size in sizes if label is not None})
             if any(label is not None for label in labels):  # a shared table is not cut up
                 core = max(core, math.prod(size for label, size in sizes if label is None))
-        for box in tiles(list(batch.values()), max(1, 4 * TILE // core)):
+        for box in tiles(list(batch.values()), max(1, _BLOCK // core)):
             sides = dict(zip(batch, box, strict=True))
             boxes = [_select(sides, labels, array.shape) for labels, array in arrays]
             results = function(*map(read_contiguous, shards, boxes))

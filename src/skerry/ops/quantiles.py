@@ -41,6 +41,11 @@ class Quantiles:
     axes: tuple[int, ...]
     dtype: np.dtype
 
+    @property
+    def workspace(self) -> int:
+        """Bytes for each element: the copy that is sorted, and a mask of its NaNs."""
+        return 9
+
     def __call__(self, tile: np.ndarray) -> np.ndarray:
         lines = np.moveaxis(tile, self.axes, range(-len(self.axes), 0)).copy()
         batch = lines.shape[: lines.ndim - len(self.axes)]

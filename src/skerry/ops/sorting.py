@@ -251,6 +251,11 @@ class Sort:
     descending: bool
     positions: bool  # argsort
 
+    @property
+    def workspace(self) -> int:
+        """Bytes for each element, as measured: `stable_order`'s keys, or a merge sort's buffer."""
+        return 33 if self.positions else 8
+
     def __call__(self, tile: np.ndarray) -> np.ndarray:
         way = slice(None, None, -1 if self.descending else 1)
         lines = np.moveaxis(tile, self.axis, -1)[..., way].copy()

@@ -27,6 +27,11 @@ class Kernel(ABC):
     accumulates: ClassVar[bool] = False  # it can add to an earlier result, given as a last operand
 
     @property
+    def scratch(self) -> int:
+        """Bytes that it needs while it runs, besides its results and a few tiles."""
+        return 0
+
+    @property
     def costly(self) -> bool:
         """Whether it takes much longer than reading its result from memory."""
         return True

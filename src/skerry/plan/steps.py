@@ -69,7 +69,7 @@ class Compute(Step):
     def __post_init__(self) -> None:
         kernel = self.kernel
         self.lazy = kernel.lazy and self.results[0].layout.largest > TILE
-        self.costly, self.urgent = kernel.costly, kernel.may_raise
+        self.costly, self.urgent, self.scratch = kernel.costly, kernel.may_raise, kernel.scratch
         self.view, self.reads_lazy, self.in_order = kernel.view, not kernel.view, kernel.in_order
         self.permutes = isinstance(kernel, Transpose)
         if isinstance(kernel, Reshape):

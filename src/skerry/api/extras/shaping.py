@@ -100,7 +100,7 @@ def column_stack(arrays: Sequence[Any], /) -> Array:
 
 @operation
 def append(x: Any, /, values: Any, axis: int | None = None) -> Array:
-    return concat([x, values], axis=axis)
+    return concat([as_array(x), as_array(values)], axis=axis)
 
 
 @operation

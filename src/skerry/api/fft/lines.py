@@ -46,11 +46,23 @@ def _is_long(x: Array, n: int) -> bool:
 
 
 def _whole(name: str, x: Array, n: int, norm: str | None, dtype: np.dtype) -> Array:
-    function = WithOptions(getattr(np.fft, name), (("n", n), ("norm", norm)))
+    function = WithOptions(getattr(np.fft, name), (("n", n), ("norm", norm)), _workspace(n))
     result = Wanted((n // 2 + 1 if name in ("rfft", "ihfft") else n,), dtype)
     return Array(
         operations.apply(blockwise.batched, [x._get()], name, function, (1,), (result,))[0]
     )
+
+
+def _workspace(n: int) -> int:
+    """Bytes for each element that NumPy takes, as measured: a few copies of the line in complex
+    doubles, and many more for Bluestein's method, which it may use if a prime factor is large."""
+    rest = n
+    for factor in range(2, math.isqrt(min(n, 2**32)) + 1):
+        while rest % factor == 0:
+            rest //= factor
+        if rest == 1:
+            break
+    return 16 * (4 if rest == 1 else 11)
 
 
 def _long(x: Array, sign: int, dtype: np.dtype, half: bool = False) -> Array:

@@ -14,6 +14,10 @@ from skerry.ops import blockwise
 from skerry.ops.blockwise import WithOptions
 from skerry.plan.kernel import Wanted
 
+# The copies of its largest matrix that NumPy and LAPACK make for each function, as measured.
+_COPIES = {"eig": 7, "eigh": 5, "qr": 4, "solve": 5, "svd": 8, "inv": 4, "cholesky": 3}
+_COPIES |= dict.fromkeys(("det", "slogdet", "eigvals", "eigvalsh", "svdvals"), 2)
+
 
 def sides(x: Array) -> tuple[int, int]:
     shape = x.shape if isinstance(x, Array) else np.shape(x)
@@ -55,7 +59,10 @@ def each(
 
     `dtype` is for a function whose results' dtype depends on the data.
     """
-    values, kernel = [value_of(x) for x in matrices], WithOptions(function, tuple(options.items()))
+    values = [value_of(x) for x in matrices]
+    itemsize = 16 if any(x.dtype.kind == "c" for x in values) else 8  # NumPy works in doubles
+    workspace = itemsize * _COPIES[function.__name__]
+    kernel = WithOptions(function, tuple(options.items()), workspace)
     sample = kernel(*(np.ones((1, 1), x.dtype) for x in values))
     samples = sample if isinstance(sample, tuple) else (sample,)
     dtypes = (x.dtype if dtype is None else dtype for x in samples)

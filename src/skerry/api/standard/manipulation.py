@@ -114,6 +114,8 @@ def expand_dims(x: Array, /, axis: Axes = 0) -> Array:
 @operation
 def squeeze(x: Array, /, axis: Axes | None = None) -> Array:
     x = as_array(x)
+    if x._is_scalar and axis is None:
+        return x
     ones = [d for d in range(x.ndim) if x.shape[d] == 1]
     gone = ones if axis is None else normalize_axis_tuple(axis, x.ndim)
     if not set(gone) <= set(ones):

@@ -2,11 +2,11 @@
 
 import argparse
 import importlib.util
-import re
 import signal
 from pathlib import Path
 
 from skerry.cluster.remote import secret
+from skerry.units import parse_bytes
 
 
 def add_secret_file(parser: argparse.ArgumentParser) -> None:
@@ -32,9 +32,10 @@ def port(text: str) -> int:
 
 
 def size(text: str) -> int:
-    if not (match := re.fullmatch(r"(\d+(?:\.\d+)?) ?(?:([KMGT])i?)?B?", text, re.IGNORECASE)):
-        raise argparse.ArgumentTypeError(f"{text!r} is not a size such as 64G")
-    return int(float(match[1]) * 1024 ** " KMGT".index((match[2] or " ").upper()))
+    try:
+        return parse_bytes(text)
+    except ValueError:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a size such as 64G") from None
 
 
 def require_ray() -> None:
