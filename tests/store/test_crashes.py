@@ -13,10 +13,8 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.driver.data.saving import _describe
 from skerry.io.store import chunks, repair
 from skerry.io.store.disks.link import DiskAddress
-from skerry.io.store.format import zarr3
 from skerry.io.store.places import Store
 from skerry.layout import Layout, Spec
 from skerry.worker.context import Worker
@@ -87,23 +85,21 @@ def worker() -> Worker:
 
 def save(store: Store, number: int, between=lambda: None) -> None:
     """What `sk.save` does with a dict of two arrays, but all in this process."""
-    with store.catalog() as catalog, catalog.saving("x") as draft:
-        version, disks = draft.version, chunks.Disks(tuple(store.addresses()), {})
-        for label, homes in (("a", draft.disks[:2]), ("b", draft.disks[-2:])):
-            spec = Spec(LAYOUT, np.dtype(int))
-            version.arrays[label] = _describe(f"{version.folder}/{label}", spec, [tuple(homes)])
-        draft.begin(zarr3.metadata_files("x", version.folder, version.arrays.values()))
-        arrays = [(saved, LAYOUT) for saved in version.arrays.values()]
-        chunks.write(worker(), [np.full(5, number)] * 2, disks, arrays)
+
+    def write(labels, order):
+        chunks.write(rank := worker(), [np.full(5, number)] * len(labels), *order)
         between()
+        return [rank.reply]
+
+    store.save("x", dict.fromkeys("ab", Spec(LAYOUT, np.dtype(int))), {}, write)
 
 
 def load(store: Store) -> int | None:
-    with store.catalog() as catalog, contextlib.suppress(FileNotFoundError):
-        disks, arrays = chunks.Disks(tuple(store.addresses()), {}), catalog.find("x").arrays
-        (number,) = np.unique(
-            [chunks.read(worker(), [], x, LAYOUT, LAYOUT, disks) for x in arrays.values()]
-        )
+    with contextlib.suppress(FileNotFoundError):
+        version, found = store.find("x"), np.empty((2, 5), int)
+        for label, out in zip("ab", found):
+            chunks.read_box(worker(), store.source(version, label, {}), (slice(0, 5),), out)
+        (number,) = np.unique(found)
         return number
     return None
 
@@ -111,6 +107,7 @@ def load(store: Store) -> int | None:
 @pytest.mark.parametrize("disks", ["A", "AB", "ABC"])
 def test_a_power_cut_before_any_sync(tmp_path, monkeypatch, disks, thorough):
     root = plant({}, tmp_path / "live")
+    monkeypatch.setattr("skerry.io.store.disks.volume._TURN", 0.01)  # the trees have dead writers
     cuts, copies = PowerCuts(root, monkeypatch), iter(range(10**6))
 
     def loaded(tree, present=disks):
@@ -150,7 +147,7 @@ def test_a_save_that_was_taken_for_abandoned_cannot_commit(tmp_path):
 SAVER = """
 import itertools, os, signal, sys
 import skerry as sk
-from skerry.io.store.catalog import Draft
+from skerry.io.store.saving import Draft
 with sk.Mesh(3, machines=3, store=sys.argv[1], shard_above=0):
     sk.save(sk.full((301, 703), 1), "x")
     Draft.finish = lambda _: os.kill(os.getpid(), signal.SIGKILL)

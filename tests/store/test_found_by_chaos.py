@@ -12,10 +12,11 @@ import psutil
 import pytest
 
 import skerry as sk
-from skerry.io.store.catalog import Catalog, Draft
+from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.volume import Conflict, Folder
+from skerry.io.store.saving import Draft
 from skerry.tools.cli import main
 from tests.store.conftest import s3_server
 from tests.store.support import chunk_files, field, same_bits
@@ -55,8 +56,8 @@ def test_a_stuck_disk_is_done_without_or_refused_in_time(in_memory, monkeypatch,
     begin, pipes = Draft.begin, []
     disk = in_memory / ("machine-0" if machines > 1 else ".skerry")
 
-    def begin_and_stick(draft, metadata):
-        begin(draft, metadata)
+    def begin_and_stick(draft, *arguments):
+        begin(draft, *arguments)
         if not pipes:
             (saved,) = draft.version.arrays.values()
             pipes.extend(disk / "versions" / saved.key(index) for index in saved.indices())

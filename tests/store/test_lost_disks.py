@@ -12,9 +12,9 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import chunks
-from skerry.io.store.catalog import Draft
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.places import StandIns
+from skerry.io.store.saving import Draft
 from skerry.tools.cli import main
 from tests.store.support import (
     chunk_files,
@@ -150,16 +150,22 @@ def test_too_few_disks_refuse_to_save_until_the_lost_one_is_forgotten(
         sk.save(sk.load("x"), "y")
 
 
-def test_a_full_disk_fails_the_save_and_loses_nothing(histories, tmp_path):
+def test_a_full_disk_is_gone_around_and_two_fail_the_save_and_lose_nothing(histories, tmp_path):
+    def limit(k, most):
+        for pid in mesh._store._servers[f"machine-{k}"].pid, mesh.workers[k].pid:
+            resource.prlimit(pid, resource.RLIMIT_FSIZE, (most, resource.RLIM_INFINITY))
+
     root = shutil.copytree(histories[3][1], tmp_path / "store")
     with sk.Mesh(3, machines=3, store=root, shard_above=0) as mesh:
-        limited = mesh._store._servers["machine-1"].pid, mesh.workers[1].pid
-        for most in (100_000, 0):  # room for records but not chunks, and then for nothing
-            for pid in limited:
-                resource.prlimit(pid, resource.RLIMIT_FSIZE, (most, resource.RLIM_INFINITY))
-            with pytest.raises(sk.StoreError, match=r"machine-1: .*too large"):
-                sk.save(sk.asarray(field(2)), "x")
-            assert same_bits(sk.load("x"), field(1)) and len(version_folders(root)) == 1
+        for seed, most in enumerate((100_000, 0)):  # room for records alone, and then for nothing
+            limit(1, most)
+            sk.save(sk.asarray(field(seed)), "x")
+            assert same_bits(sk.load("x"), field(seed)) and is_whole(root)
+        limit(2, 100_000)
+        with pytest.raises(sk.StoreError, match=r"machine-2: .*too large"):
+            sk.save(sk.asarray(field(2)), "x")
+        assert same_bits(sk.load("x"), field(1))
+        eventually(lambda: len(version_folders(root)) == 1)
 
 
 def test_a_full_store_can_be_emptied():

@@ -14,8 +14,8 @@ from zarr.storage import ObjectStore
 
 import skerry as sk
 from skerry.driver.data import saving
-from skerry.io.store.catalog import Draft
 from skerry.io.store.format.grids import grid_for, reading_layout
+from skerry.io.store.saving import Draft
 from skerry.layout import Layout, Spec
 from skerry.tools.cli import main
 from tests.store.support import field, same_bits
@@ -108,7 +108,7 @@ def test_a_version_restores_into_any_layout_until_it_is_replaced(pair):
     program, data = pair[0]._program, field(6, (6, 40, 900)).reshape(6, -1)
     x = sk.asarray(data.reshape(6, 40, 900), device=pair[0]).reshape(6, -1)
     with program.lock:
-        version, _ = saving._commit(program, "exact", {None: x._get()})
+        version = saving._commit(program, "exact", {None: x._get()})
         again = sk.Array(saving._fetch(version, None, x._get().layout, program))
     assert again._get().layout is x._get().layout and same_bits(again, data)
     sk.save(x + 1, "exact")

@@ -3,7 +3,9 @@
     protocol   who may vote, and how a record is committed. Pure, so a model can check it
     disks      folders, buckets, and the link to another machine's disk
     format     manifests, chunk grids and Zarr
-    catalog    what the driver does around a save or a load; `chunks` is the workers' part
+    places     `Store`, which is the way in, and its kinds
+    catalog    names and versions; `saving` is a whole save, and `pins` holds what is being read
+    chunks     the workers' part
     repair     lost copies and abandoned saves
 
 Nothing is imported here: a disk server starts without NumPy.

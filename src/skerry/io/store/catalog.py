@@ -1,18 +1,22 @@
 """A store's names and versions: all that surrounds the writing and reading of chunks."""
 
 import contextlib
-import errno
 import random
 import secrets
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
 
 from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.io.store.disks.fleet import Fleet
-from skerry.io.store.disks.keys import key_of, split_version, version_folder
+from skerry.io.store.disks.keys import (
+    is_holder_alive,
+    key_of,
+    pinned_version,
+    split_version,
+    version_folder,
+)
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.protocol import membership, records
 from skerry.io.store.protocol.membership import View
@@ -22,8 +26,10 @@ from skerry.io.store.protocol.terms import Busy, Document, NoQuorum, Procedure, 
 _T = TypeVar("_T")
 _PATIENCE, _WHILE_BUSY = 0.5, 20.0  # seconds
 _SEEING_THROUGH = 6.0  # seconds for which a commit holds back the news that the mesh has failed
-_LASTING = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, errno.EACCES}
 RENEWAL = 1.0  # seconds between a running save's signs of life
+PIN_LAPSES = 15 * 60.0  # seconds of silence from a driver on another machine
+
+Label = str | None  # an array's key in a saved dict, or None if it was saved alone
 
 
 class Interrupted(StoreError):
@@ -35,7 +41,7 @@ class Version(NamedTuple):
 
     name: str
     folder: str
-    arrays: dict[str | None, Saved]  # an array that was saved alone is under None
+    arrays: dict[Label, Saved]
 
     @classmethod
     def of(cls, record: Document) -> "Version":
@@ -110,33 +116,63 @@ class Catalog:
         self._commit(doing, name, self._reserve(doing, name), None)
 
     @contextlib.contextmanager
-    def saving(self, name: str) -> Iterator["Draft"]:
+    def saving(self, name: str) -> Iterator[Version]:
         """A new version for the block to fill. It is committed if the block ends well."""
         doing = f"save {name!r}"
         stamp = self._reserve(doing, name)
         folder = version_folder(key_of(name), stamp)
-        draft = Draft(self.fleet, Version(name, folder, {}), sorted(self.view().seats))
+        version, disks = Version(name, folder, {}), self.answering()
         with self._leased(folder):
             try:
-                yield draft
-                draft.finish()
+                yield version
             except BaseException as error:
-                self._clear_up(draft.disks, folder)  # never offered, so it cannot win
+                self._clear_up(disks, folder)  # never offered, so it cannot win
                 if isinstance(error, StoreError) and self._is_replaced(name, stamp):
                     return
                 raise
-            self._commit(doing, name, stamp, list(draft.version.arrays.items()))
+            self._commit(doing, name, stamp, list(version.arrays.items()))
 
     def collect(self, key: str, found: Found, held: dict[str, dict[str, float]]) -> None:
-        """Remove those versions of one name that can never be current again."""
-        self.fleet.each(
-            [
-                (disk, "drop", folder)
-                for disk, folders in held.items()
-                for folder in folders
-                if folder.startswith(key) and found.outdates(split_version(folder)[1])
-            ]
-        )
+        """Remove those versions of one name that can never be current again, unless pinned."""
+        outdated = [
+            (disk, "drop", folder)
+            for disk, folders in held.items()
+            for folder in folders
+            if split_version(folder)[0] == key and found.outdates(split_version(folder)[1])
+        ]
+        # The pins must be read after the record was settled; see pins.py.
+        pinned = self.pinned() if outdated else set()
+        self.fleet.each([call for call in outdated if call[2] not in pinned])
+
+    def pin(self, names: Sequence[str]) -> bool:
+        """Make or renew pins, and say whether enough disks took them."""
+        roster = self.persist("reach the store", self.view).roster
+        return len(self.fleet.ask(roster.members, "pin", names)) >= roster.to_write
+
+    def unpin(self, names: Sequence[str]) -> bool:
+        """Remove pins, and the versions that only they kept. False if a disk was not reached."""
+        roster, seats = self.view()
+        results = self.fleet.each([(disk, "unpin", names) for disk in roster.members])
+        for key, stamp in {split_version(pinned_version(name)) for name in names}:
+            found = self.fleet.run(records.look_up(roster, key))
+            if found.record["version"] != stamp:
+                found = self.fleet.run(records.settle(roster, key, *found[:2]))
+                self.collect(key, found, self.fleet.ask(list(seats), "versions"))
+        return not any(isinstance(x, (TimeoutError, ConnectionError)) for x in results)
+
+    def pinned(self) -> set[str]:
+        """The versions that are being read. Pins that have lapsed are removed on the way."""
+        roster, ages = self.view().roster, dict[str, float]()
+        replies = self.fleet.ask(roster.members, "pins")
+        if len(replies) <= len(roster.members) - roster.to_write:
+            raise NoQuorum("too few disks answered to tell which versions are being read")
+        for name, age in (item for reply in replies.values() for item in reply.items()):
+            ages[name] = min(age, ages.get(name, age))
+        alive = {name: is_holder_alive(name) for name in ages}
+        live = {x for x in ages if (ages[x] < PIN_LAPSES if alive[x] is None else alive[x])}
+        if lapsed := ages.keys() - live:
+            self.fleet.ask(list(replies), "unpin", sorted(lapsed))
+        return set(map(pinned_version, live))
 
     def _read(self, doing: str, procedure: Callable[[Roster], Procedure[_T]]) -> _T | None:
         """None if the store is new."""
@@ -169,7 +205,7 @@ class Catalog:
                 lambda: self.fleet.run(records.commit(self.ready(), key, record)),
             )
         except records.Overtaken:
-            raise StoreError(
+            raise Interrupted(
                 f"cannot {doing}: it was silent for so long that it was cleaned up; try again"
             ) from None
         self._note_current(name, found)
@@ -215,44 +251,6 @@ class Catalog:
         under "recover" it would start the save again, and a Ctrl-C would be lost."""
         with contextlib.suppress(MeshError):
             self.fleet.ask(disks, "drop", folder, keep_chunks)
-
-
-class Draft:
-    """A version that is being written, and the disks that it may use."""
-
-    def __init__(self, fleet: Fleet, version: Version, disks: list[str]) -> None:
-        self._fleet, self.version, self.disks = fleet, version, disks
-
-    def begin(self, metadata: dict[str, str]) -> None:
-        """Make the folders, once `version` has its arrays."""
-        homes = {home for x in self.version.arrays.values() for pair in x.homes for home in pair}
-        used = homes or {self.disks[0]}
-        if len(begun := self._fleet.ask(list(used), "begin", metadata)) < len(used):
-            raise self.failure([(disk, self._fleet.errors[disk]) for disk in used - begun.keys()])
-
-    def finish(self) -> None:
-        """Sync the folders, and see that no disk has lost chunks meanwhile."""
-        expected = Counter(
-            (home, "finish", saved.folder)
-            for saved in self.version.arrays.values()
-            for index in saved.indices()
-            for home in saved.homes[saved.block_of(index)]
-        )
-        for (call, count), found in zip(expected.items(), self._fleet.each(list(expected))):
-            if found != count:
-                short = OSError(f"only {found} of {count} chunks are there")
-                raise self.failure([(call[0], found if isinstance(found, OSError) else short)])
-
-    def failure(self, causes: Sequence[tuple[str, OSError]]) -> StoreError:
-        """The error to raise, given some disks' own. Clearing up will not wait for silent ones."""
-        self._fleet.silent.update(disk for disk, error in causes if isinstance(error, TimeoutError))
-        lines = sorted({f"\n  {disk}: {error}" for disk, error in causes})[:8]
-        codes = {error.errno for _, error in causes}
-        is_only_disk_stuck = errno.ETIMEDOUT in codes and len(self.disks) == 1
-        kind = StoreError if codes & _LASTING or is_only_disk_stuck else Interrupted
-        return kind(
-            f"cannot save {self.version.name!r}; any earlier version is unharmed{''.join(lines)}"
-        )
 
 
 def _after_a_while(check: Callable[[], object]) -> Callable[[], object]:

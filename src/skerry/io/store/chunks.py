@@ -1,53 +1,75 @@
 """A worker's part in a save or a load: its own chunks, a few at a time."""
 
 import contextlib
+import itertools
 import math
 import threading
-import time
-from collections.abc import Callable, Mapping, Sequence
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.errors import MeshError, StoreError
-from skerry.io.store import silence
-from skerry.io.store.disks.fleet import Fleet, in_parallel
+from skerry.io.store.disks.courier import HEDGES, Courier, courier_for
+from skerry.io.store.disks.fleet import in_parallel
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.format.grids import edges
 from skerry.io.store.format.manifest import Index, Saved, checksum_of
 from skerry.layout import Layout
-from skerry.layout.tiles import extent, inside, intersect, relative, whole
+from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
 from skerry.worker import lazy, memory
 from skerry.worker.context import Slot, Worker
+from skerry.worker.tree import Tree
 
 THREADS = 2  # chunks that one worker has in hand, so that it works while a disk does
-BUFFERS = THREADS + 2  # of a chunk's size
-_LONGEST_WAIT = 150.0  # seconds for one chunk
+READ_BUFFERS = THREADS + HEDGES  # of a chunk's size
+BUFFERS = READ_BUFFERS + 2  # for a save
 
 
 class Disks(NamedTuple):
     addresses: tuple[DiskAddress, ...]
     own: Mapping[int, str]  # the disk of each rank's machine, if it has one
-    operation: str = ""  # tells one load from the next
+    operation: str = ""  # tells one save or load from the next
+    absent: frozenset[str] = frozenset()  # these did not answer the driver
+
+
+class Source(NamedTuple):
+    """All that any worker needs to read one saved array, for as long as its version is there."""
+
+    saved: Saved
+    disks: Disks
+    chunks: Mapping[Index, bytes] | None = None  # those of a small array, which the driver has read
+
+
+class Target(NamedTuple):
+    """One array of a draft."""
+
+    saved: Saved
+    layout: Layout  # in which each shard is one block
+    metadata: Mapping[str, str]  # for a disk that was not planned for, and so lacks its folder
+
+
+class Written(NamedTuple):
+    """One rank's reply. Each dict is by the array's folder."""
+
+    checksums: dict[str, dict[Index, str]]
+    moved: dict[str, dict[Index, list[str]]]  # the disks of chunks that are not on their homes
+    strays: dict[str, dict[Index, list[str]]]  # disks that may hold a part of a chunk
+    failures: list[tuple[str, OSError]]  # each with its disk
 
 
 class Unanswered(StoreError):
     """No disk answered at all, so it is no use asking them why."""
 
 
-class Written(NamedTuple):
-    checksums: dict[str, dict[Index, str]]  # by the array's folder
-    failures: list[tuple[str, OSError]]  # each with its disk
-
-
-def write(
-    worker: Worker, shards: list[Any], disks: Disks, arrays: Sequence[tuple[Saved, Layout]]
-) -> None:
+def write(worker: Worker, shards: list[Any], disks: Disks, targets: Sequence[Target]) -> None:
     """Write and sync this rank's block of each array, and reply with what was `Written`."""
     from skerry.io.store.format.zarr3 import Codec
 
-    def put(task: tuple[Saved, Codec, lazy.Local, tuple[slice, ...], Index]) -> None:
-        saved, codec, shard, box, index = task
+    def put(task: tuple[Target, Codec, lazy.Local, Box, Index]) -> None:
+        target, codec, shard, box, index = task
+        saved = target.saved
         place = intersect(saved.box(index), box) or ()
         with computing:  # a lazy shard is not made for two threads
             chunk = lazy.read(shard, relative(place, box))
@@ -58,63 +80,82 @@ def write(
                 padded[whole(chunk.shape)], chunk = chunk, padded
             data = codec.encode(chunk)
             del chunk
-        checksums[saved.folder][index] = checksum_of(data)
-        for home in saved.homes[saved.block_of(index)]:
-            fleet.call(home, "put", saved.key(index), data)
+        written.checksums[saved.folder][index] = checksum_of(data)
+        send(target, index, data)
         worker.board[Slot.FILED] += math.prod(extent(place)) * shard.dtype.itemsize
 
-    tasks, computing = [], threading.Lock()
-    checksums = {saved.folder: dict[Index, str]() for saved, _ in arrays}
-    room = np.empty(max(saved.file_size for saved, _ in arrays), np.uint8)
-    for shard, (saved, layout) in zip(shards, arrays, strict=True):
-        if layout.is_first_copy(worker.rank):
-            box, codec = layout.box(worker.rank), Codec(saved)
-            tasks += [(saved, codec, shard, box, index) for index in saved.indices(box)]
-    with contextlib.closing(Fleet(disks.addresses, disks.own.get(worker.rank))) as fleet:
-        try:
-            _for_each(worker, put, tasks)
-            worker.reply = Written(checksums, [])
-        except OSError:
-            if not fleet.errors:
-                raise
-            worker.reply = Written({}, list(fleet.errors.items()))
+    def send(target: Target, index: Index, data: memoryview) -> None:
+        saved = target.saved
+        homes = saved.homes[saved.block_of(index)]
+
+        def request(disk: str) -> None:
+            if disk not in homes and (disk, saved.folder) not in begun:
+                courier.links[disk].call("begin", target.metadata)
+                begun.add((disk, saved.folder))
+            courier.links[disk].call("put", saved.key(index), data)
+
+        order = saved.preference(index, courier.links)
+        done, errors, overdue = courier.race(order, request, len(homes), disks.operation)
+        for error in errors.values():
+            if not isinstance(error, OSError):
+                raise error
+        # A missing folder means that the draft has been cleared away, so it is no use going on.
+        if len(done) < len(homes) or FileNotFoundError in map(type, errors.values()):
+            written.failures.extend((d, e) for d, e in errors.items() if isinstance(e, OSError))
+            raise StoreError
+        if done.keys() != set(homes):
+            written.moved[saved.folder][index] = list(done)
+        if errors or overdue:
+            written.strays[saved.folder][index] = [*errors, *overdue]
+
+    courier = courier_for(disks.addresses, disks.own.get(worker.rank), "put")
+    written = Written(defaultdict(dict), defaultdict(dict), defaultdict(dict), [])
+    tasks, computing, begun = [], threading.Lock(), set[tuple[str, str]]()
+    room = np.empty(max(target.saved.file_size for target in targets), np.uint8)
+    for shard, target in zip(shards, targets, strict=True):
+        if target.layout.is_first_copy(worker.rank):
+            box, codec = target.layout.box(worker.rank), Codec(target.saved)
+            tasks += [(target, codec, shard, box, index) for index in target.saved.indices(box)]
+    try:
+        _for_each(worker, put, tasks)
+    except OSError:
+        if not written.failures:
+            raise
+    checksums, moved, strays, failures = written
+    worker.reply = Written(dict(checksums), dict(moved), dict(strays), failures)
+
+
+def read_box(worker: Worker, source: Source, box: Box, out: np.ndarray) -> int:
+    """Fill `out` with a box of a saved array, and return how many bytes that took decoding.
+
+    It involves no other rank and not the driver. It raises `StoreError` if a chunk has no sound
+    copy, and `out` is then only partly filled.
+    """
+    return _scatter(worker, source, box, [(box, out)])
 
 
 def read(
-    worker: Worker, _: list[Any], saved: Saved, stage: Layout, layout: Layout, disks: Disks
+    worker: Worker, _: list[Any], source: Source, stage: Layout, layout: Layout
 ) -> list[np.ndarray]:
     """This rank's shard in `layout`. It reads its box of `stage`, which has the same placements
     and nearly the same cuts, and trades the thin edges with its neighbours."""
-    from skerry.io.store.format.zarr3 import Codec
-
-    def get(index: Index) -> None:
-        room, place = rooms.room.data, saved.box(index)
-        chunk = _sound_copy(fleet, saved, index, own, known.heard_of, codec.decode, room)
-        for box, array in targets:
-            if (common := intersect(place, box)) is not None:
-                inside(array, relative(common, box))[...] = inside(chunk, relative(common, place))
-        worker.board[Slot.FILED] += math.prod(extent(place)) * dtype.itemsize
-
-    rank, dtype, codec = worker.rank, np.dtype(saved.dtype), Codec(saved)
-    mine, own, rooms = layout.box(rank), disks.own.get(rank), _Rooms(saved.file_size + 1)
+    rank, dtype, failure = worker.rank, np.dtype(source.saved.dtype), None
+    mine = layout.box(rank)
     out = memory.empty(extent(mine), dtype)
     spare, lacking = (
         {peer: (box, memory.empty(extent(box), dtype)) for peer, box in edges(a, b, rank).items()}
         for a, b in ((stage, layout), (layout, stage))
     )
-    targets, failure = [(mine, out), *spare.values()], None
-    known = silence.during(disks.operation) if disks.operation else silence.Silence()
-    with contextlib.closing(Fleet(disks.addresses, own, known.met)) as fleet:
-        try:
-            _for_each(worker, get, list(saved.indices(stage.box(rank))))
-        except StoreError as error:
-            failure = type(error), str(error)  # the other ranks must not be left waiting
-        except (MeshError, MemoryError):
-            raise
-        except Exception as error:
-            failure = StoreError, f"rank {rank} could not read its chunks: {error!r}"
+    try:
+        _scatter(worker, source, stage.box(rank), [(mine, out), *spare.values()])
+    except StoreError as error:
+        failure = type(error), str(error)  # the other ranks must not be left waiting
     worker.transfer(*([(peer, x) for peer, (_, x) in side.items()] for side in (spare, lacking)))
-    known.share(worker, list(fleet.addresses), failed=bool(failure))
+    # If each rank had to find a silent store for itself, on another array, their waits would add.
+    tree = Tree(worker, tuple(range(len(worker.mesh))), np.logical_or, to_all=True)
+    with worker.uncounted():
+        if tree.run([np.array([bool(failure and failure[0] is Unanswered)])], ())[0].any():
+            _courier(source.disks, rank).give_up(source.disks.operation)
     if failure:
         raise failure[0](failure[1])
     for box, edge in lacking.values():
@@ -122,69 +163,123 @@ def read(
     return [out]
 
 
-class _Rooms(threading.local):
-    """A buffer for each thread. A fresh one for each chunk would cost as much as the copy."""
+def carried(source: Source, check: Callable[[], object]) -> Source:
+    """The source with its chunks in it, so that a thousand ranks need not ask one disk for them."""
+    reader, indices = _Reader(source, _courier(source.disks, None)), list(source.saved.indices())
 
-    def __init__(self, nbytes: int) -> None:
-        self.room = np.empty(nbytes, np.uint8)
+    def get(index: Index) -> bytes:
+        with reader.sound_copy(index) as (data, _):
+            return bytes(data)
+
+    found = in_parallel(get, indices, waiting=check)
+    if any(isinstance(data, OSError) for data in found):
+        return source  # the workers will meet the error, and say what it is
+    return source._replace(chunks=dict(zip(indices, found)))
 
 
-def _sound_copy(
-    fleet: Fleet,
-    saved: Saved,
-    index: Index,
-    own: str | None,
-    doubted: set[str],
-    decode: Callable[[Any], np.ndarray],
-    room: memoryview,
-) -> np.ndarray:
-    """The first copy that passes its checksum. Damaged ones on the way are written again."""
-    key, block, damaged = saved.key(index), saved.block_of(index), []
-    disks = saved.preference(block, fleet.addresses)
-    nearest = sorted(disks[:2], key=lambda disk: disk != own) + disks[2:]
-    for disk in sorted(nearest, key=lambda disk: disk in doubted and disk != own):
+def _scatter(
+    worker: Worker, source: Source, wanted: Box, targets: Sequence[tuple[Box, np.ndarray]]
+) -> int:
+    """Read the chunks that `wanted` touches, into each target that they overlap."""
+
+    def get(index: Index) -> None:
+        place = saved.box(index)
+        with reader.sound_copy(index) as (_, chunk):
+            for box, array in targets:
+                if (both := intersect(place, box)) is not None:
+                    inside(array, relative(both, box))[...] = inside(chunk, relative(both, place))
+        worker.board[Slot.FILED] += math.prod(saved.chunk) * saved.itemsize
+
+    saved, indices = source.saved, list(source.saved.indices(wanted))
+    try:
+        reader = _Reader(source, _courier(source.disks, worker.rank))
+        _for_each(worker, get, indices)
+    except (StoreError, MeshError, MemoryError):
+        raise
+    except Exception as error:
+        raise StoreError(f"rank {worker.rank} could not read its chunks: {error!r}") from None
+    return len(indices) * math.prod(saved.chunk) * saved.itemsize
+
+
+def _courier(disks: Disks, rank: int | None) -> Courier:
+    return courier_for(disks.addresses, None if rank is None else disks.own.get(rank), "get")
+
+
+class _Reader:
+    def __init__(self, source: Source, courier: Courier) -> None:
+        from skerry.io.store.format.zarr3 import Codec
+
+        self._source, self._courier, self._codec = source, courier, Codec(source.saved)
+        self._rooms = deque[memoryview]()  # a fresh one for each chunk costs as much as the copy
+
+    @contextlib.contextmanager
+    def sound_copy(self, index: Index) -> Iterator[tuple[Any, np.ndarray]]:
+        """A chunk that has passed its checksum, as it is stored and as an array."""
+        if self._source.chunks:
+            yield (data := self._source.chunks[index]), self._codec.decode(data)
+            return
         try:
-            chunk = decode(data := fleet.call(disk, "get", key, into=room))
+            room, data, chunk = self._fetch(self._courier, index)
+        except StoreError as error:
+            if isinstance(error, Unanswered) or not self._courier.own:
+                raise
+            # After a recovery this rank may be elsewhere, and the folder here another disk's.
+            room, data, chunk = self._fetch(_courier(self._source.disks, None), index)
+        yield data, chunk
+        self._rooms.append(room)
+
+    def _fetch(self, courier: Courier, index: Index) -> tuple[memoryview, Any, np.ndarray]:
+        """Damaged copies that are met on the way are written again."""
+        saved, disks, _ = self._source
+        key = saved.key(index)
+
+        def request(disk: str) -> tuple[memoryview, Any, np.ndarray]:
+            try:
+                room = self._rooms.pop()
+            except IndexError:
+                room = np.empty(saved.file_size + 1, np.uint8).data
+            chunk = self._codec.decode(data := courier.links[disk].call("get", key, into=room))
             if not checksum_of(data).startswith(saved.mark(index)):
                 raise ValueError("it is another chunk")
-        except OSError:
-            continue
-        except ValueError:
-            damaged.append(disk)
-            continue
-        for other in damaged:
-            with contextlib.suppress(OSError):
-                fleet.call(other, "mend", key, data)
-        return chunk
-    if fleet.silent.issuperset(disks):
-        raise Unanswered(f"the store has stopped answering{fleet.troubles()}")
-    raise StoreError(
-        f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "
-        f"more than one disk is lost"
-        + "".join(f"\n  {disk}: the copy is damaged" for disk in damaged)
-        + fleet.troubles()
-    )
+            return room, data, chunk
+
+        rest = saved.preference(index, courier.links)
+        homes = sorted(itertools.islice(rest, 2), key=lambda disk: disk != courier.own)
+        order = itertools.chain(homes, rest)
+        found, errors, _ = courier.race(order, request, 1, disks.operation, disks.absent)
+        damaged = [disk for disk, error in errors.items() if isinstance(error, ValueError)]
+        for room, data, chunk in found.values():
+            for disk in damaged:
+                with contextlib.suppress(OSError):
+                    courier.links[disk].call("mend", key, data)
+            return room, data, chunk
+        lines = "".join(
+            f"\n  {disk}: {'the copy is damaged' if disk in damaged else errors[disk]}"
+            for disk in sorted(errors, key=lambda d: isinstance(errors[d], FileNotFoundError))[:8]
+        )
+        if all(isinstance(error, TimeoutError) for error in errors.values()):
+            raise Unanswered(f"the store has stopped answering{lines}")
+        raise StoreError(
+            f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "
+            f"more than one disk is lost{lines}"
+        )
 
 
 def _for_each(worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any]) -> None:
-    """Waiting for a disk counts as progress, but not for ever. The first failure ends it."""
+    """The first failure ends it. Waiting counts as progress, as a disk has a limit of its own."""
     failures: list[OSError] = []
-    last = time.monotonic()
 
     def attempt(task: Any) -> None:
-        nonlocal last
         try:
             if not failures:
                 function(task)
         except OSError as error:
             failures.append(error)
-        last = time.monotonic()
+        advance()
+
+    def advance() -> None:
         worker.board[Slot.PROGRESS] += 1
 
-    def waiting() -> None:
-        if time.monotonic() - last < _LONGEST_WAIT:
-            worker.board[Slot.PROGRESS] += 1
-
-    in_parallel(attempt, tasks, THREADS, waiting)
+    in_parallel(attempt, tasks, THREADS, advance)
     if failures:
         raise failures[0]

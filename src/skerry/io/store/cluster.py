@@ -22,8 +22,6 @@ def disk_secret(key: bytes) -> bytes:
 class ClusterStore(Store):
     """Every machine's disk, not only the mesh's. The nodes repair it themselves."""
 
-    rejoining = 30.0  # when the head is lost, every node leaves and joins the next
-
     def __init__(self, address: str) -> None:
         allow_many_files()  # a save links the driver to every disk
         self._finder = Finder(address)

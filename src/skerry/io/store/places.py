@@ -11,16 +11,31 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from skerry.booting import python_command
 from skerry.errors import StoreError
-from skerry.io.store.catalog import Catalog
+from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
 from skerry.io.store.disks.fleet import Fleet, attended
 from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.disks.volume import Folder
+from skerry.io.store.pins import Holder, Pin
 from skerry.io.store.repair import Caretaker
+from skerry.units import MiB
 
+if TYPE_CHECKING:  # a disk server has a store too, and starts without NumPy
+    from skerry.io.store.chunks import Source
+    from skerry.io.store.saving import Write
+    from skerry.layout import Spec
+
+Check = Callable[[], object]
+Machines = Mapping[int, int | str]  # of each rank
+
+# For more than a crowd of ranks, the driver reads small arrays and sends them with its orders.
+_CROWD, _SMALL, _MOST_CARRIED = 64, 1 * MiB, 16 * MiB
 _PATIENCE = 2.0  # seconds for killed servers to go
 _INSIDE = ".skerry"  # a shared folder keeps everything here, and links each name to its version
 _STAND_IN = re.compile(r"machine-\d+")
@@ -31,21 +46,74 @@ class Store:
 
     copies = 2
     has_one_disk = False  # so the analyst is warned
-    rejoining = 0.0  # seconds that sound machines may be away for, after another has been lost
 
     def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
         self.addresses = addresses
+        self._known: dict[str, DiskAddress] = {}  # every disk so far, as one may be back later
+        self._absent = frozenset[str]()
+        self._holder = Holder(self)
 
     def disk_of(self, machine: int | str) -> str | None:
         """The disk that is on one of the mesh's machines."""
         return None
 
     @contextlib.contextmanager
-    def catalog(self, check: Callable[[], object] = lambda: None) -> Iterator[Catalog]:
+    def catalog(self, check: Check = bool) -> Iterator[Catalog]:
         """`check` is called while a head or a disk is slow, and may raise to end the wait."""
         addresses = attended(self.addresses, check, every=1)
         with contextlib.closing(Fleet(addresses, check=check)) as fleet:
+            self._known = self._known | fleet.addresses
             yield Catalog(fleet, self.copies)
+            self._absent = frozenset(self._known.keys() - fleet.addresses.keys() | fleet.silent)
+
+    def find(self, name: str, check: Check = bool) -> Version:
+        with self.catalog(check) as catalog:
+            return catalog.find(name)
+
+    def pin(self, what: str | Version, check: Check = bool) -> Pin:
+        """Hold a version, or a name's current one, so that it stays readable."""
+        with self.catalog(check) as catalog:
+            return self._holder.pin(catalog, what)
+
+    def source(
+        self, version: Version, label: Label, machines: Machines, check: Check = bool
+    ) -> "Source":
+        """What `chunks.read_box` needs for one array of a version that this store has found."""
+        from skerry.io.store import chunks
+
+        addresses = tuple(self._known[name] for name in sorted(self._known))
+        disks = chunks.Disks(addresses, self._own_disks(machines), nonce(), self._absent)
+        source = chunks.Source(version.arrays[label], disks)
+        small = sum(x.nbytes for x in version.arrays.values() if x.nbytes <= _SMALL)
+        if len(machines) > _CROWD and source.saved.nbytes <= _SMALL and small <= _MOST_CARRIED:
+            return chunks.carried(source, check)
+        return source
+
+    def save(
+        self,
+        name: str,
+        specs: Mapping[Label, "Spec"],
+        machines: Machines,
+        write: "Write",
+        check: Check = bool,
+    ) -> Version:
+        """Save arrays that have no partials. If a disk is lost, `write` may be asked again."""
+        from skerry.io.store import saving
+
+        for left in reversed(range(saving.ATTEMPTS)):
+            with contextlib.suppress(*[Interrupted] * bool(left)), self.catalog(check) as catalog:
+                version = saving.attempt(catalog, name, specs, self._own_disks(machines), write)
+                self.publish(name, catalog.current.get(name))
+                break
+        return version
+
+    def remove(self, name: str, check: Check = bool) -> None:
+        with self.catalog(check) as catalog:
+            catalog.remove(name)
+        self.publish(name, None)
+
+    def _own_disks(self, machines: Machines) -> dict[int, str]:
+        return {rank: disk for rank, machine in machines.items() if (disk := self.disk_of(machine))}
 
     def publish(self, name: str, folder: str | None) -> None:
         """Show other programs which version is current, if this kind of store can."""
@@ -58,7 +126,7 @@ class Store:
         """Repair and clean up in the background, unless the machines do that themselves."""
 
     def close(self) -> None:
-        pass
+        self._holder.close()
 
 
 class _Watched(Store):
@@ -68,6 +136,7 @@ class _Watched(Store):
         self._caretaker = Caretaker(self.catalog, grace=0.0)
 
     def close(self) -> None:
+        super().close()
         if self._caretaker:
             self._caretaker.stop()
 
@@ -88,25 +157,28 @@ class Shared(_Watched):
 
     def publish(self, name: str, folder: str | None) -> None:
         """The link is a convenience that no load relies on. It never replaces anything else."""
+        with contextlib.suppress(OSError):
+            unless_hung(partial(self._link, name, folder))
+
+    def _link(self, name: str, folder: str | None) -> None:
         path, root = Path(self._root, name), Path(self._root)
         if self._is_bucket or any(
             (root / parent).is_symlink() or _STAND_IN.fullmatch(str(parent))
             for parent in Path(name).parents[:-1]
         ):
             return
-        with contextlib.suppress(OSError):
-            if os.path.lexists(path) and f"{_INSIDE}/versions/" not in os.readlink(path):
-                return
-            if folder is None:
-                path.unlink()
-                return
-            Folder(root).make_folder(os.path.dirname(name))
-            draft = Path(self._where, f"link-{secrets.token_hex(4)}")
-            draft.symlink_to(os.path.relpath(self.location(folder), path.parent))
-            try:
-                draft.rename(path)
-            finally:
-                draft.unlink(missing_ok=True)
+        if os.path.lexists(path) and f"{_INSIDE}/versions/" not in os.readlink(path):
+            return
+        if folder is None:
+            path.unlink()
+            return
+        Folder(root).make_folder(os.path.dirname(name))
+        draft = Path(self._where, f"link-{secrets.token_hex(4)}")
+        draft.symlink_to(os.path.relpath(self.location(folder), path.parent))
+        try:
+            draft.rename(path)
+        finally:
+            draft.unlink(missing_ok=True)
 
 
 class StandIns(_Watched):
@@ -139,7 +211,12 @@ class StandIns(_Watched):
 
     def _serve(self, name: str) -> DiskAddress:
         folder, secret = f"{self._root}/{name}", self._secret
-        with socket.create_server(("127.0.0.1", 0), backlog=4096) as listener:
+        try:  # workers may still have the address of a server that has died
+            former = self._found[name].server or ("127.0.0.1", 0)
+            listener = socket.create_server(former, backlog=4096)
+        except (KeyError, OSError):
+            listener = socket.create_server(("127.0.0.1", 0), backlog=4096)
+        with listener:
             server = subprocess.Popen(
                 python_command("skerry.io.store.disks.server"),
                 stdin=subprocess.PIPE,

@@ -1,18 +1,19 @@
 """Making lost copies again, and clearing away what abandoned saves left."""
 
 import contextlib
+import itertools
 import logging
 import math
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
 from skerry.io.store.disks.fleet import in_parallel
-from skerry.io.store.disks.keys import split_version
+from skerry.io.store.disks.keys import split_version, version_folder
 from skerry.io.store.format.manifest import Index, Saved, file_name
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.terms import NoQuorum
@@ -41,15 +42,20 @@ def inspect(catalog: Catalog, version: Version, *, deep: bool, mend: bool = Fals
     for saved in version.arrays.values():
         holders = _holders(catalog, saved, deep)
         if mend:
-            copied += _copy(catalog, version, saved, holders)
+            copied += copy(catalog, version, saved, holders, catalog.answering())
         counts += map(len, holders.values())
     return Health(len(counts), sum(n < catalog.copies for n in counts), counts.count(0), copied)
 
 
-def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> None:
-    """Spread records that some disk lacks, and remove the versions that can never be current."""
+def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
+    """Spread records that some disk lacks, and remove the versions that can never be current.
+
+    It returns whether there are drafts left, whose saves seem to be running.
+    """
     fleet, (roster, seats) = catalog.fleet, catalog.view()
-    held = fleet.ask(list(seats), "versions")
+    if not roster.epoch:
+        return False
+    held, pinned, has_drafts = fleet.ask(list(seats), "versions"), catalog.pinned(), False
     entries, uneven = fleet.run(records.look_up_all(roster))
     ages: dict[str, dict[str, float]] = defaultdict(dict)
     for folders in held.values():
@@ -59,14 +65,17 @@ def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> None:
     for key in sorted({*uneven, *ages} & set(entries)):
         at, record = entries[key]["stamp"], entries[key]["record"] or records.NOTHING
         others = ages[key].keys() - {record["version"]}
+        others = {stamp for stamp in others if version_folder(key, stamp) not in pinned}
         with contextlib.suppress(NoQuorum):
             if others and max(others) > at and min(ages[key].values()) > abandoned_after:
                 found = fleet.run(records.abandon(roster, key, max(others), nonce()))
             elif key in uneven or (others and min(others) < at):
                 found = fleet.run(records.settle(roster, key, at, record))
             else:
+                has_drafts |= bool(others)
                 continue
             catalog.collect(key, found, held)
+    return has_drafts
 
 
 def repair(
@@ -104,31 +113,40 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> dict[Index, list[str
     return holders
 
 
-def _copy(catalog: Catalog, version: Version, saved: Saved, holders: dict[Index, list[str]]) -> int:
-    """Have disks fetch what is short from one another, and add them to `holders`."""
-    short = [index for index, disks in holders.items() if 0 < len(disks) < catalog.copies]
+def copy(
+    catalog: Catalog,
+    version: Version,
+    saved: Saved,
+    holders: dict[Index, list[str]],
+    disks: Collection[str],
+) -> int:
+    """Have some of `disks` fetch the chunks that are short, and add them to `holders`."""
+    short = [index for index, found in holders.items() if 0 < len(found) < catalog.copies]
     if not short:
         return 0
     from skerry.io.store.format.zarr3 import metadata_files
 
     fleet = catalog.fleet
     metadata = metadata_files(version.name, version.folder, [saved])
-    disks = list(fleet.ask(catalog.answering(), "begin", metadata))
+    roomy = [d for d, room in fleet.ask(list(disks), "room").items() if room >= saved.file_size]
+    disks = fleet.ask(roomy, "begin", metadata).keys()
 
-    def copy(index: Index) -> bool:
+    def fetch(index: Index) -> str | None:
         (source,) = holders[index]
         chunk = saved.key(index), saved.file_size, saved.mark(index)
         request = *chunk, source, fleet.addresses[source].server
-        for disk in saved.preference(saved.block_of(index), set(disks) - {source})[:3]:
+        for disk in itertools.islice(saved.preference(index, set(disks) - {source}), 3):
             with contextlib.suppress(OSError):
                 fleet.call(disk, "fetch", *request)
-                holders[index].append(disk)
-                return True
-        return False
+                return disk
+        return None
 
-    copied = sum(in_parallel(copy, short, threads=min(64, 4 * len(disks) + 1)))
-    fleet.ask(disks, "finish", saved.folder)
-    return copied
+    takers = in_parallel(fetch, short, min(64, 4 * len(disks) + 1), fleet.check)
+    synced = fleet.ask(list(disks), "finish", saved.folder)
+    copies = [(index, disk) for index, disk in zip(short, takers) if disk in synced]
+    for index, disk in copies:
+        holders[index].append(disk)
+    return len(copies)
 
 
 class Caretaker:

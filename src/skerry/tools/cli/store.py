@@ -53,8 +53,7 @@ def run(arguments: argparse.Namespace) -> int:
             if not names:
                 raise ValueError("say which names to remove")
             for name in names:
-                catalog.remove(name)
-                store.publish(name, None)
+                store.remove(name)
             return 0
         if arguments.action == "repair":
             _repair(store, catalog, arguments.forget)

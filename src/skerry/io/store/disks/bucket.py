@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import math
 import threading
 import time
 from collections.abc import Iterator
@@ -68,6 +69,9 @@ class Bucket:
     def age(self, key: str) -> float:
         with _as_os_errors():
             return time.time() - obstore.head(self._store, key)["last_modified"].timestamp()
+
+    def room(self) -> float:
+        return math.inf
 
     def remove(self, key: str) -> None:
         with _as_os_errors():

@@ -3,16 +3,18 @@
 records/roster, records/<key>     the voter's documents
 versions/<key>-<stamp>/           a Zarr group, with this disk's share of its chunks
 leases/<key>-<stamp>              rewritten every second while that save is running
+pins/<key>-<stamp>.<holder>       empty; that version is being read
 writers/, ballast                 a folder's lock, and room put by for records; see `Folder`
 """
 
 import contextlib
+import errno
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from skerry.io.store.disks.documents import StoredDocuments
-from skerry.io.store.disks.keys import IN_VERSION, VERSION, checked
+from skerry.io.store.disks.keys import IN_VERSION, PIN, VERSION, checked
 from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.volume import Bytes, Conflict, Folder, Volume
 from skerry.io.store.format.manifest import checksum_of
@@ -23,7 +25,8 @@ _MOST_CONFLICTS = 32
 
 class Disk:
     _METHODS = frozenset(
-        {"begin", "renew", "finish", "drop", "versions", "sizes"} | {"put", "mend", "is_sound"}
+        {"begin", "renew", "finish", "drop", "versions", "sizes"}
+        | {"put", "mend", "is_sound", "room", "pin", "unpin", "pins"}
     )
 
     def __init__(self, where: str) -> None:
@@ -62,10 +65,13 @@ class Disk:
         self._volume.make_folder("leases")
         self._volume.create(f"leases/{checked(VERSION, version)}", b"")
 
-    def finish(self, folder: str) -> int:
-        """Sync a folder of chunks, and count them."""
+    def finish(self, folder: str, strays: Sequence[str] = ()) -> int:
+        """Sync a folder of chunks, and count them. Nobody waited for `strays` to be written."""
+        for name in strays:
+            self._volume.remove(_path(f"{folder}/{name}"))
+            advance()
         self._volume.sync_folder(_path(folder))
-        return sum(name.startswith("c") for name in self.sizes(folder))
+        return sum(name.startswith("c") for name in self.sizes(folder).keys() - set(strays))
 
     def drop(self, version: str, keep_chunks: bool = False) -> None:
         if not keep_chunks:
@@ -80,18 +86,47 @@ class Disk:
                 found[version] = self._volume.age(f"leases/{version}")
         return found
 
+    def pin(self, names: Sequence[str]) -> None:
+        self._volume.make_folder("pins")
+        for name in names:
+            self._volume.create(f"pins/{checked(PIN, name)}", b"")
+            advance()
+
+    def unpin(self, names: Sequence[str]) -> None:
+        for name in names:
+            self._volume.remove(f"pins/{checked(PIN, name)}")
+            advance()
+
+    def pins(self) -> dict[str, float]:
+        """Each pin here, and the seconds since it was renewed."""
+        found = {}
+        for name in filter(PIN.fullmatch, self._volume.sizes("pins")):
+            with contextlib.suppress(FileNotFoundError):
+                found[name] = self._volume.age(f"pins/{name}")
+            advance()
+        return found
+
+    def room(self) -> float:
+        return self._volume.room()
+
     def sizes(self, folder: str) -> dict[str, int]:
         return self._volume.sizes(_path(folder))
 
     def put(self, key: str, data: Bytes) -> None:
+        self._need_room(data)
         self._volume.create(_path(key), data)
 
     def mend(self, key: str, data: Bytes) -> None:
         """Put a chunk into a version that others may be reading."""
+        self._need_room(data)
         self._volume.replace(_path(key), data)
 
     def is_sound(self, key: str, size: int, mark: str) -> bool:
         return is_sound(self._volume.read(_path(key)), size, mark)
+
+    def _need_room(self, data: Bytes) -> None:
+        if self.room() < len(data):
+            raise OSError(errno.ENOSPC, "No space left on device")
 
 
 def is_sound(chunk: Bytes, size: int, mark: str) -> bool:

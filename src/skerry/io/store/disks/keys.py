@@ -1,10 +1,19 @@
 """What things are called on a disk. No path is ever built from a user's name."""
 
+import contextlib
 import hashlib
+import os
 import re
+import socket
+from functools import cache
+from pathlib import Path
+
+from skerry.linux import stat_of
 
 NAME_KEY = re.compile(r"[0-9a-f]{32}")
 VERSION = re.compile(r"[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{8}")  # a name's key, then a stamp
+# A version, then its holder: a machine, a process and when that started, and a nonce.
+PIN = re.compile(rf"{VERSION.pattern}\.[0-9a-f]{{16}}-\d{{1,9}}-\d{{1,20}}-[0-9a-f]{{8}}", re.ASCII)
 _PART = r"\w[\w.%-]{0,200}"
 IN_VERSION = re.compile(rf"{VERSION.pattern}(/{_PART}){{0,2}}", re.ASCII)
 
@@ -28,6 +37,42 @@ def version_folder(key: str, stamp: str) -> str:
 def split_version(folder: str) -> tuple[str, str]:
     key, _, stamp = folder.partition("-")
     return key, stamp
+
+
+def pin_name(version: str, nonce: str) -> str:
+    return f"{version}.{_machine()}-{os.getpid()}-{_start_of(os.getpid())}-{nonce}"
+
+
+def pinned_version(pin: str) -> str:
+    return pin.partition(".")[0]
+
+
+def is_holder_alive(pin: str) -> bool | None:
+    """None if that cannot be told from here."""
+    machine, pid, start, _ = pin.partition(".")[2].split("-")
+    if machine != _machine():
+        return None
+    try:
+        with contextlib.suppress(PermissionError):
+            os.kill(int(pid), 0)
+        return _start_of(int(pid)) == start
+    except ProcessLookupError:
+        return False
+    except OSError:  # others' processes may be hidden
+        return None
+
+
+def _start_of(pid: int) -> str | None:
+    fields = stat_of(pid)
+    return None if fields[0] == "Z" else fields[19]
+
+
+@cache
+def _machine() -> str:
+    """It is the same for two processes only if a process number means the same to both."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text()
+    space = os.readlink("/proc/self/ns/pid")
+    return hashlib.sha256(f"{socket.gethostname()} {boot} {space}".encode()).hexdigest()[:16]
 
 
 def checked(pattern: re.Pattern[str], text: str) -> str:

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import math
 import os
 import random
 import secrets
@@ -21,6 +22,7 @@ Bytes = Any  # anything with the buffer protocol
 FULL = errno.ENOSPC, errno.EDQUOT
 _WRITERS, _BALLAST = "writers", "ballast"
 _LEAST_BALLAST = 64 * KiB
+_HEADROOM = 256 * MiB  # chunks leave this free for all else on the disk, or a hundredth if less
 _TURN = 3.0  # seconds that one writer of records may keep the others waiting
 _PIECE = 1 * MiB  # is moved between one sign of progress and the next
 _SLOW_WRITE = 2.0  # seconds
@@ -50,6 +52,9 @@ class Volume(Protocol):
         """What is directly in a folder, which may be missing."""
 
     def age(self, key: str) -> float: ...
+
+    def room(self) -> float:
+        """The bytes of chunks that may yet be written."""
 
     def remove(self, key: str) -> None:
         """Remove a blob or a whole folder, if it is there."""
@@ -131,6 +136,12 @@ class Folder:
     def age(self, key: str) -> float:
         return time.time() - (self._root / key).stat().st_mtime
 
+    def room(self) -> float:
+        disk = os.statvfs(self._nearest())
+        kept = min(_HEADROOM, disk.f_blocks * disk.f_frsize // 100)
+        # Some network file systems give no size at all.
+        return max(0, disk.f_bavail * disk.f_frsize - kept) if disk.f_blocks else math.inf
+
     def remove(self, key: str) -> None:
         path = self._root / key
         if not path.is_dir():
@@ -192,10 +203,13 @@ class Folder:
             self.remove(_BALLAST)
             write()
 
+    def _nearest(self) -> Path:
+        return next(path for path in (self._root, *self._root.parents) if path.exists())
+
     @cached_property
     def _shared(self) -> os.stat_result | None:
         """The nearest folder that exists, if it is one that a group works in together."""
-        status = next(p for p in (self._root, *self._root.parents) if p.exists()).stat()
+        status = self._nearest().stat()
         return status if status.st_mode & (stat.S_IWGRP | stat.S_ISVTX) == stat.S_IWGRP else None
 
     def _make(self, folder: Path) -> None:

@@ -15,6 +15,7 @@ from skerry.units import KiB, MiB
 
 _SMALLEST_BLOCK = 256 * KiB  # below this, a file's sync costs more than its bytes
 _SMALLEST_CHUNK, _LARGEST_CHUNK = 1 * MiB, 4 * MiB
+_MOST_SOURCES = 32  # shards that are gathered to make up one block, however small they are
 _SLACK = 1.15  # reading this much too much is cheaper than an exchange
 
 
@@ -33,9 +34,12 @@ def grid_for(spec: Spec) -> Grid:
         axes[d].append(axis)  # replicas share the work
     parts = [math.prod(layout.mesh[axis] for axis in own) for own in axes]
     span = [max(1, -(-size // count)) for size, count in zip(layout.shape, parts)]
+    sources = _MOST_SOURCES
     for d in reversed(range(len(span))):
         short = -(-_SMALLEST_BLOCK // (math.prod(span) * itemsize))
-        span[d] = max(1, min(layout.shape[d], span[d] * short))
+        shard = max(1, layout.dims[d].longest)
+        span[d] = max(1, min(layout.shape[d], span[d] * short, shard * sources))
+        sources //= -(-span[d] // shard)
 
     limit = min(max(math.prod(span) * itemsize // 16, _SMALLEST_CHUNK), _LARGEST_CHUNK) // itemsize
     chunk = list(span)

@@ -3,7 +3,7 @@
 import hashlib
 import itertools
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 Index = tuple[int, ...]  # of a chunk, in the grid
@@ -21,7 +21,7 @@ class Saved(NamedTuple):
     itemsize: int
     chunk: tuple[int, ...]
     block: tuple[int, ...]  # in chunks
-    homes: Sequence[Sequence[str]]  # of each block, in C order
+    homes: Sequence[Sequence[str]]  # where each block was meant to go, in C order
     # The start of each chunk's checksum, in C order. A sound chunk in the wrong place fails it.
     marks: str = ""
 
@@ -77,14 +77,17 @@ class Saved(NamedTuple):
             number = number * -(-count // side) + k // side
         return number
 
-    def preference(self, block: int, disks: Iterable[str]) -> list[str]:
-        """Where a block's copies belong, best first. Repair and readers agree without a word."""
-        disks, homes = set(disks), self.homes[block]
+    def count(self, box: Sequence[slice]) -> int:
+        """How many chunks a box touches, if it is not empty."""
+        return math.prod(-(-s.stop // n) - s.start // n for s, n in zip(box, self.chunk))
 
-        def score(disk: str) -> bytes:
-            return hashlib.sha1(f"{self.folder} {block} {disk}".encode()).digest()
-
-        return [home for home in homes if home in disks] + sorted(disks - set(homes), key=score)
+    def preference(self, index: Index, disks: Collection[str]) -> Iterator[str]:
+        """Where a chunk's copies belong, best first. Writers, repair and readers agree on it
+        without a word, so a chunk that went around a slow or full home needs no record of that."""
+        homes, key = self.homes[self.block_of(index)], self.key(index)
+        yield from (home for home in homes if home in disks)
+        others = (disk for disk in disks if disk not in homes)
+        yield from sorted(others, key=lambda disk: hashlib.sha1(f"{key} {disk}".encode()).digest())
 
 
 def checksum_of(encoded: Any) -> str:

@@ -1,0 +1,163 @@
+"""Carrying chunks to and from whichever disks are quick.
+
+A request that takes much longer than other disks need is *hedged*: it goes to the next disk as
+well, and the first answer counts. The slow disk is then asked last for a while. Each process
+learns this for itself, so nothing waits for a collective or for the driver.
+"""
+
+import itertools
+import math
+import queue
+import statistics
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+from skerry.io.store.disks.link import DiskAddress
+
+HEDGES = 2  # overdue requests that a process may leave running, each with a chunk's buffer
+_SLOWER = 3  # times what the other disks take, after which a request is overdue
+_LEAST_PATIENCE = 0.15  # seconds
+_NEAREST = 6  # how many of a chunk's best disks are tried while another is still being waited for
+_AFTER_ERROR = 10.0  # seconds for which a disk that failed is asked last
+_SECOND_CHANCE = 4.0  # seconds given to an only disk that has just hung
+
+
+class Outcome(NamedTuple):
+    results: dict[str, Any]
+    errors: dict[str, Exception]
+    overdue: list[str]  # these have not answered, and may yet do as they were asked
+
+
+@dataclass(eq=False)
+class _Request:
+    disk: str
+    began: float
+
+
+class Courier:
+    """Any number of threads may use it. `own` is the disk that is used without its server."""
+
+    def __init__(self, addresses: Iterable[DiskAddress], own: str | None) -> None:
+        self.links = {x.name: x.open(own=x.name == own) for x in addresses}
+        self.own, self._lock = own, threading.Lock()
+        self._overdue = set[_Request]()
+        self._seconds: dict[str, float] = {}  # that a request to each disk has taken of late
+        self._avoided_until: dict[str, float] = {}
+        self._hung: dict[str, tuple[float, str]] = {}  # when, and in which operation
+
+    def race(
+        self,
+        disks: Iterable[str],
+        request: Callable[[str], Any],
+        needed: int,
+        operation: str,
+        absent: frozenset[str] = frozenset(),
+    ) -> Outcome:
+        """Make a request of `disks`, best first, until `needed` of them have done it.
+
+        `FileNotFoundError` and `ValueError` speak of one chunk, and are not held against its disk.
+        """
+        outcome, running, tried = Outcome({}, {}, []), dict[str, _Request](), 0
+        answers = queue.SimpleQueue[tuple[str, bool, Any]]()
+        order = self._quick_first(iter(disks), absent)
+
+        def make(call: _Request) -> None:
+            try:
+                answer = call.disk, True, request(call.disk)
+            except Exception as error:
+                answer = call.disk, False, error.with_traceback(None)
+            self._note(call, None if answer[1] else answer[2], operation)
+            answers.put(answer)
+
+        while len(outcome.results) < needed:
+            with self._lock:
+                hoped_for = sum(call not in self._overdue for call in running.values())
+            may_ask = len(outcome.results) + hoped_for < needed
+            if may_ask and (tried < _NEAREST or not running) and (disk := next(order, None)):
+                tried += 1
+                if self._has_hung(disk, operation):
+                    outcome.errors[disk] = TimeoutError("it does not answer")
+                    continue
+                call = running[disk] = _Request(disk, time.monotonic())
+                threading.Thread(target=make, args=[call], name="skerry-chunk", daemon=True).start()
+            elif not running:
+                break
+            else:
+                try:
+                    disk, is_done, answer = answers.get(timeout=_LEAST_PATIENCE / 3)
+                except queue.Empty:
+                    if self._is_hopeless(running.values(), operation):
+                        outcome.errors.update(dict.fromkeys(running, TimeoutError("it is stuck")))
+                        break
+                    self._find_overdue(running.values())
+                else:
+                    (outcome.results if is_done else outcome.errors)[disk] = answer
+                    del running[disk]
+        return outcome._replace(overdue=list(running))
+
+    def give_up(self, operation: str) -> None:
+        """Another process has found that no disk answers, so this operation need not ask."""
+        self._hung |= dict.fromkeys(self.links, (time.monotonic(), operation))
+
+    def _quick_first(self, disks: Iterator[str], absent: frozenset[str]) -> Iterator[str]:
+        later = []
+        for disk in itertools.islice(disks, _NEAREST):
+            with self._lock:
+                is_slow = any(call.disk == disk for call in self._overdue)
+            if is_slow or disk in absent or time.monotonic() < self._avoided_until.get(disk, 0):
+                later.append(disk)
+            else:
+                yield disk
+        yield from sorted(later, key=lambda disk: disk in absent or disk in self._hung)
+        yield from disks
+
+    def _patience(self, disk: str) -> float:
+        """Our own disk is no yardstick: behind a slow link, every other would seem slow."""
+        others = [x for other, x in self._seconds.items() if other not in (disk, self.own)]
+        return max(_LEAST_PATIENCE, _SLOWER * statistics.median_low(others or [0]))
+
+    def _find_overdue(self, calls: Iterable[_Request]) -> None:
+        with self._lock:
+            for call in calls:
+                is_late = time.monotonic() - call.began > self._patience(call.disk)
+                if is_late and len(self._overdue) < HEDGES:
+                    self._overdue.add(call)
+
+    def _note(self, call: _Request, error: Exception | None, operation: str) -> None:
+        with self._lock:
+            now, disk = time.monotonic(), call.disk
+            took, call.began = now - call.began, math.inf  # so it can no longer become overdue
+            self._overdue.discard(call)
+            if error is None:
+                self._hung.pop(disk, None)
+                self._seconds[disk] = (took + self._seconds.get(disk, took)) / 2
+                if took > self._patience(disk):
+                    self._avoided_until[disk] = now + _SLOWER * took
+            elif not isinstance(error, (FileNotFoundError, ValueError)):
+                self._avoided_until[disk] = now + _AFTER_ERROR
+                if isinstance(error, TimeoutError):
+                    self._hung[disk] = now, operation
+
+    def _has_hung(self, disk: str, operation: str | None = None) -> bool:
+        when, during = self._hung.get(disk, (-math.inf, ""))
+        return time.monotonic() - when < _AFTER_ERROR and operation in (during, None)
+
+    def _is_hopeless(self, calls: Iterable[_Request], operation: str) -> bool:
+        """A job may read many saves. Their waits for one stuck folder must not add up."""
+        if len(self.links) > 1:
+            return False
+        (call,) = calls
+        if self._has_hung(call.disk) and time.monotonic() - call.began > _SECOND_CHANCE:
+            self.give_up(operation)
+            return True
+        return False
+
+
+@lru_cache(maxsize=4)
+def courier_for(addresses: tuple[DiskAddress, ...], own: str | None, purpose: str) -> Courier:
+    """It keeps its connections, and what it has learnt. Reads and writes go at different paces."""
+    return Courier(addresses, own)

@@ -1,0 +1,120 @@
+"""Keeping a version readable though its name is saved over or removed.
+
+A pin is an empty file on the voting disks, which its driver rewrites now and then. Whoever would
+remove a version reads the pins first. The driver makes its pin and then sees that the version is
+still current, so either it learns that it was too late, or the remover sees the pin.
+"""
+
+import contextlib
+import logging
+import queue
+import threading
+import time
+from collections.abc import Callable, Mapping
+from typing import TYPE_CHECKING
+
+from skerry.errors import NotSavedError, StoreError
+from skerry.io.store.catalog import Catalog, Label, Version, nonce
+from skerry.io.store.disks.keys import pin_name
+from skerry.io.store.protocol.terms import NoQuorum
+
+if TYPE_CHECKING:
+    from skerry.io.store.chunks import Source
+    from skerry.io.store.places import Store
+
+_log = logging.getLogger("skerry")
+
+_RENEWAL = 20.0  # seconds
+_RESTARTS = 20  # of a search for a version that keeps being saved over
+_LAST_WORDS = 10.0  # seconds that a closing store gives to the removal of its pins
+
+
+class Pin:
+    """A hold on one version. It ends with `release`, with this object, or with its store."""
+
+    def __init__(self, store: "Store", version: Version, holder: "Holder") -> None:
+        self.version, self._store, self._holder = version, store, holder
+        self.name = pin_name(version.folder, nonce())
+
+    def source(
+        self, label: Label, machines: Mapping[int, int | str], check: Callable[[], object] = bool
+    ) -> "Source":
+        """What a worker needs to read one array. `machines` says where each rank is."""
+        source = self._store.source(self.version, label, machines, check)
+        return source._replace(disks=source.disks._replace(operation=self.name))
+
+    def release(self) -> None:
+        """It neither waits nor takes a lock, so a finalizer may call it."""
+        self._holder.released.put(self.name)
+
+    __del__ = release
+
+
+class Holder:
+    """Makes one store's pins, and renews and removes them on a thread."""
+
+    def __init__(self, store: "Store") -> None:
+        self._store, self._lock = store, threading.Lock()
+        self.released = queue.SimpleQueue[str | None]()  # None asks the thread to end
+        self._held = set[str]()
+        self._thread: threading.Thread | None = None
+
+    def pin(self, catalog: Catalog, what: str | Version) -> Pin:
+        version = catalog.find(what) if isinstance(what, str) else what
+        for _ in range(_RESTARTS):
+            pin = Pin(self._store, version, self)
+            self._hold(pin.name)
+            # A store that may only be read takes no pins. Its chunks still cannot be mistaken.
+            if not catalog.pin([pin.name]) or not isinstance(what, str):
+                return pin
+            try:
+                if (version := catalog.find(what)).folder == pin.version.folder:
+                    return pin
+            except NotSavedError:
+                pin.release()
+                raise
+        raise StoreError(
+            f"cannot load {what!r}: it was saved over {_RESTARTS} times while it was being found; "
+            f"save it less often, or under a new name each time"
+        )
+
+    def close(self) -> None:
+        with self._lock:
+            thread, self._thread = self._thread, None
+        if thread:
+            self.released.put(None)
+            thread.join(_LAST_WORDS)
+
+    def _hold(self, name: str) -> None:
+        with self._lock:
+            self._held.add(name)
+            if self._thread is None:
+                self._thread = threading.Thread(target=self._run, name="skerry-pins", daemon=True)
+                self._thread.start()
+
+    def _run(self) -> None:
+        due, unwanted, is_open = time.monotonic() + _RENEWAL, set[str](), True
+        while is_open:
+            news: list[str | None] = []
+            with contextlib.suppress(queue.Empty):
+                news.append(self.released.get(timeout=max(0, due - time.monotonic())))
+                while True:
+                    news.append(self.released.get_nowait())
+            with self._lock:
+                is_open = None not in news
+                ended = self._held.intersection(news) if is_open else set(self._held)
+                self._held -= ended
+                renewed = list(self._held) if time.monotonic() >= due else []
+            unwanted |= ended
+            if time.monotonic() >= due:
+                due = time.monotonic() + _RENEWAL
+            if not (renewed or unwanted):
+                continue
+            try:
+                with self._store.catalog() as catalog:
+                    if renewed:
+                        catalog.pin(renewed)
+                    if unwanted and catalog.unpin(list(unwanted)):
+                        unwanted = set()
+            except (OSError, NoQuorum, RuntimeError) as error:  # no threads can start at exit
+                _log.info("the store's pins cannot be brought up to date for now: %s", error)

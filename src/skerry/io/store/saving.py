@@ -1,0 +1,218 @@
+"""A save from start to finish, but for the moving and writing of arrays, which its caller does."""
+
+import contextlib
+import errno
+import itertools
+import math
+import time
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+
+from skerry.errors import StoreError
+from skerry.io.store import repair
+from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
+from skerry.io.store.chunks import Disks, Target, Written
+from skerry.io.store.disks.keys import key_of
+from skerry.io.store.disks.volume import FULL
+from skerry.io.store.format.grids import grid_for
+from skerry.io.store.format.manifest import Index, Saved, file_name
+from skerry.io.store.protocol.terms import NoQuorum
+from skerry.layout import Spec
+from skerry.units import MiB
+
+Order = tuple[Disks, list[Target]]  # the last arguments of `chunks.write`
+# Brings these arrays into their grids' layouts, has every rank write, and returns the replies.
+Write = Callable[[list[Label], Order], Iterable[Written]]
+
+ATTEMPTS = 3
+_BATCH = 8 * MiB  # on one worker
+_LASTING = {*FULL, errno.EFBIG, errno.EROFS, errno.EACCES}
+_SILENCE = 8.0  # seconds, after which another save is taken for abandoned if its room is needed
+
+
+def check_names(name: str, specs: Mapping[Label, Spec]) -> None:
+    """Raise if these arrays could never be saved."""
+    from skerry.io.store.format import zarr3
+
+    key_of(name)
+    for label, spec in specs.items():
+        zarr3.member_name(label)
+        if spec.dtype.char in "gG":
+            raise TypeError(f"Zarr has no {spec.dtype}; cast the array to save it")
+
+
+def batches(specs: Mapping[Label, Spec]) -> Iterator[list[Label]]:
+    """Small arrays are written together, so that their syncs overlap. Large ones go alone."""
+    batch: list[Label] = []
+    total = 0
+    for label, spec in specs.items():
+        nbytes = Spec(grid_for(spec).layout, spec.dtype).shard_bytes
+        if batch and total + nbytes > _BATCH:
+            yield batch
+            batch, total = [], 0
+        batch.append(label)
+        total += nbytes
+    if batch:
+        yield batch
+
+
+def attempt(
+    catalog: Catalog, name: str, specs: Mapping[Label, Spec], own: Mapping[int, str], write: Write
+) -> Version:
+    """Write and commit a version. `own` has the disk on each rank's machine."""
+    room = _make_room(catalog, catalog.copies * sum(spec.nbytes for spec in specs.values()))
+    with catalog.saving(name) as version:
+        draft = Draft(catalog, version, {disk: room.get(disk, 0) for disk in catalog.view().seats})
+        draft.begin(specs, own)
+        addresses = tuple(catalog.fleet.addresses[disk] for disk in sorted(draft.room))
+        disks = Disks(addresses, own, nonce())
+        for labels in batches(specs):
+            draft.note(labels, list(write(labels, (disks, [draft.targets[x] for x in labels]))))
+        draft.finish()
+    return version
+
+
+class Draft:
+    """A version that is being written. `room` has the free bytes of each disk that it may use."""
+
+    def __init__(self, catalog: Catalog, version: Version, room: dict[str, float]) -> None:
+        self._catalog, self.version, self.room = catalog, version, room
+        self.targets: dict[Label, Target] = {}
+        self._moved: dict[str, dict[Index, list[str]]] = defaultdict(dict)  # by the array's folder
+        self._strays: dict[tuple[str, str], list[str]] = defaultdict(list)  # by disk and folder
+
+    def begin(self, specs: Mapping[Label, Spec], own: Mapping[int, str]) -> None:
+        """Choose each block's homes and make their folders, leaving out the disks that refuse."""
+        from skerry.io.store.format import zarr3
+
+        fleet, (name, folder, arrays) = self._catalog.fleet, self.version
+        causes: list[tuple[str, OSError]] = []
+        while len(self.room) >= self._catalog.copies:
+            homes = Homes(self.room, own, self._catalog.copies, zlib.crc32(folder.encode()))
+            for label, spec in specs.items():
+                arrays[label] = homes.place(f"{folder}/{zarr3.member_name(label)}", spec)
+            metadata = zarr3.metadata_files(name, folder, arrays.values())
+            used = set(+homes.load) or {min(self.room)}
+            if not (refused := used - fleet.ask(sorted(used), "begin", metadata).keys()):
+                for label, saved in arrays.items():
+                    key = f"{saved.folder}/zarr.json"
+                    layout = grid_for(specs[label]).layout
+                    self.targets[label] = Target(saved, layout, {key: metadata[key]})
+                return
+            causes += [(disk, fleet.errors.get(disk, TimeoutError())) for disk in refused]
+            self.room = {disk: free for disk, free in self.room.items() if disk not in refused}
+        raise self._failure(causes)
+
+    def note(self, labels: Sequence[Label], replies: Sequence[Written]) -> None:
+        if failures := [failure for reply in replies for failure in reply.failures]:
+            raise self._failure(failures)
+        for label in labels:
+            saved, checksums = self.version.arrays[label], dict[Index, str]()
+            for reply in replies:
+                checksums |= reply.checksums.get(saved.folder, {})
+                self._moved[saved.folder] |= reply.moved.get(saved.folder, {})
+                for index, disks in reply.strays.get(saved.folder, {}).items():
+                    for disk in disks:
+                        self._strays[disk, saved.folder].append(file_name(index))
+            self.version.arrays[label] = saved.marked(checksums)
+
+    def finish(self) -> None:
+        """Sync the folders. What a disk has lost meanwhile is copied again from the others."""
+        arrays = self.version.arrays.values()
+        expected = Counter(
+            (disk, saved.folder)
+            for saved in arrays
+            for _, disks in self._holders(saved)
+            for disk in disks
+        )
+        places = list(expected.keys() | self._strays.keys())
+        calls = [(disk, "finish", folder, self._strays[disk, folder]) for disk, folder in places]
+        lost: dict[str, OSError] = {}
+        for place, found in zip(places, self._catalog.fleet.each(calls)):
+            if expected[place] and found != expected[place]:
+                short = OSError(f"only {found} of {expected[place]} chunks are there")
+                lost[place[0]] = found if isinstance(found, OSError) else short
+        for saved in arrays if lost else ():
+            holders = {i: [d for d in disks if d not in lost] for i, disks in self._holders(saved)}
+            repair.copy(self._catalog, self.version, saved, holders, self.room.keys() - lost.keys())
+            if any(len(disks) < self._catalog.copies for disks in holders.values()):
+                raise self._failure(list(lost.items()))
+
+    def _holders(self, saved: Saved) -> Iterator[tuple[Index, Sequence[str]]]:
+        moved = self._moved[saved.folder]
+        for index in saved.indices():
+            yield index, moved.get(index) or saved.homes[saved.block_of(index)]
+
+    def _failure(self, causes: Sequence[tuple[str, OSError]]) -> StoreError:
+        """The error to raise, given some disks' own. Clearing up will not wait for silent ones."""
+        fleet = self._catalog.fleet
+        fleet.silent.update(disk for disk, error in causes if isinstance(error, TimeoutError))
+        lines = "".join(sorted({f"\n  {disk}: {error}" for disk, error in causes})[:8])
+        is_lasting = any(error.errno in _LASTING for _, error in causes)
+        is_stuck = fleet.silent.issuperset(fleet.addresses)
+        kind = StoreError if is_lasting or is_stuck else Interrupted
+        return kind(f"cannot save {self.version.name!r}; any earlier version is unharmed{lines}")
+
+
+class Homes:
+    """Gives each block its writer's own disk, and then whichever has been given least. Pure."""
+
+    def __init__(
+        self, room: Mapping[str, float], own: Mapping[int, str], copies: int, turn: int
+    ) -> None:
+        self._room, self._own, self._copies = room, own, copies
+        self._disks, self._turn = sorted(room), turn  # so that small saves do not all choose alike
+        self.load = Counter[str]()
+
+    def place(self, folder: str, spec: Spec) -> Saved:
+        layout, chunk, block = grid_for(spec)
+        saved = Saved(folder, spec.shape, spec.dtype.name, spec.dtype.itemsize, chunk, block, ())
+        blocks: dict[int, tuple[list[str], int]] = {}
+        for rank in range(math.prod(layout.mesh)):
+            first = next(saved.indices(box := layout.box(rank)), None)
+            if first is not None and layout.is_first_copy(rank):
+                size = saved.file_size * saved.count(box)
+                homes = [own] if self._fits(own := self._own.get(rank, ""), size) else []
+                self.load.update(dict.fromkeys(homes, size))
+                blocks[saved.block_of(first)] = homes, size
+        # Machines take turns, or the last one might find that only its own disk is short of blocks.
+        turns = defaultdict[tuple[str, ...], Iterator[int]](itertools.count)
+        for homes, size in sorted(blocks.values(), key=lambda x: next(turns[tuple(x[0])])):
+            while len(homes) < self._copies:
+                homes.append(disk := self._least_loaded(homes, size))
+                self.load[disk] += size
+        return saved._replace(homes=tuple(tuple(blocks[k][0]) for k in range(len(blocks))))
+
+    def _fits(self, disk: str, size: int) -> bool:
+        return self.load[disk] + size <= self._room.get(disk, -1)
+
+    def _least_loaded(self, taken: Sequence[str], size: int) -> str:
+        """If a whole block fits nowhere, its chunks will overflow from the emptiest disk."""
+        # Ties go to the disk at one fixed distance from the first, so no two machines choose alike.
+        start = self._disks.index(taken[0]) if taken else 0
+        others = [disk for disk in self._disks[start:] + self._disks[:start] if disk not in taken]
+        skip = self._turn % len(others)
+        if roomy := [disk for disk in others[skip:] + others[:skip] if self._fits(disk, size)]:
+            return min(roomy, key=self.load.__getitem__)
+        return max(others, key=lambda disk: self._room[disk] - self.load[disk])
+
+
+def _make_room(catalog: Catalog, needed: int) -> dict[str, float]:
+    """Each disk's free bytes, once what abandoned saves have left is out of this one's way."""
+
+    def measure() -> dict[str, float]:
+        return dict(catalog.fleet.ask(catalog.answering(), "room"))
+
+    room, give_up = measure(), time.monotonic() + _SILENCE + 2
+    while room and min(room.values()) < needed / len(room):
+        are_others_saving = False
+        with contextlib.suppress(NoQuorum):
+            are_others_saving = repair.tidy(catalog, _SILENCE)
+        room = measure()
+        fits = sum(min(free, needed / catalog.copies) for free in room.values()) >= needed
+        if fits or not are_others_saving or time.monotonic() > give_up:
+            break
+        catalog.fleet.check()
+        time.sleep(1)  # to see whether those saves are alive
+    return room
