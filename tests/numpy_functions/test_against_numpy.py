@@ -11,6 +11,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 import skerry as sk
 from skerry.api.protocols.functions import counterpart
+from skerry.driver import hooks
 from tests.support.arrays import assert_matches
 
 _rng = np.random.default_rng(7)
@@ -337,3 +338,28 @@ def test_what_we_lack_raises_and_never_gathers(mesh, line, monkeypatch):
     monkeypatch.delattr(sk.Array, "to_numpy")
     with pytest.raises(TypeError, match="mesh"):
         evaluated(line, {"x": x})
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        "w[:, 1:]",
+        "w[2:, ::-2, 1:-1]",
+        "w[::2, 3]",
+        "w[::-1, None, :, ::-1]",
+        "w[1:].swapaxes(0, 1)[1:, 2:, :]",
+    ],
+)
+def test_views_of_windows_are_reduced_from_their_source(mesh, view):
+    data, used = np.random.default_rng(0).normal(size=(40, 7)), []
+    data[5, 3] = np.nan
+    ours, theirs = (
+        eval(view, {"w": sliding_window_view(x + 1, 9, 0)}) for x in (sk.asarray(data), data)
+    )
+    with hooks.setting(hooks.on_plan, lambda plan: used.extend(d.rule for d in plan.decisions)):
+        for function in (np.mean, np.nanmean, np.var, np.nanmax):
+            assert_matches(function(ours, -1), function(theirs, -1))
+        assert_matches(ours.sum((0, -1), keepdims=True), theirs.sum((0, -1), keepdims=True))
+        assert_matches(np.nansum(ours.T, 0), np.nansum(theirs.T, 0))
+    assert used.count("window_reduction") == 6 and "window_view" not in used
+    assert_matches(ours, theirs, exact=True)

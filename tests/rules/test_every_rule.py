@@ -47,7 +47,7 @@ def test_every_plan_matches_numpy(meshes, thorough, shape, case):
 def test_no_rule_is_registered_without_a_case(meshes):
     with meshes((3,)).as_default() as mesh:
         checker = Checker(mesh, seed=0)
-        for case in sorted(CASES, key=lambda case: case.costly) * 3:
+        for case in sorted(CASES, key=lambda case: case.costly) * 6:
             if checker.rules != set(RULES):
                 checker.check(case, most=1, most_plans=1)
     assert checker.rules == set(RULES)

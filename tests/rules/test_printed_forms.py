@@ -12,7 +12,7 @@ def test_a_product_and_its_plan():
     x = Spec(Layout.of((2,), (4, 600), [Shard(0)]), np.dtype("f8"))
     w = Spec(Layout.of((2,), (600, 5), [Replicate()]), np.dtype("f8"))
     labels = ("i", "k"), ("k", "j"), ("i", "j")
-    assert str(products.product((x, w), *labels)) == "(i k), (k j) -> (i j) by sum"
+    assert str(products.product((x, w), Policy(), *labels)) == "(i k), (k j) -> (i j) by sum"
     assert str(plan_for(products.product, (x, w), Policy(), *labels)) == (
         "product: float64[4, 600] (Shard(0),), float64[600, 5] (Replicate(),) "
         "-> float64[4, 5] (Shard(0),)"

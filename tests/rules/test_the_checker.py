@@ -32,7 +32,7 @@ def altered(family, name, change):
 def rolled_too_far():
     rule = views.rolling
     return mock.patch.object(
-        views, "rolling", lambda xs, shifts: rule(xs, tuple(n + 1 for n in shifts))
+        views, "rolling", lambda xs, policy, shifts: rule(xs, policy, tuple(n + 1 for n in shifts))
     )
 
 
@@ -58,7 +58,7 @@ FAULTS = {
             reductions, "reduction", lambda found: {"kernel": Reduce("max", found.kernel.axes)}
         ),
     ),
-    "a split line scanned in pieces": ("cumulative sum", altered(scans, "scan", all_mapped)),
+    "a split line scanned in pieces": ("cumulative sum", altered(scans, "line_scan", all_mapped)),
     "a roll that is off by one": ("roll", rolled_too_far()),
 }
 
@@ -75,4 +75,4 @@ def test_every_kind_of_streamed_plan_is_run(meshes):
         checker = Checker(mesh, seed=0)
         for name in ("matmul", "outer matmul", "add"):
             checker.check(NAMED[name], most=20)
-    assert checker.streams == {"mapped", "reduced", "folding"}
+    assert {"mapped panels", "reduced panels", "folding panels"} <= {way for _, way in checker.ways}

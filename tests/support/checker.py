@@ -12,9 +12,7 @@ from unittest import mock
 import numpy as np
 
 import skerry as sk
-from skerry.api.standard import statistics
-from skerry.driver import operations
-from skerry.ops import scans
+from skerry.driver import hooks
 from skerry.plan import engine
 from skerry.plan.policy import Policy
 from tests.support.arrays import all_placements, assert_matches, random_array, shards_of
@@ -40,7 +38,7 @@ class Checker:
     def __init__(self, mesh: sk.Mesh, seed: Any) -> None:
         self.mesh, self.rng = mesh, np.random.default_rng(seed)
         self.rules: set[str] = set()  # those that have been used
-        self.streams: set[str] = set()  # the kinds of streamed plan that have been run
+        self.ways: set[tuple[str, str]] = set()
         self.runs = 0
 
     def check(self, case: Case, most: float = math.inf, most_plans: float = math.inf) -> None:
@@ -48,6 +46,7 @@ class Checker:
 
         Each is run under every legal plan, or under `most_plans` of them from a random one on.
         """
+        engine.plan_for.cache_clear()
         settings = [
             (dtype, placements)
             for dtype in case.dtypes
@@ -115,36 +114,19 @@ class Checker:
     @contextlib.contextmanager
     def _forcing(self, k: int) -> Iterator[list[int]]:
         counts: list[int] = []
-        remap_plan = operations.remap_plan
 
-        def forced(rule: Any, operands: Any, policy: Policy, *params: Any) -> Any:
-            self.rules.add(rule.__name__)
-            found = engine.candidates(rule(operands, *params), operands, policy)
-            legal = [candidate for candidate in found if not candidate.objection]
-            counts.append(len(legal))
-            if not legal:
-                return engine.plan_for(rule, operands, policy, *params)
-            chosen = legal[k % len(legal)]
-            if chosen.stream:
-                self.streams.add(_kind_of_stream(chosen))
-            return chosen.plan()
+        def note(plan: Any) -> None:
+            for rule, way, legal in plan.decisions:
+                self.rules.add(rule)
+                self.ways.add((rule, way))
+                counts.append(legal)
 
-        def noted(rule: Any, *rest: Any) -> Any:
-            self.rules.add(rule.__name__)
-            return remap_plan(rule, *rest)
-
+        program = self.mesh._program
         with (
-            mock.patch.multiple(operations, plan_for=forced, remap_plan=noted),
-            mock.patch.object(scans, "plan_for", forced),
-            mock.patch.object(statistics, "scan_plan", scans.scan_plan.__wrapped__),
+            mock.patch.object(program, "policy", program.policy._replace(forced=k)),
+            hooks.setting(hooks.on_plan, note),
         ):
             yield counts
-
-
-def _kind_of_stream(candidate: engine.Candidate) -> str:
-    if candidate.stream.results != candidate.gives:
-        return "folding"
-    return "mapped" if candidate.stream.label in candidate.operation.mapped else "reduced"
 
 
 def _fresh(x: Any) -> Any:

@@ -4,20 +4,19 @@ import functools
 import sys
 import threading
 import traceback
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import Any, ParamSpec, TypeVar
 
 import numpy as np
 
-from skerry.api import chunks, wrappers
+from skerry.api import chunks, memory_order, wrappers
 from skerry.api.handle import Handle
 from skerry.driver import hooks, sites
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh, default_mesh
 from skerry.driver.program import Program
 from skerry.driver.value import Value
-from skerry.layout.defaults import default_layout
-from skerry.worker.shards import CHECK
+from skerry.ops.placing import layout_for
 
 _P = ParamSpec("_P")
 _R = TypeVar("_R")
@@ -38,6 +37,8 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
     Within it, elementwise results stay lazy, so building it from others costs no extra memory.
     """
 
+    function, name = memory_order.with_convention(function), function.__name__
+
     @functools.wraps(function)
     def bracketed(*args: _P.args, **kwargs: _P.kwargs) -> _R:
         if _running.program is not None:
@@ -53,7 +54,7 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
             try:
                 _running.program, program.in_operation = program, True
                 result = function(*args, **kwargs)
-                _settle(program, result)
+                _settle(program, result, name, (*args, *kwargs.values()) if kwargs else args)
                 if chunks.in_use:
                     chunks.inherit(function, args, kwargs, result)
                 return result
@@ -85,14 +86,8 @@ def value_of(x: Any) -> Value:
     if isinstance(x, Handle):
         return x._value or x._get()
     program, data = running(), np.asarray(unmasked(x))
-    layout = default_layout(program.mesh, data.shape, data.itemsize, program.policy.shard_above)
+    layout = layout_for(program.mesh, program.policy, data.shape, data.dtype, None)
     return transfers.upload(program, data, layout)
-
-
-def raise_errors_of(values: Sequence[Value]) -> None:
-    """Wait for some values, and raise now any error that reading them would."""
-    if running().session:
-        running().ask(CHECK, values)
 
 
 def is_weak(x: Any) -> bool:
@@ -149,13 +144,15 @@ def _find_program(arguments: Iterable[Any]) -> Program | None:
     return None
 
 
-def _settle(program: Program, result: Any) -> None:
+def _settle(program: Program, result: Any, name: str, arguments: tuple[Any, ...]) -> None:
     if isinstance(result, Handle):
+        if result._permuted is None:
+            result._permuted = memory_order.inherited(name, result, arguments)
         if result._value is not None and result._value.lazy:
             program.settle(result._value)
     elif isinstance(result, (list, tuple, dict)):
         for item in result.values() if isinstance(result, dict) else result:
-            _settle(program, item)
+            _settle(program, item, name, arguments)
 
 
 def _forget_locals(error: BaseException) -> None:

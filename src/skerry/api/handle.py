@@ -14,6 +14,9 @@ import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.value import Value
+from skerry.layout import Spec
+from skerry.ops.windows import Windowed, window_view
+from skerry.plan.engine import plan_for
 
 _DOUBTFUL = (
     "this array is linked to another by a reshape of transposed data, and whether NumPy would "
@@ -27,6 +30,16 @@ class View(NamedTuple):
     put: Callable[[Value, Value], Value] | None  # (whole, new part) -> new whole; None: read-only
     mimic: Callable[[np.ndarray], np.ndarray]  # the same view of a NumPy array, for its strides
     doubtful: bool = False  # NumPy might have made a copy instead
+    permutes: bool = False  # it may take the dimensions out of C order
+    # If it only slices and arranges: a range of each dimension, and which it keeps, in what order.
+    arranges: tuple[tuple[range, ...], tuple[int | None, ...]] | None = None
+
+
+class Sliding(NamedTuple):
+    """The key of a view of sliding windows, with any slices and transposes of them folded in."""
+
+    source: Spec
+    windowed: Windowed
 
 
 class Family:
@@ -50,8 +63,11 @@ class Family:
             del self.members[key]
         survivor = next(iter(self.members.values()))() if len(self.members) == 1 else None
         if survivor is not None and survivor._value is not None and survivor._family is self:
+            if survivor._windows:
+                return  # their reductions start from the root, for as long as they live
             doubtful = any(view.doubtful for view in survivor._chain)  # it cannot be mimicked
-            survivor._value.permuted |= doubtful or not survivor._mimic().flags.c_contiguous
+            if doubtful or not survivor._mimic().flags.c_contiguous:
+                survivor._permuted = True
             survivor._family, survivor._chain = None, ()
 
 
@@ -66,6 +82,7 @@ class Handle:
         "_chain",
         "_family",
         "_is_scalar",
+        "_permuted",
         "_program",
         "_read_only",
         "_spec",
@@ -79,18 +96,13 @@ class Handle:
         self._family: Family | None = None
         self._chain: tuple[View, ...] = ()
         self._read_only = False
+        self._permuted: bool | None = None  # see `memory_order`
         # Where NumPy gives a scalar, `s += 1` binds the name to a new one, unseen by aliases.
-        self._is_scalar = not value.spec.layout.dims
+        self._is_scalar = not value.spec.layout.shape
 
     def _as_scalar(self, scalar: bool) -> Self:
         """Say whether a new result without dimensions is a scalar in NumPy, as most are."""
         self._is_scalar &= scalar
-        return self
-
-    def _as_permuted(self, permuted: bool = True) -> Self:
-        """Say whether NumPy might lay a new result out in some order other than C's."""
-        if permuted and len(self._spec.shape) > 1:
-            self._get().permuted = True
         return self
 
     def _get(self) -> Value:
@@ -100,10 +112,8 @@ class Handle:
             raise ValueError(
                 "this array was given up by redistribute(donate=True); use that call's result"
             )
-        value = self._family.root
-        for view in self._chain:
-            value = view.take(value)
-        self._program.store(value)
+        value = self._through(self._chain)
+        self._program.settle(value)
         self._program.commit()
         self._family.fresh.add(id(self))
         self._value, self._spec = value, value.spec
@@ -111,19 +121,53 @@ class Handle:
         self._family.leave(id(self))  # in case its relatives went while it was out of date
         return value
 
+    def _through(self, chain: tuple[View, ...]) -> Value:
+        assert self._family
+        value = self._family.root
+        for view in chain:
+            value = view.take(value)
+        return value
+
     def _view(self, view: View) -> Self:
+        if view.arranges and (old := self._windows) and (new := old.windowed.then(*view.arranges)):
+            last = self._chain[-1].mimic
+            return self._slide(Sliding(old.source, new), lambda a: view.mimic(last(a)), -1)
         found = type(self)(view.take(self._get()))._as_scalar(self._is_scalar)
         if self._is_scalar:
             found._read_only = view.put is None
             return found
+        return self._adopt(found, (*self._chain, view))
+
+    def _adopt(self, found: Self, chain: tuple[View, ...]) -> Self:
         if self._family is None:
             Family(self._get()).join(self)
         assert self._family
         self._family.join(found)
-        self._family.doubtful |= view.doubtful
-        found._chain = (*self._chain, view)
-        found._read_only = self._read_only or view.put is None
+        self._family.doubtful |= chain[-1].doubtful
+        found._chain, found._permuted = chain, self._permuted
+        found._read_only = self._read_only or chain[-1].put is None
         return found
+
+    @property
+    def _windows(self) -> Sliding | None:
+        """What this is sliding windows of, if it is."""
+        key = self._chain[-1].key if self._chain else None
+        return key if type(key) is Sliding else None
+
+    def _slide(
+        self, key: Sliding, mimic: Callable[[np.ndarray], np.ndarray], depth: int | None = None
+    ) -> Self:
+        """Windows of the first `depth` views in the chain. They get a value only when one is
+        needed, since a reduction of them is quicker from their source."""
+
+        def take(whole: Value) -> Value:
+            return operations.apply(window_view, [whole], key.windowed)[0]
+
+        plan = plan_for(window_view, (key.source,), self._program.policy, key.windowed)
+        found = type(self)(self._family.root if self._family else self._get())
+        found._value, found._spec = None, plan.specs[plan.results[0]]
+        view = View(key, take, None, mimic, permutes=True)
+        return self._adopt(found._as_scalar(False), (*self._chain[:depth], view))
 
     def _write(self, new: Value, through: View | None = None) -> None:
         """Replace this array's elements, or those of one more view of it."""
@@ -136,7 +180,7 @@ class Handle:
         family, chain = self._family, (*self._chain, *([through] if through else []))
         wholes = [family.root if family else self._get()]
         operations.program_of([wholes[0], new])
-        layout, permuted = wholes[0].layout, wholes[0].permuted
+        layout = wholes[0].layout
         if (
             family
             and family.doubtful
@@ -150,11 +194,8 @@ class Handle:
             new = view.put(wholes.pop(), new)
         if chain and not layout.partial:
             new = operations.align(new, layout)
-        if new.permuted != permuted and not self._program.is_fresh(new):
-            new = operations.copy(new)  # another array may have this value, in its own order
         self._program.settle(new)
         self._program.commit()
-        new.permuted = permuted
         if family:
             family.root = new
             for member in [family.members[key]() for key in family.fresh if key in family.members]:
@@ -185,6 +226,3 @@ class Handle:
         for view in self._chain:
             array = view.mimic(array)
         return array
-
-    def _root_is_permuted(self) -> bool:
-        return (self._family.root if self._family else self._get()).permuted

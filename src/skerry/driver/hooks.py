@@ -1,4 +1,4 @@
-"""The few places where `diagnostics` can step in. Each is per thread, and unset as a rule."""
+"""The few places where `tools` can step in. Each is per thread, and unset as a rule."""
 
 import contextlib
 from collections.abc import Callable, Iterator
@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 if TYPE_CHECKING:
     from skerry.driver.program import Program
+    from skerry.plan.plans import Plan
     from skerry.plan.steps import Step
 
 _T = TypeVar("_T")
@@ -18,6 +19,8 @@ Around = Callable[[Call, tuple[Any, ...], dict[str, Any]], Any]
 around: ContextVar[Around | None] = ContextVar("around", default=None)
 # Is shown each step that moves data before it is issued, and may refuse it.
 on_move: ContextVar[Callable[["Program", "Step"], None] | None] = ContextVar("move", default=None)
+# Is shown the plan of each rule that is applied.
+on_plan: ContextVar[Callable[["Plan"], None] | None] = ContextVar("plan", default=None)
 # New meshes are dry runs, whatever they ask for.
 only_dry = ContextVar("only_dry", default=False)
 

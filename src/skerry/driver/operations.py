@@ -1,4 +1,4 @@
-"""The primitives that the public functions are built from. They take and return values."""
+"""The one way from the public functions to the workers: `apply`, and shorthands for it."""
 
 import itertools
 import pickle
@@ -8,55 +8,38 @@ from typing import Any
 
 import numpy as np
 
+from skerry.driver import hooks
 from skerry.driver.deferred import side_by_side
 from skerry.driver.program import TWO_MESHES, Program
 from skerry.driver.value import Value
-from skerry.layout import Dim, Layout, Spec
-from skerry.ops import creation
+from skerry.layout import Layout, Spec
+from skerry.ops import creation, placing, views
 from skerry.ops.elementwise import elementwise as elementwise_rule
-from skerry.ops.views import reshape_plan
 from skerry.plan.engine import plan_for
-from skerry.plan.kernel import Kernel
-from skerry.plan.movement import alignment, resolved
 from skerry.plan.operation import Rule
-from skerry.plan.plans import Plan
-from skerry.plan.remapping import Remapping, remap_plan
-from skerry.plan.steps import Compute, Generate
-from skerry.plan.views import Broadcast
 from skerry.worker.functions import Cast, Function
 
 _PLAIN = frozenset({bool, int, float, complex, np.float64})
+_on_plan = hooks.on_plan.get
 
 
 def apply(
-    rule: Rule, operands: Sequence[Value], *params: Hashable, arguments: tuple[Any, ...] = ()
+    rule: Rule,
+    operands: Sequence[Value],
+    *params: Hashable,
+    arguments: tuple[Any, ...] = (),
+    program: Program | None = None,
 ) -> list[Value]:
-    """Run a signature rule by its cheapest plan."""
-    program = program_of(operands)
+    """Run a rule by its best plan. Plans are cached by `params`, and not by `arguments`, which go
+    to the plan's kernels and generators. A rule with no operands needs a `program`."""
+    if program is None:
+        program = program_of(operands)
+    else:  # now, on the user's line: a batch that cannot be sent loses the mesh
+        pickle.dumps(arguments)
     plan = plan_for(rule, tuple([x.spec for x in operands]), program.policy, *params)
+    if on_plan := _on_plan():
+        on_plan(plan)
     return program.run(plan, operands, arguments)
-
-
-def remap(rule: Callable[..., Remapping], operands: Sequence[Value], *params: Hashable) -> Value:
-    """Run an index map rule."""
-    program = program_of(operands)
-    plan = remap_plan(rule, tuple(x.spec for x in operands), program.policy, *params)
-    return program.run(plan, operands)[0]
-
-
-def follow(planner: Callable[..., Plan], x: Value, *params: Hashable) -> Value:
-    """Run the plan that `planner(spec, *params, policy)` makes for one operand."""
-    for param in params:
-        if type(param) is Layout and param.mesh != x.layout.mesh:  # the plan would fail its mesh
-            raise ValueError(TWO_MESHES)
-    return x.program.run(planner(x.spec, *params, x.program.policy), [x])[0]
-
-
-def compute(
-    kernel: Kernel, operands: Sequence[Value], *results: Spec, spends: bool = False
-) -> list[Value]:
-    """Run a kernel on the operands as they lie, for results that the caller has laid out."""
-    return operands[0].program.emit(_compute(kernel, results), operands, spends=spends)
 
 
 def elementwise(function: Function, operands: Sequence[Any]) -> Value:
@@ -99,36 +82,28 @@ def copy(x: Value) -> Value:
 
 
 def align(x: Value, layout: Layout) -> Value:
-    return follow(alignment, x, layout)
+    """`x`, moved to lie as another value does."""
+    if layout.mesh != x.layout.mesh:  # the plan would fail its mesh
+        raise ValueError(TWO_MESHES)
+    return x if layout is x.layout else apply(placing.alignment, [x], layout)[0]
+
+
+def redistribute(x: Value, layout: Layout) -> Value:
+    return x if layout is x.layout else apply(placing.redistribution, [x], layout)[0]
 
 
 def resolve(x: Value) -> Value:
     """`x` with any pending reduction done. `x` itself stays as it is, so later bits do too."""
-    return align(x, resolved(x.spec, x.program.policy)) if x.layout.partial else x
+    return apply(placing.resolution, [x])[0] if x.layout.partial else x
 
 
 def reshape(x: Value, shape: tuple[int, ...]) -> Value:
-    return x if shape == x.shape else follow(reshape_plan, x, shape)
-
-
-def broadcast_into(x: Value, layout: Layout) -> Value:
-    """`x` repeated to fill `layout`, which has as many dimensions and no partial."""
-    dims = (
-        dim if dim.size == n else Dim.whole(1) for dim, n in zip(layout.dims, x.shape, strict=True)
-    )
-    return compute(Broadcast(), [align(x, layout.with_dims(dims))], Spec(layout, x.dtype))[0]
+    return x if shape == x.shape else apply(views.reshape, [x], shape)[0]
 
 
 def generate(program: Program, spec: Spec, function: Callable[..., Any], *arguments: Any) -> Value:
     """A value whose elements are `function(positions, *arguments)`; see `Generate`."""
-    pickle.dumps(arguments)  # now, on the user's line: a batch that cannot be sent loses the mesh
-    return program.emit(_generate(function, spec), (), arguments)[0]
-
-
-def indices(program: Program, layout: Layout, axis: int) -> Value:
-    """0, 1, 2, ... for one dimension of `layout`, and cut as that is."""
-    spec = Spec(Layout(layout.mesh, [layout.dims[axis]]), np.dtype(np.intp))
-    return generate(program, spec, creation.flat_index, (1,))
+    return apply(creation.creation, (), function, *spec, arguments=arguments, program=program)[0]
 
 
 def program_of(operands: Sequence[Value]) -> Program:
@@ -143,13 +118,3 @@ def checked_dtype(dtype: np.dtype) -> np.dtype:
     if dtype.kind not in "biufc":
         raise TypeError(f"arrays of {dtype} are not supported; use numbers or booleans")
     return dtype if dtype.isnative else dtype.newbyteorder("=")
-
-
-@lru_cache(maxsize=1024)
-def _generate(function: Callable[..., Any], spec: Spec) -> Generate:
-    return Generate(function, (spec,))
-
-
-@lru_cache(maxsize=4096)
-def _compute(kernel: Kernel, results: tuple[Spec, ...]) -> Compute:
-    return Compute(kernel, results)

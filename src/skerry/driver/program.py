@@ -18,7 +18,7 @@ from skerry.layout import Spec
 from skerry.plan.instructions import Fault
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
-from skerry.plan.steps import Compute, Step, Store
+from skerry.plan.steps import Compute, Generate, Step, Store
 
 if TYPE_CHECKING:
     from skerry.driver.mesh import Mesh
@@ -76,10 +76,6 @@ class Program:
         """Keep what has been issued so far, even if the operation goes on to raise."""
         self._mark = len(self._outbox.pending), self._next_id, self.ledger.moved, self.ledger.peak
 
-    def is_fresh(self, value: Value) -> bool:
-        """Whether it would be taken back by `abandon`, so that only this operation has seen it."""
-        return value.id >= self._mark[1]
-
     def abandon(self) -> None:
         """Take back the unsent part of an operation that raised, so that it never runs."""
         start, first_id, self.ledger.moved, self.ledger.peak = self._mark
@@ -104,13 +100,10 @@ class Program:
             return self.emit(step, operands, arguments)
         slots: list[Any] = list(operands)
         for (step, own, spends), finished in zip(plan.calls, plan.finished_after, strict=True):
-            given = arguments if type(step) is Compute else ()
+            given = arguments if type(step) in (Compute, Generate) else ()
             slots += self.emit(step, [slots[slot] for slot in own], given, spends)
             for slot in finished:
                 slots[slot] = None
-        for slot in plan.results:
-            if slot >= plan.arity:  # the plan's own steps, such as panels, may have hidden it
-                slots[slot].inherit_order(operands)
         return [slots[slot] for slot in plan.results]
 
     def emit(
@@ -125,12 +118,12 @@ class Program:
             operands = deferred.ready(operands, step)
         if step.moved and (on_move := hooks.on_move.get()):
             on_move(self, step)
-        first, names, plain = self._next_id, [], not (step.lazy or step.view or step.permutes)
+        first, names, plain = self._next_id, [], not (step.lazy or step.view)
         for operand in operands:
             if operand.program is not self:  # its name would mean another value here
                 raise ValueError(TWO_MESHES)
             names.append(operand.id)
-            plain = plain and not (operand.lazy or operand.permuted)
+            plain = plain and not operand.lazy
         step = step if plain else fusion.form_for(step, operands)
         instruction = step, tuple(names), first, arguments, self.site
         holds = step.holds if plain else self._prepare(instruction, operands)
@@ -141,6 +134,7 @@ class Program:
             operands[-1].holds = 0
         self.ledger.held += taken - freed
         self.ledger.moved += step.moved
+        self.ledger.bounds += step.moved_is_bound
         results = []
         for spec, nbytes in zip(step.results, holds):
             self._next_id += 1  # first, or after a Ctrl-C two values could share a name

@@ -11,7 +11,6 @@ import numpy as np
 from skerry.layout import Layout, Spec
 from skerry.plan.exchange import Exchange
 from skerry.plan.steps import Step
-from skerry.units import KiB
 
 if TYPE_CHECKING:
     from skerry.driver.deferred import Deferred
@@ -46,7 +45,6 @@ class Value:
     lazy: Laziness | None = None  # set until it is stored
     deferred: "Deferred | None" = None  # set if it exists only on the driver
     dense = True  # its shards are contiguous
-    permuted = False  # NumPy's array in its place might not be in C order
     repeats = False  # it is sliding windows, or a view or formula of them: never meant to be stored
     _users: tuple[weakref.ref[Any], ...] = ()  # the arrays that have been given it
 
@@ -80,16 +78,7 @@ class Value:
         elif step.view and not self.holds:
             self.pins = tuple(x for v in operands for x in (v.pins if not v.holds else (v,)))
             self.dense = step.keeps_dense and operands[0].dense
-            self.repeats = operands[0].repeats
-        self.permuted = step.permutes
-        self.inherit_order(operands)
-
-    def inherit_order(self, operands: Sequence["Value"]) -> None:
-        """In NumPy, C order wins if operands differ, unless a large temporary is overwritten."""
-        if any(x.permuted for x in operands):
-            orders = {x.permuted for x in operands if x.shape == self.shape}
-            wins = False in orders and (True not in orders or self.spec.nbytes < 256 * KiB)
-            self.permuted |= not wins
+            self.repeats = step.repeats or operands[0].repeats
 
     @property
     def in_use(self) -> bool:

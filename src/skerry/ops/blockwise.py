@@ -11,21 +11,24 @@ from skerry.layout import Spec
 from skerry.layout.tiles import TILE, Box, tiles
 from skerry.plan.kernel import Kernel, Wanted
 from skerry.plan.operation import Labels, Operands, Operation, broadcast_labels, common_shape, rule
+from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read_contiguous
 
 _BLOCK = 4 * TILE  # elements that a function is given at once, unless one line has more
+_LINES_PER_SHARD = 8  # with fewer, whole lines could not be shared out evenly
 
 
 @rule
 def batched(
     operands: Operands,
+    policy: Policy,
     name: str,
     function: Callable[..., Any] | None,
     cores: tuple[int, ...],
     results: tuple[Wanted, ...],
 ) -> Operation:
-    """linalg and look-ups: each operand's last `cores` dimensions are whole, and the rest a batch.
+    """linalg and gufuncs: each operand's last `cores` dimensions are whole, and the rest a batch.
 
     `results` gives each result's own last dimensions.
     """
@@ -41,6 +44,7 @@ def batched(
 @rule
 def lines(
     operands: Operands,
+    policy: Policy,
     name: str,
     function: Callable[..., Any],
     axes: tuple[int, ...],
@@ -48,7 +52,7 @@ def lines(
     length: int,
     dtype: np.dtype,
 ) -> Operation:
-    """sort, quantile and take_along_axis: `axes` are whole, and become one dimension at `place`.
+    """take_along_axis: `axes` are whole, and become one dimension at `place`.
 
     Unlike `batched`, it needs nothing transposed, so data moves in the order in which it lies.
     """
@@ -84,6 +88,12 @@ def _blockwise(
     # A user's function is given a second copy, and is taken to make one temporary.
     scratch = copies + workspace * max(cores) if function else 2 * copies
     return Blockwise(function, inputs, outputs, scratch * max(1, _BLOCK // max(cores)))
+
+
+def lines_fit(x: Spec, policy: Policy, axes: Sequence[int]) -> bool:
+    """Whether `axes` can be brought whole, with room to work on them."""
+    line = math.prod(x.shape[d] for d in axes) * x.dtype.itemsize
+    return line <= max(policy.floor, x.nbytes // math.prod(x.layout.mesh) // _LINES_PER_SHARD)
 
 
 @dataclass(frozen=True)

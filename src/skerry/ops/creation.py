@@ -1,11 +1,75 @@
-"""Elements as functions of their global positions, so that no cut can change them."""
+"""New arrays. Elements are functions of their global positions, so that no cut can change them.
 
-from collections.abc import Sequence
+A function's other arguments come with each call; see `Generate`.
+"""
+
+import math
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
+from skerry.layout import Dim, Layout, Spec
+from skerry.layout.defaults import scattered
+from skerry.plan.drafts import Draft
+from skerry.plan.operation import Operands, rule
+from skerry.plan.plans import Plan
+from skerry.plan.policy import Policy
+from skerry.plan.steps import Generate
+
 Positions = Sequence[range | np.ndarray]
+Generator = Callable[..., Any]
+
+
+_THIN_MARGIN = 8  # a margin under this fraction of a shard is made where it is needed
+_SHARED_INDEX = 64  # an index that would be repeated this often in a shard is broadcast instead
+
+
+@rule
+def creation(
+    operands: Operands, policy: Policy, function: Generator, layout: Layout, dtype: np.dtype
+) -> Plan:
+    """zeros, arange, linspace, eye, random numbers and the like. Each worker makes its shard."""
+    plan = Draft("create", operands, policy)
+    slot = plan.add(Generate(function, (Spec(scattered(layout, layout.partial), dtype),)))
+    return plan.returning(plan.redistribute(slot, layout))
+
+
+@rule
+def creation_like(operands: Operands, policy: Policy, function: Generator, dtype: np.dtype) -> Plan:
+    """zeros_like, and the mask of a triangle: it lies where the operand does, which is not read."""
+    return _made(operands, function, operands[0].layout.dims, dtype)
+
+
+@rule
+def index_along(operands: Operands, policy: Policy, axis: int) -> Plan:
+    """An index for one dimension of the operand, and cut as that is. The operand is not read."""
+    return _made(operands, flat_index, [operands[0].layout.dims[axis]], np.dtype(np.intp))
+
+
+@rule
+def index_among(operands: Operands, policy: Policy, axes: tuple[int, ...]) -> Plan:
+    """argmax and argmin: an index of `axes`, which broadcasts to the operand. That is not read."""
+    dims: Sequence[Dim] = operands[0].layout.dims
+    if math.prod(dim.longest for d, dim in enumerate(dims) if d not in axes) >= _SHARED_INDEX:
+        dims = [dim if d in axes else Dim.whole(1) for d, dim in enumerate(dims)]
+    return _made(operands, flat_index, dims, np.dtype(np.intp))
+
+
+@rule
+def margin(operands: Operands, policy: Policy, axis: int, width: int) -> Plan:
+    """pad: a constant margin for one axis of the operand, which is not read."""
+    ((layout, dtype),) = operands
+    dim = layout.dims[axis]
+    axes = dim.axes if _THIN_MARGIN * width > dim.longest else ()
+    dims = layout.with_dim(axis, Dim.balanced(width, axes, layout.mesh)).dims
+    return _made(operands, constant, dims, dtype)
+
+
+def _made(operands: Operands, function: Generator, dims: Sequence[Dim], dtype: np.dtype) -> Plan:
+    plan, result = Plan("create", operands), Spec(Layout(operands[0].layout.mesh, dims), dtype)
+    plan.asked = True
+    return plan.returning(plan.add(Generate(function, (result,))))
 
 
 def grid(positions: Positions) -> tuple[np.ndarray, ...]:

@@ -10,6 +10,7 @@ import numpy as np
 from skerry.layout.tiles import TILE
 from skerry.plan.kernel import Kernel, Wanted
 from skerry.plan.operation import Operands, Operation, broadcast_labels, common_shape, rule
+from skerry.plan.policy import Policy
 from skerry.worker.functions import Function, call, is_exact
 from skerry.worker.fused.formula import Formula
 from skerry.worker.lazy import Lazy, Local
@@ -17,7 +18,7 @@ from skerry.worker.lazy import Lazy, Local
 
 @rule
 def elementwise(
-    operands: Operands, function: Function, order: tuple[int, ...], dtype: np.dtype
+    operands: Operands, policy: Policy, function: Function, order: tuple[int, ...], dtype: np.dtype
 ) -> Operation:
     """Every elementwise function, operator and cast."""
     shape = common_shape(function.__name__, *(x.shape for x in operands))

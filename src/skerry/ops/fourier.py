@@ -1,10 +1,68 @@
-"""The factors that join short Fourier transforms into a long one."""
+"""Fourier transforms: of whole lines, and the pieces of the four-step method for a long one."""
 
+import math
 from typing import Any
 
 import numpy as np
 
+from skerry.layout import Dim, Spec
+from skerry.ops.blockwise import WithOptions, batched
 from skerry.ops.creation import Positions, grid
+from skerry.plan.drafts import Draft
+from skerry.plan.kernel import Wanted
+from skerry.plan.operation import Operands, Operation, rule
+from skerry.plan.plans import Plan
+from skerry.plan.policy import Policy
+
+_SHORTEST = 16  # a line that is worth splitting
+_COMPLEX = 16  # bytes of the widest element
+
+
+@rule
+def transform(
+    operands: Operands, policy: Policy, name: str, n: int, norm: str | None, dtype: np.dtype
+) -> Operation:
+    """`numpy.fft`'s function of that name, on whole lines along the last axis."""
+    function = WithOptions(getattr(np.fft, name), (("n", n), ("norm", norm)), _workspace(n))
+    result = Wanted((n // 2 + 1 if name in ("rfft", "ihfft") else n,), dtype)
+    return batched(operands, policy, name, function, (1,), (result,))
+
+
+@rule
+def whole_rows(operands: Operands, policy: Policy) -> Plan:
+    """The four-step method's second transpose: it splits only the rows of each matrix."""
+    plan, ((layout, _),) = Draft("whole rows", operands, policy), operands
+    *batch, rows, columns = layout.dims
+    split = Dim.balanced(rows.size, rows.axes + columns.axes, layout.mesh)
+    dims = [*batch, split, Dim.whole(columns.size)]
+    return plan.returning(plan.redistribute(0, layout.with_dims(dims)))
+
+
+def is_long(x: Spec, policy: Policy, n: int) -> bool:
+    """Whether the lines are too few and too long to share out whole."""
+    count, nbytes = math.prod(x.shape[:-1]), _COMPLEX * max(n, x.shape[-1])
+    return 0 < count < math.prod(x.layout.mesh) and n >= _SHORTEST and 4 * nbytes > policy.large
+
+
+def as_matrix(n: int, policy: Policy) -> tuple[int, int] | None:
+    """The rows and columns for a line of `n`, unless it has no factor near its square root."""
+    tried = np.arange(1, math.isqrt(n) + 1)
+    rows = int(tried[n % tried == 0][-1])
+    columns = n // rows
+    lopsided = columns > 8 * rows and _COMPLEX * columns > policy.large // 16
+    return None if lopsided else (rows, columns)
+
+
+def _workspace(n: int) -> int:
+    """Bytes for each element that NumPy takes, as measured: a few copies of the line in complex
+    doubles, and many more for Bluestein's method, which it may use if a prime factor is large."""
+    rest = n
+    for factor in range(2, math.isqrt(min(n, 2**32)) + 1):
+        while rest % factor == 0:
+            rest //= factor
+        if rest == 1:
+            break
+    return _COMPLEX * (4 if rest == 1 else 11)
 
 
 def twiddles(positions: Positions, length: int, sign: int) -> Any:

@@ -1,13 +1,234 @@
-"""Indices are checked where they lie, so that a bad one is a fault and never reaches a peer."""
+"""Reading and writing by integer arrays.
 
-from collections.abc import Sequence
+The indexed dimensions stay where they are, unless they are small enough to copy, and so do the
+others. The indices are spread over the mesh axes that the others leave free. One that is still on
+the driver has only a shape and a dtype, and the plan says where to upload it.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
+from skerry.layout import MONOID_OF, MONOIDS, Dim, Layout, Spec
+from skerry.ops.blockwise import lines_fit
+from skerry.ops.elementwise import elementwise
+from skerry.ops.routing import room
+from skerry.ops.rows import (
+    ByIndex,
+    Pull,
+    Push,
+    Side,
+    most_moved,
+    one_split,
+    route_for,
+    rows_replaced,
+    spread_over,
+)
+from skerry.plan.drafts import Draft
 from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.movement import resolved
+from skerry.plan.operation import Operands, rule
+from skerry.plan.plans import Offer, Plan
+from skerry.plan.policy import Policy
+from skerry.plan.steps import Generate
 from skerry.worker.lazy import Local, stored
+
+Indexed = tuple[Spec | Wanted, ...]  # a `Wanted` is an index on the driver
+
+_FEW_PER_LINE = 16  # under this fraction of a split line, asking beats bringing the line whole
+
+
+@rule
+def bounds_check(operands: Operands, policy: Policy, axis: int, size: int) -> Plan:
+    """An index is checked where it lies, so that a bad one is a fault and never reaches a peer."""
+    plan = Draft("check", operands, policy)
+    slot = plan.resolve(0)
+    return plan.returning(plan.compute(InBounds(axis, size), [slot], plan.specs[slot]))
+
+
+@rule
+def gather(
+    operands: Indexed,
+    policy: Policy,
+    dims: tuple[int, ...],
+    place: int,
+    cuts: tuple[int, ...] | None,
+) -> Iterator[Offer]:
+    """`x[indices]` and take: from a copy of a small table, or by asking each row's owner.
+
+    The operands after the first index `dims`, and their own dimensions go at `place`. `cuts` is
+    from `ascending_cuts`.
+    """
+    x, *indices = operands
+    assert isinstance(x, Spec)
+    x, shape = Spec(resolved(x, policy), x.dtype), np.broadcast_shapes(*(i.shape for i in indices))
+    row = math.prod(size for d, size in enumerate(x.shape) if d not in dims)
+    result = Spec(Layout.replicated(x.layout.mesh, (*shape, row)), x.dtype)
+    lead = _leader(indices, shape, x.layout.mesh)
+    grown = result.nbytes > max(x.nbytes, policy.shard_above)
+
+    def pulled(name: str, layout: Layout) -> Plan:
+        there, free = Side(layout, dims), layout.replicas
+        local = cuts is not None and bool(there.axes) and not (grown and free)
+        own: Sequence[Dim] = _spread(lead, (*there.axes, *free), there.axes + free * grown)
+        own = [Dim.cut(there.axes, cuts or ())] if local else own
+        here = rows_replaced(there, place, own)
+        plan = _draft(name, operands, policy, own)
+        slots = [plan.align(plan.resolve(0), layout), *_fitted(plan, len(indices), own)]
+        route, scratch = route_for(here, there, ByIndex(), x.dtype, policy, local)
+        moved, found = most_moved(route, here, x.dtype), Spec(here.layout, x.dtype)
+        task = Pull(route, True)
+        return plan.returning(plan.task(task, slots, found, most_moved=moved, scratch=scratch))
+
+    copied = _copied(x, dims, lead, room(policy, result, x))
+    if result.nbytes >= x.nbytes and copied is not x.layout:
+        yield pulled("gather from a copy", copied)
+    yield pulled("gather", x.layout)
+
+
+@rule
+def scatter(
+    operands: Indexed, policy: Policy, dims: tuple[int, ...], place: int, combine: np.ufunc | None
+) -> Iterator[Offer]:
+    """`x[indices] = values` and `ufunc.at`: into each worker's own copy, or to each row's owner.
+
+    The operands are `x`, values that broadcast to what `gather` would give, and the indices.
+    """
+    x, values, *indices = operands
+    assert isinstance(x, Spec) and isinstance(values, Spec)
+    x, shape = Spec(resolved(x, policy), x.dtype), np.broadcast_shapes(*(i.shape for i in indices))
+    lead = _leader(indices, shape, x.layout.mesh)
+    if values.shape[place : place + len(shape)] == shape and not any(d.axes for d in lead.dims):
+        lead = Layout(lead.mesh, values.layout.dims[place : place + len(shape)])
+    busy = tuple(axis for dim in lead.dims for axis in dim.axes)
+
+    def pushed(name: str, layout: Layout, own: Sequence[Dim]) -> Plan:
+        there = Side(layout, dims)
+        here = rows_replaced(there, place, own)
+        ordered = bool(there.axes) and not combine and any(values.shape[d] > 1 for d in here.dims)
+        if ordered:
+            here = Side(one_split(here.layout, here.dims), here.dims)
+        route, scratch = route_for(here, there, ByIndex(), values.dtype, policy)
+        if ordered:
+            scratch += 2 * math.prod(layout.dims[d].longest for d in dims)
+        own, result = [here.layout.dims[d] for d in here.dims], Spec(layout, x.dtype)
+        plan = _draft(name, operands, policy, own)
+        whole = plan.resolve(0)
+        if layout.partial:
+            target = plan.add(Generate(Identity(str(layout.monoid), x.dtype), (result,)))
+        else:
+            target = plan.align(whole, layout)
+        slots = [plan.fit(1, here.layout), target, *_fitted(plan, len(indices), own)]
+        moved = most_moved(route, here, values.dtype, label=8 + 4 * ordered)
+        task = Push(route, False, combine, ordered)
+        slot = plan.task(task, slots, result, most_moved=moved, scratch=scratch)
+        if layout.partial:
+            slot = plan.apply(elementwise, [whole, slot], combine, (0, 1), x.dtype)
+        return plan.returning(plan.align(slot, x.layout))
+
+    if combine in MONOID_OF and busy and values.dtype == x.dtype:
+        monoid, small = MONOID_OF[combine], room(policy, Spec(lead, np.dtype(np.intp)))
+        if x.nbytes <= small and x.dtype.kind in MONOIDS[monoid].kinds:
+            # Each worker fills a copy of its own, so no skew in the indices can matter.
+            copies = Layout(lead.mesh, map(Dim.whole, x.shape), busy, monoid)
+            yield pushed("scatter into copies", copies, lead.dims)
+    # Copies of `x` would each need every value. They split it instead, and copy it afterwards.
+    layout = spread_over(x.layout, dims, [axis for axis in x.layout.replicas if axis in busy])
+    axes = Side(layout, dims).axes
+    yield pushed("scatter", layout, _spread(lead, axes, axes))
+
+
+def ascending_cuts(
+    x: Spec, dims: tuple[int, ...], indices: Sequence[Any]
+) -> tuple[int, ...] | None:
+    """Cuts that leave each row on its worker, if the driver can see that the index ascends."""
+    index, dim = indices[0], x.layout.dims[dims[0]]
+    if len(indices) > 1 or not isinstance(index, np.ndarray) or index.ndim != 1:
+        return None
+    if x.layout.partial or not dim.plain or not dim.axes or (index[1:] < index[:-1]).any():
+        return None
+    cut = Dim.cut(dim.axes, np.searchsorted(index, dim.cuts).tolist())
+    return cut.cuts if cut.longest <= max(dim.longest, 1.5 * cut.size / cut.parts) else None
+
+
+def takes_whole_lines(x: Spec, indices: Spec, policy: Policy, axis: int) -> bool:
+    """Whether `take_along_axis` should bring its lines whole, or else `gather` from them."""
+    few = _FEW_PER_LINE * indices.layout.size < x.layout.size and x.layout.dims[axis].parts > 1
+    fit = all(lines_fit(own, policy, (axis,)) for own in (x, indices))
+    return fit and indices.layout.size > 0 and not few
+
+
+def scatters_at_once(indices: Indexed, values: Spec, policy: Policy, place: int) -> bool:
+    """A large assignment goes a piece at a time if its indices or values must first be moved."""
+    shape = np.broadcast_shapes(*(index.shape for index in indices))
+    held = [x.layout.dims for x in indices if isinstance(x, Spec) and x.shape == shape]
+    split = [sum(bool(dim.axes) for dim in dims) for dims in held]
+    own = values.layout.dims[place : place + len(shape)]
+    stays = max(split, default=0) < 2 and all(dims == own for dims in held)
+    return stays or all(dim.size < 2 for dim in own) or 8 * math.prod(shape) <= policy.large
+
+
+def _draft(name: str, operands: Indexed, policy: Policy, dims: Sequence[Dim]) -> Draft:
+    """Indices from the driver are uploaded along `dims`, as far as those have plain cuts."""
+    x = operands[0]
+    assert isinstance(x, Spec)
+
+    def uploaded(index: Wanted) -> Spec:
+        own = zip(dims[len(dims) - len(index.shape) :], index.shape, strict=True)
+        plain = (dim if dim.size == n and dim.plain else Dim.whole(n) for dim, n in own)
+        return Spec(Layout(x.layout.mesh, plain), index.dtype)
+
+    return Draft(name, [a if isinstance(a, Spec) else uploaded(a) for a in operands], policy)
+
+
+def _fitted(plan: Draft, count: int, dims: Sequence[Dim]) -> list[int]:
+    """The last `count` operands, which are the indices, placed along `dims`."""
+    layout = Layout(plan.layout(0).mesh, dims)
+    return [plan.fit(slot, layout) for slot in range(plan.arity - count, plan.arity)]
+
+
+def _leader(
+    indices: Sequence[Spec | Wanted], shape: tuple[int, ...], mesh: tuple[int, ...]
+) -> Layout:
+    """How the largest of the indices is cut, in the shape that they broadcast to."""
+    layouts = [index.layout for index in indices if isinstance(index, Spec)]
+    held = max(layouts, key=lambda layout: layout.size).dims if layouts else ()
+    held = (Dim.whole(1),) * (len(shape) - len(held)) + held
+    return Layout(mesh, (d if d.size == n else Dim.whole(n) for d, n in zip(held, shape)))
+
+
+def _spread(lead: Layout, allowed: Sequence[int], needed: Sequence[int]) -> Sequence[Dim]:
+    """The leader's dimensions as far as they are `allowed` and even, cut by every axis `needed`."""
+    kept = lead.with_dims(
+        dim if set(dim.axes) <= set(allowed) else Dim.whole(dim.size) for dim in lead.dims
+    )
+    if kept.largest > 2 * kept.rebalanced().largest:
+        kept = kept.rebalanced()
+    missing = [axis for axis in needed if axis in kept.replicas]
+    return spread_over(kept, range(len(kept.dims)), missing).dims
+
+
+def _copied(x: Spec, dims: tuple[int, ...], lead: Layout, room: int) -> Layout:
+    """A small table is copied to the workers that would otherwise ask for its rows."""
+    if x.nbytes <= room and any(dim.axes for dim in lead.dims):
+        return Layout.replicated(lead.mesh, x.shape)
+    own = (Dim.whole(dim.size) if d in dims else dim for d, dim in enumerate(x.layout.dims))
+    layout = x.layout.with_dims(own)
+    return layout if layout.largest * x.dtype.itemsize <= room else x.layout
+
+
+@dataclass(frozen=True)
+class Identity:
+    """Generates a monoid's identity."""
+
+    monoid: str
+    dtype: np.dtype
+
+    def __call__(self, positions: Any) -> np.ndarray:
+        return np.asarray(MONOIDS[self.monoid].identity(self.dtype), self.dtype)
 
 
 def check_bounds(index: np.ndarray, axis: int, size: int) -> None:

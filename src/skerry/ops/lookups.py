@@ -1,17 +1,23 @@
 """The signature rules. Each family of operations shares one."""
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
 
 import numpy as np
 
-from skerry.layout import Dim
+from skerry.layout import Dim, Spec
 from skerry.layout.tiles import TILE, tiles
+from skerry.ops.blockwise import batched
 from skerry.ops.group import Group
-from skerry.ops.routing import Batch, rounds
+from skerry.ops.routing import Batch, batch_size, budget, room, rounds
+from skerry.plan.drafts import Draft
 from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.movement import resolved
 from skerry.plan.operation import Operands, Operation, rule
+from skerry.plan.plans import Offer
+from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Local, read_contiguous, stored
@@ -21,8 +27,33 @@ _FEW = 4096  # up to this many bins, sorting a tile beats finding each value's o
 
 
 @rule
+def look_up(
+    operands: Operands, policy: Policy, lookup: "Lookup", dtype: np.dtype
+) -> Iterator[Offer]:
+    """searchsorted, isin and interp: small tables are copied, and large ones are asked.
+
+    The last operand has the values, which stay where they are.
+    """
+    *tables, x = operands
+    if sum(table.nbytes for table in tables) <= room(policy, x):
+        name, cores = type(lookup).__name__.lower(), (*[1] * len(tables), 0)
+        yield batched(operands, policy, name, lookup, cores, (Wanted((), dtype),))
+    if not tables[0].nbytes:
+        return
+    plan, layout = Draft("look up by asking", operands, policy), resolved(tables[0], policy)
+    layout = layout if layout.plain else layout.rebalanced()
+    x, (dim,) = plan.specs[values := plan.resolve(len(tables))], layout.dims
+    slots = [*(plan.align(slot, layout) for slot in range(len(tables))), values]
+    nbytes, each = budget(policy, x), x.dtype.itemsize + dtype.itemsize
+    task = Search(lookup, dim, dtype, batch_size(nbytes, each, dim.parts))
+    moved = (dim.parts > 1) * math.prod(layout.mesh) * x.layout.largest * each
+    result = Spec(x.layout, dtype)
+    yield plan.returning(plan.task(task, slots, result, most_moved=moved, scratch=nbytes))
+
+
+@rule
 def tally(
-    operands: Operands, function: Callable[..., None], tables: int, result: Wanted
+    operands: Operands, policy: Policy, function: Callable[..., None], tables: int, result: Wanted
 ) -> Operation:
     """histogram: the first operands are whole `tables`, and the rest are counted into bins."""
     labels, samples = tuple(range(len(operands[-1].shape))), len(operands) - tables

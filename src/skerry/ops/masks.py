@@ -1,4 +1,9 @@
-"""Masks and repeats: each row appears as often as its count says, in order."""
+"""Masks and repeats: each row appears as often as its count says, in order.
+
+Counts stay beside their rows. A scan of each stretch's total tells every worker where its rows
+belong in the result, which is cut evenly however lopsided the counts are. The result's size depends
+on the data, so `counting` comes first, and the driver reads its total before a second rule.
+"""
 
 import math
 from collections.abc import Iterator, Sequence
@@ -7,12 +12,121 @@ from typing import Any
 
 import numpy as np
 
-from skerry.layout import Dim, Layout
+from skerry.layout import Dim, Factor, Layout, Spec
+from skerry.layout.layout import parts_by_rank
 from skerry.layout.tiles import Box, extent, tiles
 from skerry.ops.routing import Batch, numbers
-from skerry.ops.rows import Push, locate, unravel
+from skerry.ops.rows import (
+    Pull,
+    Push,
+    Side,
+    locate,
+    most_moved,
+    one_split,
+    route_for,
+    rows_replaced,
+    spread_over,
+    unravel,
+)
+from skerry.ops.scans import scan
+from skerry.ops.views import slicing
+from skerry.plan.drafts import Draft
+from skerry.plan.operation import Operands, rule
+from skerry.plan.plans import Plan
+from skerry.plan.policy import Policy
+from skerry.plan.steps import Task
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read
+
+_INT64 = np.dtype(np.int64)
+
+
+@rule
+def counting(operands: Operands, policy: Policy, dims: tuple[int, ...], total: int | None) -> Plan:
+    """Sums up the second operand, which has a count for each row of the first. That is not read.
+
+    It gives `ByCount`'s operands, and then the `total` if that is not known yet.
+    """
+    plan, x = Draft("count", operands, policy), operands[0]
+    layout = x.layout
+    row = math.prod(size for d, size in enumerate(x.shape) if d not in dims) * x.dtype.itemsize
+    if total is not None and total * row > max(x.nbytes, policy.shard_above):
+        layout = spread_over(layout, dims, layout.replicas)
+    if _INT64.itemsize * _stretches(layout, dims).longest > max(policy.floor, x.shard_bytes // 16):
+        layout = one_split(layout, dims)
+    counts = plan.align(1, Layout(layout.mesh, (layout.dims[d] for d in dims)))
+    dim = _stretches(layout, dims)
+    lengths = np.take(dim.lengths, parts_by_rank(layout.mesh, dim.axes))
+    spec = Spec(Layout(layout.mesh, [dim]), _INT64)
+    totals = plan.add(Task(Totals(tuple(lengths.tolist())), (spec,), may_fault=True), counts)
+    ends = plan.apply(scan, [totals], "sum", 0, _INT64)
+    last = [plan.apply(slicing, [ends], (range(dim.size)[-1:],))] if total is None else []
+    plan.asked = True  # the counts go where the rows are
+    return plan.returning(counts, totals, plan.align(ends, spec.layout), *last)
+
+
+@rule
+def selection(
+    operands: Operands, policy: Policy, dims: tuple[int, ...], total: int, place: int
+) -> Plan:
+    """`x[mask]` and repeat: the counted rows, along one dimension at `place`."""
+    plan, dtype = Draft("select", operands, policy), operands[0].dtype
+    here, there = _sides(operands, dims, total, place)
+    route, scratch = route_for(here, there, ByCount(), dtype, policy)
+    slots, result = [plan.align(0, here.layout), 1, 2, 3], Spec(there.layout, dtype)
+    task, moved = Push(route, True), most_moved(route, there, dtype)
+    return plan.returning(plan.task(task, slots, result, most_moved=moved, scratch=scratch))
+
+
+@rule
+def masked_assignment(
+    operands: Operands, policy: Policy, dims: tuple[int, ...], total: int, place: int
+) -> Plan:
+    """`x[mask] = values`: the counted rows are replaced by the last operand's, in order."""
+    plan, x = Draft("assign by mask", operands, policy), operands[0]
+    (here, there), own = _sides(operands, dims, total, place), operands[4].layout.dims[place]
+    if sorted(own.axes) == sorted(there.axes):
+        there = Side(there.layout.with_dim(place, own), there.dims)
+    route, scratch = route_for(here, there, ByCount(), x.dtype, policy)
+    slots = [plan.align(0, here.layout), plan.broadcast(4, there.layout), 1, 2, 3]
+    moved, result = most_moved(route, there, x.dtype), Spec(here.layout, x.dtype)
+    slot = plan.task(Pull(route, False), slots, result, most_moved=moved, scratch=scratch)
+    return plan.returning(plan.align(slot, x.layout))
+
+
+@rule
+def positions(operands: Operands, policy: Policy, total: int, flat: bool) -> Plan:
+    """nonzero and argwhere: a row of coordinates, or of one `flat` index, for each true element."""
+    plan, ndim, dtype = Draft("positions", operands, policy), len(operands[0].shape), _INT64
+    here = Side(operands[0].layout, tuple(range(ndim)))
+    listed = _listed(here, total, 0).layout
+    there = Side(listed.with_dims([*listed.dims, Dim.whole(1 if flat else ndim)]), (0,))
+    route, scratch = route_for(here, there, ByCount(), dtype, policy)
+    task, moved = PushPositions(route, True, flat=flat), most_moved(route, there, dtype)
+    result = Spec(there.layout, dtype)
+    return plan.returning(plan.task(task, [0, 0, 1, 2], result, most_moved=moved, scratch=scratch))
+
+
+def _sides(operands: Operands, dims: tuple[int, ...], total: int, place: int) -> tuple[Side, Side]:
+    """The first operand's rows, which go where `counting` put their counts, and the listed ones."""
+    layout = operands[0].layout
+    for d, dim in zip(dims, operands[1].layout.dims, strict=True):
+        layout = layout.with_dim(d, dim)
+    return (here := Side(layout, dims)), _listed(here, total, place)
+
+
+def _listed(rows: Side, total: int, place: int) -> Side:
+    return rows_replaced(rows, place, [Dim.balanced(total, sorted(rows.axes), rows.layout.mesh)])
+
+
+def _stretches(layout: Layout, dims: tuple[int, ...]) -> Dim:
+    """One index for each stretch of rows that lies unbroken on one worker, in the rows' order."""
+    factors = [factor for d in dims for factor in layout.dims[d].factors]
+    if not math.prod(factor.size for factor in factors):
+        return Dim.balanced(0, (axis for factor in factors for axis in factor.axes), layout.mesh)
+    last = max((f for f, factor in enumerate(factors) if factor.parts > 1), default=0)
+    axes, parts = tuple(a for f in factors[last:] for a in f.axes), factors[last].parts
+    return Dim([*factors[:last], Factor(parts, axes, tuple(range(parts + 1)))])
 
 
 @dataclass(frozen=True)

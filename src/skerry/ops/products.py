@@ -13,6 +13,7 @@ from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.ops import blas
 from skerry.plan.kernel import Kernel, Wanted
 from skerry.plan.operation import Labels, Operands, Operation, rule
+from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.fused import writing
 from skerry.worker.lazy import Local, read, stored, stored_strides
@@ -22,7 +23,9 @@ _PANEL = 640  # terms that are centred at once. Fewer take more passes over the 
 
 
 @rule
-def product(operands: Operands, left: Labels, right: Labels, output: Labels) -> Operation:
+def product(
+    operands: Operands, policy: Policy, left: Labels, right: Labels, output: Labels
+) -> Operation:
     """matmul, tensordot and vecdot. A mapped label of length 1 broadcasts."""
     sizes: dict[Any, int] = {}
     for labels, x in zip((left, right), operands, strict=True):
@@ -45,7 +48,7 @@ def product(operands: Operands, left: Labels, right: Labels, output: Labels) -> 
 
 
 @rule
-def centred_product(operands: Operands) -> Operation:
+def centred_product(operands: Operands, policy: Policy) -> Operation:
     """cov and corrcoef, of two matrices, the means of their variables, and any weights."""
     a, b, means, _, *weights = operands
     inputs = (("i", "k"), ("k", "j"), ("i",), ("j",), ("k",))[: len(operands)]
@@ -57,7 +60,7 @@ def centred_product(operands: Operands) -> Operation:
 
 
 @rule
-def diagonal(operands: Operands) -> Operation:
+def diagonal(operands: Operands, policy: Policy) -> Operation:
     """diagonal and trace, of square matrices and the indices of their rows and columns."""
     (x, dtype), _, _ = operands
     batch, monoid = tuple(range(len(x.shape) - 2)), "any" if dtype.kind == "b" else "sum"

@@ -8,10 +8,16 @@ from typing import Any
 
 import numpy as np
 
-from skerry.layout import Layout
+from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
+from skerry.ops import blockwise
+from skerry.ops.blockwise import lines_fit
 from skerry.ops.group import Group
 from skerry.ops.sorting import select
+from skerry.plan.drafts import Draft
+from skerry.plan.operation import Operands, rule
+from skerry.plan.plans import Offer
+from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.context import Worker
 
@@ -28,6 +34,21 @@ _DISCRETE = {*_ROUNDINGS, "inverted_cdf", "closest_observation"}
 
 _FEW_RANGES = 8  # up to this many, comparing a tile with each beats sorting it
 _FEW_ELEMENTS = 2**12  # up to this many, sharing them beats the rounds of `select`
+
+
+@rule
+def quantiles(operands: Operands, policy: Policy, wanted: "Quantiles") -> Iterator[Offer]:
+    """median and quantile: of whole lines if they fit, and otherwise by selection in place."""
+    axes, count = wanted.axes, len(wanted.q)
+    if lines_fit(operands[0], policy, axes):
+        yield blockwise.lines(operands, policy, "quantile", wanted, axes, 0, count, wanted.dtype)
+    plan = Draft("quantiles by selection", operands, policy)
+    layout, dtype = plan.specs[slot := plan.resolve(0)]
+    batch = (dim for d, dim in enumerate(layout.dims) if d not in axes)
+    result = Spec(layout.with_dims([Dim.whole(count), *batch]), wanted.dtype)
+    line = math.prod(layout.dims[d].longest for d in axes) * dtype.itemsize
+    scratch = min(2 * line, line // 16 + count * line // 1024)
+    yield plan.returning(plan.task(LongQuantiles(wanted, layout), [slot], result, scratch=scratch))
 
 
 @dataclass(frozen=True)

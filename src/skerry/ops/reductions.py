@@ -12,6 +12,7 @@ from skerry.layout import MONOIDS
 from skerry.layout.tiles import Box, inside, sides
 from skerry.plan.kernel import Kernel, Wanted
 from skerry.plan.operation import Operands, Operation, rule
+from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.lazy import Lazy, Local, read_contiguous
 
@@ -20,7 +21,12 @@ _SHORT, _FEW_ROWS = 12, 64
 
 @rule
 def reduction(
-    operands: Operands, monoid: str, axes: tuple[int, ...], keepdims: bool, dtype: np.dtype
+    operands: Operands,
+    policy: Policy,
+    monoid: str,
+    axes: tuple[int, ...],
+    keepdims: bool,
+    dtype: np.dtype,
 ) -> Operation:
     """sum, prod, min, max, any and all; mean, var, std, argmin and argmax are built on them."""
     ((x, _),) = operands

@@ -5,15 +5,38 @@ be swamped, the batch goes in *waves*, in each of which a member hears from only
 Members with nothing to say to each other exchange no data.
 """
 
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
+from skerry.layout import Spec
 from skerry.ops.group import Group
 from skerry.ops.sorting import stable_order
+from skerry.plan.policy import Policy
+from skerry.units import KiB, MiB
 
+ITEM = 64  # bytes of indices, orders and owners that routing one item takes
+BUFFERS = 4  # copies of a batch's data that a worker holds at once, when owners are skewed
 _SLACK = 2  # a member may be sent this many batches' worth at once
+
+
+def budget(policy: Policy, *specs: Spec) -> int:
+    """The bytes that routing may take. Each batch costs messages, so they should be few."""
+    most = max(32 * MiB, 128 * KiB * math.prod(specs[0].layout.mesh))
+    return max(2 * policy.floor, min(max(x.shard_bytes for x in specs) // 3, most))
+
+
+def batch_size(nbytes: int, each: int, members: int) -> int:
+    """How many items of `each` bytes to route at once, within a budget and the caches."""
+    return max(3, min(nbytes // (ITEM + BUFFERS * each), max(120_000, 1024 * members)))
+
+
+def room(policy: Policy, *specs: Spec) -> int:
+    """The bytes that each worker may spend on a copy of a small operand."""
+    share = max(x.nbytes for x in specs) // math.prod(specs[0].layout.mesh)
+    return min(policy.large, max(4 * policy.floor, share // 2))
 
 
 class Batch(NamedTuple):

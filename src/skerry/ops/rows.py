@@ -5,18 +5,20 @@ the array here, the array there, and then the pairing's own; a result is left ou
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, Protocol
 
 import numpy as np
 
-from skerry.layout import Dim, Factor, Layout
+from skerry.layout import Dim, Factor, Layout, Spec
+from skerry.layout.defaults import nested, spread
 from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.ops.group import Group
 from skerry.ops.lookups import combine_at
-from skerry.ops.routing import Batch, Wave, numbers, rounds
+from skerry.ops.routing import BUFFERS, ITEM, Batch, Wave, batch_size, budget, numbers, rounds
+from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read
@@ -73,6 +75,71 @@ class Route:
             batches = (batch._replace(owner=None) for batch in batches)
         group = Group(worker, () if self.local else self.there.axes)
         return rounds(group, batches, self.limit, np.dtype(np.intp), merge)
+
+
+def route_for(
+    here: Side, there: Side, pairing: Pairing, dtype: np.dtype, policy: Policy, local: bool = False
+) -> tuple[Route, int]:
+    """A route whose batches fit the memory bound, and the scratch that it needs."""
+    nbytes = budget(policy, Spec(here.layout, dtype), Spec(there.layout, dtype))
+    rest = {d: dim.longest for d, dim in enumerate(there.layout.dims) if d not in there.dims}
+    # A row that is scattered through memory goes a little at a time, beside many others.
+    together = math.prod(length for d, length in rest.items() if d > max(there.dims))
+    width = min(
+        math.prod(rest.values()), max(together, 64), nbytes // (3 * BUFFERS * dtype.itemsize)
+    )
+    width = max(1, width)
+    limit = batch_size(nbytes, width * dtype.itemsize, members := ways(here.layout, there.axes))
+    count = math.prod(here.layout.dims[d].longest for d in here.dims)
+    most = max(count, math.prod(there.layout.dims[d].longest for d in there.dims))
+    scratch = min(limit, most * members) * (ITEM + BUFFERS * width * dtype.itemsize)
+    route = Route(here, there, pairing, limit, width, local or not there.axes)
+    return route, scratch
+
+
+def most_moved(route: Route, paired: Side, dtype: np.dtype, label: int = 8) -> int:
+    """If every row of `paired` crosses, and each piece of it has a `label` of so many bytes."""
+    if route.local:
+        return 0
+    layout = paired.layout
+    rows = math.prod(layout.dims[d].longest for d in paired.dims)
+    row = layout.largest // max(1, rows)
+    pieces = 1 if row <= route.width else 3 * row // route.width
+    return math.prod(layout.mesh) * rows * (row * dtype.itemsize + pieces * label)
+
+
+def ways(layout: Layout, axes: Iterable[int]) -> int:
+    return math.prod(layout.mesh[axis] for axis in axes)
+
+
+def one_split(layout: Layout, dims: Sequence[int]) -> Layout:
+    """`layout` with all the axes of `dims` on the first of them that is long enough."""
+    split = [layout.dims[d] for d in dims if layout.dims[d].axes]
+    axes = sorted(axis for dim in split for axis in dim.axes)
+    if not axes:
+        return layout
+    chosen = max(dims, key=lambda d: min(layout.shape[d], 8 * ways(layout, axes)))
+    if split == [layout.dims[chosen]] and split[0].plain:
+        return layout
+    return layout.with_dims(
+        Dim.balanced(dim.size, axes if d == chosen else (), layout.mesh) if d in dims else dim
+        for d, dim in enumerate(layout.dims)
+    )
+
+
+def rows_replaced(side: Side, place: int, dims: Sequence[Dim]) -> Side:
+    """An array with the same rows, numbered instead by `dims`, which come at `place`."""
+    rest = [dim for d, dim in enumerate(side.layout.dims) if d not in side.dims]
+    layout = Layout(side.layout.mesh, [*rest[:place], *dims, *rest[place:]])
+    return Side(layout, tuple(range(place, place + len(dims))))
+
+
+def spread_over(layout: Layout, dims: Sequence[int], axes: Iterable[int]) -> Layout:
+    """`layout` with `dims` cut further, by mesh axes that it does not use."""
+    chosen = spread(layout.mesh, axes, [layout.dims[d].longest for d in dims])
+    for axis, d in sorted(chosen.items()):
+        layout = layout.with_dim(dims[d], nested(layout.dims[dims[d]], axis, layout.mesh[axis]))
+    return layout
 
 
 @dataclass(frozen=True)

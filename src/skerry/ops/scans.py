@@ -2,23 +2,21 @@
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
 
 import numpy as np
 
 from skerry.layout import MONOIDS, Dim, DimMap, Spec
 from skerry.layout.tiles import tiles
 from skerry.ops.reductions import Reduce, collapsed
-from skerry.plan.engine import plan_for
+from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.kernel import Kernel, Wanted
-from skerry.plan.movement import resolved, route
+from skerry.plan.movement import resolved
 from skerry.plan.operation import Operands, Operation, rule
-from skerry.plan.plans import Plan
+from skerry.plan.plans import Offer, Plan
 from skerry.plan.policy import Policy
-from skerry.plan.steps import Compute
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, stored
 
@@ -27,8 +25,23 @@ _WIDE = 512
 
 
 @rule
-def scan(operands: Operands, monoid: str, axis: int, dtype: np.dtype) -> Operation:
-    """Cumulative sums and products of whole lines. Split lines scan their shards' totals."""
+def scan(
+    operands: Operands, policy: Policy, monoid: str, axis: int, dtype: np.dtype
+) -> Iterator[Offer]:
+    """Cumulative sums and products: by carrying each shard's totals on, or of whole lines."""
+    (source,) = operands
+    dim = resolved(source, policy).dims[axis]
+    thin = dim.longest < _THINNEST and source.shard_bytes > policy.floor
+    if dim.parts > 1 and not thin:
+        yield _carried(source, policy, monoid, axis, dtype)
+    yield line_scan(operands, policy, monoid, axis, dtype)
+
+
+@rule
+def line_scan(
+    operands: Operands, policy: Policy, monoid: str, axis: int, dtype: np.dtype
+) -> Operation:
+    """A scan of whole lines, such as those of the shards' totals."""
     ((x, _),) = operands
     labels = (tuple(None if d == axis else d for d in range(len(x.shape))),)
     return Operation(
@@ -36,29 +49,21 @@ def scan(operands: Operands, monoid: str, axis: int, dtype: np.dtype) -> Operati
     )
 
 
-@lru_cache(maxsize=1024)
-def scan_plan(source: Spec, monoid: str, axis: int, dtype: np.dtype, policy: Policy) -> Plan:
-    layout = resolved(source, policy)
-    dim = layout.dims[axis]
-    if dim.parts == 1 or (dim.longest < _THINNEST and source.shard_bytes > policy.floor):
-        return plan_for(scan, (source,), policy, monoid, axis, dtype)
-    if not dim.plain:
+def _carried(source: Spec, policy: Policy, monoid: str, axis: int, dtype: np.dtype) -> Plan:
+    """One total for each part; a scan of those; then each part gets the total of those before."""
+    plan, layout = Draft("carried scan", [source], policy), resolved(source, policy)
+    if not (dim := layout.dims[axis]).plain:
         layout = layout.with_dim(axis, dim := Dim.balanced(dim.size, dim.axes, layout.mesh))
-    plan = Plan(f"scan {monoid}", [source])
-    x = plan.chain(route(source, layout, policy), 0)
-
-    # One total for each part; scan those; then each part gets the total of the parts before it.
+    x = plan.align(0, layout)
     totals = Spec(layout.with_dim(axis, Dim.cut(dim.axes, range(dim.parts + 1))), dtype)
-    slot = plan.add(Compute(Reduce(monoid, (axis,), neutral=True), (totals,)), x)
-    (slot,) = plan.include(plan_for(scan, (totals,), policy, monoid, axis, dtype), slot)
+    slot = plan.compute(Reduce(monoid, (axis,), neutral=True), [x], totals)
+    slot = plan.apply(line_scan, [slot], monoid, axis, dtype)
     before = Dim.cut(dim.axes, (0, *range(dim.parts)))
     drop_last = DimMap([(range(before.size), range(before.size))])
     maps = tuple(drop_last if d == axis else None for d in range(len(layout.dims)))
     carries = (Spec(layout.with_dim(axis, before), dtype),)
-    carry = plan.add(
-        Exchange((Source(plan.specs[slot].layout, maps),), carries, policy.floor), slot
-    )
-    return plan.returning(plan.add(Compute(Scan(monoid, axis), (Spec(layout, dtype),)), x, carry))
+    carry = plan.add(Exchange((Source(plan.layout(slot), maps),), carries, policy.floor), slot)
+    return plan.returning(plan.compute(Scan(monoid, axis), [x, carry], Spec(layout, dtype)))
 
 
 @dataclass(frozen=True)

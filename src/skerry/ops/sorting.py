@@ -6,18 +6,95 @@ whatever the data, stable, and built with buffers that are a fraction of a shard
 """
 
 import itertools
+import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
-from skerry.layout import Layout
+from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
 from skerry.net.base import Message
+from skerry.ops import blockwise
+from skerry.ops.blockwise import lines_fit
 from skerry.ops.group import Group
+from skerry.plan.drafts import Draft
+from skerry.plan.operation import Operands, rule
+from skerry.plan.plans import Offer, Plan
+from skerry.plan.policy import Policy
+from skerry.plan.steps import Task
 from skerry.worker import memory
 from skerry.worker.context import Worker
+
+_INTP = np.dtype(np.intp)
+# More rounds take less memory. An argsort's buffers are several times the size of a sort's.
+_SORT_ROUNDS, _ARGSORT_ROUNDS = 8, 24
+
+
+@rule
+def sort(
+    operands: Operands, policy: Policy, axis: int, descending: bool, positions: bool
+) -> Iterator[Offer]:
+    """sort and argsort: of whole lines if they fit, and otherwise by exact buckets."""
+    dtype, size = _INTP if positions else operands[0].dtype, operands[0].shape[axis]
+    if lines_fit(operands[0], policy, (axis,)):
+        function = Sort(axis, descending, positions)
+        yield blockwise.lines(operands, policy, "sort", function, (axis,), axis, size, dtype)
+    if not size:
+        return
+    plan = Draft("sort by buckets", operands, policy)
+    layout = plan.layout(slot := plan.resolve(0))
+    dim = layout.dims[axis]
+    even = layout.with_dim(axis, Dim.balanced(size, dim.axes, layout.mesh))
+    slot = slot if dim.plain else plan.align(slot, even)
+    result, itemsize = Spec(even, dtype), operands[0].dtype.itemsize
+    sent = itemsize + _INTP.itemsize * positions
+    most = _ARGSORT_ROUNDS if positions else _SORT_ROUNDS
+    rounds = _rounds(policy, even.dims[axis].longest * sent, most)
+    line = dim.longest * (sent + _INTP.itemsize * positions)
+    scratch = line // 3 + max(0, dim.longest * itemsize - result.shard_bytes)
+    moved = (dim.parts > 1) * math.prod(even.mesh) * even.largest * sent
+    task = SortLines(plan.layout(slot), even, axis, descending, positions, rounds)
+    yield plan.returning(plan.task(task, [slot], result, most_moved=moved, scratch=scratch))
+
+
+@rule
+def distinct(operands: Operands, policy: Policy) -> Plan:
+    """unique and isin: the distinct values at the front of each shard, and how many each has."""
+    plan = Draft("distinct", operands, policy)
+    x = plan.specs[slot := plan.resolve(0)]
+    mesh, capacity = x.layout.mesh, x.layout.largest
+    axes = tuple(sorted(axis for dim in x.layout.dims for axis in dim.axes))
+    ways = math.prod(mesh[axis] for axis in axes)
+    padded = Spec(Layout(mesh, [Dim.balanced(ways * capacity, axes, mesh)]), x.dtype)
+    counts = Spec(Layout.replicated(mesh, [ways]), _INTP)
+    task = Distinct(axes, capacity, _rounds(policy, x.shard_bytes, _SORT_ROUNDS))
+    moved, scratch = (ways > 1) * math.prod(mesh) * x.shard_bytes, x.shard_bytes // 3
+    first = plan.task(task, [slot], padded, counts, most_moved=moved, scratch=scratch)
+    return plan.returning(first, first + 1)
+
+
+@rule
+def front(operands: Operands, policy: Policy, lengths: tuple[int, ...]) -> Plan:
+    """The values that `distinct` found, once their counts have been read. It takes their memory."""
+    plan, ((layout, dtype),) = Draft("front", operands, policy), operands
+    cut = Dim.cut(layout.dims[0].axes, itertools.accumulate(lengths, initial=0))
+    spec = Spec(layout.with_dims([cut]), dtype)
+    slot = plan.add(Task(Front(spec.layout), (spec,)), 0, spends=True)
+    if spec.nbytes <= policy.shard_above:
+        slot = plan.align(slot, Layout.replicated(layout.mesh, spec.shape))
+    return plan.returning(slot)
+
+
+def most_distinct(x: Spec, members: int) -> np.ndarray:
+    """What a dry run takes the counts from `distinct` to be."""
+    most = min(x.layout.size, 2 if x.dtype == bool else 256**x.dtype.itemsize)
+    return np.diff([k * most // members for k in range(members + 1)])
+
+
+def _rounds(policy: Policy, nbytes: int, most: int) -> int:
+    return max(1, min(most, nbytes // max(64, policy.floor // 2)))
 
 
 @dataclass(frozen=True)

@@ -1,18 +1,123 @@
-"""One level of a tall matrix's QR: each block of rows is factorised on its own."""
+"""The QR of a tall matrix by a tree (TSQR): only triangles of its width ever meet on a worker.
+
+At each level of the tree, every block of rows is factorised on its own.
+"""
 
 import itertools
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
+from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
+from skerry.plan.drafts import Draft
 from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.operation import Operands, rule
+from skerry.plan.plans import Plan
+from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored
 
 _NARROW = 32  # columns that LAPACK is given at once
+
+
+_FAN_IN = 2  # with more, one worker might hold all of a matrix that is only fairly tall
+
+
+@rule
+def tall_qr(operands: Operands, policy: Policy, with_q: bool) -> Plan:
+    """qr, svd and pinv of a tall matrix: R on every worker, then each level's reflections."""
+    plan, x, dtype, vectors = Draft("tall qr", operands, policy), 0, operands[0].dtype, []
+    for layout, above in _levels(operands[0].layout):
+        results = (Spec(above, dtype), Spec(layout, dtype))[: 1 + with_q]
+        x = plan.compute(Triangulate(), [plan.align(x, layout)], *results)
+        vectors += [x + 1] * with_q
+    return plan.returning(_everywhere(plan, x), *vectors)
+
+
+@rule
+def q_times(operands: Operands, policy: Policy) -> Plan:
+    """Q @ x, for a square `x` and the reflections from `tall_qr`, whose memory the result takes."""
+    plan, x = Draft("q times", operands, policy), 0
+    for slot in range(len(operands) - 1, 0, -1):
+        x = plan.align(x, _triangles(operands[slot].layout))
+        x = plan.compute(Reflect(), [x, slot], operands[slot], spends=True)
+    return plan.returning(x)
+
+
+@rule
+def projection(operands: Operands, policy: Policy) -> Plan:
+    """lstsq and polyfit: a tall matrix's R, and Q* @ b, in one pass that stores no Q."""
+    plan, x, b = Draft("projection", operands, policy), 0, 1
+    whole, dtype = Dim.whole(operands[1].shape[1]), np.result_type(*(a.dtype for a in operands))
+    for layout, above in _levels(operands[0].layout):
+        slots = [plan.align(x, layout), plan.align(b, layout.with_dim(1, whole))]
+        results = Spec(above, operands[0].dtype), Spec(above.with_dim(1, whole), dtype)
+        x = plan.compute(Project(), slots, *results)
+        b = x + 1
+    return plan.returning(_everywhere(plan, x), _everywhere(plan, b))
+
+
+def is_long(x: Spec, policy: Policy) -> bool:
+    """Whether its matrices are better factorised by all workers together than by one each."""
+    short, long = sorted(x.shape[-2:])
+    count, workers = math.prod(x.shape[:-2]), math.prod(x.layout.mesh)
+    nbytes, square = short * long * x.dtype.itemsize, short * short * x.dtype.itemsize
+    return (
+        0 < count < workers
+        and long > 2 * short
+        and nbytes > (policy.tiny if count == 1 else policy.large // 4)
+        and square <= max(policy.large, x.nbytes // workers // 8)
+    )
+
+
+def can_project(a: Spec, b: Spec, policy: Policy) -> bool:
+    """A `b` that is much wider than `a`, or whose rows are cut up, is better left where it lies."""
+    narrow = 0 < b.shape[1] == b.layout.dims[1].longest <= 4 * a.shape[1]
+    return narrow and a.shape[0] > a.shape[1] and is_long(a, policy)
+
+
+def _levels(layout: Layout) -> Iterator[tuple[Layout, Layout]]:
+    """Where the rows lie at each level of the tree, and where their triangles do."""
+    columns, layout = layout.shape[1], _by_rows(layout)
+    while True:
+        yield layout, (above := _triangles(layout))
+        if above.size == above.largest == columns**2:
+            return
+        layout = above if above.dims[0].longest > columns else _merged(above)
+
+
+def _triangles(layout: Layout) -> Layout:
+    rows, columns = layout.dims
+    lengths = (triangle_rows(length, columns.size) for length in rows.lengths)
+    return layout.with_dim(0, Dim.cut(rows.axes, itertools.accumulate(lengths, initial=0)))
+
+
+def _everywhere(plan: Draft, slot: int) -> int:
+    layout = plan.layout(slot)
+    return plan.redistribute(slot, Layout.replicated(layout.mesh, layout.shape))
+
+
+def _by_rows(layout: Layout) -> Layout:
+    """Whole rows on every worker, keeping the present cuts as far as they are even."""
+    rows, columns = layout.dims
+    axes = (*rows.axes, *(a for a in range(len(layout.mesh)) if a not in rows.axes))
+    even = Dim.balanced(rows.size, axes, layout.mesh)
+    fits = rows.plain and rows.axes == axes and rows.longest <= 1.5 * even.longest
+    return Layout(layout.mesh, [rows if fits else even, Dim.whole(columns.size)])
+
+
+def _merged(layout: Layout) -> Layout:
+    """Each pair of the workers that still have rows passes them to the first."""
+    rows = layout.dims[0]
+    holders = [part for part, length in enumerate(rows.lengths) if length]
+    lengths = [0] * rows.parts
+    for index, part in enumerate(holders):
+        lengths[holders[index - index % _FAN_IN]] += rows.lengths[part]
+    return layout.with_dim(0, Dim.cut(rows.axes, itertools.accumulate(lengths, initial=0)))
 
 
 def blocks(rows: int, columns: int) -> Iterator[tuple[slice, slice]]:

@@ -2,24 +2,21 @@
 
 import itertools
 from collections.abc import Sequence
-from functools import lru_cache
 
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.overlap import within
 from skerry.layout.reshaping import reshaping
 from skerry.plan import views
+from skerry.plan.drafts import Draft
 from skerry.plan.kernel import Wanted
-from skerry.plan.movement import route
 from skerry.plan.operation import Operands, Operation, broadcast_labels, common_shape, rule
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
-from skerry.plan.remapping import Remapping
-from skerry.plan.steps import Compute
-from skerry.plan.views import Reshape
+from skerry.plan.remapping import Remapping, index_map, remapped
 
 
 @rule
-def transpose(operands: Operands, order: tuple[int, ...]) -> Operation:
+def transpose(operands: Operands, policy: Policy, order: tuple[int, ...]) -> Operation:
     """permute_dims, moveaxis, `.T` and `.mT`."""
     ((x, dtype),) = operands
     result = Wanted(tuple(x.shape[d] for d in order), dtype)
@@ -28,7 +25,7 @@ def transpose(operands: Operands, order: tuple[int, ...]) -> Operation:
 
 
 @rule
-def rearrange(operands: Operands, kept: tuple[int | None, ...]) -> Operation:
+def rearrange(operands: Operands, policy: Policy, kept: tuple[int | None, ...]) -> Operation:
     """squeeze and expand_dims: the result has the `kept` dimensions, and a new 1 for each None."""
     ((x, dtype),) = operands
     labels = tuple(d if d in kept else None for d in range(len(x.shape)))
@@ -37,7 +34,7 @@ def rearrange(operands: Operands, kept: tuple[int | None, ...]) -> Operation:
 
 
 @rule
-def broadcast(operands: Operands, shape: tuple[int, ...]) -> Operation:
+def broadcast(operands: Operands, policy: Policy, shape: tuple[int, ...]) -> Operation:
     """broadcast_to and broadcast_arrays."""
     ((x, dtype),) = operands
     if common_shape("broadcast_to", x.shape, shape) != shape:
@@ -46,29 +43,47 @@ def broadcast(operands: Operands, shape: tuple[int, ...]) -> Operation:
     return Operation("rearrange", inputs, outputs, (Wanted(shape, dtype),), views.Broadcast())
 
 
-@lru_cache(maxsize=4096)
-def reshape_plan(source: Spec, shape: tuple[int, ...], policy: Policy) -> Plan:
-    plan, (layout, dtype) = Plan("reshape", [source]), source
+@rule
+def reshape(operands: Operands, policy: Policy, shape: tuple[int, ...]) -> Plan:
+    """reshape and ravel. A merged dimension remembers its factors, so most move nothing."""
+    plan, ((layout, dtype),) = Draft("reshape", operands, policy), operands
 
     def relabel(slot: int, new: Layout) -> int:
-        return plan.add(Compute(Reshape(), (Spec(new, dtype),)), slot)
+        return plan.compute(views.Reshape(), [slot], Spec(new, dtype))
 
     if layout.size < 2:
-        whole = layout.with_dims(map(Dim.whole, layout.shape))
-        slot = plan.chain(route(source, whole, policy), 0)
+        slot = plan.align(0, layout.with_dims(map(Dim.whole, layout.shape)))
         return plan.returning(relabel(slot, layout.with_dims(map(Dim.whole, shape))))
     merged, ready, result = reshaping(layout, shape)
-    slot = 0
-    if merged is not ready:
-        steps = route(Spec(merged, dtype), ready, policy, in_place=False)
-        slot = plan.chain(steps, relabel(slot, merged))
+    slot = 0 if merged is ready else plan.redistribute(relabel(0, merged), ready)
     return plan.returning(relabel(slot, result))
 
 
 @rule
+def arrangement(
+    operands: Operands, policy: Policy, key: tuple[range, ...], kept: tuple[int | None, ...]
+) -> Plan:
+    """A slice, and then its `kept` dimensions in any order, with a new 1 for each None."""
+    plan, slot, dims = Draft("arrangement", operands, policy), 0, range(len(key))
+    if key != tuple(map(range, operands[0].shape)):
+        slot = plan.apply(slicing, [slot], key)
+    order = [d for d in kept if d is not None]
+    if order != sorted(order):
+        order += [d for d in dims if d not in order]
+        slot = plan.apply(transpose, [slot], tuple(order))
+        kept = tuple(None if d is None else order.index(d) for d in kept)
+    if kept != tuple(dims):
+        slot = plan.apply(rearrange, [slot], kept)
+    return plan.returning(slot)
+
+
+@index_map
 def slicing(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
     """Slices and flip. A forward slice only recomputes the cuts."""
-    ((x, _),) = operands
+    return _sliced(operands[0].layout, key)
+
+
+def _sliced(x: Layout, key: tuple[range, ...]) -> Remapping:
     maps, dims = [], []
     for dim, chosen in zip(x.dims, key, strict=True):
         same = chosen == range(dim.size)
@@ -83,8 +98,16 @@ def slicing(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
 
 
 @rule
-def assignment(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
-    """`target[key] = value`, for a value of the slice's shape. The target keeps its layout."""
+def assignment(operands: Operands, policy: Policy, key: tuple[range, ...]) -> list[Plan]:
+    """`target[key] = value`, for a value that broadcasts. The target keeps its layout."""
+    plan, value = Draft("assignment", operands, policy), 0
+    target = plan.resolve(1)
+    if operands[0].shape != tuple(map(len, key)):
+        value = plan.broadcast(value, _sliced(plan.layout(target), key).layouts[0])
+    return remapped(plan, [value, target], _assigned, key)
+
+
+def _assigned(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
     _, (target, _) = operands
     maps = tuple(
         None if chosen == range(size) else DimMap([(range(len(chosen)), chosen)])
@@ -93,7 +116,7 @@ def assignment(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
     return Remapping((maps,), (target,), onto=True)
 
 
-@rule
+@index_map
 def rolling(operands: Sequence[Spec], shifts: tuple[int, ...]) -> Remapping:
     """roll. The layout stays, so a short shift moves only the boundaries."""
     ((x, _),) = operands
@@ -110,7 +133,7 @@ def rolling(operands: Sequence[Spec], shifts: tuple[int, ...]) -> Remapping:
     return Remapping((maps,), (x.with_dims(dims),))
 
 
-@rule
+@index_map
 def concatenation(operands: Sequence[Spec], axis: int) -> Remapping:
     """concat and stack. The result follows the largest operand: cut evenly, or where that is."""
     ndim = len(operands[0].shape)

@@ -4,23 +4,29 @@ import itertools
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.defaults import spread
 from skerry.layout.tiles import TILE, Box, tiles
+from skerry.ops.creation import grid
+from skerry.ops.views import arrangement
+from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.kernel import Kernel, Wanted
-from skerry.plan.movement import resolved, route
+from skerry.plan.movement import resolved
+from skerry.plan.operation import Operands, rule
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
+from skerry.plan.steps import Generate
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored
 
 Windows = tuple[tuple[int, int], ...]  # each window's axis and length
+
+_PASSES = 4  # about how many passes a rolling kernel makes over its source
 
 
 def reach_of(windows: Windows, ndim: int) -> tuple[int, ...]:
@@ -28,10 +34,110 @@ def reach_of(windows: Windows, ndim: int) -> tuple[int, ...]:
     return tuple(sum(length - 1 for axis, length in windows if axis == d) for d in range(ndim))
 
 
+class Windowed(NamedTuple):
+    """Sliding windows, then a range of each of their dimensions, arranged as `kept` says."""
+
+    windows: Windows
+    ranges: tuple[range, ...]
+    kept: tuple[int | None, ...]
+
+    @classmethod
+    def of(cls, shape: tuple[int, ...], windows: Windows) -> "Windowed":
+        places = (n - extra for n, extra in zip(shape, reach_of(windows, len(shape)), strict=True))
+        ranges = tuple(map(range, (*places, *(length for _, length in windows))))
+        return cls(windows, ranges, tuple(range(len(ranges))))
+
+    def then(self, key: tuple[range, ...], kept: tuple[int | None, ...]) -> "Windowed | None":
+        """After one more slice and arrangement, unless that is empty."""
+        if not all(key):
+            return None
+        ranges = list(self.ranges)
+        for d, chosen in zip(self.kept, key, strict=True):
+            if d is not None:
+                first, step = ranges[d][chosen[0]], ranges[d].step * chosen.step
+                ranges[d] = range(first, first + step * len(chosen), step)
+        own = tuple(None if d is None else self.kept[d] for d in kept)
+        return Windowed(self.windows, tuple(ranges), own)
+
+    def rolled(self, axes: tuple[int, ...]) -> "Rolled | None":
+        """How to reduce `axes` by a rolling kernel, if they include every window's."""
+        ndim = len(self.ranges) - len(self.windows)
+        places, spans = self.ranges[:ndim], self.ranges[ndim:]
+        own = tuple(k for k, d in enumerate(self.kept) if d is not None and d >= ndim)
+        if not own or not set(own) <= set(axes) or not all(self.ranges):
+            return None
+        if any(len(span) > 1 and abs(span.step) > 1 for span in spans):
+            return None
+        windows = tuple((axis, len(span)) for (axis, _), span in zip(self.windows, spans))
+        before, after, skipped = list(places), [range(len(r)) for r in places], 1
+        for d, extra in enumerate(reach_of(windows, ndim)):
+            chosen, (low, high) = places[d], sorted((places[d][0], places[d][-1]))
+            shift = sum(min(s[0], s[-1]) for (a, _), s in zip(self.windows, spans) if a == d)
+            if extra:
+                before[d] = range(low + shift, high + shift + extra + 1)
+                after[d] = range(chosen.start - low, chosen.stop - low, chosen.step)
+                skipped *= abs(chosen.step) if len(chosen) > 1 else 1
+            else:
+                before[d] = range(chosen.start + shift, chosen.stop + shift, chosen.step)
+        if skipped > 1 and _PASSES * skipped > math.prod(map(len, spans)):
+            return None  # these windows hardly overlap, so it is quicker to read each
+        kept = tuple(d for k, d in enumerate(self.kept) if k not in own)
+        return Rolled(tuple(before), windows, tuple(after), kept, own)
+
+
+class Rolled(NamedTuple):
+    """Slice the source by `before`, reduce its `windows`, and arrange by `after` and `kept`."""
+
+    before: tuple[range, ...]
+    windows: Windows
+    after: tuple[range, ...]
+    kept: tuple[int | None, ...]
+    axes: tuple[int, ...]  # those of the view that this reduces
+
+
+@rule
+def window_view(operands: Operands, policy: Policy, windowed: Windowed) -> Plan:
+    """sliding_window_view: a strided view of each shard and its halo. Only halos move."""
+    plan, (x,), windows = Draft("windows", operands, policy), operands, windowed.windows
+    layout = trimmed(x, reach_of(windows, len(x.shape)), policy)
+    dims = (*layout.dims, *(Dim.whole(length) for _, length in windows))
+    slot, result = _with_neighbours(plan, 0, layout), Spec(layout.with_dims(dims), x.dtype)
+    slot = plan.compute(WindowView(windows), [slot], result)
+    plan.asked = True  # the view is larger than any array, and takes no memory
+    return plan.returning(plan.apply(arrangement, [slot], windowed.ranges, windowed.kept))
+
+
+@rule
+def window_reduction(
+    operands: Operands, policy: Policy, kernel: "Rolling | RollingMoment", dtype: np.dtype
+) -> Plan:
+    """A reduction of every sliding window, straight from the array that they are windows of."""
+    plan, (x,) = Draft("rolling", operands, policy), operands
+    layout = trimmed(x, reach_of(kernel.windows, len(x.shape)), policy)
+    slot = _with_neighbours(plan, 0, layout)
+    return plan.returning(plan.compute(kernel, [slot], Spec(layout, dtype)))
+
+
+@rule
+def stencil(operands: Operands, policy: Policy, kernel: "Overlapped", dtype: np.dtype) -> Plan:
+    """map_overlap: a user's function, on blocks of padded operands and their halos."""
+    plan = Draft("stencil", operands, policy)
+    layout = trimmed(operands[0], tuple(map(sum, kernel.depths)), policy)
+    slots = [_with_neighbours(plan, slot, layout) for slot in range(len(operands))]
+    for dim in layout.dims:
+        index = Spec(Layout(layout.mesh, [dim]), np.dtype(np.intp))
+        slots.append(plan.add(Generate(_own_positions, (index,))))
+    return plan.returning(plan.compute(kernel, slots, Spec(layout, dtype)))
+
+
+def _own_positions(positions: Sequence[range | np.ndarray], *_: object) -> np.ndarray:
+    return grid(positions)[0]
+
+
 @dataclass(frozen=True)
 class WindowView(Kernel):
     windows: Windows
-    view = True
+    view = repeats = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         if 0 in wanted[0].shape:
@@ -160,7 +266,6 @@ def _widened(side: slice, extra: int) -> slice:
     return slice(side.start, side.stop + extra)
 
 
-@lru_cache(maxsize=1024)
 def trimmed(source: Spec, reach: tuple[int, ...], policy: Policy) -> Layout:
     """Where results lie, if each reads its own element and the next `reach` of each dimension.
 
@@ -189,11 +294,11 @@ def trimmed(source: Spec, reach: tuple[int, ...], policy: Policy) -> Layout:
     return moving if 5 * _with_halo(moving, reach).largest < 4 * largest else staying
 
 
-@lru_cache(maxsize=1024)
-def halo_plan(source: Spec, results: Layout, policy: Policy) -> Plan:
+def _with_neighbours(plan: Draft, slot: int, results: Layout) -> int:
     """All that each worker's `results` read, as one array in which neighbouring shards overlap."""
+    source = plan.specs[slot]
     reach = tuple(n - m for n, m in zip(source.shape, results.shape, strict=True))
-    plan, layout, target = Plan("halo", [source]), source.layout, _with_halo(results, reach)
+    target = _with_halo(results, reach)
     maps = tuple(
         DimMap(
             (range(start, start + b - a), range(a, b))
@@ -204,17 +309,17 @@ def halo_plan(source: Spec, results: Layout, policy: Policy) -> Plan:
         for dim, wide, extra in zip(results.dims, target.dims, reach, strict=True)
     )
     if not any(maps):
-        return plan.returning(plan.chain(route(source, target, policy), 0))
-    layout = resolved(source, policy)
+        return plan.align(slot, target)
+    layout = resolved(source, plan.policy)
     ready = layout.with_dims(
         dim
         if dim.plain or (dim is wide and not own)
         else Dim.balanced(dim.size, dim.axes, layout.mesh)
         for dim, wide, own in zip(layout.dims, target.dims, maps, strict=True)
     )
-    slot = plan.chain(route(source, ready, policy), 0)
     sources, spec = (Source(ready, maps),), Spec(target, source.dtype)
-    return plan.returning(plan.add(Exchange(sources, (spec,), policy.floor, in_place=True), slot))
+    step = Exchange(sources, (spec,), plan.policy.floor, in_place=True)
+    return plan.add(step, plan.align(slot, ready))
 
 
 def _with_halo(results: Layout, reach: tuple[int, ...]) -> Layout:

@@ -1,7 +1,9 @@
-"""Reads a signature rule: drops the choices that break the memory bound, and takes the cheapest."""
+"""The one engine. It lists a rule's candidates, drops those that break the memory bound, and takes
+the cheapest."""
 
+import itertools
 import math
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from functools import cached_property, lru_cache
 from typing import NamedTuple
 
@@ -10,14 +12,27 @@ from skerry.layout import Layout, Spec
 from skerry.layout.defaults import spread_dims
 from skerry.plan.choices import Choice, choices
 from skerry.plan.movement import Route, resolved, route
-from skerry.plan.operation import Operation, Rule
-from skerry.plan.plans import Plan
+from skerry.plan.operation import Operands, Operation, Rule
+from skerry.plan.plans import Decision, Offer, Offers, Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Compute
 from skerry.plan.streaming import Stream, find_stream, streamed
 from skerry.units import KiB, format_bytes
 
-_LATENCY = 2 * KiB  # what starting a collective costs each worker, as bytes
+# The memory bound. A shard here is the largest of the operands' and the results'.
+_ROOM_SHARDS = 0.5  # moved operands may take this much of a shard...
+_ROOM_FLOORS = 4  # ...or this many of the policy's smallest buffers
+_OVERSIZED = 2  # a large result may be this many times its even share, if it outgrows its operands
+_TEMPORARY_SHARDS = 0.5  # a partial that is reduced at once outgrows them at this much of a shard
+_SWOLLEN_SHARDS = 1.25  # and is a last resort at this much
+
+# The cost model, in bytes moved.
+_LATENCY = 2 * KiB  # what starting a collective costs each worker
+_UNEVEN = 1.5  # a new result may be this many times its even share at no charge
+_UNEVEN_PRICE = 1 / 8  # of its bytes, for each share beyond that
+_FLAT = 1.25  # its shards may have this many times the best surface at no charge
+_SURFACE_PRICE = 8  # beyond that, it is charged this many halo exchanges of the excess
+_NO_HALOS = 64  # a whole dimension this short is unlikely to be shifted along
 
 
 class Cost(NamedTuple):
@@ -29,7 +44,7 @@ class Cost(NamedTuple):
 
 
 class Candidate:
-    """A choice, with what it would cost and whether it is allowed."""
+    """One way to lay out an `Operation`, with what it would cost and whether it is allowed."""
 
     def __init__(
         self, operation: Operation, operands: Sequence[Spec], choice: Choice, policy: Policy
@@ -62,12 +77,13 @@ class Candidate:
         policy, out = self.policy, self.gives[0]
         large = [x.nbytes > policy.large for x in (*self.operands, *self.gives)]
         asked = any(big and _is_whole(x) for big, x in zip(large, self.operands))
+        limit = policy.large_beside(max(x.shard_bytes for x in self.operands))
         after = (*self.needs, *(self.stream.results if self.stream else self.gives))
         for index, x in enumerate(after):
             was = _is_whole(self.operands[index]) if index < len(self.operands) else asked
             gathered = _is_whole(x) and not (self.stream and index in self.stream.sliced)
-            if large[index] and gathered and not was and math.prod(x.layout.mesh) > 1:
-                return f"it would put a whole array of {format_bytes(x.nbytes)} on one worker"
+            if x.nbytes > limit and gathered and not was and math.prod(x.layout.mesh) > 1:
+                return _whole_array(x)
         if self._oversized and not (self.stream and out.layout.partial):
             return f"each worker would hold {format_bytes(out.shard_bytes)} of the result"
         extra = sum(held for held, big in zip(self._copies, large) if big)
@@ -89,7 +105,20 @@ class Candidate:
             return None
         return find_stream(self.operation, self.operands, self.choice, fold, self.policy)
 
+    @property
+    def way(self) -> str:
+        if not self.stream:
+            return "labels"
+        if self.stream.results != self.gives:
+            return "folding panels"
+        return "mapped panels" if self.stream.label in self.operation.mapped else "reduced panels"
+
     def plan(self) -> Plan:
+        plan = self._steps()
+        plan.origin = self.operation
+        return plan
+
+    def _steps(self) -> Plan:
         if self.stream:
             return streamed(self.operation, self.operands, self.choice, self.stream, self.policy)
         plan = Plan(self.operation.name, self.operands)
@@ -110,7 +139,7 @@ class Candidate:
     @cached_property
     def _room(self) -> int:
         shard = max(x.shard_bytes for x in (*self.operands, *self.gives))
-        return max(shard // 2, 4 * self.policy.floor)
+        return max(int(_ROOM_SHARDS * shard), _ROOM_FLOORS * self.policy.floor)
 
     @cached_property
     def _even(self) -> Layout:
@@ -123,11 +152,12 @@ class Candidate:
 
     @cached_property
     def _oversized(self) -> bool:
-        layout, share = self.gives[0].layout, 0.5 if self.operation.reduced_at_once else 1
+        layout = self.gives[0].layout
+        share = _TEMPORARY_SHARDS if self.operation.reduced_at_once else 1
         return (
             self.gives[0].nbytes > self.policy.large
             and layout.largest > share * max(x.layout.largest for x in self.operands)
-            and layout.largest > 2 * self._even.largest
+            and layout.largest > _OVERSIZED * self._even.largest
         )
 
     @property
@@ -137,7 +167,7 @@ class Candidate:
         if not (self.operation.reduced_at_once and out.layout.partial) or self._oversized:
             return False
         shard = max(self._even.largest, *(x.layout.largest for x in self.operands))
-        return out.nbytes > self.policy.large and out.layout.largest > 1.25 * shard
+        return out.nbytes > self.policy.large and out.layout.largest > _SWOLLEN_SHARDS * shard
 
     @cached_property
     def misshapen(self) -> float:
@@ -149,10 +179,35 @@ class Candidate:
         grown = out.layout.size > max(x.layout.size for x in self.operands)
         if not grown or out.nbytes <= self.policy.shard_above:
             return 0
-        charge = max(0, out.layout.largest / self._even.largest - 1.5) / 8
-        if not self.operation.reduced and _surface(out.layout) > 1.25 * _surface(self._even):
-            charge += 8 * (_surface(out.layout) - _surface(self._even))
+        charge = max(0, out.layout.largest / self._even.largest - _UNEVEN) * _UNEVEN_PRICE
+        if not self.operation.reduced and _surface(out.layout) > _FLAT * _surface(self._even):
+            charge += _SURFACE_PRICE * (_surface(out.layout) - _surface(self._even))
         return charge * out.nbytes
+
+
+class Prepared:
+    """A plan that a rule has laid out itself, with what it would cost and whether it is allowed."""
+
+    def __init__(self, plan: Plan, policy: Policy) -> None:
+        self._plan, self._policy, self.way = plan, policy, plan.name
+        self.cost = Cost(False, False, plan.moved + plan.charge)
+
+    @cached_property
+    def objection(self) -> str | None:
+        plan, policy = self._plan, self._policy
+        operands = plan.specs[: plan.arity]
+        if plan.asked or not operands or math.prod(operands[0].layout.mesh) == 1:
+            return None
+        if any(x.nbytes > policy.large and _is_whole(x) for x in operands):
+            return None
+        limit = max(policy.large, *(x.shard_bytes for x in operands))
+        # What is whole only because the other shards are empty was gathered by nobody.
+        made = (x for step, *_ in plan.calls if not step.view for x in step.results)
+        copied = (x for x in made if x.nbytes > limit and all(d.parts == 1 for d in x.layout.dims))
+        return next(map(_whole_array, copied), None)
+
+    def plan(self) -> Plan:
+        return self._plan
 
 
 def candidates(
@@ -161,12 +216,48 @@ def candidates(
     return (Candidate(operation, operands, c, policy) for c in choices(operation, operands))
 
 
-@lru_cache(maxsize=4096)
-def plan_for(rule: Rule, operands: tuple[Spec, ...], policy: Policy, *params: Hashable) -> Plan:
-    operation = rule(operands, *params)
-    best: Candidate | None = None
-    refused: list[Candidate] = []
-    for candidate in candidates(operation, operands, policy):
+@lru_cache(maxsize=16384)
+def plan_for(rule: Rule, operands: Operands, policy: Policy, *params: Hashable) -> Plan:
+    """The cheapest legal candidate of the first of the rule's offers that has one."""
+    returned: Offers = rule(operands, policy, *params)
+    offers = returned if isinstance(returned, Iterator) else [returned]
+    groups = (_candidates_of(offer, operands, policy) for offer in offers)
+    best: Candidate | Prepared | None = None
+    refused: list[Candidate | Prepared] = []
+    legal: list[Candidate | Prepared] = []
+    if policy.forced is None:
+        best = next(filter(None, (_cheapest(group, refused) for group in groups)), None)
+    else:
+        for candidate in itertools.chain(*groups):
+            (refused if candidate.objection else legal).append(candidate)
+        best = legal[policy.forced % len(legal)] if legal else None
+    if best is None:
+        nearest = min(refused, key=lambda c: c.cost)
+        name = nearest.operation.name if isinstance(nearest, Candidate) else rule.__name__
+        raise PlanError(
+            f"{name} of {' and '.join(map(repr, operands))} has no plan within the "
+            f"memory bound: at best, {nearest.objection}. If that is "
+            f"what you want, first redistribute the operands to Replicate() on every mesh axis"
+        )
+    plan = best.plan()
+    plan.decisions += (Decision(rule.__name__, best.way, len(legal)),)
+    return plan
+
+
+def _candidates_of(
+    offer: Offer, operands: Operands, policy: Policy
+) -> Iterable[Candidate | Prepared]:
+    if isinstance(offer, Operation):  # forcing changes no route, so their caches are shared
+        return candidates(offer, operands, policy._replace(forced=None))
+    return [Prepared(plan, policy) for plan in (offer if isinstance(offer, list) else [offer])]
+
+
+def _cheapest(
+    group: Iterable[Candidate | Prepared], refused: list[Candidate | Prepared]
+) -> Candidate | Prepared | None:
+    """Of those that tie, the first wins."""
+    best = None
+    for candidate in group:
         if best is not None and candidate.cost >= best.cost:
             continue
         if candidate.objection:
@@ -175,15 +266,11 @@ def plan_for(rule: Rule, operands: tuple[Spec, ...], policy: Policy, *params: Ha
         best = candidate
         if best.cost == (False, False, 0):
             break
-    if best is None:
-        raise PlanError(
-            f"{operation.name} of {' and '.join(map(repr, operands))} has no plan within the "
-            f"memory bound: at best, {min(refused, key=lambda c: c.cost).objection}. If that is "
-            f"what you want, first redistribute the operands to Replicate() on every mesh axis"
-        )
-    plan = best.plan()
-    plan.origin = operation
-    return plan
+    return best
+
+
+def _whole_array(x: Spec) -> str:
+    return f"it would put a whole array of {format_bytes(x.nbytes)} on one worker"
 
 
 def _price(steps: Route) -> float:
@@ -201,4 +288,4 @@ def _is_whole(x: Spec) -> bool:
 
 def _surface(layout: Layout) -> float:
     """The share of a shard that lies on its faces."""
-    return sum(1 / dim.longest for dim in layout.dims if dim.size > 64 or dim.parts > 1)
+    return sum(1 / dim.longest for dim in layout.dims if dim.size > _NO_HALOS or dim.parts > 1)

@@ -21,6 +21,7 @@ class Kernel(ABC):
     """Local work. It must be picklable, and must not write to its operands."""
 
     view: ClassVar[bool] = False  # its result shares its operand's memory
+    repeats: ClassVar[bool] = False  # and shows each element many times
     lazy: ClassVar[bool] = False  # its result is lazy, if that is larger than a tile
     in_order: ClassVar[bool] = False  # it goes through its operands once, in C order
     reduces: ClassVar[bool] = False  # it only reduces its operand, so several may share a pass

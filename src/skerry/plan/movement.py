@@ -1,6 +1,5 @@
 """The steps from one layout of an array to another."""
 
-import dataclasses
 import math
 from functools import lru_cache
 
@@ -9,39 +8,12 @@ from skerry.layout.defaults import scattered
 from skerry.layout.folding import must_fold
 from skerry.layout.overlap import can_overlap
 from skerry.plan.exchange import AllReduce, Exchange, Source, TreeGather
-from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 
 Route = tuple[Exchange | AllReduce | TreeGather, ...]
 
 _FEW_PEERS = 16
 _LONG_AXIS = 64  # along a longer one, linking every pair of ranks costs more than the bytes do
-
-
-@lru_cache(maxsize=1024)
-def redistribution(source: Spec, target: Layout, policy: Policy, spends: bool = False) -> Plan:
-    plan = Plan("redistribute", [source])
-    return plan.returning(plan.chain(route(source, target, policy, in_place=False), 0, spends))
-
-
-@lru_cache(maxsize=1024)
-def alignment(source: Spec, target: Layout, policy: Policy) -> Plan:
-    """Like a redistribution, but what is already on the right worker is not copied."""
-    plan = Plan("align", [source])
-    return plan.returning(plan.chain(route(source, target, policy), 0))
-
-
-@lru_cache(maxsize=1024)
-def readable(source: Spec, policy: Policy) -> Plan:
-    """Reduced and plain. A tiny total need not come back down the tree just to be read."""
-    total = Spec(resolved(source, policy), source.dtype)
-    steps = route(source, total.layout, policy)
-    if not total.layout.plain:
-        steps += route(total, total.layout.rebalanced(), policy)
-    elif steps and isinstance(steps[-1], AllReduce):
-        steps = (*steps[:-1], dataclasses.replace(steps[-1], to_all=False))
-    plan = Plan("read", [source])
-    return plan.returning(plan.chain(steps, 0))
 
 
 def resolved(spec: Spec, policy: Policy) -> Layout:

@@ -1,9 +1,9 @@
-"""The form of a signature rule, and the register of them."""
+"""The register of rules, and the offer that most of them make: an operation with labels."""
 
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from functools import cached_property
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -54,11 +54,12 @@ class Operation:
         return f"{side(self.inputs)} -> {side(self.outputs)}{ending}"
 
 
-# Takes the operands' specs, then hashable parameters. Raises what NumPy would for bad ones.
-Rule = Callable[..., Operation]
-_R = TypeVar("_R", bound=Callable[..., object])
+# `rule(operands, policy, *params)` is pure, and its parameters are hashable. It returns
+# `plans.Offers`, or raises what NumPy would for bad arguments.
+Rule = Callable[..., Any]
+_R = TypeVar("_R", bound=Rule)
 
-RULES: dict[str, Callable[..., object]] = {}
+RULES: dict[str, Rule] = {}
 
 
 def rule(function: _R) -> _R:

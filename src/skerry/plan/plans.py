@@ -1,8 +1,9 @@
 """A plan: a short program of steps that turns an operation's operands into its results."""
 
-from collections.abc import Iterable, Sequence
+import copy
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from skerry.layout import Spec
 from skerry.plan.operation import Operation
@@ -15,10 +16,21 @@ class Call(NamedTuple):
     spends: bool  # the last operand is the plan's own, and its memory passes to the result
 
 
+class Decision(NamedTuple):
+    """What the engine made of one rule's offers."""
+
+    rule: str
+    way: str  # the kind of candidate that it took
+    legal: int  # how many it could have taken. It counts them only for the rule checker
+
+
 class Plan:
     """Values live in numbered slots: the operands first, then each call's results in turn."""
 
-    origin: Operation | None = None  # set if the engine chose it from among others
+    origin: Operation | None = None  # set if the engine chose it by reading labels
+    decisions: tuple[Decision, ...] = ()  # for its own rule, and those whose plans it includes
+    charge = 0  # bytes that count against it, beyond those that it moves
+    asked = False  # the caller named its layouts, so the engine does not bound them
 
     def __init__(self, name: str, operands: Sequence[Spec]) -> None:
         self.name = name
@@ -44,13 +56,19 @@ class Plan:
 
     def include(self, other: "Plan", *operands: int) -> list[int]:
         """Append another plan's calls, and return the slots of its results."""
-        slots = list(operands)
+        slots, self.decisions = list(operands), self.decisions + other.decisions
         for step, own, spends in other.calls:
             first = self.add(step, *(slots[slot] for slot in own), spends=spends)
             slots += range(first, first + len(step.results))
         return [slots[slot] for slot in other.results]
 
-    def returning(self, *slots: int) -> "Plan":
+    def fork(self) -> Self:
+        """A copy, to be finished in another way."""
+        found = copy.copy(self)
+        found.specs, found.calls = list(self.specs), list(self.calls)
+        return found
+
+    def returning(self, *slots: int) -> Self:
         self.results = slots
         return self
 
@@ -82,3 +100,10 @@ class Plan:
         results = ", ".join(repr(self.specs[slot]) for slot in self.results)
         moves = dict.fromkeys(call.step.name for call in self.calls if call.step.moved)
         return f"{self.name}: {operands} -> {results}" + "".join(f", {name}" for name in moves)
+
+
+# One way to run an operation. An `Operation` stands for every layout that its labels allow, and the
+# plans in a list compete on cost.
+Offer = Operation | Plan | list[Plan]
+# A rule yields its offers in order of preference. A later one is used only if no earlier is legal.
+Offers = Offer | Iterator[Offer]

@@ -1,16 +1,20 @@
 """Plans for operations that only move elements about, as index maps describe them."""
 
+import functools
 from collections.abc import Callable, Hashable
-from functools import lru_cache
 from typing import NamedTuple
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import default_layout
 from skerry.layout.overlap import can_overlap
+from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Maps, Source
-from skerry.plan.movement import resolved, route
+from skerry.plan.movement import resolved
+from skerry.plan.operation import Operands, Rule, rule
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
+
+_WORTHWHILE = 8  # a saving counts if it is over this fraction of the result
 
 
 class Remapping(NamedTuple):
@@ -19,42 +23,50 @@ class Remapping(NamedTuple):
     onto: bool = False  # the elements are written over the last operand, which has no maps
 
 
-@lru_cache(maxsize=4096)
-def remap_plan(
-    rule: Callable[..., Remapping], operands: tuple[Spec, ...], policy: Policy, *params: Hashable
-) -> Plan:
-    """The operands must share a dtype."""
-    plan = Plan(rule.__name__, operands)
-    slots = list(range(len(operands)))
+def index_map(describe: Callable[..., Remapping]) -> Rule:
+    """Register the rule for which `describe(operands, *params)` says where each element goes."""
+
+    @functools.wraps(describe)
+    def offers(operands: Operands, policy: Policy, *params: Hashable) -> list[Plan]:
+        plan = Draft(describe.__name__, operands, policy)
+        return remapped(plan, list(range(len(operands))), describe, *params)
+
+    return rule(offers)
+
+
+def remapped(
+    plan: Draft, slots: list[int], describe: Callable[..., Remapping], *params: Hashable
+) -> list[Plan]:
+    """`plan` finished by one exchange, for each layout of its result. `slots` share a dtype."""
+    policy, operands = plan.policy, [plan.specs[slot] for slot in slots]
 
     def move(index: int, layout: Layout) -> None:
-        steps = route(plan.specs[slots[index]], layout, policy, in_place=False)
-        slots[index] = plan.chain(steps, slots[index])
+        slots[index] = plan.redistribute(slots[index], layout)
 
     # Moving elements commutes with every monoid, provided that all operands wait for the same.
     if len({(x.layout.partial, x.layout.monoid) for x in operands}) > 1:
         for index, x in enumerate(operands):
             move(index, resolved(x, policy))
-    maps, layouts, onto = rule([plan.specs[slot] for slot in slots], *params)
+    maps, layouts, onto = describe([plan.specs[slot] for slot in slots], *params)
     if onto and not layouts[0].plain:
-        move(-1, _plain_where_needed(layouts[0], plan.specs[slots[0]].layout, maps[0]))
-        layouts = (plan.specs[slots[-1]].layout,)
+        move(-1, _plain_where_needed(layouts[0], plan.layout(slots[0]), maps[0]))
+        layouts = (plan.layout(slots[-1]),)
     dtype, target = operands[0].dtype, layouts[0]
     grown = target.size > max(x.layout.size for x in operands)
     if grown and target.largest == target.size and not target.partial:
         layouts = (default_layout(target.mesh, target.shape, dtype.itemsize, policy.shard_above),)
     for index, own in enumerate(maps):
-        move(index, _plain_where_needed(plan.specs[slots[index]].layout, layouts[0], own))
+        move(index, _plain_where_needed(plan.layout(slots[index]), layouts[0], own))
 
-    sources = tuple(Source(plan.specs[slot].layout, own) for slot, own in zip(slots, maps))
-    first, *others = (
-        Exchange(sources, (Spec(layout, dtype),), policy.floor, onto, in_place=True)
-        for layout in layouts
-    )
-    # The first layout lines up with other arrays, so it is given up only for a real saving.
-    worthwhile = first.moved - first.results[0].nbytes // 8
-    step = next((other for other in others if other.moved < worthwhile), first)
-    return plan.returning(plan.add(step, *slots))
+    sources = tuple(Source(plan.layout(slot), own) for slot, own in zip(slots, maps))
+    found: list[Plan] = []
+    for layout in layouts:
+        result, finished = Spec(layout, dtype), plan.fork()
+        step = Exchange(sources, (result,), policy.floor, onto, in_place=True)
+        # The first layout lines up with other arrays, so it is given up only for a real saving.
+        finished.charge = result.nbytes // _WORTHWHILE if found else 0
+        found.append(finished.returning(finished.add(step, *slots)))
+    return found
 
 
 def _plain_where_needed(layout: Layout, other: Layout, maps: Maps) -> Layout:

@@ -8,7 +8,7 @@ from typing import Any
 from skerry.layout import Layout, Spec
 from skerry.layout.tiles import TILE
 from skerry.plan.kernel import Kernel
-from skerry.plan.views import Reshape, Transpose
+from skerry.plan.views import Reshape
 
 
 class Step:
@@ -18,6 +18,7 @@ class Step:
 
     # What it costs.
     moved = 0  # sent between workers, in all
+    moved_is_bound = False  # the data decides what is sent, and `moved` is only the most
     scratch = 0  # held by one worker while the step runs, results aside
     lag = 0  # how far its results may run ahead of the release of an operand that it spends
 
@@ -29,7 +30,7 @@ class Step:
 
     # Its result is stored, unless it is a view...
     view = False  # it shares the operands' memory
-    permutes = False  # the dimensions are reordered, as by NumPy's transposes
+    repeats = False  # it is sliding windows, which are never meant to be stored
     keeps_dense = False  # it is contiguous if the operand is
     needs_dense = False  # and is a copy after all if the operand is not
 
@@ -71,7 +72,7 @@ class Compute(Step):
         self.lazy = kernel.lazy and self.results[0].layout.largest > TILE
         self.costly, self.urgent, self.scratch = kernel.costly, kernel.may_raise, kernel.scratch
         self.view, self.reads_lazy, self.in_order = kernel.view, not kernel.view, kernel.in_order
-        self.permutes = isinstance(kernel, Transpose)
+        self.repeats = kernel.repeats
         if isinstance(kernel, Reshape):
             self.keeps_dense, self.needs_dense = True, kernel.may_copy
 
@@ -143,6 +144,7 @@ class Task(Step):
     scratch: int = 0
     may_fault: bool = False
     replies: bool = False
+    moved_is_bound: bool = False
 
     @property
     def name(self) -> str:

@@ -28,6 +28,10 @@ def overlapping(xp, x):
     return x
 
 
+def everywhere(xp, x):
+    return x if xp is np else x.redistribute([xp.Replicate()] * len(x.placements))
+
+
 def definite(xp, x):
     return x @ x.mT + 30 * xp.eye(x.shape[-2])
 
@@ -89,6 +93,7 @@ CASES = [
     Case("write through views", through_views, [M, V], NUMBERS),
     Case("overlapping assignment", overlapping, [M]),
     Case("roll", lambda xp, x: (xp.roll(x, (1, -2), (0, 1)), xp.roll(x, 5)), [M]),
+    Case("redistribute", everywhere, [M]),
     Case("flip", lambda xp, x: xp.flip(x), [M]),
     Case("concat", lambda xp, x, y: xp.concat([x, y, x[:0], x]), [M, (1, 6)]),
     Case("stack", lambda xp, x, y: xp.stack([x, y], axis=1), [V, V]),

@@ -18,17 +18,15 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish, running
+from skerry.api.calls import operation, publish
 from skerry.api.extras.padding import pad
 from skerry.api.standard.manipulation import broadcast_arrays, expand_dims, moveaxis
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.layout import Spec
 from skerry.ops import blockwise
 from skerry.ops.captured import Captured, Guarded, Looped, as_results
-from skerry.ops.windows import Overlapped, halo_plan, trimmed
+from skerry.ops.windows import Overlapped, stencil
 from skerry.plan.kernel import Wanted
-from skerry.plan.steps import Compute
 
 Function = Callable[..., Any]
 _CORES = r"\((?:\w+(?:,\w+)*,?)?\)"
@@ -162,13 +160,11 @@ def map_overlap(
     if dtype is None:
         small = tuple(min(n, 4) + sum(widths) for n, widths in zip(shape, depths, strict=True))
         dtype = _trial(captured, operands, [small] * len(operands), 1, "dtype")[0].dtype
-    dtype, program = operations.checked_dtype(np.dtype(dtype)), running()
-    layout = trimmed(operands[0]._get().spec, tuple(map(sum, depths)), program.policy)
-    values = [operations.follow(halo_plan, operands.pop(0)._get(), layout) for _ in arrays]
-    values += [operations.indices(program, layout, d) for d in range(len(shape))]
+    dtype = operations.checked_dtype(np.dtype(dtype))
     ends = tuple(n if own is None else 0 for n, own in zip(shape, boundaries, strict=True))
-    step = Compute(Overlapped(depths, ends), (Spec(layout, dtype),))
-    return Array(program.emit(step, values, (Guarded(captured, (dtype,)),))[0])
+    values, params = [x._get() for x in operands], (Overlapped(depths, ends), dtype)
+    guarded = Guarded(captured, (dtype,))
+    return Array(operations.apply(stencil, values, *params, arguments=(guarded,))[0])
 
 
 def _batched(

@@ -110,7 +110,6 @@ def _centred_products(rows: list[Array], weights: Any, dtype: np.dtype) -> Array
         given = rows[i], rows[j].T, means[i], means[j], weights
         operands = [x._get() for x in given if x is not None]
         (found,) = operations.apply(centred_product, operands)
-        found.permuted = False
         return Array(operations.cast(operations.resolve(found), means[i].dtype))
 
     if len(rows) == 1:

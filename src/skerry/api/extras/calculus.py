@@ -8,10 +8,11 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish, running
+from skerry.api.calls import operation, publish
 from skerry.api.extras.padding import pad
 from skerry.api.extras.shaping import atleast_1d, stretch
 from skerry.api.lib.stride_tricks import sliding_window_view
+from skerry.api.standard.creation import index_along
 from skerry.api.standard.elementwise import isfinite, unless, where
 from skerry.api.standard.manipulation import broadcast_to, concat, roll
 from skerry.api.standard.reducing import Axis
@@ -141,7 +142,7 @@ def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
         found = _weighted([_standing(w, axis, f.ndim) for w in weights], (before, here, after))
     else:
         found = (after - before) / (2.0 * steps)
-    index = _standing(Array(operations.indices(running(), found._get().layout, axis)), axis, f.ndim)
+    index = _standing(index_along(found, axis), axis, f.ndim)
     for end, inward in ((0, 1), (f.shape[axis] - 1, -1)):
         places = [end + k * inward for k in range(edge_order + 1)]
         near = terms(*(stretch(f, axis, k, k + 1) for k in places))

@@ -56,8 +56,6 @@ def einsum(*operands: Any, dtype: DTypeLike | None = None, optimize: Any = False
         del factors[j]
     ((found, labels),) = factors
     found = found.astype(dtype, copy=False)
-    # NumPy lays out a new result in whatever order suits it.
-    found._as_permuted(len(arrays) > 1 or len(output) < len(set(inputs[0])))
     if labels == output:
         return found
     return permute_dims(found, [labels.index(label) for label in output])

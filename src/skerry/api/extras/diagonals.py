@@ -8,10 +8,10 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish, running
+from skerry.api.calls import operation, publish
 from skerry.api.extras.padding import pad
 from skerry.api.handle import View
-from skerry.api.standard.creation import eye
+from skerry.api.standard.creation import eye, index_along
 from skerry.api.standard.elementwise import where
 from skerry.api.standard.manipulation import moveaxis
 from skerry.driver import operations
@@ -30,10 +30,9 @@ def diagonal(x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1) -> Ar
     def take(whole: Value) -> Value:
         corner = moveaxis(Array(whole), axes, (-2, -1))[..., max(-offset, 0) :, max(offset, 0) :]
         side = min(corner.shape[-2:])
-        square = corner[..., :side, :side]._get()
-        running().store(square)
-        indices = [operations.indices(running(), square.layout, d) for d in (-2, -1)]
-        return operations.apply(products.diagonal, [square, *indices])[0]
+        square = corner[..., :side, :side]
+        indices = [index_along(square, d)._get() for d in (-2, -1)]
+        return operations.apply(products.diagonal, [square._get(), *indices])[0]
 
     return x._view(
         View(("diagonal", offset, axes), take, None, lambda a: a.diagonal(offset, *axes))

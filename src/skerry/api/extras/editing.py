@@ -17,7 +17,7 @@ from skerry.api.standard.creation import asarray, eye, full, zeros_like
 from skerry.api.standard.elementwise import unless, where
 from skerry.api.standard.manipulation import broadcast_to, concat, moveaxis
 from skerry.api.standard.ranges import arange
-from skerry.driver.routed import tasks
+from skerry.driver.data import transfers
 
 
 @operation
@@ -72,7 +72,7 @@ def place(arr: Array, /, mask: Any, vals: Any) -> None:
     values = asarray(vals, arr.dtype).reshape(-1)
     if values.size == 1:
         arr[chosen] = values[0]
-    elif count := int(tasks.read_size(chosen.sum()._get(), arr.size)):
+    elif count := int(transfers.read_size(chosen.sum()._get(), arr.size)):
         if not values.size:
             raise ValueError("Cannot insert from an empty array!")
         arr[chosen] = _cycled(values, count)

@@ -44,7 +44,7 @@ asanyarray = asarray
 @operation
 def ascontiguousarray(a: Any, /, dtype: _DType = None) -> Array:
     found = array(a, dtype, copy=None, ndmin=1)
-    if found._root_is_permuted():
+    if found._permuted:
         return perhaps_copied(found)
     return found if found._mimic().flags.c_contiguous else found.copy()
 

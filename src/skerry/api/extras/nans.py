@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array
-from skerry.api.calls import operation, publish, value_of
+from skerry.api.calls import operation, publish
 from skerry.api.standard import statistics
 from skerry.api.standard.elementwise import fmax, fmin, isnan, sqrt, unless
 from skerry.api.standard.elementwise import where as _either
@@ -19,10 +19,10 @@ from skerry.api.standard.reducing import (
     masked,
     over_windows,
     reduce,
+    reduced_once,
     squared,
     widened,
 )
-from skerry.driver import operations
 from skerry.ops.windows import Rolling, RollingMoment
 
 _DType = DTypeLike | None
@@ -39,9 +39,7 @@ def nansum(
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return reduce(
-        "sum", _total(x)._get(), axis, keepdims, dtype, _filled(0), initial=initial, where=where
-    )
+    return reduce("sum", _total(x), axis, keepdims, dtype, _filled(0), initial=initial, where=where)
 
 
 @operation
@@ -56,7 +54,7 @@ def nanprod(
     where: Any = True,
 ) -> Array:
     return reduce(
-        "prod", _total(x)._get(), axis, keepdims, dtype, _filled(1), initial=initial, where=where
+        "prod", _total(x), axis, keepdims, dtype, _filled(1), initial=initial, where=where
     )
 
 
@@ -100,7 +98,7 @@ def nanmean(
     if x.dtype.kind not in "fc":
         return statistics.mean(x, axis, dtype, keepdims=keepdims, where=where)
     final = _inexact(x, dtype)
-    if (found := over_windows(x._get(), axis, keepdims, final, RollingMoment, True)) is not None:
+    if (found := over_windows(x, axis, keepdims, final, RollingMoment, True)) is not None:
         return found
     total = nansum(x, axis, widened(final), keepdims=keepdims)
     return (total / _count(x, axis, keepdims)).astype(final, copy=False)
@@ -127,11 +125,11 @@ def nanvar(
         raise ValueError("ddof and correction can't be provided simultaneously.")
     final = np.finfo(x.dtype).dtype if dtype is None else _inexact(x, dtype)
     moment = RollingMoment, True, correction or ddof
-    if (found := over_windows(x._get(), axis, keepdims, final, *moment)) is not None:
+    if (found := over_windows(x, axis, keepdims, final, *moment)) is not None:
         return found
     work, count = widened(np.result_type(final, x.dtype)), _total(_count(x, axis, keepdims))
     mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
-    gap = x - (mean if keepdims else expand_dims(mean, axes_of(x._get(), axis)))
+    gap = x - (mean if keepdims else expand_dims(mean, axes_of(x, axis)))
     total = _either(isnan(x), 0, squared(gap)).sum(axis, keepdims=keepdims)
     freedom = count - (correction or ddof)
     return _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
@@ -184,10 +182,10 @@ def _total(x: Any, where: Any = True) -> Array:
 
     Of floats, those that `where` leaves out become NaN.
     """
-    value = operations.resolve(value_of(x))
-    return Array(
-        value if where is True or value.dtype.kind not in "fc" else masked(value, where, np.nan)
-    )
+    found = reduced_once(x)
+    if where is True or found.dtype.kind not in "fc":
+        return found
+    return Array(masked(found._get(), where, np.nan))
 
 
 def _filled(fill: float) -> Term:
@@ -201,10 +199,8 @@ def _nan_where(condition: Array, x: Array) -> Array:
 
 def _count(x: Array, axis: Axis, keepdims: bool) -> Array:
     """Narrow counts are quicker to add up and to send."""
-    few = math.prod(x.shape[d] for d in axes_of(x._get(), axis)) < 2**31
-    return reduce(
-        "sum", x._get(), axis, keepdims, np.int32 if few else None, lambda terms: terms == terms
-    )
+    few = math.prod(x.shape[d] for d in axes_of(x, axis)) < 2**31
+    return reduce("sum", x, axis, keepdims, np.int32 if few else None, lambda terms: terms == terms)
 
 
 def _inexact(x: Array, dtype: _DType) -> np.dtype:
@@ -221,22 +217,22 @@ def _extreme(
         best = _extreme(monoid, _total(x, where), axis, keepdims)
         return Array((fmax if monoid == "max" else fmin)(best, x.dtype.type(initial))._get())
     if initial is not None or where is not True:
-        return reduce(monoid, x._get(), axis, keepdims, initial=initial, where=where)
+        return reduce(monoid, x, axis, keepdims, initial=initial, where=where)
     skipping = np.fmax if monoid == "max" else np.fmin
-    if (found := over_windows(x._get(), axis, keepdims, x.dtype, Rolling, skipping)) is not None:
+    if (found := over_windows(x, axis, keepdims, x.dtype, Rolling, skipping)) is not None:
         return found
     fill = complex(fill, fill) if x.dtype.kind == "c" else fill
-    found = reduce(monoid, x._get(), axis, keepdims, None, _filled(fill))
+    found = reduce(monoid, x, axis, keepdims, None, _filled(fill))
     if x.dtype.kind not in "fc":
         return found
-    return _nan_where(reduce("all", x._get(), axis, keepdims, None, isnan), found)
+    return _nan_where(reduce("all", x, axis, keepdims, None, isnan), found)
 
 
 def _position(find: Any, fill: float, x: Array, axis: int | None, keepdims: bool) -> Array:
     found: Array = find(_filled(fill)(x), axis, keepdims=keepdims)
     if x.dtype.kind not in "fc":
         return found
-    nothing = reduce("all", x._get(), axis, keepdims, None, isnan)
+    nothing = reduce("all", x, axis, keepdims, None, isnan)
     return unless(found, nothing, ValueError, "All-NaN slice encountered")
 
 

@@ -7,13 +7,12 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish, running
+from skerry.api.calls import operation, publish
 from skerry.api.extras.shaping import stretch
 from skerry.api.standard.elementwise import rint
 from skerry.api.standard.manipulation import broadcast_to, concat, flip
 from skerry.api.standard.ranges import linspace
 from skerry.driver import operations
-from skerry.layout import Dim, Spec
 from skerry.ops import creation
 
 _OPTIONS = {
@@ -77,13 +76,11 @@ def _margin(x: Array, axis: int, mode: str, width: int, option: Any, end: int) -
 
 
 def _constant(x: Array, axis: int, width: int, fill: Any) -> Array:
-    layout = x._get().layout.with_partial(())
-    dim = layout.dims[axis]
-    spread = dim.axes if 8 * width > dim.longest else ()  # a thin margin is made where it is needed
-    spec = Spec(layout.with_dim(axis, Dim.balanced(width, spread, layout.mesh)), x.dtype)
     element = np.empty((), x.dtype)
     element[()] = fill
-    return Array(operations.generate(running(), spec, creation.constant, element))
+    return Array(
+        operations.apply(creation.margin, [x._get()], axis, width, arguments=(element,))[0]
+    )
 
 
 def _mirrored(x: Array, axis: int, widths: list[int], skip_edge: bool, odd: bool) -> Array:

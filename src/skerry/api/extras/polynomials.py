@@ -12,6 +12,7 @@ from skerry.api.linalg.solving import inv, pinv, shortened
 from skerry.api.standard.creation import zeros_like
 from skerry.api.standard.reducing import squared
 from skerry.driver import operations
+from skerry.ops.placing import spreading
 
 
 @operation
@@ -70,7 +71,7 @@ def polyfit(
     if not (full or cov):
         return found
     curve = zeros_like(columns, found.dtype)  # a formula, where a product would be stored
-    beside = Array(operations.broadcast_into(x[:, None]._get(), curve._get().layout))
+    beside = Array(operations.apply(spreading, [x[:, None]._get(), curve._get()])[0])
     for coefficient in found:
         curve = curve * beside + coefficient
     residuals, scaled = squared(weighted(curve - columns)).sum(0), terms / scale

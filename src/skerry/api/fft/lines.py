@@ -2,30 +2,21 @@
 few and too long to share out."""
 
 import math
-from collections.abc import Callable
-from typing import Any
 
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import running
 from skerry.api.extras.padding import pad
+from skerry.api.standard.creation import generated_like
 from skerry.api.standard.manipulation import concat
 from skerry.driver import operations
-from skerry.driver.value import Value
-from skerry.layout import Dim, Layout, Spec
-from skerry.ops import blockwise, fourier
-from skerry.ops.blockwise import WithOptions
-from skerry.plan.kernel import Wanted
-from skerry.plan.movement import redistribution
-
-_SHORTEST = 16  # a line that is worth splitting
+from skerry.ops import fourier
 
 
 def transform(name: str, x: Array, n: int, norm: str | None) -> Array:
     """`numpy.fft`'s function of that name."""
     dtype = getattr(np.fft, name)(np.ones(2, x.dtype), norm=norm).dtype
-    if not _is_long(x, n):
+    if not fourier.is_long(x._spec, x._program.policy, n):
         return _whole(name, x, n, norm, dtype)
     x = _fitted(x, n // 2 + 1 if name in ("irfft", "hfft") else n)
     if name in ("irfft", "hfft"):
@@ -39,30 +30,8 @@ def transform(name: str, x: Array, n: int, norm: str | None) -> Array:
     return found / scale if scale != 1 else found.copy("K")
 
 
-def _is_long(x: Array, n: int) -> bool:
-    workers, count = math.prod(x._program.mesh), math.prod(x.shape[:-1])
-    length = max(n, x.shape[-1])
-    return 0 < count < workers and n >= _SHORTEST and 16 * length > x._program.policy.large // 4
-
-
 def _whole(name: str, x: Array, n: int, norm: str | None, dtype: np.dtype) -> Array:
-    function = WithOptions(getattr(np.fft, name), (("n", n), ("norm", norm)), _workspace(n))
-    result = Wanted((n // 2 + 1 if name in ("rfft", "ihfft") else n,), dtype)
-    return Array(
-        operations.apply(blockwise.batched, [x._get()], name, function, (1,), (result,))[0]
-    )
-
-
-def _workspace(n: int) -> int:
-    """Bytes for each element that NumPy takes, as measured: a few copies of the line in complex
-    doubles, and many more for Bluestein's method, which it may use if a prime factor is large."""
-    rest = n
-    for factor in range(2, math.isqrt(min(n, 2**32)) + 1):
-        while rest % factor == 0:
-            rest //= factor
-        if rest == 1:
-            break
-    return 16 * (4 if rest == 1 else 11)
+    return Array(operations.apply(fourier.transform, [x._get()], name, n, norm, dtype)[0])
 
 
 def _long(x: Array, sign: int, dtype: np.dtype, half: bool = False) -> Array:
@@ -72,36 +41,24 @@ def _long(x: Array, sign: int, dtype: np.dtype, half: bool = False) -> Array:
     With `half`, `x` is real, and the result may stop anywhere past its middle.
     """
     batch, n = x.shape[:-1], x.shape[-1]
-    rows = _factor(n)
-    columns = n // rows
-    if columns > 8 * rows and 16 * columns > x._program.policy.large // 16:
+    if not (sides := fourier.as_matrix(n, x._program.policy)):
         return _by_convolution(x, sign, dtype)
+    rows, columns = sides
     first, second, norm = ("ihfft", "ifft", "forward") if sign > 0 else ("rfft", "fft", None)
     if x.dtype.kind not in "fc" or x.dtype == np.float16:
         x = x.astype(np.finfo(dtype).dtype)
     x = _whole(first if half else second, x.reshape(*batch, rows, columns).mT, rows, norm, dtype).mT
     # Each array is made from the last alone, and only once the one before that has gone.
-    x = Array(_stored(x * _like(x, dtype, fourier.twiddles, n, sign)))
-    x = Array(operations.follow(redistribution, x._get(), _by_rows(x._get().layout)))
+    x = x * generated_like(x, dtype, fourier.twiddles, n, sign)
+    x = Array(operations.apply(fourier.whole_rows, [x._get()])[0])
     x = Array(_whole(second, x, columns, norm, dtype).mT._get())
     if half:  # the missing half of each column mirrors the half that another has
         count = columns // 2 + 1
         mirrored = x[..., : -count - 1 : -1, (rows - 1) // 2 : 0 : -1]
-        mirrored = Array(_stored(mirrored.conj()))
+        mirrored = mirrored.conj()
         x = concat([x[..., :count, :], mirrored], axis=-1)
         del mirrored
     return Array(operations.reshape(x._get(), (*batch, x.shape[-2] * rows)))
-
-
-def _stored(x: Array) -> Value:
-    running().store(x._get())
-    return x._get()
-
-
-def _by_rows(layout: Layout) -> Layout:
-    *batch, rows, columns = layout.dims
-    split = Dim.balanced(rows.size, rows.axes + columns.axes, layout.mesh)
-    return layout.with_dims([*batch, split, Dim.whole(columns.size)])
 
 
 def _by_convolution(x: Array, sign: int, dtype: np.dtype) -> Array:
@@ -110,10 +67,12 @@ def _by_convolution(x: Array, sign: int, dtype: np.dtype) -> Array:
     side = 2 ** ((2 * n).bit_length() // 2)
     size = -(-2 * n // side) * side
     x = Array(operations.resolve(x._get()))
-    x = _long(_fitted(x * _like(x, dtype, fourier.chirp, n, sign, size), size), -1, dtype)
-    x = x * _long(_like(x[(0,) * (x.ndim - 1)], dtype, fourier.chirp, n, -sign, size), -1, dtype)
+    x = _long(_fitted(x * generated_like(x, dtype, fourier.chirp, n, sign, size), size), -1, dtype)
+    x = x * _long(
+        generated_like(x[(0,) * (x.ndim - 1)], dtype, fourier.chirp, n, -sign, size), -1, dtype
+    )
     x = _long(x, 1, dtype)[..., :n]
-    return x * _like(x, dtype, fourier.chirp, n, sign, size) / size
+    return x * generated_like(x, dtype, fourier.chirp, n, sign, size) / size
 
 
 def _hermitian(half: Array, n: int) -> Array:
@@ -123,13 +82,3 @@ def _hermitian(half: Array, n: int) -> Array:
 
 def _fitted(x: Array, n: int) -> Array:
     return x[..., :n] if n <= x.shape[-1] else pad(x, {-1: (0, n - x.shape[-1])})
-
-
-def _factor(n: int) -> int:
-    """The largest that is no more than the square root."""
-    tried = np.arange(1, math.isqrt(n) + 1)
-    return int(tried[n % tried == 0][-1])
-
-
-def _like(x: Array, dtype: np.dtype, function: Callable[..., Any], *arguments: Any) -> Array:
-    return Array(operations.generate(running(), Spec(x._get().layout, dtype), function, *arguments))

@@ -64,11 +64,8 @@ def _along(name: str, x: Array, n: int | None, axis: int, norm: str | None) -> A
         n = 2 * (x.shape[axis] - 1) if name in ("irfft", "hfft") else x.shape[axis]
     if n < 1:
         raise ValueError(f"Invalid number of FFT data points ({n}) specified.")
-    permuted = x._get().permuted
     found = transform(name, x if axis == x.ndim - 1 else moveaxis(x, axis, -1), int(n), norm)
-    value = moveaxis(found, -1, axis)._get()
-    value.permuted = permuted
-    return Array(value)
+    return Array(moveaxis(found, -1, axis)._get())
 
 
 fft, ifft, rfft, irfft, hfft, ihfft = map(

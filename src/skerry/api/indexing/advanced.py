@@ -2,20 +2,21 @@
 
 import math
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import operation, raise_errors_of, value_of
+from skerry.api.calls import operation, value_of
 from skerry.api.indexing.basic import Selection, fitted, rearranged, select
 from skerry.driver import operations
-from skerry.driver.routed import counts, indices
-from skerry.driver.routed.indices import Index
+from skerry.driver.data import transfers
 from skerry.driver.special.repeated import repeated
 from skerry.driver.value import Value
-from skerry.layout import Layout
+from skerry.ops import indexing, masks, placing
 from skerry.ops.indexing import check_bounds
+
+Index = Value | np.ndarray  # one from NumPy has been checked, and counts from the front
 
 # Those whose result does not depend on the order of the updates, rounding aside.
 _UNORDERED = {
@@ -40,6 +41,32 @@ def _is_integer(item: Any) -> bool:
     """Where NumPy would have a scalar, as from `argmax`, the result is a view. So it is read."""
     scalar = isinstance(item, Array) and item._is_scalar
     return scalar and item.dtype.kind in "iu" and not item.mesh.dry_run
+
+
+class Counted(NamedTuple):
+    """Rows that are ready to be selected; see `ops.masks`."""
+
+    operands: list[Value]
+    total: int
+
+
+def count(x: Value, dims: tuple[int, ...], counts: Value, total: int | None = None) -> Counted:
+    """Prepare to select the rows of `x`. Unless the `total` is given, this waits for it."""
+    found = operations.apply(masks.counting, [x, counts], dims, total)
+    if total is None:
+        total = int(transfers.read_size(found.pop(), math.prod(counts.shape)).sum())
+    return Counted(found, total)
+
+
+def selected(x: Value, dims: tuple[int, ...], counted: Counted, place: int) -> Value:
+    return operations.apply(masks.selection, [x, *counted.operands], dims, counted.total, place)[0]
+
+
+def positions(mask: Value, flat: bool) -> Value:
+    """A row of coordinates, or of one `flat` index, for each true element."""
+    mask = operations.resolve(_at_least_1d(mask))
+    operands, total = count(mask, tuple(range(len(mask.shape))), mask)
+    return operations.apply(masks.positions, operands, total, flat)[0]
 
 
 class Key:
@@ -93,19 +120,11 @@ class Key:
             return mask.ndim > 1 or mask.size > _SHORT
         return mask is not None
 
-    @property
-    def is_permuted(self) -> bool:
-        """NumPy's result follows the order in memory of the integer arrays."""
-        integers = (x for x, _ in self.arrays if x.dtype != bool and len(x.shape) > 1)
-        return any(
-            x.permuted if isinstance(x, Value) else not x.flags.c_contiguous for x in integers
-        )
-
-    def count(self, part: Value, total: int | None = None) -> counts.Counted:
+    def count(self, part: Value, total: int | None = None) -> Counted:
         mask: Any = self.mask
         if isinstance(mask, np.ndarray):
             mask, total = value_of(mask), int(np.count_nonzero(mask))
-        return counts.count(part, self.dims, _at_least_1d(mask), total)
+        return count(part, self.dims, _at_least_1d(mask), total)
 
     def integers(self, wait: bool = False) -> tuple[list[Index], tuple[int, ...]]:
         """A checked index for each of `dims`, and the shape of what they select.
@@ -128,7 +147,7 @@ class Key:
         ]
         given = [x for x, (_, axis) in zip(checked, found) if axis is not None]
         if wait and (unknown := [x for x in given if isinstance(x, Value)]):
-            raise_errors_of(unknown)
+            transfers.raise_errors_of(unknown)
         return checked, self.shape_with(shape)
 
     def shape_with(self, shape: tuple[int, ...]) -> tuple[int, ...]:
@@ -141,14 +160,15 @@ class Key:
 
 
 def get_item(x: Array, items: Any) -> Array:
-    key = Key(items, x.shape)
+    return index_by_arrays(x, Key(items, x.shape))
+
+
+@operation
+def index_by_arrays(x: Array, key: Key) -> Array:
     part = operations.resolve(key.selection.take(x._get()))
     if key.is_counted:
-        found = counts.select(part, key.count(part), key.place)
-    else:
-        found = _take(part, key.dims, key.integers()[0], key.place)
-    found.permuted = key.place > 0
-    return Array(found)._as_permuted(part.permuted or key.is_permuted)
+        return Array(selected(part, key.dims, key.count(part), key.place))
+    return Array(_take(part, key.dims, key.integers()[0], key.place))
 
 
 def set_item(x: Array, items: Any, new: Any) -> None:
@@ -162,12 +182,13 @@ def set_item(x: Array, items: Any, new: Any) -> None:
         # A dry run cannot count, but a program that works assigns as many rows as it selects.
         counted = key.count(part, np.shape(new)[-from_right] if x.mesh.dry_run else None)
         values = fitted(new, x, key.shape_with((counted.total,)))
-        key.write(x, counts.assign(part, counted, key.place, values))
+        operands, params = [part, *counted.operands, values], (key.dims, counted.total, key.place)
+        key.write(x, operations.apply(masks.masked_assignment, operands, *params)[0])
     else:
         found, shape = key.integers(wait=True)
         values = fitted(new, x, shape)
         for own, some in _in_turns(found, values, key.place):
-            part = indices.put(part, key.dims, own, key.place, some)
+            part = _put(part, key, own, some)
         key.write(x, part)
 
 
@@ -194,13 +215,13 @@ def ufunc_at(ufunc: np.ufunc, x: Array, items: Any, new: Any = None, *, wait: bo
     key = Key(items, x.shape)
     found, shape = key.integers(wait)
     part, values = key.selection.take(x._get()), fitted(new, x, shape, given)
-    key.write(x, indices.put(part, key.dims, found, key.place, values, ufunc))
+    key.write(x, _put(part, key, found, values, ufunc))
 
 
 def nonzero(mask: Index) -> list[Index]:
     if isinstance(mask, np.ndarray):
         return list(np.atleast_1d(mask).nonzero())
-    found = counts.positions(_at_least_1d(mask), flat=False)
+    found = positions(mask, flat=False)
     return [select(np.s_[:, d], found.shape).take(found) for d in range(found.shape[1])]
 
 
@@ -209,22 +230,25 @@ def in_bounds(index: Index, axis: int, size: int) -> Index:
     if not size and 0 not in index.shape:
         raise IndexError(f"cannot index axis {axis} with size 0")
     if isinstance(index, Value):
-        return indices.checked(index, axis, size)
+        return operations.apply(indexing.bounds_check, [index], axis, size)[0]
     check_bounds(index, axis, size)
     index = index.astype(np.intp)
     index[index < 0] += size
     return index
 
 
+def _put(
+    x: Value, key: Key, indices: list[Index], values: Value, combine: np.ufunc | None = None
+) -> Value:
+    operands = [x, values, *indices]
+    return transfers.apply_to_data(indexing.scatter, operands, key.dims, key.place, combine)
+
+
 def _in_turns(found: list[Index], values: Value, place: int) -> Iterator[tuple[list[Index], Value]]:
     """A large assignment, in order, in pieces if its indices or values must first be moved."""
     shape = np.broadcast_shapes(*(index.shape for index in found))
-    held = [x.layout.dims for x in found if isinstance(x, Value) and x.shape == shape]
-    split = [sum(bool(dim.axes) for dim in dims) for dims in held]
-    own = values.layout.dims[place : place + len(shape)]
-    varies = any(dim.size > 1 for dim in own)
-    stays = max(split, default=0) < 2 and all(dims == own for dims in held)
-    if stays or not varies or 8 * math.prod(shape) <= values.program.policy.large:
+    specs, policy = transfers.specs_of(found), values.program.policy
+    if indexing.scatters_at_once(specs, values.spec, policy, place):
         yield found, values
         return
 
@@ -254,7 +278,7 @@ def _take(x: Value, dims: tuple[int, ...], chosen: list[Index], place: int) -> V
             chosen = list(known)
             if simple and np.array_equal(known[0], np.arange(len(known[0]))):
                 return x
-    return (simple and repeated(x, place, known[0])) or indices.take(x, dims, chosen, place)
+    return (simple and repeated(x, place, known[0])) or transfers.take(x, dims, chosen, place)
 
 
 def _as_index(item: Any) -> Any:
@@ -285,6 +309,6 @@ def _where(key: Key, mask: Index, new: Value, part: Value) -> Value:
     rest = iter(d for d in range(len(new.shape)) if d != key.place)
     new = rearranged(new, tuple(None if d in dims else next(rest) for d in range(ndim)))
     chosen = _at_least_1d(mask if isinstance(mask, Value) else value_of(mask))
-    chosen = operations.align(chosen, Layout(part.layout.mesh, (part.layout.dims[d] for d in dims)))
+    (chosen,) = operations.apply(placing.beside, [chosen, part], dims)
     chosen = rearranged(chosen, tuple(dims.index(d) if d in dims else None for d in range(ndim)))
     return operations.align(operations.elementwise(np.where, [chosen, new, part]), part.layout)

@@ -10,7 +10,6 @@ from skerry.api.calls import unmasked, value_of
 from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.layout import Spec
 from skerry.ops import views
 
 
@@ -27,7 +26,7 @@ class Selection(NamedTuple):
     def take(self, x: Value) -> Value:
         if any(chosen != range(size) for chosen, size in zip(self.ranges, x.shape, strict=True)):
             unread = x.deferred and x.deferred.selected(self.ranges)
-            x = unread or operations.remap(views.slicing, [x], self.ranges)
+            x = unread or operations.apply(views.slicing, [x], self.ranges)[0]
         return rearranged(x, self.kept)
 
     def put(self, whole: Value, part: Value) -> Value:
@@ -36,11 +35,7 @@ class Selection(NamedTuple):
         part = rearranged(
             part, tuple(self.kept.index(d) if d in self.kept else None for d in range(ndim))
         )
-        whole = operations.resolve(whole)
-        if part.shape != tuple(map(len, ranges)):
-            (layout,) = views.slicing([Spec(whole.layout, whole.dtype)], ranges).layouts
-            part = operations.broadcast_into(part, layout)
-        return operations.remap(views.assignment, [part, whole], ranges)
+        return operations.apply(views.assignment, [part, whole], ranges)[0]
 
     def mimic(self, array: np.ndarray) -> np.ndarray:
         ends = (
@@ -50,7 +45,7 @@ class Selection(NamedTuple):
         return array[(*ends, ...)].reshape(self.shape)
 
     def view(self) -> View:
-        return View(self, self.take, self.put, self.mimic)
+        return View(self, self.take, self.put, self.mimic, arranges=self)
 
 
 def select(key: Any, shape: tuple[int, ...]) -> Selection:

@@ -13,10 +13,9 @@ from skerry.api.standard.creation import asarray, ones
 from skerry.api.standard.manipulation import concat
 from skerry.api.standard.ranges import arange
 from skerry.driver import operations
-from skerry.driver.routed import tasks
 from skerry.ops import blockwise
 from skerry.ops.blockwise import WithOptions
-from skerry.ops.indexing import Digit, Ravel
+from skerry.ops.indexing import Digit, Ravel, takes_whole_lines
 
 _LONGEST_ON_DRIVER = 2**20  # of a mask
 
@@ -34,9 +33,7 @@ def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "rai
         indices, last = indices.astype(np.intp), max(0, x.shape[axis] - 1)
         if mode != "raise":
             indices = indices % (last + 1) if mode == "wrap" else indices.clip(0, last)
-    found = advanced.get_item(x, (*[slice(None)] * axis, indices))
-    found._get().permuted = False
-    return found
+    return advanced.get_item(x, (*[slice(None)] * axis, indices))
 
 
 @operation
@@ -44,9 +41,7 @@ def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array
     (x, axis), indices = along(x, axis), asarray(indices)
     _check_match(x, indices, axis)
     operands = [x._get(), indices._get()]
-    # For a few elements of each line, asking for them beats bringing the lines whole.
-    few = 16 * indices.size < x.size and operands[0].layout.dims[axis].parts > 1
-    if few or not indices.size or not all(tasks.lines_fit(own, (axis,)) for own in operands):
+    if not takes_whole_lines(operands[0].spec, operands[1].spec, x._program.policy, axis):
         return advanced.get_item(x, _key_along(x, indices, axis))
     function = WithOptions(np.take_along_axis, (("axis", axis),))
     params = "take_along_axis", function, (axis,), axis, indices.shape[axis], x.dtype
@@ -95,10 +90,7 @@ def delete(x: Array, obj: Any, /, axis: int | None = None) -> Array:
 def unravel_index(indices: Array, /, shape: Sequence[int]) -> tuple[Array, ...]:
     shape, flat = tuple(np.atleast_1d(shape).tolist()), operations.resolve(value_of(indices))
     digits = (Digit(shape, d) for d in range(len(shape)))
-    found = [operations.elementwise(digit, [flat]) for digit in digits]
-    for index in found:
-        index.permuted = len(shape) > 1  # NumPy's are the columns of one array
-    return tuple(map(Array, found))
+    return tuple(Array(operations.elementwise(digit, [flat])) for digit in digits)
 
 
 @operation

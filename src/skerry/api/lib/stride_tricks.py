@@ -7,10 +7,9 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
-from skerry.api.handle import View
-from skerry.api.standard.manipulation import Axes
-from skerry.driver.special.windows import sliding
-from skerry.ops.windows import reach_of
+from skerry.api.handle import Sliding
+from skerry.api.standard.manipulation import Axes, broadcast_to
+from skerry.ops.windows import Windowed, reach_of
 
 
 @operation
@@ -30,14 +29,10 @@ def sliding_window_view(x: Array, /, window_shape: Axes, axis: Axes | None = Non
     windows = tuple(zip(axes, lengths, strict=True))
     if any(x.shape[d] <= reach_of(windows, x.ndim)[d] for d in axes):
         raise ValueError("window shape cannot be larger than input array shape")
-    return x._view(
-        View(
-            ("windows", windows),
-            lambda whole: sliding(whole, windows) if windows else whole,
-            None,
-            lambda a: np.lib.stride_tricks.sliding_window_view(a, lengths, axes),
-        )
-    )
+    if not windows:
+        return broadcast_to(x, x.shape)
+    key = Sliding(x._get().spec, Windowed.of(x.shape, windows))
+    return x._slide(key, lambda a: np.lib.stride_tricks.sliding_window_view(a, lengths, axes))
 
 
 publish(globals())

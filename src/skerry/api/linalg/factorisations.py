@@ -1,6 +1,5 @@
 """Factorisations."""
 
-import math
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -11,7 +10,8 @@ from skerry.api.calls import operation, publish
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
 from skerry.api.standard.creation import eye, triu
 from skerry.api.standard.manipulation import stack
-from skerry.driver.special.tall import TallQR
+from skerry.driver import operations
+from skerry.ops import tall
 
 
 class EigResult(NamedTuple):
@@ -117,17 +117,20 @@ def svdvals(x: Array, /) -> Array:
 
 
 def is_long(x: Array) -> bool:
-    """Whether its matrices are better factorised by all workers together than by one each."""
-    short, long = sorted(x.shape[-2:])
-    layout, policy = x._spec.layout, x._program.policy
-    count, workers = math.prod(x.shape[:-2]), math.prod(layout.mesh)
-    nbytes, square = short * long * x.itemsize, short * short * x.itemsize
-    return (
-        0 < count < workers
-        and long > 2 * short
-        and nbytes > (policy.tiny if count == 1 else policy.large // 4)
-        and square <= max(policy.large, x.nbytes // workers // 8)
-    )
+    return tall.is_long(x._spec, x._program.policy)
+
+
+class TallQR:
+    """`r` is known at once, on every worker. Q is kept as reflections, to be applied just once."""
+
+    def __init__(self, x: Array, *, with_q: bool) -> None:
+        r, *self._reflections = operations.apply(tall.tall_qr, [x._get()], with_q)
+        self.r = Array(r)
+
+    def q_times(self, x: Array) -> Array:
+        """Q @ x for a square `x`. The result takes the place of the reflections."""
+        operands, self._reflections = [x._get(), *self._reflections], []
+        return Array(operations.apply(tall.q_times, operands)[0])
 
 
 def _one_by_one(function: Callable[[Array], Sequence[Array]], x: Array) -> Sequence[Array]:
@@ -141,18 +144,18 @@ def _long_qr(x: Array, with_q: bool) -> list[Array]:
     if m < n:
         q = qr(x[:, :m]).Q
         return [q, triu(adjoint(q) @ x)]
-    tree = TallQR(x._get(), with_q=with_q)
-    q = [Array(tree.q_times(eye(n, dtype=x.dtype)._get()))] if with_q else []
-    return [*q, Array(tree.r)]
+    tree = TallQR(x, with_q=with_q)
+    q = [tree.q_times(eye(n, dtype=x.dtype))] if with_q else []
+    return [*q, tree.r]
 
 
 def _long_svd(x: Array) -> list[Array]:
     if x.shape[0] < x.shape[1]:
         u, s, vh = _long_svd(x.T)
         return [vh.T, s, u.T]
-    tree, n = TallQR(x._get(), with_q=True), x.shape[1]
-    u, s, vh = each(np.linalg.svd, [Array(tree.r)], [(n, n), (n,), (n, n)])
-    return [Array(tree.q_times(u._get())), s, vh]
+    tree, n = TallQR(x, with_q=True), x.shape[1]
+    u, s, vh = each(np.linalg.svd, [tree.r], [(n, n), (n,), (n, n)])
+    return [tree.q_times(u), s, vh]
 
 
-publish(globals(), but=["is_long"])
+publish(globals(), but=["TallQR", "is_long"])

@@ -8,11 +8,12 @@ from numpy.linalg import LinAlgError
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.extras.applying import apply_gufunc
-from skerry.api.linalg.factorisations import is_long, svd, svdvals
+from skerry.api.linalg.factorisations import TallQR, is_long, svd, svdvals
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
 from skerry.api.standard.creation import empty, zeros
 from skerry.api.standard.elementwise import where
-from skerry.driver.special.tall import TallQR, projected
+from skerry.driver import operations
+from skerry.ops.tall import can_project, projection
 
 _NUMPYS_RTOL = 1e-15
 
@@ -90,10 +91,9 @@ def lstsq(a: Array, b: Array, /, rcond: float | None = None) -> tuple[Array, Arr
 
 def shortened(a: Array, b: Array) -> tuple[Array, Array]:
     """A least-squares problem with the same solutions and singular values: a square one, if `a` is
-    tall. A `b` that is much wider, or whose rows are cut up, is left where it lies."""
-    narrow = 0 < b.shape[1] == b._spec.layout.dims[1].longest <= 4 * a.shape[1]
-    if narrow and len(a) > a.shape[1] and is_long(a):
-        r, right = projected(a._get(), b._get())
+    tall."""
+    if can_project(a._spec, b._spec, a._program.policy):
+        r, right = operations.apply(projection, [a._get(), b._get()])
         return Array(r), Array(right)
     return a, b
 
@@ -101,11 +101,9 @@ def shortened(a: Array, b: Array) -> tuple[Array, Array]:
 def _long_pinv(x: Array, rtol: Any) -> Array:
     """It takes the place of the reflections that make up Q."""
     tall = len(x) > x.shape[1]
-    tree = TallQR((x if tall else x.T)._get(), with_q=True)
-    found = Array(tree.q_times(adjoint(pinv(Array(tree.r), rtol))._get())).conj()
-    value = (found.T if tall else found)._get()
-    value.permuted = False
-    return Array(value)
+    tree = TallQR(x if tall else x.T, with_q=True)
+    found = tree.q_times(adjoint(pinv(tree.r, rtol))).conj()
+    return Array(found.T._get()) if tall else found
 
 
 def _significant(s: Array, rtol: Any) -> Array:

@@ -68,9 +68,7 @@ def _chained(
 def matrix_power(x: Array, n: int, /) -> Array:
     x, length, n = as_array(x), side(x), operator.index(n)
     if not n:
-        return (
-            broadcast_to(eye(length, dtype=x.dtype), x.shape).copy()._as_permuted(x._get().permuted)
-        )
+        return broadcast_to(eye(length, dtype=x.dtype), x.shape).copy()
     if n < 0:
         return matrix_power(inv(x), -n)
     if n == 1:

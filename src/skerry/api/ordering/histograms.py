@@ -16,7 +16,7 @@ from skerry.api.ordering.quantiles import percentile
 from skerry.api.standard.creation import asarray, zeros
 from skerry.api.standard.manipulation import stack, unstack
 from skerry.driver import operations
-from skerry.driver.routed import tasks
+from skerry.driver.data import transfers
 from skerry.errors import PlanError
 from skerry.ops import lookups
 from skerry.plan.kernel import Wanted
@@ -70,8 +70,7 @@ def histogramdd(
         counts = functools.reduce(operator.truediv, np.ix_(*map(np.diff, edges)), counts) / (
             counts.sum()
         )
-    # NumPy's is the middle of a larger array, so a reshape of it is a copy.
-    return counts._as_permuted(not density), [asarray(own) for own in edges]
+    return counts, [asarray(own) for own in edges]
 
 
 @operation
@@ -104,7 +103,7 @@ def bincount(x: Array, /, weights: Any = None, minlength: int = 0) -> Array:
         if x.mesh.dry_run and not minlength and x.itemsize > 2:
             raise PlanError("a dry run cannot tell how long a bincount is; give it minlength=")
         bound = 0, minlength - 1 if minlength else np.iinfo(x.dtype).max
-        low, high = map(int, tasks.read_size(stack([x.min(), x.max()])._get(), bound))
+        low, high = map(int, transfers.read_size(stack([x.min(), x.max()])._get(), bound))
     if low < 0:
         raise ValueError("'list' argument must have no negative elements")
     counts = zeros(builtins.max(high + 1, minlength), np.intp if weights is None else float)

@@ -11,11 +11,11 @@ from skerry.api.ordering.sorting import argsort
 from skerry.api.standard.creation import asarray
 from skerry.api.standard.manipulation import concat
 from skerry.driver import operations
-from skerry.driver.routed import order
+from skerry.driver.data import transfers
 from skerry.driver.value import Value
-from skerry.ops import blockwise
+from skerry.ops import blockwise, sorting
 from skerry.ops.blockwise import WithOptions
-from skerry.ops.lookups import Interpolated, Member, Position, Side, digitize_by
+from skerry.ops.lookups import Interpolated, Lookup, Member, Position, Side, digitize_by, look_up
 from skerry.plan.kernel import Wanted
 
 _INTP = np.dtype(np.intp)
@@ -31,7 +31,7 @@ def searchsorted(x1: Array, x2: Any, /, side: Side = "left", sorter: Any = None)
             raise ValueError("sorter.size must equal a.size")
         table = take(Array(table), sorter)._get()
     table = operations.cast(table, np.promote_types(table.dtype, values.dtype))
-    return Array(order.look_up(Position(side), [table], values, _INTP))
+    return _look_up(Position(side), [table], values, _INTP)
 
 
 @operation
@@ -50,7 +50,7 @@ def isin(
 ) -> Array:
     values = value_of(element)
     if isinstance(test_elements, Array):
-        table = order.distinct(test_elements._get())
+        table = distinct(test_elements._get())
     else:
         known = np.unique(np.asarray(test_elements))
         table = value_of(known[~np.isnan(known)])
@@ -59,7 +59,7 @@ def isin(
         own, limits = Array(table), np.iinfo(values.dtype)
         table = own[(own >= limits.min) & (own <= limits.max)].astype(values.dtype)._get()
     table = operations.cast(table, np.promote_types(table.dtype, values.dtype))
-    found = Array(order.look_up(Member(), [table], values, np.dtype(bool)))
+    found = _look_up(Member(), [table], values, np.dtype(bool))
     return (~found if invert else found)._as_scalar(False)
 
 
@@ -83,7 +83,18 @@ def interp(
         heights = concat([heights[-1:], heights, heights[:1]])
     tables = [knots._get(), heights._get()]
     ends = tuple(None if end is None else dtype.type(end).tobytes() for end in (left, right))
-    return Array(order.look_up(Interpolated(ends), tables, values._get(), dtype))
+    return _look_up(Interpolated(ends), tables, values._get(), dtype)
+
+
+def distinct(x: Value) -> Value:
+    """The distinct values that are not NaN, in order. This waits to learn how many there are."""
+    padded, counts = operations.apply(sorting.distinct, [x])
+    lengths = transfers.read_size(counts, sorting.most_distinct(x.spec, counts.shape[0]))
+    return operations.apply(sorting.front, [padded], tuple(lengths.tolist()))[0]
+
+
+def _look_up(lookup: Lookup, tables: list[Value], x: Value, dtype: np.dtype) -> Array:
+    return Array(operations.apply(look_up, [*tables, x], lookup, dtype)[0])
 
 
 def _line(x: Any, name: str) -> Value:
@@ -92,4 +103,4 @@ def _line(x: Any, name: str) -> Value:
     return found
 
 
-publish(globals())
+publish(globals(), but=["distinct"])

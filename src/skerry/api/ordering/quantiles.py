@@ -16,8 +16,7 @@ from skerry.api.indexing.basic import rearranged
 from skerry.api.standard.creation import full
 from skerry.api.standard.statistics import Axis
 from skerry.driver import operations
-from skerry.driver.routed import order
-from skerry.ops.quantiles import Quantiles, of_weighted_lines
+from skerry.ops.quantiles import Quantiles, of_weighted_lines, quantiles
 
 
 def _median(reference: Callable[..., Any]) -> Callable[..., Array]:
@@ -105,14 +104,13 @@ def _reduce(
         holds_places = q.dtype.kind == "f" and length <= float(np.finfo(q.dtype).max)
         precision = q.dtype if holds_places else np.dtype(float)
         wanted = Quantiles(tuple(q.ravel().tolist()), precision, method, skip_nan, axes, dtype)
-        found = order.quantiles(value, wanted)
+        (found,) = operations.apply(quantiles, [value], wanted)
         found = operations.reshape(found, shape) if q.ndim > 1 else found
         found = found if q.ndim else rearranged(found, tuple(range(1, len(found.shape))))
     if keepdims:
         kept = (q.ndim + rest.index(d) if d in rest else None for d in range(ndim))
         found = rearranged(found, (*range(q.ndim), *kept))
-    # Skipping NaN, NumPy works line by line, and moves the quantiles' axis to the front afterwards.
-    return Array(found)._as_permuted(q.ndim > 0 and reference.__name__.startswith("nan"))
+    return Array(found)
 
 
 median, nanmedian = _median(np.median), _median(np.nanmedian)

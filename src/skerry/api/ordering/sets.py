@@ -10,16 +10,15 @@ from numpy.lib.array_utils import normalize_axis_index
 from skerry.api.array import Array
 from skerry.api.calls import is_weak, operation, publish, running, value_of
 from skerry.api.indexing.advanced import ufunc_at
-from skerry.api.ordering.lookups import isin, searchsorted
+from skerry.api.ordering.lookups import distinct, isin, searchsorted
 from skerry.api.ordering.sorting import lexsort, sort
 from skerry.api.standard import elementwise
-from skerry.api.standard.creation import full, ones, zeros
+from skerry.api.standard.creation import full, generated_like, ones, zeros
 from skerry.api.standard.manipulation import concat, moveaxis
 from skerry.api.standard.ranges import arange
 from skerry.api.standard.statistics import count_nonzero, cumsum
 from skerry.driver import operations
-from skerry.driver.routed import order, tasks
-from skerry.layout import Spec
+from skerry.driver.data import transfers
 from skerry.layout.tiles import TILE
 from skerry.ops import creation, lookups
 from skerry.plan.kernel import Wanted
@@ -79,7 +78,7 @@ def unique(
         slices = _distinct_slices(x, normalize_axis_index(axis, x.ndim))
         found = list(itertools.compress(slices, wanted))
         return tuple(found) if len(found) > 1 else found[0]
-    numbers = values = Array(order.distinct(x._get()))
+    numbers = values = Array(distinct(x._get()))
     nans = _count_nans(x)
     if nans:
         tail = full(1, np.nan, x.dtype) if equal_nan else x[elementwise.isnan(x)]
@@ -156,7 +155,7 @@ def _count_nans(x: Array) -> int:
     if x.dtype.kind not in "fc":
         return 0
     # In a dry run, every element has already been taken to be a distinct number.
-    return int(tasks.read_size(count_nonzero(elementwise.isnan(x))._get(), 0))
+    return int(transfers.read_size(count_nonzero(elementwise.isnan(x))._get(), 0))
 
 
 def _turns(x: Array) -> list[tuple[Any, ...]]:
@@ -173,11 +172,7 @@ def _flat_index(x: Array, turn: tuple[Any, ...], like: Array) -> Array:
     if isinstance(own := turn[-1], slice):
         start = own.start * strides[len(turn) - 1]
         strides[len(turn) - 1] *= own.step
-    spec = Spec(like._get().layout, _INTP)
-    found: Array = (
-        Array(operations.generate(running(), spec, creation.flat_index, tuple(strides))) + start
-    )
-    return found
+    return generated_like(like, _INTP, creation.flat_index, tuple(strides)) + start
 
 
 publish(globals())

@@ -5,7 +5,8 @@ from typing import Any
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish
 from skerry.api.indexing.taking import along, take_along_axis
-from skerry.driver.routed import order
+from skerry.driver import operations
+from skerry.ops import sorting
 
 
 @operation
@@ -19,9 +20,7 @@ def sort(
     stable: bool | None = True,
 ) -> Array:
     x, axis = along(x, axis)
-    found = order.sort(x._get(), axis, bool(descending), positions=False)
-    found.permuted = x._get().permuted
-    return Array(found)
+    return Array(operations.apply(sorting.sort, [x._get()], axis, bool(descending), False)[0])
 
 
 @operation
@@ -35,9 +34,7 @@ def argsort(
     stable: bool | None = True,
 ) -> Array:
     x, axis = along(x, axis)
-    found = order.sort(x._get(), axis, bool(descending), positions=True)
-    found.permuted = False
-    return Array(found)
+    return Array(operations.apply(sorting.sort, [x._get()], axis, bool(descending), True)[0])
 
 
 @operation

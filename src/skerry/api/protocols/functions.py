@@ -119,6 +119,7 @@ def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Functi
 
     adapted.__name__ = name.rpartition(".")[2]  # for explain and traces
     vars(adapted)["__signature__"] = theirs
+    vars(adapted)["_strict"] = function
     return operation(adapted)
 
 

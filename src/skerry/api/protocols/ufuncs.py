@@ -104,7 +104,7 @@ def _reduce(
     x = as_array(x)
     axis = None if not x.ndim else axis
     if ufunc in MONOID_OF:
-        return reduce(MONOID_OF[ufunc], x._get(), axis, keepdims, dtype, **more)
+        return reduce(MONOID_OF[ufunc], x, axis, keepdims, dtype, **more)
     if more:
         raise TypeError(f"{ufunc.__name__}.reduce does not take {', '.join(more)} on a mesh")
     if ufunc in (np.fmax, np.fmin):

@@ -17,10 +17,7 @@ from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.driver.value import Value
-from skerry.layout import Layout, Spec
-from skerry.layout.defaults import scattered
-from skerry.ops import creation
-from skerry.plan.movement import redistribution
+from skerry.ops import creation, placing
 from skerry.worker.functions import Cast
 
 Shape = int | Sequence[int]
@@ -89,11 +86,7 @@ def astype(
 def copy(x: Array, /, order: str = "K") -> Array:
     """`order` only decides, as in NumPy, whether a reshape of the copy is a view of it."""
     value = value_of(x)
-    permuted = order == "F" or (value.permuted and order != "C")
-    if value.permuted != permuted or not value.dense:
-        value = operations.copy(value)
-        value.permuted = permuted
-    return _like(x, value)
+    return _like(x, value if value.dense else operations.copy(value))
 
 
 @operation
@@ -130,18 +123,13 @@ def full_like(
     shape = like.shape if shape is None else checked_shape(shape)
     free = placements is not None or shape != like.shape
     if free or not isinstance(x, Array) or not np.isscalar(fill_value):
-        found = full(shape, fill_value, dtype, device=device, placements=placements)
-        permuted = like._get().permuted if isinstance(like, Array) else not like.flags.c_contiguous
-        return found._as_permuted(permuted and len(shape) == like.ndim)
+        return full(shape, fill_value, dtype, device=device, placements=placements)
     _check_device(device)
-    fill, value = np.full((), fill_value, dtype), x._get()
-    spec = Spec(value.layout.with_partial(()), operations.checked_dtype(fill.dtype))
-    if value.repeats:  # like the windows, it takes no memory
-        result = operations.broadcast_into(value_of(fill.reshape((1,) * x.ndim)), spec.layout)
-    else:
-        result = operations.generate(running(), spec, creation.constant, fill)
-    result.permuted = value.permuted
-    return Array(result)._as_scalar(False)
+    fill = np.full((), fill_value, dtype)
+    if x._windows:  # like the windows, it takes no memory
+        element = value_of(fill.reshape((1,) * x.ndim))
+        return Array(operations.apply(placing.spreading, [element, x._get()])[0])
+    return generated_like(x, fill.dtype, creation.constant, fill)._as_scalar(False)
 
 
 def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[..., Array]]:
@@ -200,11 +188,8 @@ def _banded(x: Array, low: float, high: float) -> Array:
     value = operations.resolve(value_of(x if x.ndim != 1 else broadcast_to(x, x.shape * 2)))
     if not value.shape:
         raise TypeError("a triangle needs an array of at least one dimension")
-    mask = operations.generate(
-        running(), Spec(value.layout, np.dtype(bool)), creation.band, low, high
-    )
-    mask.permuted = value.permuted
-    return where(Array(mask), Array(value), np.zeros((), x.dtype))
+    mask = generated_like(Array(value), np.dtype(bool), creation.band, low, high)
+    return where(mask, Array(value), np.zeros((), x.dtype))
 
 
 def generated(
@@ -217,10 +202,24 @@ def generated(
 ) -> Array:
     _check_device(device)
     dtype = operations.checked_dtype(dtype)
-    layout = layout_for(shape, dtype, placements)
-    first: Layout = scattered(layout, layout.partial)
-    value = operations.generate(running(), Spec(first, dtype), function, *arguments)
-    return Array(operations.follow(redistribution, value, layout))._as_scalar(False)
+    params = function, layout_for(shape, dtype, placements), dtype
+    (value,) = operations.apply(
+        creation.creation, (), *params, arguments=arguments, program=running()
+    )
+    return Array(value)._as_scalar(False)
+
+
+def generated_like(
+    x: Array, dtype: np.dtype, function: Callable[..., Any], *arguments: Any
+) -> Array:
+    params = function, operations.checked_dtype(dtype)
+    (value,) = operations.apply(creation.creation_like, [x._get()], *params, arguments=arguments)
+    return Array(value)
+
+
+def index_along(x: Array, axis: int) -> Array:
+    """0, 1, 2, ... for one dimension of `x`, and cut as that is."""
+    return Array(operations.apply(creation.index_along, [x._get()], axis, arguments=((1,),))[0])
 
 
 def _like(x: Any, value: Value) -> Array:
@@ -248,4 +247,4 @@ def _holds_arrays(items: Sequence[Any]) -> bool:
     )
 
 
-publish(globals(), but=["checked_shape", "generated"])
+publish(globals(), but=["checked_shape", "generated", "generated_like", "index_along"])

@@ -33,22 +33,19 @@ def reshape(x: Array, /, shape: Axes, order: str = "C", *, copy: bool | None = N
     only_ones = [n for n in old if n != 1] == [n for n in new if n != 1]
     if copy is None and x._read_only and x._family is None and not only_ones:
         copy = True  # a broadcast whose base has gone can never change, so a copy is safe
-    if not copy and (only_ones or x._root_is_permuted()):
+    if not copy and (only_ones or x._permuted):
         return x._view(view._replace(doubtful=not only_ones))
     if not copy and _is_viewable(x, new):
         return x._view(view)
     if copy is False:
         raise ValueError("Unable to avoid creating a copy while reshaping.")
-    result = Array(view.take(x._get()))._as_scalar(False)
-    if old != new:
-        result._get().permuted = False
-    return result
+    return Array(view.take(x._get()))._as_scalar(False)
 
 
 @operation
 def ravel(x: Array, /, order: str = "C") -> Array:
     x = transpose(x) if _is_fortran(order) else as_array(x)
-    if x._root_is_permuted():
+    if x._permuted:
         return reshape(perhaps_copied(x), -1)
     return reshape(x, -1, copy=None if x._mimic().flags.c_contiguous else True)
 
@@ -74,6 +71,8 @@ def permute_dims(x: Array, /, axes: Sequence[int]) -> Array:
             lambda whole: _transposed(whole, order),
             lambda _, part: _transposed(part, inverse),
             lambda array: array.transpose(order),
+            permutes=order != tuple(sorted(order)),
+            arranges=(tuple(map(range, x.shape)), order),
         )
     )
 
@@ -135,14 +134,12 @@ def broadcast_to(x: Array, /, shape: Axes) -> Array:
     new = np.broadcast_shapes(shape)
 
     def take(whole: Value) -> Value:
-        if whole.shape == new:
-            return whole
-        (found,) = operations.apply(views.broadcast, [whole], new)
-        found.permuted = True  # NumPy lays a copy of it out with the repeated dimensions last
-        return found
+        return whole if whole.shape == new else operations.apply(views.broadcast, [whole], new)[0]
 
-    return as_array(x)._view(
-        View(("broadcast", new), take, None, lambda a: np.broadcast_to(a, new))
+    x = as_array(x)
+    repeats = x.shape != new  # NumPy lays a copy of it out with the repeated dimensions last
+    return x._view(
+        View(("broadcast", new), take, None, lambda a: np.broadcast_to(a, new), permutes=repeats)
     )
 
 
@@ -163,7 +160,9 @@ def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
     axes = normalize_axis_tuple(axis, len(shifts), allow_duplicate=True)
     for amount, d in np.broadcast(shift, axes) if axes else ():
         shifts[d] = (shifts[d] + operator.index(amount)) % max(1, value.shape[d])
-    return Array(operations.remap(views.rolling, [value], tuple(shifts)) if any(shifts) else value)
+    return Array(
+        operations.apply(views.rolling, [value], tuple(shifts))[0] if any(shifts) else value
+    )
 
 
 @operation
@@ -192,9 +191,8 @@ def concat(
         if unread := first.joined([x.deferred for x in values[1:]], axis):
             return Array(unread)
     dtype = np.result_type(*{x.dtype for x in values})
-    return Array(
-        operations.remap(views.concatenation, [operations.cast(x, dtype) for x in values], axis)
-    )
+    values = [operations.cast(x, dtype) for x in values]
+    return Array(operations.apply(views.concatenation, values, axis)[0])
 
 
 concatenate = concat

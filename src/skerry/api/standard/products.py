@@ -50,8 +50,7 @@ def vecdot(x1: Array, x2: Array, /, *, axis: int = -1) -> Array:
     batches = [_batch(len(x.shape) - 1) for x in (a, b)]
     places = [normalize_axis_index(axis, len(x.shape)) for x in (a, b)]
     left, right = ((*own[:d], "k", *own[d:]) for own, d in zip(batches, places, strict=True))
-    found = labelled_product(a, b, left, right, max(batches, key=len))
-    return found._as_permuted(a.permuted or b.permuted)
+    return labelled_product(a, b, left, right, max(batches, key=len))
 
 
 def _batch(count: int) -> Labels:
@@ -64,7 +63,6 @@ def labelled_product(a: Value, b: Value, left: Labels, right: Labels, output: La
     if dtype == np.float16:  # half-precision terms would lose too much between blocks
         a = operations.cast(a, np.dtype(np.float32))
     (result,) = operations.apply(products.product, [a, b], left, right, output)
-    result.permuted = result.permuted and len(output) > 2
     return Array(operations.cast(result, dtype))
 
 

@@ -10,15 +10,15 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import DTypeLike
 
-from skerry.api.array import Array
+from skerry.api.array import Array, as_array
+from skerry.api.indexing.basic import Selection
 from skerry.api.standard import elementwise
 from skerry.api.standard.manipulation import expand_dims
 from skerry.driver import operations
-from skerry.driver.special import windows
 from skerry.driver.value import Value
 from skerry.layout import MONOIDS
-from skerry.ops import reductions
-from skerry.ops.windows import Rolling
+from skerry.ops import reductions, views
+from skerry.ops.windows import Rolled, Rolling, window_reduction
 from skerry.plan.kernel import Kernel
 
 Axis = int | Sequence[int] | None
@@ -28,7 +28,7 @@ _DType = DTypeLike | None
 
 def reduce(
     monoid: str,
-    x: Value,
+    x: Array,
     axis: Axis,
     keepdims: bool,
     dtype: _DType = None,
@@ -46,8 +46,8 @@ def reduce(
             if where is True
             else f"{monoid} has no identity, so to use `where` give it `initial`"
         )
-    rolled = windows.reduced_over(x, axes) if where is True else None
-    terms = rolled.source if rolled else x
+    rolled = _rolled(x, axes) if where is True else None
+    terms = _source(x, rolled) if rolled else x._get()
     monoid, terms, final = prepared(monoid, term(Array(terms))._get() if term else terms, dtype)
     work = widened(final) if monoid in ("sum", "prod") else final
     if where is not True:
@@ -55,8 +55,9 @@ def reduce(
         fill = identity(terms.dtype) if combine.identity is None else combine.identity
         terms = masked(terms, where, fill)
     if rolled:
-        terms = rolled.reduce(Rolling(rolled.windows, MONOIDS[monoid].combine), terms, work)
-        result = _finished(monoid, terms, axes, keepdims)
+        kernel = Rolling(rolled.windows, MONOIDS[monoid].combine)
+        (terms,) = operations.apply(window_reduction, [terms], kernel, work)
+        result = _finished(monoid, terms, rolled, axes, keepdims)
     else:
         (result,) = operations.apply(
             reductions.reduction, [terms], monoid, axes, bool(keepdims), work
@@ -68,7 +69,7 @@ def reduce(
 
 
 def over_windows(
-    x: Value,
+    x: Array,
     axis: Axis,
     keepdims: bool,
     dtype: np.dtype,
@@ -76,11 +77,18 @@ def over_windows(
     *options: Any,
 ) -> Array | None:
     """The result of a rolling kernel, if `x` is real sliding windows and `axis` just theirs."""
-    rolled = windows.reduced_over(x, axes := axes_of(x, axis))
-    if not rolled or len(axes) > len(rolled.windows) or x.dtype.kind == "c" or dtype.kind != "f":
+    rolled = _rolled(x, axes := axes_of(x, axis))
+    if not rolled or axes != rolled.axes or x.dtype.kind == "c" or dtype.kind != "f":
         return None
-    found = rolled.reduce(kernel(rolled.windows, *options), rolled.source, widened(dtype))
-    return Array(operations.cast(_finished("sum", found, axes, keepdims), dtype))
+    params = kernel(rolled.windows, *options), widened(dtype)
+    (found,) = operations.apply(window_reduction, [_source(x, rolled)], *params)
+    return Array(operations.cast(_finished("sum", found, rolled, axes, keepdims), dtype))
+
+
+def reduced_once(x: Any) -> Array:
+    """For an array that will be read several times, as its partial should be reduced only once."""
+    x = as_array(x)
+    return x if x._windows else Array(operations.resolve(x._get()))
 
 
 def squared(x: Array) -> Array:
@@ -88,12 +96,24 @@ def squared(x: Array) -> Array:
     return x.real**2 + x.imag**2 if x.dtype.kind == "c" else x**2
 
 
-def _finished(monoid: str, x: Value, axes: tuple[int, ...], keepdims: bool) -> Value:
-    """`x` has had its windows reduced, which were the last of `axes`."""
-    ndim = len(x.shape)
-    if rest := tuple(d for d in axes if d < ndim):
-        x = reduce(monoid, x, rest, keepdims, x.dtype)._get()
-    return expand_dims(Array(x), axes[len(rest) :])._get() if keepdims else x
+def _rolled(x: Array, axes: tuple[int, ...]) -> Rolled | None:
+    return x._windows.windowed.rolled(axes) if x._windows else None
+
+
+def _source(x: Array, rolled: Rolled) -> Value:
+    """The part of an array that the windows `x` cover."""
+    whole = x._through(x._chain[:-1])
+    return Selection(rolled.before, tuple(range(len(whole.shape)))).take(whole)
+
+
+def _finished(
+    monoid: str, x: Value, rolled: Rolled, axes: tuple[int, ...], keepdims: bool
+) -> Value:
+    """`x` has had its windows reduced, which were some of `axes`."""
+    (x,) = operations.apply(views.arrangement, [x], rolled.after, rolled.kept)
+    if rest := [d - sum(own < d for own in rolled.axes) for d in axes if d not in rolled.axes]:
+        x = reduce(monoid, Array(x), rest, keepdims, x.dtype)._get()
+    return expand_dims(Array(x), rolled.axes)._get() if keepdims else x
 
 
 def masked(x: Value, mask: Any, fill: Any) -> Value:
@@ -105,17 +125,17 @@ def masked(x: Value, mask: Any, fill: Any) -> Value:
     return elementwise.where(mask, Array(x), np.array(fill, x.dtype))._get()
 
 
-def axes_of(x: Value, axis: Axis) -> tuple[int, ...]:
+def axes_of(x: Array, axis: Axis) -> tuple[int, ...]:
     ndim = len(x.shape)
     return tuple(range(ndim) if axis is None else sorted(normalize_axis_tuple(axis, ndim)))
 
 
-def lenient(x: Value, axis: Any) -> Any:
+def lenient(x: Array, axis: Any) -> Any:
     """NumPy's ufuncs, and `argmax`, let an array of no dimensions have an axis 0."""
     return None if not x.shape and isinstance(axis, Integral) and axis in (0, -1) else axis
 
 
-def _count(x: Value, axis: Axis) -> int:
+def _count(x: Array, axis: Axis) -> int:
     return math.prod(x.shape[d] for d in axes_of(x, axis))
 
 

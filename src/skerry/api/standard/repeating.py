@@ -8,10 +8,10 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish, value_of
+from skerry.api.indexing import advanced
 from skerry.api.indexing.basic import rearranged
 from skerry.api.indexing.taking import along
 from skerry.driver import operations
-from skerry.driver.routed import counts
 from skerry.driver.value import Value
 from skerry.errors import PlanError
 from skerry.ops import views
@@ -37,7 +37,8 @@ def repeat(x: Array, repeats: Any, /, axis: int | None = None) -> Array:
         repeats = repeats.astype(np.intp, copy=False)
         total = int(repeats.sum())
     value = operations.resolve(x._get())
-    return Array(counts.select(value, counts.count(value, (axis,), value_of(repeats), total), axis))
+    counted = advanced.count(value, (axis,), value_of(repeats), total)
+    return Array(advanced.selected(value, (axis,), counted, axis))
 
 
 @operation
@@ -57,9 +58,7 @@ def _stretched(x: Value, times: Sequence[Any], inner: bool) -> Value:
     sides = [(d, size) for pair in pairs for d, size in pair if d is not None or size != 1]
     wide = rearranged(x, tuple(d for d, _ in sides))
     (wide,) = operations.apply(views.broadcast, [wide], tuple(size for _, size in sides))
-    found = operations.reshape(wide, tuple(a * b for a, b in zip(x.shape, times, strict=True)))
-    found.permuted = x.permuted and found.shape == x.shape
-    return found
+    return operations.reshape(wide, tuple(a * b for a, b in zip(x.shape, times, strict=True)))
 
 
 publish(globals())

@@ -9,7 +9,7 @@ from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish, running, value_of
+from skerry.api.calls import operation, publish, value_of
 from skerry.api.standard import elementwise
 from skerry.api.standard.creation import full_like
 from skerry.api.standard.manipulation import broadcast_to, concat
@@ -20,14 +20,14 @@ from skerry.api.standard.reducing import (
     over_windows,
     prepared,
     reduce,
+    reduced_once,
     squared,
     widened,
 )
 from skerry.driver import operations
 from skerry.driver.value import Value
-from skerry.layout import MONOIDS, Dim, Spec
-from skerry.ops import creation
-from skerry.ops.scans import scan_plan
+from skerry.layout import MONOIDS
+from skerry.ops import creation, scans
 from skerry.ops.windows import RollingMoment
 
 _DType = DTypeLike | None
@@ -44,7 +44,7 @@ def sum(
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return reduce("sum", value_of(x), axis, keepdims, dtype, initial=initial, where=where)
+    return reduce("sum", as_array(x), axis, keepdims, dtype, initial=initial, where=where)
 
 
 @operation
@@ -58,7 +58,7 @@ def prod(
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return reduce("prod", value_of(x), axis, keepdims, dtype, initial=initial, where=where)
+    return reduce("prod", as_array(x), axis, keepdims, dtype, initial=initial, where=where)
 
 
 @operation
@@ -71,7 +71,7 @@ def max(
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return reduce("max", value_of(x), axis, keepdims, initial=initial, where=where)
+    return reduce("max", as_array(x), axis, keepdims, initial=initial, where=where)
 
 
 @operation
@@ -84,7 +84,7 @@ def min(
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return reduce("min", value_of(x), axis, keepdims, initial=initial, where=where)
+    return reduce("min", as_array(x), axis, keepdims, initial=initial, where=where)
 
 
 amax, amin = max, min
@@ -92,17 +92,17 @@ amax, amin = max, min
 
 @operation
 def any(x: Array, /, axis: Axis = None, *, keepdims: bool = False, where: Any = True) -> Array:
-    return reduce("any", value_of(x), axis, keepdims, where=where)
+    return reduce("any", as_array(x), axis, keepdims, where=where)
 
 
 @operation
 def all(x: Array, /, axis: Axis = None, *, keepdims: bool = False, where: Any = True) -> Array:
-    return reduce("all", value_of(x), axis, keepdims, where=where)
+    return reduce("all", as_array(x), axis, keepdims, where=where)
 
 
 @operation
 def count_nonzero(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
-    return reduce("sum", value_of(x), axis, keepdims, term=lambda x: x.astype(bool, copy=False))
+    return reduce("sum", as_array(x), axis, keepdims, term=lambda x: x.astype(bool, copy=False))
 
 
 @operation
@@ -115,7 +115,7 @@ def mean(
     keepdims: bool = False,
     where: Any = True,
 ) -> Array:
-    value = value_of(x)
+    value = as_array(x)
     final = np.dtype(dtype or (value.dtype if value.dtype.kind in "fc" else np.float64))
     total = reduce("sum", value, axis, keepdims, widened(final), where=where)
     return (total / _number_of(value, axis, keepdims, where)).astype(final, copy=False)
@@ -143,7 +143,7 @@ def var(
     if dtype is not None and np.dtype(dtype).kind not in "fc":
         raise TypeError(f"on a mesh, a variance is worked out in floats, and not in {dtype}")
     ddof = float(correction or ddof)  # an unsigned one would wrap round
-    value = operations.resolve(value_of(x))
+    value = reduced_once(x)
     own = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
     if mean is not None:
         own = np.result_type(own, mean if np.isscalar(mean) else (mean := as_array(mean)).dtype)
@@ -156,8 +156,8 @@ def var(
     if plain and (found := over_windows(value, axis, keepdims, final, *moment)) is not None:
         return found
     if mean is None:
-        mean = _mean(Array(value), axis, work, keepdims=True, where=where)
-    gap = Array(value) - mean
+        mean = _mean(value, axis, work, keepdims=True, where=where)
+    gap = value - mean
     total = sum(squared(gap), axis, np.finfo(work).dtype, keepdims=keepdims, where=where)
     freedom = _number_of(value, axis, keepdims, where) - ddof
     freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
@@ -194,12 +194,12 @@ def std(
 
 @operation
 def argmax(x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
-    return _position_of("max", value_of(x), axis, keepdims)
+    return _position_of("max", as_array(x), axis, keepdims)
 
 
 @operation
 def argmin(x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
-    return _position_of("min", value_of(x), axis, keepdims)
+    return _position_of("min", as_array(x), axis, keepdims)
 
 
 @operation
@@ -228,30 +228,24 @@ def cumprod(x: Array, /, axis: int | None = None, dtype: _DType = None) -> Array
     return cumulative_prod(x.reshape(-1) if axis is None else x, axis=axis, dtype=dtype)
 
 
-def _number_of(x: Value, axis: Axis, keepdims: bool, where: Any) -> Any:
+def _number_of(x: Array, axis: Axis, keepdims: bool, where: Any) -> Any:
     if where is True:
         return math.prod(x.shape[d] for d in axes_of(x, axis))
     return sum(broadcast_to(where, x.shape), axis, keepdims=keepdims)
 
 
-def _position_of(monoid: str, value: Value, axis: int | None, keepdims: bool) -> Array:
+def _position_of(monoid: str, x: Array, axis: int | None, keepdims: bool) -> Array:
     """The lowest index at which the extreme is found. A NaN counts as the extreme, as in NumPy."""
-    value, axis = operations.resolve(value), lenient(value, axis)
-    x, axes = Array(value), axes_of(value, None if axis is None else (axis,))
-    found = x == reduce(monoid, value, axes, keepdims=True)
+    x, axis = reduced_once(x), lenient(x, axis)
+    axes = axes_of(x, None if axis is None else (axis,))
+    found = x == reduce(monoid, x, axes, keepdims=True)
     if x.dtype.kind in "fc":
         found = found | elementwise.isnan(x)
     strides = tuple(
         math.prod(x.shape[e] for e in axes if e > d) if d in axes else 0 for d in range(x.ndim)
     )
-    layout = found._get().layout
-    if value.repeats:  # an index as large as the windows would be refused
-        layout = layout.with_dims(
-            dim if d in axes else Dim.whole(1) for d, dim in enumerate(layout.dims)
-        )
-    spec = Spec(layout, np.dtype(np.intp))
-    index = Array(operations.generate(running(), spec, creation.flat_index, strides))
-    return min(elementwise.where(found, index, x.size), axes, keepdims=keepdims)
+    (index,) = operations.apply(creation.index_among, [found._get()], axes, arguments=(strides,))
+    return min(elementwise.where(found, Array(index), x.size), axes, keepdims=keepdims)
 
 
 def scan(monoid: str, x: Value, axis: int | None, dtype: _DType, include_initial: bool) -> Array:
@@ -264,7 +258,7 @@ def scan(monoid: str, x: Value, axis: int | None, dtype: _DType, include_initial
     monoid, x, final = prepared(monoid, x, dtype)
     lines, first = Array(x), (slice(None),) * axis + (slice(1),)
     if not include_initial:
-        found = Array(operations.follow(scan_plan, x, monoid, axis, final))
+        found = Array(operations.apply(scans.scan, [x], monoid, axis, final)[0])
         if monoid == "prod" and final.kind == "c":  # an empty shard's 1, times inf + 1j, has a NaN
             found[first] = lines[first]
         return found
@@ -272,7 +266,7 @@ def scan(monoid: str, x: Value, axis: int | None, dtype: _DType, include_initial
     signed = monoid == "sum" and x.dtype.kind in "fc"  # 0.0 would take the sign from a -0.0
     start = MONOIDS[monoid].identity(x.dtype) if signed else MONOIDS[monoid].combine.identity
     x = concat([full_like(edge, x.dtype.type(start), x.dtype), lines], axis=axis)._get()
-    found = Array(operations.follow(scan_plan, x, monoid, axis, final))
+    found = Array(operations.apply(scans.scan, [x], monoid, axis, final)[0])
     if signed:
         found[first] = 0
     return found

@@ -14,9 +14,9 @@ import cloudpickle
 import numpy as np
 
 from skerry.driver import operations
+from skerry.driver.data import transfers
 from skerry.driver.deferred import Deferred, Kept
 from skerry.driver.program import Program
-from skerry.driver.routed import indices
 from skerry.driver.value import Value
 from skerry.io.formats import blocks
 from skerry.io.formats.base import File
@@ -25,7 +25,6 @@ from skerry.layout import Dim, Layout, Placement, Shard, Spec, chunks
 from skerry.layout.chunks import Positions, Window
 from skerry.layout.defaults import default_layout
 from skerry.ops import views
-from skerry.plan.movement import redistribution
 from skerry.plan.steps import Step, Task
 
 _UNEVEN = 1.5  # how much larger than its share a shard may be, for the sake of whole chunks
@@ -99,8 +98,7 @@ class Source(Deferred):
     def stand_in(self) -> Value:
         found = self.value(self.opened.program, Spec(self.layout, self.opened.dtype))
         order = [d for d in self.kept if d is not None]
-        found.permuted = order != sorted(order)
-        found.dense = not found.permuted
+        found.dense = order == sorted(order)
         return found
 
     def arranged(self, kept: Kept) -> Value | None:
@@ -191,7 +189,7 @@ def open_file(program: Program, file: File, placements: Sequence[Placement] | No
     if placements is None:
         return _whole(opened)
     layout = Layout.of(program.mesh, file.shape, placements)
-    return operations.follow(redistribution, _whole(opened, layout.with_partial(())), layout)
+    return operations.redistribute(_whole(opened, layout.with_partial(())), layout)
 
 
 def _whole(opened: Opened, asked: Layout | None = None) -> Value:
@@ -227,7 +225,7 @@ def _load(opened: Opened, window: Window, layout: Layout) -> Value:
         first = chunks.owned(layout, window, grain)
     value = opened.read(window, first)
     program.store(value)
-    value = operations.follow(redistribution, value, layout)
+    value = operations.redistribute(value, layout)
     program.commit()
     opened.held[window] = value
     return value
@@ -236,10 +234,10 @@ def _load(opened: Opened, window: Window, layout: Layout) -> Value:
 def _part_of(value: Value, key: Window) -> Value:
     ranges = tuple(p if isinstance(p, range) else range(n) for p, n in zip(key, value.shape))
     if ranges != tuple(map(range, value.shape)):
-        value = operations.remap(views.slicing, [value], ranges)
+        (value,) = operations.apply(views.slicing, [value], ranges)
     for d, positions in enumerate(key):
         if not isinstance(positions, range):
-            value = indices.take(value, (d,), [np.array(positions)], d)
+            value = transfers.take(value, (d,), [np.array(positions)], d)
     return value
 
 

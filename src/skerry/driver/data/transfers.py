@@ -1,21 +1,28 @@
 """Data between the driver and the workers: `asarray` one way, and `to_numpy` the other."""
 
 import math
+import warnings
+from collections.abc import Hashable, Sequence
 from functools import lru_cache, partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 from skerry.cluster.session import Parcel
-from skerry.driver import operations, progress
+from skerry.driver import hooks, operations, progress, sites
 from skerry.driver.program import Program
 from skerry.driver.value import Value
-from skerry.errors import MeshError, PlanError
+from skerry.errors import MeshError, PlanError, UpperBoundWarning
 from skerry.layout import Layout, Spec
 from skerry.layout.tiles import Box, inside, tiles
-from skerry.plan.movement import readable, redistribution
+from skerry.ops import indexing, placing
+from skerry.plan.engine import plan_for
+from skerry.plan.kernel import Wanted
+from skerry.plan.operation import Rule
 from skerry.plan.steps import Allocate, Download, Upload
 from skerry.units import KiB, MiB, format_bytes
+from skerry.worker.shards import CHECK
 
 _UPLOAD = Upload()
 _INLINE = 16 * KiB  # arrays up to this size travel inside their instruction
@@ -31,8 +38,53 @@ def upload(program: Program, data: np.ndarray, layout: Layout) -> Value:
         value = program.keeper.uploading(data, partial(_filled, spec))
     else:
         value = _filled(spec, data, program)
-    value.permuted = not data.flags.c_contiguous
-    return operations.follow(redistribution, value, layout)
+    return operations.redistribute(value, layout)
+
+
+def apply_to_data(rule: Rule, operands: Sequence[Value | np.ndarray], *params: Hashable) -> Value:
+    """Like `operations.apply`, but each NumPy operand is uploaded where the plan wants it."""
+    program = operations.program_of([x for x in operands if isinstance(x, Value)])
+    plan = plan_for(rule, specs_of(operands), program.policy, *params)
+    if on_plan := hooks.on_plan.get():
+        on_plan(plan)
+    values = [
+        x if isinstance(x, Value) else upload(program, x, spec.layout)
+        for x, spec in zip(operands, plan.specs)
+    ]
+    return program.run(plan, values)[0]
+
+
+def specs_of(operands: Sequence[Value | np.ndarray]) -> tuple[Spec | Wanted, ...]:
+    return tuple(x.spec if isinstance(x, Value) else Wanted(x.shape, x.dtype) for x in operands)
+
+
+def take(
+    x: Value, dims: tuple[int, ...], indices: Sequence[Value | np.ndarray], place: int
+) -> Value:
+    """See `indexing.gather`. An index from NumPy has been checked, and counts from the front."""
+    cuts = indexing.ascending_cuts(x.spec, dims, indices)
+    return apply_to_data(indexing.gather, [x, *indices], dims, place, cuts)
+
+
+def raise_errors_of(values: Sequence[Value]) -> None:
+    """Wait for some values, and raise now any error that reading them would."""
+    if (program := operations.program_of(values)).session:
+        program.ask(CHECK, values)
+
+
+def read_size(value: Value, bound: Any) -> Any:
+    """Wait for numbers that a shape depends on. A dry run takes their `bound`, and says so."""
+    program = value.program
+    if program.session is not None:
+        return download(value)
+    program.ledger.bounds += 1
+    warnings.warn(
+        f"a shape depends on the data, so this dry run goes on with an upper bound, at "
+        f"{sites.describe(program.site)}",
+        UpperBoundWarning,
+        stacklevel=1,
+    )
+    return np.broadcast_to(bound, value.shape)
 
 
 def download(value: Value) -> np.ndarray:
@@ -43,7 +95,7 @@ def download(value: Value) -> np.ndarray:
             f"of its free memory. A slice or a reduction of up to that size would fit; or save it"
         )
     if value.layout.partial or not value.layout.plain:
-        value = operations.follow(readable, value)
+        (value,) = operations.apply(placing.readable, [value])
     step, layout = _download(value.spec), value.layout
     out = np.empty(value.shape, value.dtype)
     index, missing = 0, out.size

@@ -2,9 +2,10 @@
 
 import sys
 
+from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.layout import Layout
-from skerry.plan.movement import redistribution
+from skerry.ops import placing
 
 
 def donate(value: Value, layout: Layout) -> Value:
@@ -18,7 +19,7 @@ def donate(value: Value, layout: Layout) -> Value:
             value.holds, value.pins[index].holds = value.holds + value.pins[index].holds, 0
     holds = value.holds
     try:
-        return program.run(redistribution(value.spec, layout, program.policy, alone), [value])[0]
+        return operations.apply(placing.redistribution, [value], layout, alone)[0]
     except BaseException:  # the plan is taken back
         program.ledger.held += holds - value.holds
         value.holds = holds

@@ -1,0 +1,125 @@
+"""The order in memory that NumPy's array would have, in place of each of ours.
+
+It changes no element. It only decides whether a reshape is a view or a copy, and so whether a write
+shows in both arrays. `Handle._permuted` says that NumPy might hold the root of the array's family
+in some order other than C's. If a write then depends on it, that write is refused.
+
+Most of NumPy's functions lay a result out like their operands, so that is the default. It is
+applied once, as a new array is handed to the user. The exceptions are all in `_CONVENTIONS`.
+"""
+
+import functools
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import numpy as np
+
+from skerry.api.handle import Handle
+from skerry.units import KiB
+
+_REUSED = 256 * KiB  # NumPy writes over a temporary operand from this size, and keeps its order
+_ELEMENTWISE = {"array_ufunc", "where", "clip"} | {
+    name for name, x in vars(np).items() if isinstance(x, np.ufunc) and not x.signature
+}
+
+# Given a result and the call's arguments: False for C order, True for some other, None for the
+# operands' order.
+Convention = Callable[..., bool | None]
+
+
+def _c_order(*_: Any, **__: Any) -> bool:
+    return False
+
+
+def _other_order(*_: Any, **__: Any) -> bool:
+    return True
+
+
+def _like_operands(*_: Any, **__: Any) -> None:
+    return None
+
+
+def _c_unless_batched(result: Handle, *_: Any, **__: Any) -> bool | None:
+    return False if len(result._spec.shape) <= 2 else None
+
+
+def _line_by_line(result: Handle, x: Any, q: Any, *_: Any, **__: Any) -> bool | None:
+    """Skipping NaN, NumPy moves the quantiles' axis to the front afterwards."""
+    return (np.ndim(q) > 0 and len(result._spec.shape) > 1) or None
+
+
+def _counts(
+    result: Handle, sample: Any, bins: Any = 0, range: Any = 0, density: Any = 0, *_: Any, **__: Any
+) -> bool:
+    """NumPy's counts are the middle of a larger array."""
+    return not density and len(result._spec.shape) > 1
+
+
+_CONVENTIONS: dict[str, Convention] = {
+    **dict.fromkeys(("argsort", "ascontiguousarray", "repeat", "reshape", "take"), _c_order),
+    **dict.fromkeys(("corrcoef", "cov"), _c_order),
+    **dict.fromkeys(("matmul", "pinv", "tensordot"), _c_unless_batched),
+    **dict.fromkeys(("nanpercentile", "nanquantile"), _line_by_line),
+    "argwhere": _other_order,
+    "copy": lambda result, x, order="K": {"C": False, "F": True}.get(order),
+    "einsum": lambda result, *_, **__: len(result._spec.shape) > 1,
+    "full_like": _like_operands,
+    "histogramdd": _counts,
+    "index_by_arrays": lambda result, x, key: key.place > 0 or None,
+    "matrix_power": lambda result, x, n: result._permuted if n else None,
+    "tile": lambda result, x, _: None if result._spec.shape == np.shape(x) else False,
+    "unravel_index": lambda result, indices, shape: np.size(shape) > 1 or None,
+}
+
+
+def with_convention(function: Callable[..., Any]) -> Callable[..., Any]:
+    """`function`, which also sets its new results' order if NumPy's namesake has its own way."""
+    convention = _CONVENTIONS.get(function.__name__)
+    if convention is None or hasattr(function, "_strict"):  # it only passes NumPy's arguments on
+        return function
+
+    @functools.wraps(function)
+    def ordered(*args: Any, **kwargs: Any) -> Any:
+        found = function(*args, **kwargs)
+        for result in found if isinstance(found, tuple) else (found,):
+            if isinstance(result, Handle) and not any(_shares(result, x) for x in args):
+                result._permuted = convention(result, *args, **kwargs)
+        return found
+
+    return ordered
+
+
+def inherited(name: str, result: Handle, arguments: Iterable[Any]) -> bool:
+    """Whether a new result takes an order other than C's from the arguments of its function."""
+    shape = result._spec.layout.shape
+    if len(shape) < 2:
+        return False
+    for x in arguments:  # the usual case, as quickly as it can be told
+        if isinstance(x, (np.ndarray, list, tuple, dict)):
+            break
+        if isinstance(x, Handle) and (x._permuted or x._chain):
+            break
+    else:
+        return False
+    orders = list(_orders(arguments))
+    if not any(permuted for _, permuted in orders):
+        return False
+    full = {permuted for own, permuted in orders if own == shape}
+    c_wins = False in full and (True not in full or result._spec.nbytes < _REUSED)
+    return not (c_wins and name in _ELEMENTWISE)
+
+
+def _orders(arguments: Iterable[Any]) -> Iterator[tuple[tuple[int, ...], bool]]:
+    """The shape of each array among `arguments`, and whether it may be out of C order."""
+    for x in arguments:
+        if isinstance(x, Handle):
+            yield x._spec.shape, bool(x._permuted) or any(view.permutes for view in x._chain)
+        elif isinstance(x, np.ndarray):
+            yield x.shape, not x.flags.c_contiguous
+        elif isinstance(x, (list, tuple, dict)):
+            yield from _orders(x.values() if isinstance(x, dict) else x)
+
+
+def _shares(result: Handle, x: Any) -> bool:
+    family = result._family
+    return x is result or (family is not None and isinstance(x, Handle) and x._family is family)

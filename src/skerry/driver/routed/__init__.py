@@ -1,1 +1,0 @@
-"""Laying out the operands of `ops.algorithms`, and issuing its tasks."""

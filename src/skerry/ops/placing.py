@@ -1,0 +1,89 @@
+"""Moving an array to another layout, without changing its elements."""
+
+import dataclasses
+from collections.abc import Sequence
+
+import numpy as np
+
+from skerry.layout import MONOIDS, Layout, Placement
+from skerry.layout.defaults import default_layout
+from skerry.plan.drafts import Draft
+from skerry.plan.exchange import AllReduce
+from skerry.plan.operation import Operands, rule
+from skerry.plan.plans import Plan
+from skerry.plan.policy import Policy
+
+
+def layout_for(
+    mesh: tuple[int, ...],
+    policy: Policy,
+    shape: tuple[int, ...],
+    dtype: np.dtype,
+    placements: Sequence[Placement] | None,
+) -> Layout:
+    """The layout that a user's `placements` name, or else the default."""
+    if placements is None:
+        return default_layout(mesh, shape, dtype.itemsize, policy.shard_above)
+    layout = Layout.of(mesh, shape, placements)
+    if layout.monoid and dtype.kind not in MONOIDS[layout.monoid].kinds:
+        able = [repr(name) for name, monoid in MONOIDS.items() if dtype.kind in monoid.kinds]
+        raise ValueError(
+            f"an array of {dtype} cannot be made Partial({layout.monoid!r}) without changing its "
+            f"values; cast it, or use one of {', '.join(able)}"
+        )
+    return layout
+
+
+@rule
+def redistribution(
+    operands: Operands, policy: Policy, layout: Layout, donates: bool = False
+) -> Plan:
+    """redistribute, and `placements=`."""
+    plan = _asked("redistribute", operands, policy)
+    return plan.returning(plan.redistribute(0, layout, donates))
+
+
+@rule
+def alignment(operands: Operands, policy: Policy, layout: Layout) -> Plan:
+    """Moves an array to where another lies. What is already on the right worker is not copied."""
+    plan = _asked("align", operands, policy)
+    return plan.returning(plan.align(0, layout))
+
+
+@rule
+def resolution(operands: Operands, policy: Policy) -> Plan:
+    """Reduces a partial, for an operation that reads it more than once."""
+    plan = _asked("resolve", operands, policy)
+    return plan.returning(plan.resolve(0))
+
+
+@rule
+def beside(operands: Operands, policy: Policy, dims: tuple[int, ...]) -> Plan:
+    """Cuts the first operand as `dims` of the second are cut. The second is not read."""
+    plan, like = _asked("align", operands, policy), operands[1].layout
+    return plan.returning(plan.align(0, Layout(like.mesh, (like.dims[d] for d in dims))))
+
+
+@rule
+def spreading(operands: Operands, policy: Policy) -> Plan:
+    """Broadcasts the first operand to lie as the second does. The second is not read."""
+    plan = _asked("spread", operands, policy)
+    return plan.returning(plan.broadcast(0, operands[1].layout.with_partial(())))
+
+
+@rule
+def readable(operands: Operands, policy: Policy) -> Plan:
+    """to_numpy: reduced and plain. A tiny total need not come back down the tree to be read."""
+    plan = _asked("read", operands, policy)
+    slot = plan.resolve(0)
+    if not plan.layout(slot).plain:
+        slot = plan.align(slot, plan.layout(slot).rebalanced())
+    elif plan.calls and isinstance(tree := plan.calls[-1].step, AllReduce):
+        plan.calls[-1] = plan.calls[-1]._replace(step=dataclasses.replace(tree, to_all=False))
+    return plan.returning(slot)
+
+
+def _asked(name: str, operands: Operands, policy: Policy) -> Draft:
+    plan = Draft(name, operands, policy)
+    plan.asked = True
+    return plan
