@@ -16,7 +16,13 @@ setup: .venv/.installed
 	$(BIN)/pip install --quiet --constraint constraints.txt --editable ".[$(EXTRAS)]"
 	touch $@
 
-demo: setup
+# The library alone, with none of the tools and peers that the tests need.
+.venv/.library: pyproject.toml constraints.txt
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --no-compile --constraint constraints.txt --editable .
+	touch $@
+
+demo: .venv/.library
 	$(BIN)/python benchmarks/main_job.py --size 16x4x96x200 --mesh 2x3 --machines 3
 
 lint: setup
@@ -53,8 +59,31 @@ deploy: .venv/.extra-deploy
 		exec $(PYTEST) deploy/tests'
 
 test:
-	@$(MAKE) --no-print-directory -j2 lint tools
+	@$(MAKE) --no-print-directory -j3 lint tools newest
 	$(PYTEST) -n $(JOBS)
+
+# The built wheel in a new environment: on the newest Python here with no pins, or on the oldest with
+# the lowest versions allowed. TESTS replaces the sample.
+.PHONY: newest oldest
+newest oldest: setup
+	$(BIN)/python -m tests.release.installed $@ $(TESTS)
+
+.PHONY: hooks
+hooks: .venv/.extra-release
+	$(BIN)/pre-commit install
+
+# The tests again, counting the lines run in every process. It fails below the floor in pyproject.toml.
+.PHONY: coverage
+coverage: .venv/.extra-release tools
+	$(BIN)/coverage erase
+	$(subst $(BIN)/pytest,$(BIN)/coverage run -m pytest,$(PYTEST)) -n $(JOBS) $(TESTS)
+	$(BIN)/coverage combine --quiet
+	$(BIN)/coverage report
+
+.PHONY: release
+release: test site oldest coverage
+	rm -rf dist
+	$(BIN)/python -m build
 
 # The long form of every test, and the random programs. It takes hours. Its parts are below.
 .PHONY: thorough

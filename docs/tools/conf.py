@@ -20,7 +20,14 @@ extensions = [
 ]
 
 root_doc = "docs/index"
-include_patterns = ["README.md", "docs/*", "examples/README.md", "journal/*.md"]
+include_patterns = [
+    "README.md",
+    "CHANGELOG.md",
+    "CONTRIBUTING.md",
+    "docs/*",
+    "examples/README.md",
+    "journal/*.md",
+]
 myst_heading_anchors = 4
 smartquotes = False  # it would turn --mesh into a dash
 highlight_language = "text"

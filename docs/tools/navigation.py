@@ -11,8 +11,8 @@ SECTIONS = {
     "Seeing what it does": "placements explain watching memory",
     "Running it": "deployment clusters transports security recovery troubleshooting",
     "The promises": "reliability accuracy failures scaling",
-    "Reference": "api api-numpy commands array-api rules",
-    "Contributing": "architecture adding-an-operation writing-docs journal",
+    "Reference": "api api-numpy commands array-api rules ../CHANGELOG",
+    "Contributing": "../CONTRIBUTING architecture adding-an-operation writing-docs journal",
 }
 
 
