@@ -17,7 +17,8 @@ def test_no_public_name_is_defined_twice():
     found = defaultdict(set)
     for _, path, is_package in pkgutil.walk_packages(api.__path__, "skerry.api."):
         module, section = importlib.import_module(path), path.split(".")[2]
-        for name in () if is_package else getattr(module, "__all__", ()):
+        gathers = is_package or section == "namespace"
+        for name in () if gathers else getattr(module, "__all__", ()):
             found[section if section in NAMESPACES else "", name].add(id(getattr(module, name)))
     assert len(found) > 300
     assert [name for name, meanings in found.items() if len(meanings) > 1] == []

@@ -10,7 +10,7 @@ import pytest
 from numpy.lib.stride_tricks import sliding_window_view
 
 import skerry as sk
-from skerry.api.protocols.functions import counterpart
+from skerry.api.protocols import counterpart
 from skerry.driver import hooks
 from tests.support.arrays import assert_matches
 

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.api.standard import elementwise
+from skerry.api.functions import elementwise
 from tests.support.arrays import DTYPES, assert_matches, edge_values
 
 FUNCTIONS = sorted({getattr(sk, name): name for name in elementwise.__all__}.values())

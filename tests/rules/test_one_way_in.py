@@ -1,8 +1,10 @@
 """Rules are the only way from the public functions to the workers."""
 
 import ast
+import graphlib
 from pathlib import Path
 
+import grimp
 import pytest
 
 import skerry as sk
@@ -51,3 +53,11 @@ def test_large_is_judged_against_the_shards(shape):
         assert x.sum(axis=0).placements == (sk.Partial("sum"),) * 2
         x.mean(axis=0)
         assert mesh.stats().bytes_moved < x.nbytes / 5
+
+
+def test_no_modules_import_each_other():
+    graph = grimp.build_graph("skerry", exclude_type_checking_imports=True, cache_dir=None)
+    ours = [name for name in graph.modules if not name.startswith("skerry.worker.fused")]
+    graphlib.TopologicalSorter(
+        {n: graph.find_modules_directly_imported_by(n) for n in ours}
+    ).prepare()

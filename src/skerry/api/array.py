@@ -1,13 +1,15 @@
-"""The array type. Its methods are thin: the work is in the namespace's functions."""
+"""The array type. The methods that call the namespace's functions are in `methods`."""
 
 from __future__ import annotations
 
 import importlib
 import operator
+import re
 import sys
-from collections.abc import Iterator, Sequence
+import warnings
+from collections.abc import Iterator
 from types import ModuleType
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -15,19 +17,29 @@ from numpy.typing import DTypeLike
 from skerry.api.calls import operation, value_of
 from skerry.api.chunks import chunks_of
 from skerry.api.handle import Handle
-from skerry.api.methods import OPERANDS, equality, find, method, operators, unless_repeating
-from skerry.api.shuffling import TYPE_NAME, refuse_numpys_shuffle
-from skerry.api.wrappers import PLAIN, is_wrapper
+from skerry.api.wrappers import PLAIN
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
 from skerry.layout import Placement
 from skerry.units import MiB, format_bytes
 
+if TYPE_CHECKING:
+    from skerry.api.methods import Methods
+else:
+
+    class Methods:
+        __slots__ = ()
+
+
 _IMPLICIT_READ = 64 * MiB
+# The warning gives only the type's name, and Dask's and JAX's arrays are called `Array` too.
+TYPE_NAME = "skerry.Array"
+_WARNING = f"you are shuffling a '{TYPE_NAME}' object"
+_FILTER = "error", re.compile(_WARNING, re.IGNORECASE), UserWarning, None, 0
 
 
-class Array(Handle):
+class Array(Handle, Methods):
     """An array that lies on a mesh. Its shape, dtype and placements are known at once; its
     elements are computed in the background, and waited for only when they are read."""
 
@@ -76,17 +88,9 @@ class Array(Handle):
         """The number of chunks along each dimension."""
         return tuple(map(len, self.chunks))
 
-    def map_blocks(self, func: Any, *args: Any, **kwargs: Any) -> Array:
-        """The same as `sk.map_blocks(func, self, ...)`."""
-        return find("map_blocks")(func, self, *args, **kwargs)
-
     def compute(self, **ignored: Any) -> Any:
         """Dask's name for `to_numpy`."""
         return self.to_numpy()[()]
-
-    def persist(self, **ignored: Any) -> Array:
-        """Wait until the workers hold the elements, reading them from their file if need be."""
-        return find("files.persist")(self)
 
     @property
     def mesh(self) -> Mesh:
@@ -103,10 +107,6 @@ class Array(Handle):
     @operation
     def _refreshed_placements(self) -> tuple[Placement, ...]:
         return self._get().layout.placements
-
-    def redistribute(self, placements: Sequence[Placement], *, donate: bool = False) -> Array:
-        """The same elements, evenly cut, under `placements`. `donate=True` gives this one up."""
-        return find("placing.redistribute")(self, placements, donate)
 
     @operation
     def to_numpy(self) -> np.ndarray:
@@ -132,25 +132,6 @@ class Array(Handle):
         if api_version not in (None, "2021.12", "2022.12", "2023.12", "2024.12"):
             raise ValueError(f"version {api_version!r} of the Array API standard is not supported")
         return importlib.import_module("skerry")
-
-    def __array_ufunc__(self, ufunc: np.ufunc, how: str, *inputs: Any, **kwargs: Any) -> Any:
-        operands = inputs[::2] if how == "at" else inputs  # the key may be a slice
-        if not all(isinstance(x, OPERANDS) and not is_wrapper(type(x)) for x in operands):
-            return NotImplemented
-        return find("protocols.array_ufunc")(ufunc, how, inputs, kwargs)
-
-    def __array_function__(
-        self, func: Any, types: Sequence[type], args: tuple[Any, ...], kwargs: dict[str, Any]
-    ) -> Any:
-        if not all(issubclass(own, (Array, np.ndarray)) and not is_wrapper(own) for own in types):
-            return NotImplemented
-        return find("protocols.array_function")(func, args, kwargs)
-
-    def to_device(self, device: Mesh, /, *, stream: None = None) -> Array:
-        """For the Array API. It accepts only this array's own mesh."""
-        if stream is not None:
-            raise ValueError("a mesh has no streams; leave out stream=")
-        return find("asarray")(self, device=device)
 
     def __dlpack__(
         self,
@@ -262,21 +243,11 @@ class Array(Handle):
     def __len__(self) -> int:
         if not self.ndim:
             raise TypeError("len() of unsized object")
-        refuse_numpys_shuffle()
+        _refuse_numpys_shuffle()
         return self.shape[0]
 
     def __iter__(self) -> Iterator[Array]:
         return map(self.__getitem__, range(len(self)))
-
-    def __getitem__(self, key: Any) -> Array:
-        return find("indexing.subscripts.get_item")(self, key)
-
-    def __setitem__(self, key: Any, value: Any) -> None:
-        find("indexing.subscripts.set_item")(self, key, value)
-
-    def copy(self, order: str = "C") -> Array:
-        """The same as `sk.copy(self)`."""
-        return find("copy")(self, order)
 
     def __copy__(self) -> Array:
         return self.copy("K")
@@ -287,93 +258,6 @@ class Array(Handle):
     def __reduce__(self) -> Any:
         raise TypeError("an array on a mesh cannot be pickled; use sk.save, or to_numpy()")
 
-    def reshape(self, *shape: Any, order: str = "C", copy: bool | None = None) -> Array:
-        """The same as `sk.reshape(self, shape)`."""
-        return find("reshape")(self, shape[0] if len(shape) == 1 else shape, order, copy=copy)
-
-    def transpose(self, *axes: Any) -> Array:
-        """The same as `sk.transpose(self, axes)`."""
-        together = len(axes) == 1 and not np.isscalar(axes[0])
-        return find("transpose")(self, axes[0] if together else axes or None)
-
-    def sort(self, axis: int = -1, kind: str | None = None, *, stable: bool | None = None) -> None:
-        """Sort in place."""
-        self[...] = find("sort")(self, operator.index(axis))
-
-    def partition(self, kth: Any, axis: int = -1) -> None:
-        """Partition in place."""
-        self[...] = find("partition")(self, kth, operator.index(axis))
-
-    def view(self, dtype: DTypeLike | None = None) -> Array:
-        """The same elements, or their bits as another dtype of the same size."""
-        return find("standard.elementwise.reinterpreted")(self, dtype)
-
-    def astype(
-        self,
-        dtype: DTypeLike | None,
-        order: str = "K",
-        casting: Any = "unsafe",
-        subok: bool = True,
-        copy: bool = True,
-    ) -> Array:
-        """The same as `sk.astype(self, dtype)`, and `order` is as for `copy`."""
-        found: Array = find("astype")(self, dtype, copy=copy, casting=casting)
-        if order == "F":
-            return find("ascontiguousarray")(found.T).T if found.ndim else found
-        return find("ascontiguousarray")(found) if order == "C" and found.ndim else found
-
-    def conj(self) -> Array:
-        """The complex conjugate. As in NumPy, that of a real array is the array itself."""
-        result: Array = find("conj")(self) if self.dtype.kind == "c" else self
-        return result
-
-    conjugate = conj
-
-    def compress(self, condition: Any, axis: int | None = None) -> Array:
-        """The same as `sk.compress(condition, self, axis)`."""
-        return find("compress")(condition, self, axis)
-
-    T = property(method("transpose"))
-    mT = property(method("matrix_transpose"))
-    real = property(method("real"), lambda self, new: self.real.fill(new))
-    imag = property(method("imag"), lambda self, new: self.imag.fill(new))
-    flat = property(
-        lambda self: find("indexing.flat.Flat")(self),
-        lambda self, new: self.flat.__setitem__(..., new),
-    )
-
-    all, any, sum, prod, min, max = map(method, ("all", "any", "sum", "prod", "min", "max"))
-    mean, var, std, argmin, argmax = map(method, ("mean", "var", "std", "argmin", "argmax"))
-    cumsum, cumprod, clip, round = map(method, ("cumsum", "cumprod", "clip", "round"))
-    squeeze, ravel, rechunk = map(method, ("squeeze", "ravel", "rechunk"))
-
-    take, put, repeat, nonzero = map(method, ("take", "put", "repeat", "nonzero"))
-    argsort, argpartition, searchsorted = map(method, ("argsort", "argpartition", "searchsorted"))
-    dot, swapaxes = map(method, ("dot", "swapaxes"))
-    diagonal, trace, choose = map(method, ("diagonal", "trace", "choose"))
-
-    __neg__, __pos__ = method("negative"), method("positive")
-    __abs__, __invert__ = method("abs"), method("bitwise_invert")
-    __add__, __radd__, __iadd__ = operators("add")
-    __sub__, __rsub__, __isub__ = operators("subtract")
-    __mul__, __rmul__, __imul__ = map(unless_repeating, operators("multiply"))
-    __truediv__, __rtruediv__, __itruediv__ = operators("divide")
-    __floordiv__, __rfloordiv__, __ifloordiv__ = operators("floor_divide")
-    __mod__, __rmod__, __imod__ = operators("remainder")
-    __divmod__, __rdivmod__, _ = operators("divmod")
-    __pow__, __rpow__, __ipow__ = operators("standard.elementwise.power_operator")
-    __matmul__, __rmatmul__, __imatmul__ = operators("matmul")
-    __and__, __rand__, __iand__ = operators("bitwise_and")
-    __or__, __ror__, __ior__ = operators("bitwise_or")
-    __xor__, __rxor__, __ixor__ = operators("bitwise_xor")
-    __lshift__, __rlshift__, __ilshift__ = operators("bitwise_left_shift")
-    __rshift__, __rrshift__, __irshift__ = operators("bitwise_right_shift")
-    __lt__, __gt__, _ = operators("less")
-    __le__, __ge__, _ = operators("less_equal")
-    __eq__ = equality("equal")  # type: ignore[assignment]
-    __ne__ = equality("not_equal")  # type: ignore[assignment]
-    del _
-
 
 Array.__name__ = TYPE_NAME
 PLAIN.add(Array)
@@ -382,3 +266,11 @@ PLAIN.add(Array)
 def as_array(x: Any) -> Array:
     """An operand as one of our arrays. Only inside an @operation."""
     return x if isinstance(x, Array) else Array(value_of(x))
+
+
+def _refuse_numpys_shuffle() -> None:
+    """NumPy's `shuffle` swaps rows through views, and so would lose some. No protocol passes it on
+    to us. But it asks for the length and then warns, before it writes, and a warning can be made an
+    error. The filter must be the first, as a script may have silenced every warning since."""
+    if list(warnings.filters[:1]) != [_FILTER]:
+        warnings.filterwarnings("error", _WARNING, UserWarning)

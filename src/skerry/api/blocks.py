@@ -14,11 +14,11 @@ from skerry.api import chunks as labels
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.chunks import Lengths
-from skerry.api.extras.applying import apply_gufunc
-from skerry.api.extras.padding import pad
-from skerry.api.indexing.taking import take
-from skerry.api.standard.manipulation import concat, permute_dims, reshape
-from skerry.api.standard.ranges import arange
+from skerry.api.functions.applying import apply_gufunc
+from skerry.api.functions.creation import arange
+from skerry.api.functions.manipulation import concat, permute_dims, reshape
+from skerry.api.functions.padding import pad
+from skerry.api.functions.taking import take
 
 Names = tuple[Hashable, ...]
 Grid = Mapping[Hashable, Lengths]

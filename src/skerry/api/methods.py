@@ -1,42 +1,39 @@
-"""Making `Array`'s methods and operators out of the namespace's functions."""
+"""The methods and operators of `Array` that call the namespace's functions.
 
-from __future__ import annotations
+Those functions import `Array`, so it cannot import them. Type checkers see `Methods` as a base of
+`Array`, and importing this module copies its attributes there.
+"""
 
-import functools
-import importlib
-from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+# `self` is an `Array`, which is not a supertype of `Methods`.
+# mypy: disable-error-code="misc"
+
+import operator
+from collections.abc import Callable, Sequence
+from types import FunctionType
+from typing import Any
 
 import numpy as np
+from numpy.typing import DTypeLike
 
+from skerry.api import namespace as sk
+from skerry.api.array import Array
 from skerry.api.calls import operation
-from skerry.api.handle import Handle
+from skerry.api.files import persist
+from skerry.api.functions.editing import Flat
+from skerry.api.functions.elementwise import compared_with_object, power_operator, reinterpreted
+from skerry.api.functions.subscripts import get_item, set_item, write_result
+from skerry.api.placing import redistribute
+from skerry.api.protocols import array_function
+from skerry.api.ufuncs import array_ufunc
+from skerry.api.wrappers import is_wrapper
+from skerry.driver.mesh import Mesh
+from skerry.layout import Placement
 
-if TYPE_CHECKING:
-    from skerry.api.array import Array
-
-OPERANDS = (Handle, float, int, complex, np.generic, np.ndarray, list, tuple, range)
-
-
-@functools.cache
-def find(name: str) -> Callable[..., Any]:
-    """A function of the namespace, which imports `Array` and so cannot be imported by it."""
-    section, _, name = f"skerry.api.{name}".rpartition(".")
-    return getattr(importlib.import_module(section), name)
-
-
-def method(name: str) -> Callable[..., Array]:
-    def call(self: Array, *args: Any, **kwargs: Any) -> Array:
-        return find(name)(self, *args, **kwargs)
-
-    call.__name__, call.__doc__ = name, f"The same as `sk.{name}(self, ...)`."
-    return call
+OPERANDS = (Array, float, int, complex, np.generic, np.ndarray, list, tuple, range)
+_Operator = Callable[[Array, Any], Array]
 
 
-_Operator = Callable[["Array", Any], "Array"]
-
-
-def operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
+def _operators(function: Callable[..., Any]) -> tuple[_Operator, _Operator, _Operator]:
     """The forward, reflected and in-place forms of one operator."""
 
     def apply(a: Any, b: Any) -> Any:
@@ -46,20 +43,20 @@ def operators(name: str) -> tuple[_Operator, _Operator, _Operator]:
                 "write @ for a matrix product"
             )
         known = isinstance(a, OPERANDS) and isinstance(b, OPERANDS)
-        return find(name)(a, b) if known else NotImplemented
+        return function(a, b) if known else NotImplemented
 
     @operation
     def in_place(self: Array, other: Any) -> Any:
         result = apply(self, other)
         if result is NotImplemented or self._is_scalar:
             return result
-        return find("indexing.subscripts.write_result")(self, result)
+        return write_result(self, result)
 
-    in_place.__name__ = f"{name.rpartition('.')[2]} in place"
+    in_place.__name__ = f"{function.__name__} in place"
     return apply, lambda self, other: apply(other, self), in_place
 
 
-def unless_repeating(multiply: _Operator) -> _Operator:
+def _unless_repeating(multiply: _Operator) -> _Operator:
     """NumPy's scalars leave `[0] * count` to Python, which repeats the list."""
 
     def apply(self: Array, other: Any) -> Any:
@@ -69,9 +66,9 @@ def unless_repeating(multiply: _Operator) -> _Operator:
     return apply
 
 
-def equality(name: str) -> _Operator:
+def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
     """Left to Python, `x == None` or `x == {1}` would be a single False."""
-    compare = operators(name)[0]
+    compare = _operators(function)[0]
 
     def apply(self: Array, other: Any) -> Any:
         kind = type(other)
@@ -85,6 +82,145 @@ def equality(name: str) -> _Operator:
             return compare(self, data)
         if isinstance(other, type) or other.__eq__(0) is NotImplemented:
             return compare(self, np.nan)
-        return find("standard.elementwise.compared_with_object")(getattr(np, name), self, data)
+        return compared_with_object(ufunc, self, data)
 
     return apply
+
+
+class Methods:
+    def __getitem__(self: Array, key: Any) -> Array:
+        return get_item(self, key)
+
+    def __setitem__(self: Array, key: Any, value: Any) -> None:
+        set_item(self, key, value)
+
+    def redistribute(
+        self: Array, placements: Sequence[Placement], *, donate: bool = False
+    ) -> Array:
+        """The same elements, evenly cut, under `placements`. `donate=True` gives this one up."""
+        return redistribute(self, placements, donate)
+
+    def __array_ufunc__(self: Array, ufunc: np.ufunc, how: str, *inputs: Any, **kwargs: Any) -> Any:
+        operands = inputs[::2] if how == "at" else inputs  # the key may be a slice
+        if not all(isinstance(x, OPERANDS) and not is_wrapper(type(x)) for x in operands):
+            return NotImplemented
+        return array_ufunc(ufunc, how, inputs, kwargs)
+
+    def __array_function__(
+        self: Array, func: Any, types: Sequence[type], args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> Any:
+        if not all(issubclass(own, (Array, np.ndarray)) and not is_wrapper(own) for own in types):
+            return NotImplemented
+        return array_function(func, args, kwargs)
+
+    def to_device(self: Array, device: Mesh, /, *, stream: None = None) -> Array:
+        """For the Array API. It accepts only this array's own mesh."""
+        if stream is not None:
+            raise ValueError("a mesh has no streams; leave out stream=")
+        return sk.asarray(self, device=device)
+
+    def copy(self: Array, order: str = "C") -> Array:
+        """The same as `sk.copy(self)`."""
+        return sk.copy(self, order)
+
+    def reshape(self: Array, *shape: Any, order: str = "C", copy: bool | None = None) -> Array:
+        """The same as `sk.reshape(self, shape)`."""
+        return sk.reshape(self, shape[0] if len(shape) == 1 else shape, order, copy=copy)
+
+    def transpose(self: Array, *axes: Any) -> Array:
+        """The same as `sk.transpose(self, axes)`."""
+        together = len(axes) == 1 and not np.isscalar(axes[0])
+        return sk.transpose(self, axes[0] if together else axes or None)
+
+    def sort(
+        self: Array, axis: int = -1, kind: str | None = None, *, stable: bool | None = None
+    ) -> None:
+        """Sort in place."""
+        self[...] = sk.sort(self, operator.index(axis))
+
+    def partition(self: Array, kth: Any, axis: int = -1) -> None:
+        """Partition in place."""
+        self[...] = sk.partition(self, kth, operator.index(axis))
+
+    def view(self: Array, dtype: DTypeLike | None = None) -> Array:
+        """The same elements, or their bits as another dtype of the same size."""
+        return reinterpreted(self, dtype)
+
+    def astype(
+        self: Array,
+        dtype: DTypeLike | None,
+        order: str = "K",
+        casting: Any = "unsafe",
+        subok: bool = True,
+        copy: bool = True,
+    ) -> Array:
+        """The same as `sk.astype(self, dtype)`, and `order` is as for `copy`."""
+        found: Array = sk.astype(self, np.dtype(dtype), copy=copy, casting=casting)
+        if order == "F":
+            return sk.ascontiguousarray(found.T).T if found.ndim else found
+        return sk.ascontiguousarray(found) if order == "C" and found.ndim else found
+
+    def conj(self: Array) -> Array:
+        """The complex conjugate. As in NumPy, that of a real array is the array itself."""
+        result: Array = sk.conj(self) if self.dtype.kind == "c" else self
+        return result
+
+    def compress(self: Array, condition: Any, axis: int | None = None) -> Array:
+        """The same as `sk.compress(condition, self, axis)`."""
+        return sk.compress(condition, self, axis)
+
+    conjugate = conj
+
+    def map_blocks(self: Array, func: Any, *args: Any, **kwargs: Any) -> Array:
+        """The same as `sk.map_blocks(func, self, ...)`."""
+        return sk.map_blocks(func, self, *args, **kwargs)
+
+    def persist(self: Array, **ignored: Any) -> Array:
+        """Wait until the workers hold the elements, reading them from their file if need be."""
+        return persist(self)
+
+    T = property(sk.transpose)
+    mT = property(sk.matrix_transpose)
+    real = property(sk.real, lambda self, new: self.real.fill(new))
+    imag = property(sk.imag, lambda self, new: self.imag.fill(new))
+    flat = property(
+        Flat,
+        lambda self, new: self.flat.__setitem__(..., new),
+    )
+
+    all, any, sum, prod, min, max = sk.all, sk.any, sk.sum, sk.prod, sk.min, sk.max
+    mean, var, std, argmin, argmax = sk.mean, sk.var, sk.std, sk.argmin, sk.argmax
+    cumsum, cumprod, clip, round = sk.cumsum, sk.cumprod, sk.clip, sk.round
+    squeeze, ravel, rechunk = sk.squeeze, sk.ravel, sk.rechunk
+
+    take, put, repeat, nonzero = sk.take, sk.put, sk.repeat, sk.nonzero
+    argsort, argpartition, searchsorted = sk.argsort, sk.argpartition, sk.searchsorted
+    dot, swapaxes = sk.dot, sk.swapaxes
+    diagonal, trace, choose = sk.diagonal, sk.trace, sk.choose
+
+    __neg__, __pos__ = sk.negative, sk.positive
+    __abs__, __invert__ = sk.abs, sk.bitwise_invert
+    __add__, __radd__, __iadd__ = _operators(sk.add)
+    __sub__, __rsub__, __isub__ = _operators(sk.subtract)
+    __mul__, __rmul__, __imul__ = map(_unless_repeating, _operators(sk.multiply))
+    __truediv__, __rtruediv__, __itruediv__ = _operators(sk.divide)
+    __floordiv__, __rfloordiv__, __ifloordiv__ = _operators(sk.floor_divide)
+    __mod__, __rmod__, __imod__ = _operators(sk.remainder)
+    __divmod__, __rdivmod__, _ = _operators(sk.divmod)
+    __pow__, __rpow__, __ipow__ = _operators(power_operator)
+    __matmul__, __rmatmul__, __imatmul__ = _operators(sk.matmul)
+    __and__, __rand__, __iand__ = _operators(sk.bitwise_and)
+    __or__, __ror__, __ior__ = _operators(sk.bitwise_or)
+    __xor__, __rxor__, __ixor__ = _operators(sk.bitwise_xor)
+    __lshift__, __rlshift__, __ilshift__ = _operators(sk.bitwise_left_shift)
+    __rshift__, __rrshift__, __irshift__ = _operators(sk.bitwise_right_shift)
+    __lt__, __gt__, _ = _operators(sk.less)
+    __le__, __ge__, _ = _operators(sk.less_equal)
+    __eq__ = _equality(sk.equal, np.equal)  # type: ignore[assignment]
+    __ne__ = _equality(sk.not_equal, np.not_equal)  # type: ignore[assignment]
+    del _
+
+
+for _name, _attribute in vars(Methods).items():
+    if isinstance(_attribute, (FunctionType, property)):
+        setattr(Array, _name, _attribute)

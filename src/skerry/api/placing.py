@@ -1,13 +1,17 @@
-"""Placements that the user asks for."""
+"""Placements that the user asks for, and the way out to their own code on every rank."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import Any
 
+import cloudpickle
 import numpy as np
 
 from skerry.api.array import Array
-from skerry.api.calls import operation, running
+from skerry.api.calls import operation, publish, running
+from skerry.driver import local_map as ranks
 from skerry.driver import operations
 from skerry.driver.special import donation
+from skerry.errors import PlanError
 from skerry.layout import Layout, Placement
 from skerry.ops import placing
 
@@ -30,3 +34,45 @@ def redistribute(x: Array, placements: Sequence[Placement], donate: bool) -> Arr
     result = Array(donation.donate(value, layout))
     x._give_up()
     return result._as_scalar(x._is_scalar)
+
+
+@operation
+def local_map(
+    fn: Callable[..., Any],
+    *arrays: Any,
+    placements: Sequence[Placement] | Sequence[Sequence[Placement]],
+    timeout: float = 25,
+) -> Any:
+    """Call `fn(comm, *shards)` on every rank, and make an array of what it returns.
+
+    Shards are read-only NumPy arrays, evenly cut, with any partial reduced. An argument that is
+    not one of our arrays reaches every rank as it is. See docs/local-map.md for `comm`.
+
+    Args:
+        placements: The result's. If `fn` returns a tuple, a list with each result's.
+        timeout: Seconds that ranks wait in a collective for one that has not reached it.
+
+    Raises:
+        MeshError: If `fn` raises, ranks disagree on a collective, or the results do not fit
+            `placements`. The mesh has then failed, until `mesh.recover()`.
+    """
+    program = running()
+    several = not isinstance(placements, Placement) and not any(
+        isinstance(placement, Placement) for placement in placements
+    )
+    wanted: list[Any] = list(placements) if several else [placements]
+    for own in wanted:
+        ranks.check_placements(program, own)
+    if not callable(fn) or not timeout > 0:
+        raise ValueError("local_map needs a function, and a timeout of more than 0 seconds")
+    if program.session is None:
+        raise PlanError("a dry run cannot tell the shape of what local_map's function returns")
+    others = [(index, x) for index, x in enumerate(arrays) if not isinstance(x, Array)]
+    call = cloudpickle.dumps((fn, others))
+    values = [x._get() for x in arrays if isinstance(x, Array)]
+    found = ranks.run(program, call, values, wanted, timeout)
+    results = None if found is None else tuple(map(Array, found))
+    return results if several or results is None else results[0]
+
+
+publish(globals(), but=["layout_for", "redistribute"])

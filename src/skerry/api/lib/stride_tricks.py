@@ -7,8 +7,8 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
+from skerry.api.functions.manipulation import Axes, broadcast_to
 from skerry.api.handle import Sliding
-from skerry.api.standard.manipulation import Axes, broadcast_to
 from skerry.ops.windows import Windowed, reach_of
 
 

@@ -7,9 +7,9 @@ import numpy as np
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
+from skerry.api.functions.creation import eye, triu
+from skerry.api.functions.manipulation import stack
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
-from skerry.api.standard.creation import eye, triu
-from skerry.api.standard.manipulation import stack
 from skerry.driver import operations
 from skerry.ops import tall
 

@@ -7,11 +7,11 @@ from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
+from skerry.api.functions.elementwise import nan_to_num, sqrt
+from skerry.api.functions.manipulation import expand_dims, moveaxis
+from skerry.api.functions.reducing import Axis, squared
 from skerry.api.linalg.factorisations import svdvals
 from skerry.api.linalg.solving import inv
-from skerry.api.standard.elementwise import nan_to_num, sqrt
-from skerry.api.standard.manipulation import expand_dims, moveaxis
-from skerry.api.standard.reducing import Axis, squared
 
 
 @operation

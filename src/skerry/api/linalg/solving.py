@@ -7,11 +7,11 @@ from numpy.linalg import LinAlgError
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
-from skerry.api.extras.applying import apply_gufunc
+from skerry.api.functions.applying import apply_gufunc
+from skerry.api.functions.creation import empty, zeros
+from skerry.api.functions.elementwise import where
 from skerry.api.linalg.factorisations import TallQR, is_long, svd, svdvals
 from skerry.api.linalg.matrices import adjoint, each, inexact, side, sides
-from skerry.api.standard.creation import empty, zeros
-from skerry.api.standard.elementwise import where
 from skerry.driver import operations
 from skerry.ops.tall import can_project, projection
 

@@ -10,27 +10,26 @@ from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
-from skerry.api.extras import contracting, diagonals
-from skerry.api.extras.contracting import cross
+from skerry.api.functions import products
+from skerry.api.functions.creation import eye
+from skerry.api.functions.manipulation import broadcast_to, matrix_transpose
+from skerry.api.functions.products import cross, matmul, tensordot, vecdot
 from skerry.api.linalg.matrices import side
 from skerry.api.linalg.solving import inv
-from skerry.api.standard.creation import eye
-from skerry.api.standard.manipulation import broadcast_to, matrix_transpose
-from skerry.api.standard.products import matmul, tensordot, vecdot
 
 
 def diagonal(x: Array, /, *, offset: int = 0) -> Array:
-    return diagonals.diagonal(x, offset, -2, -1)
+    return products.diagonal(x, offset, -2, -1)
 
 
 def trace(x: Array, /, *, offset: int = 0, dtype: DTypeLike | None = None) -> Array:
-    return diagonals.trace(x, offset, -2, -1, dtype)
+    return products.trace(x, offset, -2, -1, dtype)
 
 
 def outer(x1: Array, x2: Array, /) -> Array:
     if np.ndim(x1) != 1 or np.ndim(x2) != 1:
         raise ValueError("Input arrays must be one-dimensional")
-    return contracting.outer(x1, x2)
+    return products.outer(x1, x2)
 
 
 @operation
@@ -42,7 +41,7 @@ def multi_dot(arrays: Sequence[Array], /) -> Array:
     if middle and ({first.ndim, last.ndim} - {1, 2} or any(x.ndim != 2 for x in middle)):
         raise np.linalg.LinAlgError("only the first and last arrays may be other than matrices")
     if not middle:
-        return contracting.dot(first, last)
+        return products.dot(first, last)
     sizes = [math.prod(first.shape[:-1]), *map(len, factors[1:]), math.prod(last.shape[1:])]
 
     @functools.cache

@@ -1,4 +1,3 @@
 """Random arrays. A seed gives the same ones on every mesh and placement, though not NumPy's."""
 
-from skerry.api.random.generator import Generator, default_rng
-from skerry.api.random.shared import *
+from skerry.api.random.generator import *

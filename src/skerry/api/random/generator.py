@@ -1,4 +1,4 @@
-"""A source of random arrays, after `numpy.random.Generator`."""
+"""Sources of random arrays: `Generator`, and the module's own functions, which share one."""
 
 import functools
 import math
@@ -11,13 +11,12 @@ from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operands_of, operation
-from skerry.api.indexing.taking import take
-from skerry.api.ordering.lookups import searchsorted
-from skerry.api.ordering.sorting import argsort
+from skerry.api.calls import operands_of, operation, publish
+from skerry.api.functions.creation import Shape, asarray, generated
+from skerry.api.functions.elementwise import exp, expm1, log, sqrt, unless
+from skerry.api.functions.sorting import argsort, searchsorted
+from skerry.api.functions.taking import take
 from skerry.api.placing import Placements
-from skerry.api.standard.creation import Shape, asarray, generated
-from skerry.api.standard.elementwise import exp, expm1, log, sqrt, unless
 from skerry.driver import operations
 from skerry.layout import Partial, Replicate
 from skerry.ops import sampling
@@ -270,3 +269,45 @@ def _at_least(least: float, x: Any) -> Any:
 
 def _positive(x: Any) -> Any:
     return _checked(x, lambda x: ~(x <= 0), "a parameter is not positive")
+
+
+_shared = [Generator()]
+
+
+def seed(seed: Any = None) -> None:
+    """Start the shared generator again, from this seed."""
+    _shared[0] = Generator(seed)
+
+
+def _function(name: str) -> Callable[..., Array]:
+    def function(*args: Any, **kwargs: Any) -> Array:
+        found: Array = getattr(_shared[0], name)(*args, **kwargs)
+        return found
+
+    function.__name__ = function.__qualname__ = name
+    function.__doc__ = f"`Generator.{name}`, of the shared generator."
+    return function
+
+
+random = random_sample = _function("random")
+uniform, normal, lognormal = map(_function, ("uniform", "normal", "lognormal"))
+standard_normal, standard_t = map(_function, ("standard_normal", "standard_t"))
+exponential, standard_exponential = map(_function, ("exponential", "standard_exponential"))
+gamma, standard_gamma = map(_function, ("gamma", "standard_gamma"))
+beta, chisquare, binomial, poisson = map(_function, ("beta", "chisquare", "binomial", "poisson"))
+weibull, rayleigh, pareto, gumbel = map(_function, ("weibull", "rayleigh", "pareto", "gumbel"))
+laplace, logistic = map(_function, ("laplace", "logistic"))
+multivariate_normal = _function("multivariate_normal")
+randint, choice = map(_function, ("integers", "choice"))
+permutation, shuffle = map(_function, ("permutation", "shuffle"))
+
+
+def rand(*shape: int, **place: Any) -> Array:
+    return random(shape, **place)
+
+
+def randn(*shape: int, **place: Any) -> Array:
+    return standard_normal(shape, **place)
+
+
+publish(globals())

@@ -1,12 +1,17 @@
 """Arrays and meshes as HTML, with no scripts and no style sheets, so that any viewer keeps it."""
 
-from html import escape
+from __future__ import annotations
 
-from skerry.api.array import Array
-from skerry.driver.mesh import Mesh
+from html import escape
+from typing import TYPE_CHECKING
+
 from skerry.tools.forms import facts, pictures, values
 from skerry.tools.text import grid
 from skerry.units import format_bytes
+
+if TYPE_CHECKING:  # they import this package, when they are shown
+    from skerry.api.array import Array
+    from skerry.driver.mesh import Mesh
 
 
 def array_html(x: Array, with_values: bool) -> str:

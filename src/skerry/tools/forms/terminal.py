@@ -1,17 +1,22 @@
 """Arrays and meshes as text."""
 
+from __future__ import annotations
+
 import itertools
+from typing import TYPE_CHECKING
 
 import numpy as np
 
-from skerry.api.array import Array
 from skerry.api.handle import Handle
-from skerry.driver.mesh import Mesh
 from skerry.layout import Shard
 from skerry.layout.dims import Factor
 from skerry.tools.forms import facts, values
 from skerry.tools.text import grid, placed
 from skerry.units import format_bytes
+
+if TYPE_CHECKING:  # they import this package, when they are shown
+    from skerry.api.array import Array
+    from skerry.driver.mesh import Mesh
 
 _WIDTH = 31
 

@@ -1,11 +1,15 @@
 """The elements of a small array, for printing. This is the only part of showing one that waits."""
 
-import logging
-from typing import Any
+from __future__ import annotations
 
-from skerry.api.array import Array
+import logging
+from typing import TYPE_CHECKING, Any
+
 from skerry.errors import MeshError
 from skerry.tools.forms import facts
+
+if TYPE_CHECKING:  # they import this package, when they are shown
+    from skerry.api.array import Array
 
 _log = logging.getLogger("skerry")
 _MOST_ELEMENTS = 10_000

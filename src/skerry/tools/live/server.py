@@ -1,5 +1,7 @@
 """A small read-only HTTP server, which tells nothing to a caller without the token."""
 
+from __future__ import annotations
+
 import hmac
 import json
 import secrets
@@ -10,11 +12,14 @@ import weakref
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib import resources
+from typing import TYPE_CHECKING
 from urllib.parse import parse_qs
 
 from skerry.cluster.remote import secret
-from skerry.driver.mesh import Mesh
 from skerry.tools.live.snapshot import Snapshots
+
+if TYPE_CHECKING:  # they import this package, when they are shown
+    from skerry.driver.mesh import Mesh
 
 _LINGER = 2.5  # seconds for which an open page may still ask how the mesh ended
 _MOST_CALLERS = 32
@@ -25,7 +30,7 @@ _HEADERS = {
     "Content-Security-Policy": "default-src 'none'; script-src 'unsafe-inline'; "
     "style-src 'unsafe-inline'; img-src data:; connect-src 'self'; frame-ancestors 'none'",
 }
-_serving: "weakref.WeakValueDictionary[int, _Server]" = weakref.WeakValueDictionary()  # by port
+_serving: weakref.WeakValueDictionary[int, _Server] = weakref.WeakValueDictionary()  # by port
 
 
 def serve(mesh: Mesh, port: int, host: str) -> str:

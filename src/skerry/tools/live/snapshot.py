@@ -1,15 +1,19 @@
 """A mesh as it is now, for the page. It takes no lock and asks no worker."""
 
+from __future__ import annotations
+
 import re
 import time
 from collections.abc import Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from skerry.cluster.messages import Reading
 from skerry.driver import sites
-from skerry.driver.mesh import Mesh
 from skerry.tools.forms import facts, pictures
 from skerry.worker.context import State
+
+if TYPE_CHECKING:  # they import this package, when they are shown
+    from skerry.driver.mesh import Mesh
 
 _LATE = 3.0  # seconds without a new reading, after which a worker is shown as silent
 _NOTICEABLE = 0.1  # how much more of its time a rank must be busy than the median, to be slowest

@@ -1,0 +1,355 @@
+"""New arrays. Each takes `placements=`, and `device=` for a mesh that is not the default."""
+
+import math
+import operator
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from skerry.api.array import Array
+from skerry.api.calls import operation, publish, running, unmasked, value_of
+from skerry.api.functions.elementwise import floor, where
+from skerry.api.functions.manipulation import broadcast_to, stack
+from skerry.api.placing import Placements, layout_for
+from skerry.driver import operations
+from skerry.driver.data import transfers
+from skerry.driver.mesh import Mesh
+from skerry.driver.value import Value
+from skerry.ops import creation, placing
+from skerry.worker.functions import Cast
+
+Shape = int | Sequence[int]
+_DType = DTypeLike | None
+_Device = Mesh | None
+
+
+@operation
+def asarray(
+    obj: Any,
+    /,
+    dtype: _DType = None,
+    *,
+    device: _Device = None,
+    copy: bool | None = None,
+    placements: Placements = None,
+) -> Array:
+    """Put data on the mesh. It is copied there, so later changes to `obj` do not show."""
+    _check_device(device)
+    if isinstance(obj, (list, tuple)) and _holds_arrays(obj):
+        obj = stack([asarray(item, dtype) for item in obj])
+    if not isinstance(obj, Array):
+        if copy is False:
+            raise ValueError("data cannot be put on a mesh without a copy; leave out copy=False")
+        data = np.asarray(unmasked(obj), dtype)
+        layout = layout_for(data.shape, operations.checked_dtype(data.dtype), placements)
+        return Array(transfers.upload(running(), data, layout))._as_scalar(False)
+    if obj._is_scalar:
+        obj = Array(obj._get())._as_scalar(False)
+    found = astype(obj, obj.dtype if dtype is None else dtype, copy=bool(copy))
+    if placements is not None and found.placements != tuple(placements):
+        found = found.redistribute(placements)
+    if copy is False and found is not obj:
+        raise ValueError("a new dtype or new placements need a copy; leave out copy=False")
+    return found
+
+
+@operation
+def from_dlpack(x: Any, /, *, device: _Device = None, copy: bool | None = None) -> Array:
+    if copy is False and not isinstance(x, Array):
+        raise BufferError("data cannot be put on a mesh without a copy; leave out copy=False")
+    return asarray(x if isinstance(x, Array) else np.from_dlpack(x), device=device, copy=copy)
+
+
+@operation
+def astype(
+    x: Array,
+    dtype: DTypeLike,
+    /,
+    *,
+    copy: bool = True,
+    casting: Any = "unsafe",
+    device: _Device = None,
+) -> Array:
+    _check_device(device)
+    value, dtype = value_of(x), operations.checked_dtype(np.dtype(dtype))
+    if dtype == value.dtype and not copy:
+        return x if isinstance(x, Array) else Array(value)
+    np.empty(0, value.dtype).astype(dtype, casting=casting)  # for NumPy's errors and warnings
+    # Values never change, so a copy can share one, unless that would keep a larger one alive.
+    same = dtype == value.dtype and value.dense
+    return _like(x, value if same else operations.elementwise(Cast(dtype), [value]))
+
+
+@operation
+def copy(x: Array, /, order: str = "K") -> Array:
+    """`order` only decides, as in NumPy, whether a reshape of the copy is a view of it."""
+    value = value_of(x)
+    return _like(x, value if value.dense else operations.copy(value))
+
+
+@operation
+def full(
+    shape: Shape,
+    fill_value: Any,
+    dtype: _DType = None,
+    *,
+    device: _Device = None,
+    placements: Placements = None,
+) -> Array:
+    shape = checked_shape(shape)
+    if isinstance(fill_value, Array) or np.ndim(fill_value):
+        filled = broadcast_to(asarray(fill_value, dtype), shape).copy()
+        return asarray(filled, device=device, placements=placements)
+    fill = np.full((), fill_value, dtype)
+    return generated(shape, fill.dtype, device, placements, creation.constant, fill)
+
+
+@operation
+def full_like(
+    x: Array,
+    /,
+    fill_value: Any,
+    dtype: _DType = None,
+    *,
+    shape: Shape | None = None,
+    device: _Device = None,
+    placements: Placements = None,
+) -> Array:
+    """By default the result lies where `x` does, so that the two combine without moving."""
+    like = x if isinstance(x, Array) else np.asarray(x)
+    dtype = like.dtype if dtype is None else dtype
+    shape = like.shape if shape is None else checked_shape(shape)
+    free = placements is not None or shape != like.shape
+    if free or not isinstance(x, Array) or not np.isscalar(fill_value):
+        return full(shape, fill_value, dtype, device=device, placements=placements)
+    _check_device(device)
+    fill = np.full((), fill_value, dtype)
+    if x._windows:  # like the windows, it takes no memory
+        element = value_of(fill.reshape((1,) * x.ndim))
+        return Array(operations.apply(placing.spreading, [element, x._get()])[0])
+    return generated_like(x, fill.dtype, creation.constant, fill)._as_scalar(False)
+
+
+def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[..., Array]]:
+    def new(
+        shape: Shape, dtype: _DType = None, *, device: _Device = None, placements: Placements = None
+    ) -> Array:
+        return full(shape, fill, np.dtype(dtype), device=device, placements=placements)
+
+    def like(
+        x: Array,
+        /,
+        dtype: _DType = None,
+        *,
+        shape: Shape | None = None,
+        device: _Device = None,
+        placements: Placements = None,
+    ) -> Array:
+        return full_like(x, fill, dtype, shape=shape, device=device, placements=placements)
+
+    new.__name__ = new.__qualname__ = name
+    like.__name__ = like.__qualname__ = f"{name}_like"
+    return new, like
+
+
+zeros, zeros_like = _filled_with("zeros", 0)
+ones, ones_like = _filled_with("ones", 1)
+empty, empty_like = _filled_with("empty", 0)  # leftover memory would not be repeatable
+
+
+@operation
+def eye(
+    n_rows: int,
+    n_cols: int | None = None,
+    /,
+    k: int = 0,
+    dtype: _DType = None,
+    *,
+    device: _Device = None,
+    placements: Placements = None,
+) -> Array:
+    shape, k = checked_shape((n_rows, n_rows if n_cols is None else n_cols)), operator.index(k)
+    return generated(shape, np.dtype(dtype), device, placements, creation.band, k, k)
+
+
+@operation
+def tril(x: Array, /, k: int = 0) -> Array:
+    return _banded(asarray(x), -math.inf, operator.index(k))
+
+
+@operation
+def triu(x: Array, /, k: int = 0) -> Array:
+    return _banded(asarray(x), operator.index(k), math.inf)
+
+
+def _banded(x: Array, low: float, high: float) -> Array:
+    value = operations.resolve(value_of(x if x.ndim != 1 else broadcast_to(x, x.shape * 2)))
+    if not value.shape:
+        raise TypeError("a triangle needs an array of at least one dimension")
+    mask = generated_like(Array(value), np.dtype(bool), creation.band, low, high)
+    return where(mask, Array(value), np.zeros((), x.dtype))
+
+
+def generated(
+    shape: tuple[int, ...],
+    dtype: np.dtype,
+    device: _Device,
+    placements: Placements,
+    function: Callable[..., Any],
+    *arguments: Any,
+) -> Array:
+    _check_device(device)
+    dtype = operations.checked_dtype(dtype)
+    params = function, layout_for(shape, dtype, placements), dtype
+    (value,) = operations.apply(
+        creation.creation, (), *params, arguments=arguments, program=running()
+    )
+    return Array(value)._as_scalar(False)
+
+
+def generated_like(
+    x: Array, dtype: np.dtype, function: Callable[..., Any], *arguments: Any
+) -> Array:
+    params = function, operations.checked_dtype(dtype)
+    (value,) = operations.apply(creation.creation_like, [x._get()], *params, arguments=arguments)
+    return Array(value)
+
+
+def index_along(x: Array, axis: int) -> Array:
+    """0, 1, 2, ... for one dimension of `x`, and cut as that is."""
+    return Array(operations.apply(creation.index_along, [x._get()], axis, arguments=((1,),))[0])
+
+
+def _like(x: Any, value: Value) -> Array:
+    return Array(value)._as_scalar(isinstance(x, Array) and x._is_scalar)
+
+
+def checked_shape(shape: Shape) -> tuple[int, ...]:
+    found = tuple(map(operator.index, shape if np.iterable(shape) else (shape,)))
+    if min(found, default=0) < 0:
+        raise ValueError(f"negative dimensions are not allowed; got {found}")
+    return found
+
+
+def _check_device(device: _Device) -> None:
+    if device is not None and device is not running().owner:
+        raise ValueError(
+            f"device={device!r} is not this array's mesh; to change mesh, use "
+            f"sk.asarray(x.to_numpy(), device=mesh), or save and load it"
+        )
+
+
+def _holds_arrays(items: Sequence[Any]) -> bool:
+    return any(
+        isinstance(x, Array) or (isinstance(x, (list, tuple)) and _holds_arrays(x)) for x in items
+    )
+
+
+@operation
+def arange(
+    start: float,
+    /,
+    stop: float | None = None,
+    step: float = 1,
+    dtype: _DType = None,
+    *,
+    device: _Device = None,
+    placements: Placements = None,
+) -> Array:
+    start, stop = (0, start) if stop is None else (start, stop)
+    start, stop, step = map(_read, (start, stop, step))
+    if any(map(np.iscomplexobj, (start, stop, step))):
+        raise TypeError("on a mesh, arange takes only real numbers; use linspace")
+    dtype = (
+        np.result_type(np.intp, *map(np.asarray, (start, stop, step))) if dtype is None else dtype
+    )
+    steps = (stop - start) / step
+    underflowed = steps == 0 and stop != start and math.copysign(1, steps) > 0
+    length = 1 if underflowed else max(0, math.ceil(steps))
+    if np.dtype(dtype).kind == "b" and length > 2:
+        raise TypeError(
+            "arange() is only supported for booleans when the result has at most length 2"
+        )
+    head = np.array([start, start + step][:length], dtype)
+    return generated((length,), head.dtype, device, placements, creation.progression, head)
+
+
+@operation
+def linspace(
+    start: Any,
+    stop: Any,
+    /,
+    num: int = 50,
+    *,
+    dtype: _DType = None,
+    device: _Device = None,
+    endpoint: bool = True,
+    placements: Placements = None,
+) -> Array:
+    if np.ndim(start) or np.ndim(stop):
+        found = _between(start, stop, num, endpoint)
+        found = floor(found) if np.dtype(dtype).kind in "iu" else found
+        return asarray(found, dtype, device=device, placements=placements)
+    start, stop = _read(start), _read(stop)
+    ends = np.array([start, stop], np.linspace(start, stop, 0).dtype)
+    dtype, shape = np.dtype(ends.dtype if dtype is None else dtype), checked_shape(num)
+    arguments = ends, shape[0], endpoint, dtype.kind in "iu"
+    return generated(shape, dtype, device, placements, creation.evenly_spaced, *arguments)
+
+
+@operation
+def logspace(
+    start: Any,
+    stop: Any,
+    /,
+    num: int = 50,
+    endpoint: bool = True,
+    base: Any = 10.0,
+    *,
+    dtype: _DType = None,
+    device: _Device = None,
+    placements: Placements = None,
+) -> Array:
+    powers = linspace(start, stop, num, endpoint=endpoint)
+    powers = powers[(slice(None), *(None,) * (np.ndim(base) + 1 - powers.ndim))]
+    return asarray(base**powers, dtype, device=device, placements=placements)
+
+
+@operation
+def meshgrid(
+    *arrays: Array, indexing: str = "xy", sparse: bool = False, copy: bool = True
+) -> tuple[Array, ...]:
+    if indexing not in ("xy", "ij"):
+        raise ValueError("Valid values for `indexing` are 'xy' and 'ij'.")
+    lines, places = [asarray(x) for x in arrays], list(range(len(arrays)))
+    if indexing == "xy":
+        places[:2] = places[1::-1]
+    shape = tuple(lines[d].size for d in places)
+    grids = (
+        line.reshape([line.size if d == own else 1 for d in range(len(shape))])
+        for line, own in zip(lines, places, strict=True)
+    )
+    grids = (x if sparse else broadcast_to(x, shape) for x in grids)
+    return tuple(x.copy() if copy else x for x in grids)
+
+
+def _read(number: Any) -> Any:
+    return number.to_numpy()[()] if isinstance(number, Array) else number
+
+
+def _between(start: Any, stop: Any, num: int, endpoint: bool) -> Array:
+    """`linspace` between arrays, along a new first axis."""
+    kinds = (x if np.isscalar(x) else asarray(x).dtype for x in (start, stop))
+    dtype = np.result_type(*kinds, 1.0)
+    start, stop = asarray(start, dtype), asarray(stop, dtype)
+    span, gaps = stop - start, num - endpoint
+    index = arange(checked_shape(num)[0]).reshape(num, *[1] * span.ndim)
+    steps, step = index.astype(dtype), span / max(gaps, 1)
+    # A step too small to represent is reached in two stages.
+    found = where((step == 0).any(), steps / max(gaps, 1) * span, steps * step) + start
+    return where(index == num - 1, stop, found) if endpoint and num > 1 else found
+
+
+publish(globals(), but=["checked_shape", "generated", "generated_like", "index_along"])

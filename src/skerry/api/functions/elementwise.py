@@ -1,0 +1,245 @@
+"""Elementwise functions. A new one is one line; its dtypes and errors are NumPy's own."""
+
+import operator
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.lib.stride_tricks import as_strided
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import operands_of, operation, publish, value_of
+from skerry.api.functions import subscripts
+from skerry.api.functions.subscripts import write_result
+from skerry.api.handle import View
+from skerry.driver import operations
+from skerry.ops.captured import Captured
+from skerry.ops.elementwise import Bits, Bound, Output, Unless, WithPart
+
+_UFUNC_METHODS = ("reduce", "accumulate", "reduceat", "outer", "at")
+
+
+@operation
+def apply_ufunc(ufunc: np.ufunc, *operands: Any, out: Any = None) -> Any:
+    values = operands_of(operands)
+    if ufunc.nout > 1:
+        values = [x if np.isscalar(x) else operations.resolve(x) for x in values]
+    functions = [ufunc] if ufunc.nout == 1 else [Output(ufunc, k) for k in range(ufunc.nout)]
+    results = [Array(operations.elementwise(function, values)) for function in functions]
+    if out is not None:
+        targets = zip(out if isinstance(out, tuple) else (out,), results, strict=True)
+        results = [new if into is None else write_result(into, new) for into, new in targets]
+    return results[0] if ufunc.nout == 1 else tuple(results)
+
+
+def _function(ufunc: np.ufunc) -> Callable[..., Any]:
+    def general(*operands: Any, out: Any = None, **options: Any) -> Any:
+        if options or len(operands) > ufunc.nin:  # NumPy sorts them out, and calls us back
+            return ufunc(*operands, **options, **({} if out is None else {"out": out}))
+        if len(operands) != ufunc.nin:
+            raise TypeError(f"{ufunc.__name__} takes {ufunc.nin} operands, and got {len(operands)}")
+        if out is None and ufunc.nout == 1:
+            return Array(operations.elementwise(ufunc, operands_of(operands)))
+        return apply_ufunc(ufunc, *operands, out=out)
+
+    general.__name__ = general.__qualname__ = ufunc.__name__
+    general.__doc__ = f"`numpy.{ufunc.__name__}`, element by element."
+    vars(general).update({name: getattr(ufunc, name) for name in _UFUNC_METHODS})
+    return operation(general)
+
+
+abs = absolute = _function(np.abs)
+acos = arccos = _function(np.acos)
+acosh = arccosh = _function(np.acosh)
+add = _function(np.add)
+asin = arcsin = _function(np.asin)
+asinh = arcsinh = _function(np.asinh)
+atan = arctan = _function(np.atan)
+atan2 = arctan2 = _function(np.atan2)
+atanh = arctanh = _function(np.atanh)
+bitwise_and = _function(np.bitwise_and)
+bitwise_count = _function(np.bitwise_count)
+bitwise_invert = bitwise_not = invert = _function(np.bitwise_invert)
+bitwise_left_shift = left_shift = _function(np.bitwise_left_shift)
+bitwise_or = _function(np.bitwise_or)
+bitwise_right_shift = right_shift = _function(np.bitwise_right_shift)
+bitwise_xor = _function(np.bitwise_xor)
+cbrt = _function(np.cbrt)
+ceil = _function(np.ceil)
+conj = conjugate = _function(np.conj)
+copysign = _function(np.copysign)
+cos = _function(np.cos)
+cosh = _function(np.cosh)
+deg2rad = _function(np.deg2rad)
+degrees = _function(np.degrees)
+divide = true_divide = _function(np.divide)
+divmod = _function(np.divmod)
+equal = _function(np.equal)
+exp = _function(np.exp)
+exp2 = _function(np.exp2)
+expm1 = _function(np.expm1)
+fabs = _function(np.fabs)
+float_power = _function(np.float_power)
+floor = _function(np.floor)
+floor_divide = _function(np.floor_divide)
+fmax = _function(np.fmax)
+fmin = _function(np.fmin)
+fmod = _function(np.fmod)
+frexp = _function(np.frexp)
+gcd = _function(np.gcd)
+greater = _function(np.greater)
+greater_equal = _function(np.greater_equal)
+heaviside = _function(np.heaviside)
+hypot = _function(np.hypot)
+isfinite = _function(np.isfinite)
+isinf = _function(np.isinf)
+isnan = _function(np.isnan)
+lcm = _function(np.lcm)
+ldexp = _function(np.ldexp)
+less = _function(np.less)
+less_equal = _function(np.less_equal)
+log = _function(np.log)
+log1p = _function(np.log1p)
+log2 = _function(np.log2)
+log10 = _function(np.log10)
+logaddexp = _function(np.logaddexp)
+logaddexp2 = _function(np.logaddexp2)
+logical_and = _function(np.logical_and)
+logical_not = _function(np.logical_not)
+logical_or = _function(np.logical_or)
+logical_xor = _function(np.logical_xor)
+maximum = _function(np.maximum)
+minimum = _function(np.minimum)
+modf = _function(np.modf)
+multiply = _function(np.multiply)
+negative = _function(np.negative)
+nextafter = _function(np.nextafter)
+not_equal = _function(np.not_equal)
+positive = _function(np.positive)
+pow = power = _function(np.pow)
+rad2deg = _function(np.rad2deg)
+radians = _function(np.radians)
+reciprocal = _function(np.reciprocal)
+remainder = mod = _function(np.remainder)
+rint = _function(np.rint)
+sign = _function(np.sign)
+signbit = _function(np.signbit)
+sin = _function(np.sin)
+sinh = _function(np.sinh)
+spacing = _function(np.spacing)
+sqrt = _function(np.sqrt)
+square = _function(np.square)
+subtract = _function(np.subtract)
+tan = _function(np.tan)
+tanh = _function(np.tanh)
+trunc = _function(np.trunc)
+
+
+@operation
+def where(condition: Any, x1: Any = None, x2: Any = None, /) -> Any:
+    """`where(condition, x1, x2)` chooses, and `where(condition)` is `nonzero`."""
+    if x1 is None and x2 is None:
+        return subscripts.nonzero(condition)
+    if x1 is None or x2 is None:
+        raise ValueError("either both or neither of x and y should be given")
+    found = operations.elementwise(np.where, operands_of((condition, x1, x2)))
+    return Array(found)._as_scalar(False)
+
+
+def unless(x: Array, wrong: Array, error: type[Exception], message: str) -> Array:
+    """`x`, which carries `error` if any of `wrong` is true. Nothing is waited for."""
+    return Array(operations.elementwise(Unless(error, message), [x._get(), wrong._get()]))
+
+
+@operation
+def compared_with_object(compare: np.ufunc, x: Array, other: np.ndarray) -> Array:
+    """`other` holds one Python object, such as a `Fraction`, that has its own idea of equality."""
+    function = Captured.of(lambda block: compare(block, other), compare.__name__)
+    return Array(operations.elementwise(function, [x._get()]))
+
+
+@operation
+def clip(x: Array, /, min: Any = None, max: Any = None, out: Array | None = None) -> Array:
+    given = {name: bound for name, bound in (("min", min), ("max", max)) if bound is not None}
+    operands = operands_of([Array(value_of(x)), *given.values()])
+    result = Array(operations.elementwise(Bound(np.clip, tuple(given)), operands))
+    return result if out is None else write_result(out, result)
+
+
+@operation
+def round(x: Array, /, decimals: int = 0) -> Array:
+    operands = [value_of(x), operator.index(decimals)]
+    return Array(operations.elementwise(Bound(np.round, ("decimals",)), operands))
+
+
+@operation
+def nan_to_num(
+    x: Array, /, copy: bool = True, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None
+) -> Array:
+    function = Bound(np.nan_to_num, ("nan", "posinf", "neginf"))
+    operands = [
+        value_of(x),
+        *(y if y is None or np.isscalar(y) else value_of(y) for y in (nan, posinf, neginf)),
+    ]
+    found = Array(operations.elementwise(function, operands))
+    if copy or not isinstance(x, Array) or x._is_scalar:
+        return found
+    x[...] = found
+    return x
+
+
+@operation
+def real(x: Array, /) -> Array:
+    x = as_array(x)
+    return x._view(_part("real")) if x.dtype.kind == "c" else x
+
+
+@operation
+def imag(x: Array, /) -> Array:
+    x = as_array(x)
+    return x._view(_part("imag") if x.dtype.kind == "c" else _part("imag")._replace(put=None))
+
+
+@operation
+def reinterpreted(x: Array, dtype: Any) -> Array:
+    """`x.view(dtype)`."""
+    old = x.dtype
+    new = old if dtype is None else np.dtype(dtype)
+    if new == old:
+        return x[...]
+    if new.itemsize != old.itemsize or not new.isnative or operations.checked_dtype(new) != new:
+        raise TypeError(
+            f"on a mesh, a view of {old} needs a native dtype of the same size; got {new}"
+        )
+    view = View(
+        ("view", new),
+        lambda whole: operations.elementwise(Bits(new), [whole]),
+        lambda _, part: operations.elementwise(Bits(old), [part]),
+        lambda array: array,
+    )
+    # Our booleans are 0 or 1, so a write to some would lose the other bits of all the rest.
+    return x._view(view._replace(put=None) if new.kind == "b" else view)
+
+
+def _part(name: str) -> View:
+    return View(
+        name,
+        lambda whole: operations.elementwise(getattr(np, name), [whole]),
+        lambda whole, part: operations.elementwise(WithPart(name), [whole, part]),
+        lambda array: as_strided(array, strides=[2 * stride for stride in array.strides]),
+    )
+
+
+def power_operator(x1: Any, x2: Any) -> Any:
+    """`**`, which in NumPy has shortcuts that `power` lacks."""
+    if type(x2) is int and x2 == 2:
+        return square(x1)
+    if type(x2) in (int, float) and x2 in (0.5, -1) and x1.dtype.kind in "fc":
+        return sqrt(x1) if x2 == 0.5 else reciprocal(x1)
+    return pow(x1, x2)
+
+
+publish(
+    globals(),
+    but=["apply_ufunc", "compared_with_object", "power_operator", "reinterpreted", "unless"],
+)

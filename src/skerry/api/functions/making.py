@@ -1,0 +1,193 @@
+"""NumPy's other ways to make an array: copies, grids of indices, joins and tapers."""
+
+import functools
+import math
+import operator
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import operation, publish
+from skerry.api.functions.creation import arange, asarray, generated, linspace, meshgrid
+from skerry.api.functions.manipulation import atleast_1d, concat, perhaps_copied, stack
+from skerry.api.placing import Placements
+from skerry.driver.mesh import Mesh
+from skerry.ops import creation
+
+_DType = DTypeLike | None
+
+
+@operation
+def array(
+    obj: Any,
+    /,
+    dtype: _DType = None,
+    *,
+    copy: Any = True,
+    order: str = "K",
+    ndmin: int = 0,
+    **place: Any,
+) -> Array:
+    found = asarray(obj, dtype, copy=copy, **place)
+    found = found.astype(found.dtype, order, copy=False)
+    return found[(*[None] * (ndmin - found.ndim), ...)] if ndmin > found.ndim else found
+
+
+asanyarray = asarray
+
+
+@operation
+def ascontiguousarray(a: Any, /, dtype: _DType = None) -> Array:
+    found = array(a, dtype, copy=None, ndmin=1)
+    if found._permuted:
+        return perhaps_copied(found)
+    return found if found._mimic().flags.c_contiguous else found.copy()
+
+
+@operation
+def indices(dimensions: Sequence[int], dtype: _DType = int, sparse: bool = False) -> Any:
+    lines = [arange(size).astype(dtype, copy=False) for size in dimensions]
+    grids = meshgrid(*lines, indexing="ij", sparse=sparse)
+    return grids if sparse else stack(grids)
+
+
+def fromfunction(
+    function: Callable[..., Any], shape: Sequence[int], *, dtype: _DType = float, **kwargs: Any
+) -> Any:
+    return function(*meshgrid(*(arange(n).astype(dtype) for n in shape), indexing="ij"), **kwargs)
+
+
+@operation
+def tri(
+    N: int,
+    M: int | None = None,
+    k: int = 0,
+    dtype: _DType = float,
+    *,
+    device: Mesh | None = None,
+    placements: Placements = None,
+) -> Array:
+    shape = tuple(max(operator.index(n), 0) for n in (N, N if M is None else M))
+    k = operator.index(k)
+    return generated(shape, np.dtype(dtype), device, placements, creation.band, -np.inf, k)
+
+
+@operation
+def tril_indices(n: int, k: int = 0, m: int | None = None) -> Any:
+    return tuple(index.copy() for index in tri(n, m, k, bool).nonzero())
+
+
+@operation
+def triu_indices(n: int, k: int = 0, m: int | None = None) -> Any:
+    return tuple(index.copy() for index in (~tri(n, m, k - 1, bool)).nonzero())
+
+
+@operation
+def diag_indices(n: int, ndim: int = 2) -> tuple[Array, ...]:
+    return (arange(n),) * ndim
+
+
+@operation
+def tril_indices_from(arr: Array, k: int = 0) -> Any:
+    rows, columns = arr.shape
+    return tril_indices(rows, k, columns)
+
+
+@operation
+def triu_indices_from(arr: Array, k: int = 0) -> Any:
+    rows, columns = arr.shape
+    return triu_indices(rows, k, columns)
+
+
+@operation
+def diag_indices_from(arr: Array) -> tuple[Array, ...]:
+    if arr.ndim < 2 or len(set(arr.shape)) > 1:
+        raise ValueError(f"this needs 2 or more dimensions of one length; got shape {arr.shape}")
+    return diag_indices(len(arr), arr.ndim)
+
+
+def _small(function: Callable[..., Any]) -> Callable[..., Array]:
+    """A line that is too short to be worth sharing out, so NumPy makes it on the driver."""
+
+    @functools.wraps(function, assigned=("__name__", "__qualname__"), updated=())
+    def made(
+        *args: Any, device: Mesh | None = None, placements: Placements = None, **kwargs: Any
+    ) -> Array:
+        found = function(*map(_number, args), **{key: _number(x) for key, x in kwargs.items()})
+        return asarray(found, device=device, placements=placements)
+
+    return operation(made)
+
+
+def _number(x: Any) -> Any:
+    if isinstance(x, Array) and x.ndim:
+        raise TypeError(f"on a mesh, this takes numbers; got an array of shape {x.shape}")
+    return x.to_numpy()[()] if isinstance(x, Array) else x
+
+
+bartlett, blackman, kaiser = _small(np.bartlett), _small(np.blackman), _small(np.kaiser)
+hamming, hanning, geomspace = _small(np.hamming), _small(np.hanning), _small(np.geomspace)
+
+
+class _Indexer:
+    """As with NumPy's `r_` and `mgrid`, a slice is a range, and an imaginary step is a count."""
+
+    def __init__(self, make: Callable[[Any], Any]) -> None:
+        self._make = make
+
+    def __getitem__(self, key: Any) -> Any:
+        return self._make(key)
+
+
+@operation
+def _indexed(key: Any, combine: Callable[[list[Array]], Any]) -> Any:
+    items = key if isinstance(key, tuple) else (key,)
+    if any(isinstance(x, str) for x in items):
+        raise TypeError("on a mesh there are no string directives; use concatenate")
+    items = tuple(_range(x) if isinstance(x, slice) else x for x in items)
+    dtype = np.result_type(*(x if np.isscalar(x) else as_array(x).dtype for x in items))
+    return combine([asarray(x, dtype) for x in items])
+
+
+def _range(ends: slice) -> Array:
+    start, step = ends.start or 0, 1 if ends.step is None else ends.step
+    if isinstance(step, complex):
+        return linspace(start, ends.stop, int(abs(step)))
+    return arange(start, ends.stop, step)
+
+
+@operation
+def _grid(key: slice | tuple[slice, ...], sparse: bool) -> Any:
+    """NumPy's grids multiply by the step as it is given, where `arange` rounds it to the start."""
+    if isinstance(key, slice):
+        return _range(key)
+    given = [(x.start or 0, x.stop, 1 if x.step is None else x.step) for x in key]
+    given = [(_number(start), _number(stop), _number(step)) for start, stop, step in given]
+    dtype = np.result_type(0, *(abs(x) for numbers in given for x in numbers))
+    lines = []
+    for start, stop, step in given:
+        if np.iscomplexobj(step):
+            count = int(abs(step))
+            step = (stop - start) / max(count - 1, 1)
+        else:
+            count = math.ceil((stop - start) / step)
+        lines.append(arange(count).astype(dtype) * step + start)
+    grids = meshgrid(*lines, indexing="ij", sparse=sparse)
+    return grids if sparse else stack(grids)
+
+
+def _rows(parts: list[Array]) -> Array:
+    return concat([atleast_1d(x) for x in parts])
+
+
+def _columns(parts: list[Array]) -> Array:
+    return concat([x if x.ndim > 1 else x.reshape(-1, 1) for x in parts], -1)
+
+
+r_, c_ = (_Indexer(functools.partial(_indexed, combine=join)) for join in (_rows, _columns))
+mgrid, ogrid = (_Indexer(functools.partial(_grid, sparse=sparse)) for sparse in (False, True))
+
+publish(globals(), also=["asanyarray"])

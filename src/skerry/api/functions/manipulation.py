@@ -1,0 +1,413 @@
+"""Rearranging, joining and splitting arrays. Where NumPy gives a view, so do these."""
+
+import itertools
+import math
+import operator
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+from numpy.typing import DTypeLike
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import is_weak, operation, publish, value_of
+from skerry.api.handle import View
+from skerry.driver import operations
+from skerry.driver.value import Value
+from skerry.ops import views
+
+Axes = int | Sequence[int]
+
+Sections = int | Sequence[int]
+
+
+@operation
+def reshape(x: Array, /, shape: Axes, order: str = "C", *, copy: bool | None = None) -> Array:
+    x = as_array(x)
+    old, new = x.shape, _full_shape(shape, x.size)
+    if _is_fortran(order):
+        return transpose(reshape(transpose(x), new[::-1], copy=copy))
+    view = View(
+        ("reshape", new),
+        lambda whole: operations.reshape(whole, new),
+        lambda _, part: operations.reshape(part, old),
+        lambda array: array.reshape(new, copy=False),
+    )
+    only_ones = [n for n in old if n != 1] == [n for n in new if n != 1]
+    if copy is None and x._read_only and x._family is None and not only_ones:
+        copy = True  # a broadcast whose base has gone can never change, so a copy is safe
+    if not copy and (only_ones or x._permuted):
+        return x._view(view._replace(doubtful=not only_ones))
+    if not copy and _is_viewable(x, new):
+        return x._view(view)
+    if copy is False:
+        raise ValueError("Unable to avoid creating a copy while reshaping.")
+    return Array(view.take(x._get()))._as_scalar(False)
+
+
+@operation
+def ravel(x: Array, /, order: str = "C") -> Array:
+    x = transpose(x) if _is_fortran(order) else as_array(x)
+    if x._permuted:
+        return reshape(perhaps_copied(x), -1)
+    return reshape(x, -1, copy=None if x._mimic().flags.c_contiguous else True)
+
+
+def perhaps_copied(x: Array) -> Array:
+    """For where NumPy copies `x` unless it is in C order, and we cannot tell whether it is."""
+    if x._read_only and x._family is None:
+        return x.copy()  # a broadcast whose base has gone can never change, so a copy is safe
+    same = View("perhaps copied", lambda whole: whole, lambda _, part: part, lambda array: array)
+    return x._view(same._replace(doubtful=x.size > 1))
+
+
+@operation
+def permute_dims(x: Array, /, axes: Sequence[int]) -> Array:
+    x = as_array(x)
+    if len(axes) != x.ndim:
+        raise ValueError(f"axes {tuple(axes)} don't match an array of shape {x.shape}")
+    order = normalize_axis_tuple(axes, x.ndim)
+    inverse = tuple(order.index(d) for d in range(x.ndim))
+    return x._view(
+        View(
+            ("permute", order),
+            lambda whole: _transposed(whole, order),
+            lambda _, part: _transposed(part, inverse),
+            lambda array: array.transpose(order),
+            permutes=order != tuple(sorted(order)),
+            arranges=(tuple(map(range, x.shape)), order),
+        )
+    )
+
+
+def transpose(x: Array, /, axes: Sequence[int] | None = None) -> Array:
+    return permute_dims(x, range(x.ndim)[::-1] if axes is None else axes)
+
+
+def swapaxes(x: Array, /, axis1: int, axis2: int) -> Array:
+    order = list(range(x.ndim))
+    a, b = (normalize_axis_index(axis, x.ndim) for axis in (axis1, axis2))
+    order[a], order[b] = b, a
+    return permute_dims(x, order)
+
+
+def matrix_transpose(x: Array, /) -> Array:
+    if x.ndim < 2:
+        raise ValueError(f"a matrix transpose needs at least 2 dimensions; got shape {x.shape}")
+    return swapaxes(x, -1, -2)
+
+
+def moveaxis(x: Array, source: Axes, destination: Axes, /) -> Array:
+    old, new = (normalize_axis_tuple(axes, x.ndim) for axes in (source, destination))
+    if len(old) != len(new):
+        raise ValueError("`source` and `destination` must have the same number of axes")
+    rest, moved = (d for d in range(x.ndim) if d not in old), dict(zip(new, old, strict=True))
+    return permute_dims(x, [moved[d] if d in moved else next(rest) for d in range(x.ndim)])
+
+
+@operation
+def expand_dims(x: Array, /, axis: Axes = 0) -> Array:
+    x = as_array(x)
+    ndim = x.ndim + np.size(axis)
+    new = normalize_axis_tuple(axis, ndim)
+    return x[(*(None if d in new else slice(None) for d in range(ndim)), ...)]
+
+
+@operation
+def squeeze(x: Array, /, axis: Axes | None = None) -> Array:
+    x = as_array(x)
+    if x._is_scalar and axis is None:
+        return x
+    ones = [d for d in range(x.ndim) if x.shape[d] == 1]
+    gone = ones if axis is None else normalize_axis_tuple(axis, x.ndim)
+    if not set(gone) <= set(ones):
+        raise ValueError(f"cannot squeeze axis {axis} of shape {x.shape}: its length is not 1")
+    return x[(*(0 if d in gone else slice(None) for d in range(x.ndim)), ...)]
+
+
+@operation
+def flip(x: Array, /, axis: Axes | None = None) -> Array:
+    x = as_array(x)
+    axes = range(x.ndim) if axis is None else normalize_axis_tuple(axis, x.ndim)
+    return x[tuple(slice(None, None, -1 if d in axes else 1) for d in range(x.ndim))]
+
+
+@operation
+def broadcast_to(x: Array, /, shape: Axes) -> Array:
+    new = np.broadcast_shapes(shape)
+
+    def take(whole: Value) -> Value:
+        return whole if whole.shape == new else operations.apply(views.broadcast, [whole], new)[0]
+
+    x = as_array(x)
+    repeats = x.shape != new  # NumPy lays a copy of it out with the repeated dimensions last
+    return x._view(
+        View(("broadcast", new), take, None, lambda a: np.broadcast_to(a, new), permutes=repeats)
+    )
+
+
+@operation
+def broadcast_arrays(*arrays: Array) -> tuple[Array, ...]:
+    found = [as_array(x) for x in arrays]
+    shape = np.broadcast_shapes(*(x.shape for x in found))
+    return tuple(x if x.shape == shape else broadcast_to(x, shape) for x in found)
+
+
+@operation
+def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
+    value = value_of(x)
+    if axis is None:
+        flat = roll(Array(operations.reshape(value, (value.layout.size,))), shift, 0)
+        return Array(operations.reshape(flat._get(), value.shape))
+    shifts = [0] * len(value.shape)
+    axes = normalize_axis_tuple(axis, len(shifts), allow_duplicate=True)
+    for amount, d in np.broadcast(shift, axes) if axes else ():
+        shifts[d] = (shifts[d] + operator.index(amount)) % max(1, value.shape[d])
+    return Array(
+        operations.apply(views.rolling, [value], tuple(shifts))[0] if any(shifts) else value
+    )
+
+
+@operation
+def concat(
+    arrays: Sequence[Array], /, axis: int | None = 0, *, dtype: DTypeLike | None = None
+) -> Array:
+    if axis is None and dtype is None and any(map(is_weak, arrays)):
+        arrays = [x if is_weak(x) else as_array(x) for x in arrays]
+        common = np.result_type(*arrays)
+        arrays = [as_array(np.array(x).astype(common)) if is_weak(x) else x for x in arrays]
+    values = _all_as(arrays, dtype)
+    if not values:
+        raise ValueError("need at least one array to concatenate")
+    if axis is None:
+        values, axis = [operations.reshape(x, (x.layout.size,)) for x in values], 0
+    if not values[0].shape:
+        raise ValueError("zero-dimensional arrays cannot be concatenated; use stack")
+    axis = normalize_axis_index(axis, len(values[0].shape))
+    if len({(len(x.shape), x.shape[:axis], x.shape[axis + 1 :]) for x in values}) > 1:
+        raise ValueError(
+            f"arrays to concatenate must match in every dimension but {axis}; got shapes "
+            f"{', '.join(dict.fromkeys(str(x.shape) for x in values))}"
+        )
+    if first := values[0].deferred:
+        operations.program_of(values)
+        if unread := first.joined([x.deferred for x in values[1:]], axis):
+            return Array(unread)
+    dtype = np.result_type(*{x.dtype for x in values})
+    values = [operations.cast(x, dtype) for x in values]
+    return Array(operations.apply(views.concatenation, values, axis)[0])
+
+
+concatenate = concat
+
+
+@operation
+def stack(arrays: Sequence[Array], /, axis: int = 0, *, dtype: DTypeLike | None = None) -> Array:
+    found = list(map(Array, _all_as(arrays, dtype)))
+    if len(shapes := dict.fromkeys(x.shape for x in found)) != 1:
+        raise ValueError(f"need one or more arrays of the same shape to stack; got {list(shapes)}")
+    return concat([expand_dims(x, axis) for x in found], axis=axis)
+
+
+@operation
+def unstack(x: Array, /, *, axis: int = 0) -> tuple[Array, ...]:
+    if not (x := as_array(x)).ndim:
+        raise ValueError("Input array must be at least 1-d.")
+    return tuple(moveaxis(x, axis, 0))
+
+
+def _is_fortran(order: str | None) -> bool:
+    if order not in (None, "C", "F"):
+        raise TypeError(f"arrays on a mesh have no order in memory; use 'C' or 'F', not {order!r}")
+    return order == "F"
+
+
+def _all_as(arrays: Sequence[Array], dtype: DTypeLike | None) -> list[Value]:
+    values = [value_of(x) for x in arrays]
+    if dtype is None:
+        return values
+    np.concatenate([np.empty(0, x.dtype) for x in values], dtype=dtype)  # for NumPy's errors
+    return [operations.cast(x, operations.checked_dtype(np.dtype(dtype))) for x in values]
+
+
+def _transposed(x: Value, order: tuple[int, ...]) -> Value:
+    if order == tuple(sorted(order)):
+        return x
+    unread = x.deferred and x.deferred.arranged(order)
+    return unread or operations.apply(views.transpose, [x], order)[0]
+
+
+def _is_viewable(x: Array, shape: tuple[int, ...]) -> bool:
+    try:
+        return not x._chain or x._mimic().reshape(shape, copy=False) is not None
+    except ValueError:
+        return False
+
+
+def _full_shape(shape: Axes, size: int) -> tuple[int, ...]:
+    asked = tuple(map(operator.index, shape if np.iterable(shape) else (shape,)))
+    if sum(n < 0 for n in asked) > 1:
+        raise ValueError("can only specify one unknown dimension")
+    known = math.prod(n for n in asked if n >= 0)
+    found = tuple(size // known if n < 0 and known else n for n in asked)
+    if math.prod(found) != size or min(found, default=0) < 0:
+        raise ValueError(f"cannot reshape array of size {size} into shape {asked}")
+    return found
+
+
+def shape(x: Any, /) -> tuple[int, ...]:
+    return x.shape if isinstance(x, Array) else np.shape(x)
+
+
+def ndim(x: Any, /) -> int:
+    return len(shape(x))
+
+
+def size(x: Any, /, axis: int | Sequence[int] | None = None) -> int:
+    own = shape(x)
+    return math.prod(
+        own if axis is None else (own[d] for d in normalize_axis_tuple(axis, len(own)))
+    )
+
+
+@operation
+def rollaxis(a: Array, /, axis: int, start: int = 0) -> Array:
+    a = as_array(a)
+    axis = normalize_axis_index(axis, a.ndim)
+    start = start if start == a.ndim else normalize_axis_index(start, a.ndim)
+    return moveaxis(a, axis, start - (axis < start))
+
+
+@operation
+def block(arrays: Any, /) -> Array:
+    leaves, depth = [arrays], 0
+    while leaves and all(isinstance(x, list) and x for x in leaves):
+        leaves, depth = [x for own in leaves for x in own], depth + 1
+    if any(isinstance(x, (list, tuple)) for x in leaves):
+        raise ValueError("the blocks must be in lists that are not empty, all nested equally deep")
+    rank = max(depth, *map(ndim, leaves))
+
+    def joined(part: Any, level: int) -> Array:
+        if not level:
+            return as_array(part)[(*[None] * (rank - ndim(part)), ...)]
+        return concat([joined(x, level - 1) for x in part], axis=-level)
+
+    return joined(arrays, depth) if depth else as_array(arrays).copy()
+
+
+def stretch(x: Array, axis: int, start: int | None, stop: int | None, step: int = 1) -> Array:
+    """A slice along one axis."""
+    return x[(slice(None),) * axis + (slice(start, stop, step),)]
+
+
+@operation
+def atleast_1d(*arrays: Any) -> Any:
+    return _one_or_all([x if x.ndim else x[None] for x in map(as_array, arrays)])
+
+
+@operation
+def atleast_2d(*arrays: Any) -> Any:
+    return _one_or_all([x if x.ndim > 1 else atleast_1d(x)[None] for x in map(as_array, arrays)])
+
+
+@operation
+def atleast_3d(*arrays: Any) -> Any:
+    return _one_or_all(
+        [x if x.ndim > 2 else atleast_2d(x)[..., None] for x in map(as_array, arrays)]
+    )
+
+
+@operation
+def vstack(arrays: Sequence[Any], /) -> Array:
+    return concat([atleast_2d(x) for x in arrays], axis=0)
+
+
+@operation
+def hstack(arrays: Sequence[Any], /) -> Array:
+    found = [atleast_1d(x) for x in arrays]
+    return concat(found, axis=int(bool(found) and found[0].ndim > 1))
+
+
+@operation
+def dstack(arrays: Sequence[Any], /) -> Array:
+    return concat([atleast_3d(x) for x in arrays], axis=2)
+
+
+@operation
+def column_stack(arrays: Sequence[Any], /) -> Array:
+    return concat([x if x.ndim > 1 else atleast_2d(x).T for x in map(as_array, arrays)], axis=1)
+
+
+@operation
+def append(x: Any, /, values: Any, axis: int | None = None) -> Array:
+    return concat([as_array(x), as_array(values)], axis=axis)
+
+
+@operation
+def array_split(x: Array, /, indices_or_sections: Sections, axis: int = 0) -> list[Array]:
+    x = as_array(x)
+    axis = normalize_axis_index(axis, x.ndim)
+    if np.ndim(indices_or_sections):
+        cuts = [0, *np.asarray(indices_or_sections).tolist(), x.shape[axis]]
+    elif (count := int(indices_or_sections)) > 0:  # type: ignore[arg-type]
+        each, longer = divmod(x.shape[axis], count)
+        cuts = [k * each + min(k, longer) for k in range(count + 1)]
+    else:
+        raise ValueError("number sections must be larger than 0.")
+    return [stretch(x, axis, start, stop) for start, stop in itertools.pairwise(cuts)]
+
+
+def split(x: Array, /, indices_or_sections: Any, axis: int = 0) -> list[Array]:
+    if not np.ndim(indices_or_sections) and shape(x)[axis] % indices_or_sections:
+        raise ValueError("array split does not result in an equal division")
+    return array_split(x, indices_or_sections, axis)
+
+
+def vsplit(x: Array, /, indices_or_sections: Sections) -> list[Array]:
+    return split(_needing(2, x), indices_or_sections, 0)
+
+
+def hsplit(x: Array, /, indices_or_sections: Sections) -> list[Array]:
+    return split(_needing(1, x), indices_or_sections, int(ndim(x) > 1))
+
+
+def dsplit(x: Array, /, indices_or_sections: Sections) -> list[Array]:
+    return split(_needing(3, x), indices_or_sections, 2)
+
+
+def flipud(x: Array, /) -> Array:
+    return flip(_needing(1, x), 0)
+
+
+def fliplr(x: Array, /) -> Array:
+    return flip(_needing(2, x), 1)
+
+
+@operation
+def rot90(x: Array, /, k: int = 1, axes: Sequence[int] = (0, 1)) -> Array:
+    first, second = normalize_axis_tuple(axes, ndim(x))
+    turned = flip(x, [(), (second,), (first, second), (first,)][k % 4])
+    return swapaxes(turned, first, second) if k % 2 else turned
+
+
+def apply_over_axes(func: Callable[[Array, int], Array], a: Array, /, axes: Any) -> Array:
+    for axis in normalize_axis_tuple(axes, a.ndim, allow_duplicate=True):
+        found = func(a, axis)
+        if a.ndim - found.ndim not in (0, 1):
+            raise ValueError("function is not returning an array of the correct shape")
+        a = found if found.ndim == a.ndim else expand_dims(found, axis)
+    return a
+
+
+def _one_or_all(arrays: list[Array]) -> Any:
+    return arrays[0] if len(arrays) == 1 else tuple(arrays)
+
+
+def _needing(least: int, x: Array) -> Array:
+    if ndim(x) < least:
+        raise ValueError(f"this needs an array of {least} or more dimensions; got shape {shape(x)}")
+    return x
+
+
+publish(globals(), but=["perhaps_copied", "stretch"])

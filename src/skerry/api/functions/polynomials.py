@@ -1,0 +1,100 @@
+"""Fitting and evaluating polynomials, highest power first."""
+
+from typing import Any
+
+import numpy as np
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import operation, publish
+from skerry.api.functions.creation import zeros_like
+from skerry.api.functions.reducing import squared
+from skerry.api.linalg.factorisations import svdvals
+from skerry.api.linalg.norms import vector_norm
+from skerry.api.linalg.solving import inv, pinv, shortened
+from skerry.driver import operations
+from skerry.ops.placing import spreading
+
+
+@operation
+def polyval(p: Any, x: Any, /) -> Array:
+    x = as_array(x)
+    found = zeros_like(x)
+    for coefficient in p if isinstance(p, Array) else np.asarray(p):
+        found = found * x + coefficient
+    return found
+
+
+@operation
+def vander(x: Array, /, N: int | None = None, increasing: bool = False) -> Array:
+    x = as_array(x)
+    if x.ndim != 1:
+        raise ValueError("x must be a one-dimensional array or sequence.")
+    powers = np.arange(len(x) if N is None else N)
+    return x[:, None] ** (powers if increasing else powers[::-1])
+
+
+@operation
+def polyfit(
+    x: Array,
+    y: Array,
+    /,
+    deg: int,
+    rcond: float | None = None,
+    full: bool = False,
+    w: Any = None,
+    cov: bool | str = False,
+) -> Any:
+    """Many columns of `y` are fitted by one product, so `y` stays where it is."""
+    x, y = as_array(x), as_array(y)
+    if deg < 0:
+        raise ValueError("expected deg >= 0")
+    if x.ndim != 1 or y.ndim not in (1, 2) or len(x) != len(y) or not len(x):
+        raise TypeError(
+            f"expected x of shape (n,) and y of (n,) or (n, k); got {x.shape}, {y.shape}"
+        )
+    columns = y[:, None] if y.ndim == 1 else y
+    w = None if w is None else as_array(w)[:, None]
+
+    def weighted(rows: Array) -> Array:
+        return rows if w is None else rows.astype(np.result_type(rows.dtype, float), copy=False) * w
+
+    terms, right = shortened(
+        weighted(x[:, None] ** np.arange(int(deg), -1.0, -1)), weighted(columns)
+    )
+    scale = vector_norm(terms, axis=0)
+    eps = np.finfo(np.result_type(x.dtype, 0.0)).eps
+    rcond = float(len(x) * eps) if rcond is None else rcond
+    fit = pinv(terms / scale, rcond) / scale[:, None]
+    if w is not None and len(terms) == len(x):  # `y` may be far larger than `fit`
+        fit, right = fit * w.T, columns
+    found = fit @ (right if y.ndim == 2 else right[:, 0])
+    if not (full or cov):
+        return found
+    curve = zeros_like(columns, found.dtype)  # a formula, where a product would be stored
+    beside = Array(operations.apply(spreading, [x[:, None]._get(), curve._get()])[0])
+    for coefficient in found:
+        curve = curve * beside + coefficient
+    residuals, scaled = squared(weighted(curve - columns)).sum(0), terms / scale
+    if full:  # as in NumPy, the shape of the residuals depends on the rank, so this waits
+        singular = svdvals(scaled)
+        rank = (singular > rcond * singular[0]).sum(dtype=np.int32)
+        exact = len(x) <= deg + 1 or (not x.mesh.dry_run and int(rank) <= deg)
+        return found, residuals[:0] if exact else residuals, rank, singular, rcond
+    if cov != "unscaled" and len(x) <= deg + 1:
+        raise ValueError("the number of data points must exceed order to scale the covariance")
+    base = inv(scaled.T @ scaled) / (scale[:, None] * scale)
+    spread = 1 if cov == "unscaled" else residuals / (len(x) - deg - 1)
+    return found, (base if y.ndim == 1 else base[..., None]) * spread
+
+
+@operation
+def polyder(p: Array, /, m: int = 1) -> Array:
+    if m < 0:
+        raise ValueError("Order of derivative must be positive (see polyint)")
+    p = as_array(p)
+    for _ in range(m):
+        p = p[:-1] * np.arange(len(p) - 1, 0, -1)
+    return p
+
+
+publish(globals())

@@ -1,0 +1,156 @@
+"""The one way in to a reduction, for the standard's functions and NumPy's alike."""
+
+import math
+from collections.abc import Callable, Sequence
+from functools import lru_cache
+from numbers import Integral
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+from numpy.typing import DTypeLike
+
+from skerry.api.array import Array, as_array
+from skerry.api.functions import elementwise
+from skerry.api.functions.keys import Selection
+from skerry.api.functions.manipulation import expand_dims
+from skerry.driver import operations
+from skerry.driver.value import Value
+from skerry.layout import MONOIDS
+from skerry.ops import reductions, views
+from skerry.ops.windows import Rolled, Rolling, window_reduction
+from skerry.plan.kernel import Kernel
+
+Axis = int | Sequence[int] | None
+Term = Callable[[Array], Array]
+_DType = DTypeLike | None
+
+
+def reduce(
+    monoid: str,
+    x: Array,
+    axis: Axis,
+    keepdims: bool,
+    dtype: _DType = None,
+    term: Term | None = None,
+    *,
+    initial: Any = None,
+    where: Any = True,
+) -> Array:
+    """Combine the elements of `x`, or `term(x)` for an elementwise `term`."""
+    axes = axes_of(x, lenient(x, axis))
+    needs_one = monoid in ("max", "min") and initial is None
+    if needs_one and (where is not True or not _count(x, axes)):
+        raise ValueError(
+            f"zero-size array to reduction operation {monoid}imum which has no identity"
+            if where is True
+            else f"{monoid} has no identity, so to use `where` give it `initial`"
+        )
+    rolled = _rolled(x, axes) if where is True else None
+    terms = _source(x, rolled) if rolled else x._get()
+    monoid, terms, final = prepared(monoid, term(Array(terms))._get() if term else terms, dtype)
+    work = widened(final) if monoid in ("sum", "prod") else final
+    if where is not True:
+        combine, identity, _ = MONOIDS[monoid]
+        fill = identity(terms.dtype) if combine.identity is None else combine.identity
+        terms = masked(terms, where, fill)
+    if rolled:
+        kernel = Rolling(rolled.windows, MONOIDS[monoid].combine)
+        (terms,) = operations.apply(window_reduction, [terms], kernel, work)
+        result = _finished(monoid, terms, rolled, axes, keepdims)
+    else:
+        (result,) = operations.apply(
+            reductions.reduction, [terms], monoid, axes, bool(keepdims), work
+        )
+    if initial is not None:
+        first = initial.astype(final)._get() if isinstance(initial, Array) else final.type(initial)
+        result = operations.elementwise(MONOIDS[monoid].combine, [result, first])
+    return Array(operations.cast(result, final))
+
+
+def over_windows(
+    x: Array,
+    axis: Axis,
+    keepdims: bool,
+    dtype: np.dtype,
+    kernel: Callable[..., Kernel],
+    *options: Any,
+) -> Array | None:
+    """The result of a rolling kernel, if `x` is real sliding windows and `axis` just theirs."""
+    rolled = _rolled(x, axes := axes_of(x, axis))
+    if not rolled or axes != rolled.axes or x.dtype.kind == "c" or dtype.kind != "f":
+        return None
+    params = kernel(rolled.windows, *options), widened(dtype)
+    (found,) = operations.apply(window_reduction, [_source(x, rolled)], *params)
+    return Array(operations.cast(_finished("sum", found, rolled, axes, keepdims), dtype))
+
+
+def reduced_once(x: Any) -> Array:
+    """For an array that will be read several times, as its partial should be reduced only once."""
+    x = as_array(x)
+    return x if x._windows else Array(operations.resolve(x._get()))
+
+
+def squared(x: Array) -> Array:
+    """The square of the magnitude."""
+    return x.real**2 + x.imag**2 if x.dtype.kind == "c" else x**2
+
+
+def _rolled(x: Array, axes: tuple[int, ...]) -> Rolled | None:
+    return x._windows.windowed.rolled(axes) if x._windows else None
+
+
+def _source(x: Array, rolled: Rolled) -> Value:
+    """The part of an array that the windows `x` cover."""
+    whole = x._through(x._chain[:-1])
+    return Selection(rolled.before, tuple(range(len(whole.shape)))).take(whole)
+
+
+def _finished(
+    monoid: str, x: Value, rolled: Rolled, axes: tuple[int, ...], keepdims: bool
+) -> Value:
+    """`x` has had its windows reduced, which were some of `axes`."""
+    (x,) = operations.apply(views.arrangement, [x], rolled.after, rolled.kept)
+    if rest := [d - sum(own < d for own in rolled.axes) for d in axes if d not in rolled.axes]:
+        x = reduce(monoid, Array(x), rest, keepdims, x.dtype)._get()
+    return expand_dims(Array(x), rolled.axes)._get() if keepdims else x
+
+
+def masked(x: Value, mask: Any, fill: Any) -> Value:
+    """`x`, with `fill` for what a reduction's `where` leaves out."""
+    if (mask.dtype if isinstance(mask, Array) else np.asarray(mask).dtype).kind != "b":
+        raise TypeError("`where` must be an array of booleans")
+    if np.broadcast_shapes(np.shape(mask), x.shape) != x.shape:
+        raise ValueError(f"`where` of shape {np.shape(mask)} does not broadcast to {x.shape}")
+    return elementwise.where(mask, Array(x), np.array(fill, x.dtype))._get()
+
+
+def axes_of(x: Array, axis: Axis) -> tuple[int, ...]:
+    ndim = len(x.shape)
+    return tuple(range(ndim) if axis is None else sorted(normalize_axis_tuple(axis, ndim)))
+
+
+def lenient(x: Array, axis: Any) -> Any:
+    """NumPy's ufuncs, and `argmax`, let an array of no dimensions have an axis 0."""
+    return None if not x.shape and isinstance(axis, Integral) and axis in (0, -1) else axis
+
+
+def _count(x: Array, axis: Axis) -> int:
+    return math.prod(x.shape[d] for d in axes_of(x, axis))
+
+
+def widened(dtype: np.dtype) -> np.dtype:
+    """Half-precision terms would lose too much between workers."""
+    return np.dtype(np.float32) if dtype == np.float16 else dtype
+
+
+@lru_cache(maxsize=256)
+def _result_dtype(monoid: str, given: np.dtype, asked: np.dtype | None) -> np.dtype:
+    return np.dtype(MONOIDS[monoid].combine.reduce(np.ones(1, given), dtype=asked).dtype)
+
+
+def prepared(monoid: str, x: Value, dtype: _DType) -> tuple[str, Value, np.dtype]:
+    final = _result_dtype(monoid, x.dtype, None if dtype is None else np.dtype(dtype))
+    if final.kind == "b":  # `+` on booleans is `or`, and `*` is `and`
+        monoid = {"sum": "any", "prod": "all"}.get(monoid, monoid)
+    return monoid, x if np.can_cast(x.dtype, final) else operations.cast(x, final), final

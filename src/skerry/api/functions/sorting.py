@@ -1,0 +1,312 @@
+"""Sorting, and what it makes possible: looking values up, and finding the distinct ones.
+
+A sort is always stable, and takes NaN to be the largest. Distinct values come sorted, and then any
+NaNs, in the order in which they occur.
+"""
+
+import itertools
+import math
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index
+
+from skerry.api.array import Array
+from skerry.api.calls import is_weak, operation, publish, running, value_of
+from skerry.api.functions import elementwise
+from skerry.api.functions.creation import arange, asarray, full, generated_like, ones, zeros
+from skerry.api.functions.manipulation import concat, moveaxis
+from skerry.api.functions.statistics import count_nonzero, cumsum
+from skerry.api.functions.subscripts import ufunc_at
+from skerry.api.functions.taking import along, take, take_along_axis
+from skerry.driver import operations
+from skerry.driver.data import transfers
+from skerry.driver.value import Value
+from skerry.layout.tiles import TILE
+from skerry.ops import blockwise, creation, lookups, sorting
+from skerry.ops.blockwise import WithOptions
+from skerry.ops.lookups import Interpolated, Lookup, Member, Position, Side, digitize_by, look_up
+from skerry.plan.kernel import Wanted
+
+_INTP = np.dtype(np.intp)
+
+
+@operation
+def sort(
+    x: Array,
+    /,
+    axis: int | None = -1,
+    kind: str | None = None,
+    *,
+    descending: bool = False,
+    stable: bool | None = True,
+) -> Array:
+    x, axis = along(x, axis)
+    return Array(operations.apply(sorting.sort, [x._get()], axis, bool(descending), False)[0])
+
+
+@operation
+def argsort(
+    x: Array,
+    /,
+    axis: int | None = -1,
+    kind: str | None = None,
+    *,
+    descending: bool = False,
+    stable: bool | None = True,
+) -> Array:
+    x, axis = along(x, axis)
+    return Array(operations.apply(sorting.sort, [x._get()], axis, bool(descending), True)[0])
+
+
+@operation
+def lexsort(keys: Any, /, axis: int = -1) -> Array:
+    """One stable sort for each key, from the first, which counts least."""
+    first, *others = keys
+    found = argsort(first, axis)
+    for key in others:
+        found = take_along_axis(found, argsort(take_along_axis(key, found, axis), axis), axis)
+    return found
+
+
+def partition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
+    """A sorted array is partitioned at every `kth`."""
+    return sort(x, axis)
+
+
+def argpartition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
+    return argsort(x, axis)
+
+
+@operation
+def searchsorted(x1: Array, x2: Any, /, side: Side = "left", sorter: Any = None) -> Array:
+    if side not in ("left", "right"):
+        raise ValueError(f"search side must be 'left' or 'right' (got {side!r})")
+    table, values = _line(x1, "the sorted array"), value_of(x2)
+    if sorter is not None:
+        if np.shape(sorter) != table.shape:
+            raise ValueError("sorter.size must equal a.size")
+        table = take(Array(table), sorter)._get()
+    table = operations.cast(table, np.promote_types(table.dtype, values.dtype))
+    return _look_up(Position(side), [table], values, _INTP)
+
+
+@operation
+def digitize(x: Array, /, bins: Any, right: bool = False) -> Array:
+    values, table = value_of(x), _line(bins, "bins")
+    known = np.zeros(1, table.dtype) if isinstance(bins, Array) else bins
+    np.digitize(np.zeros(1, values.dtype), known)  # for NumPy's errors
+    function = WithOptions(digitize_by, (("right", bool(right)),))
+    params = "digitize", function, (1, 0), (Wanted((), _INTP),)
+    return Array(operations.apply(blockwise.batched, [table, values], *params)[0])
+
+
+@operation
+def isin(
+    element: Any, test_elements: Any, /, assume_unique: bool = False, invert: bool = False
+) -> Array:
+    values = value_of(element)
+    if isinstance(test_elements, Array):
+        table = distinct(test_elements._get())
+    else:
+        known = np.unique(np.asarray(test_elements))
+        table = value_of(known[~np.isnan(known)])
+    if {values.dtype.kind, table.dtype.kind} == {"i", "u"}:
+        # These may have no common integer type, and a float would round them.
+        own, limits = Array(table), np.iinfo(values.dtype)
+        table = own[(own >= limits.min) & (own <= limits.max)].astype(values.dtype)._get()
+    table = operations.cast(table, np.promote_types(table.dtype, values.dtype))
+    found = _look_up(Member(), [table], values, np.dtype(bool))
+    return (~found if invert else found)._as_scalar(False)
+
+
+@operation
+def interp(
+    x: Any, /, xp: Any, fp: Any, left: Any = None, right: Any = None, period: float | None = None
+) -> Array:
+    values, knots, heights = Array(value_of(x)), Array(_line(xp, "xp")), Array(_line(fp, "fp"))
+    samples = (np.zeros(min(own.size, 1), own.dtype) for own in (values, knots, heights))
+    left, right = (end.item() if isinstance(end, Array) else end for end in (left, right))
+    dtype = np.interp(*samples, left, right, period).dtype  # type: ignore[call-overload]
+    if knots.size != heights.size:
+        raise ValueError("fp and xp are not of the same length.")
+    knots, heights = asarray(knots, float), asarray(heights, dtype)
+    if period is not None:
+        period, left, right = abs(period), None, None
+        values, knots = asarray(values, float) % period, knots % period
+        turn = argsort(knots)
+        knots, heights = knots[turn], heights[turn]
+        knots = concat([knots[-1:] - period, knots, knots[:1] + period])
+        heights = concat([heights[-1:], heights, heights[:1]])
+    tables = [knots._get(), heights._get()]
+    ends = tuple(None if end is None else dtype.type(end).tobytes() for end in (left, right))
+    return _look_up(Interpolated(ends), tables, values._get(), dtype)
+
+
+def distinct(x: Value) -> Value:
+    """The distinct values that are not NaN, in order. This waits to learn how many there are."""
+    padded, counts = operations.apply(sorting.distinct, [x])
+    lengths = transfers.read_size(counts, sorting.most_distinct(x.spec, counts.shape[0]))
+    return operations.apply(sorting.front, [padded], tuple(lengths.tolist()))[0]
+
+
+def _look_up(lookup: Lookup, tables: list[Value], x: Value, dtype: np.dtype) -> Array:
+    return Array(operations.apply(look_up, [*tables, x], lookup, dtype)[0])
+
+
+def _line(x: Any, name: str) -> Value:
+    if len((found := value_of(x)).shape) != 1:
+        raise ValueError(f"{name} must have one dimension; got shape {found.shape}")
+    return found
+
+
+class _All(NamedTuple):
+    values: Array
+    indices: Array
+    inverse_indices: Array
+    counts: Array
+
+
+class _Counts(NamedTuple):
+    values: Array
+    counts: Array
+
+
+class _Inverse(NamedTuple):
+    values: Array
+    inverse_indices: Array
+
+
+def unique_values(x: Array, /) -> Array:
+    found: Array = unique(x, equal_nan=False)
+    return found
+
+
+def unique_counts(x: Array, /) -> _Counts:
+    return _Counts(*unique(x, return_counts=True, equal_nan=False))
+
+
+def unique_inverse(x: Array, /) -> _Inverse:
+    return _Inverse(*unique(x, return_inverse=True, equal_nan=False))
+
+
+def unique_all(x: Array, /) -> _All:
+    return _All(*unique(x, True, True, True, equal_nan=False))
+
+
+@operation
+def unique(
+    x: Array,
+    /,
+    return_index: bool = False,
+    return_inverse: bool = False,
+    return_counts: bool = False,
+    axis: int | None = None,
+    *,
+    equal_nan: bool = True,
+    sorted: bool = True,
+) -> Any:
+    x = Array(operations.resolve(value_of(x)))
+    if axis is not None and (normalize_axis_index(axis, x.ndim), x.ndim) != (0, 1):
+        wanted = (True, return_index, return_inverse, return_counts)
+        slices = _distinct_slices(x, normalize_axis_index(axis, x.ndim))
+        found = list(itertools.compress(slices, wanted))
+        return tuple(found) if len(found) > 1 else found[0]
+    numbers = values = Array(distinct(x._get()))
+    nans = _count_nans(x)
+    if nans:
+        tail = full(1, np.nan, x.dtype) if equal_nan else x[elementwise.isnan(x)]
+        values = concat([numbers, tail])
+    inverse, few = None, numbers.size <= TILE
+    if return_inverse or (nans > 1 and not equal_nan and (return_index or not few)):
+        inverse = searchsorted(numbers, x)._as_scalar(False)
+        if nans > 1 and not equal_nan:
+            earlier = cumsum(elementwise.isnan(x)).reshape(x.shape) - 1
+            inverse = elementwise.where(elementwise.isnan(x), inverse + earlier, inverse)
+    firsts = full(values.size, x.size, _INTP) if return_index else None
+    counts = zeros(values.size, _INTP) if return_counts and not few else None
+    for turn in _turns(x) if firsts is not None or counts is not None else ():
+        places = searchsorted(numbers, x[turn]) if inverse is None else inverse[turn]
+        if firsts is not None:
+            ufunc_at(np.minimum, firsts, places, _flat_index(x, turn, places))
+        if counts is not None:
+            ufunc_at(np.add, counts, places, 1)
+        del places
+    if return_counts and few:
+        params = lookups.occurrences, 1, Wanted(numbers.shape, _INTP)
+        (tally,) = operations.apply(lookups.tally, [numbers._get(), x._get()], *params)
+        rest = full(values.size - numbers.size, nans if equal_nan else 1, _INTP)
+        counts = concat([Array(operations.resolve(tally)), rest])
+    results = (values, firsts, inverse if return_inverse else None, counts)
+    found = [result for result in results if result is not None]
+    return tuple(found) if len(found) > 1 else values
+
+
+@operation
+def union1d(x1: Array, x2: Array, /) -> Array:
+    parts = [x if is_weak(x) else unique(x) for x in (x1, x2)]
+    found: Array = unique(concat(parts, axis=None))
+    return found
+
+
+@operation
+def intersect1d(
+    x1: Array, x2: Array, /, assume_unique: bool = False, return_indices: bool = False
+) -> Any:
+    if return_indices:
+        common, both = intersect1d(x1, x2), (unique(x, return_index=True) for x in (x1, x2))
+        return common, *(firsts[searchsorted(own, common)] for own, firsts in both)
+    values, others = unique(x1), Array(value_of(x2))
+    found: Array = values[isin(values, others)]
+    return found.astype(np.result_type(values.dtype, others.dtype), copy=False)
+
+
+@operation
+def setdiff1d(x1: Array, x2: Array, /, assume_unique: bool = False) -> Array:
+    values: Array = Array(value_of(x1)).reshape(-1) if assume_unique else unique(x1)
+    return values[isin(values, x2, invert=True)]
+
+
+@operation
+def setxor1d(ar1: Any, ar2: Any, /) -> Any:
+    return sort(concat([setdiff1d(ar1, ar2), setdiff1d(ar2, ar1)]))
+
+
+def _distinct_slices(x: Array, axis: int) -> _All:
+    """It takes a sort for each element of a slice, so they should be short."""
+    length = x.shape[axis]
+    rows = moveaxis(x, axis, 0).reshape(length, x.size // max(length, 1))
+    ranking = lexsort(list(rows.T)[::-1]) if rows.size else arange(length)
+    rows = rows[ranking]
+    new = concat([ones(min(length, 1), bool), (rows[1:] != rows[:-1]).any(1)])
+    (starts,), inverse = new.nonzero(), zeros(length, _INTP)
+    inverse[ranking] = cumsum(new) - 1
+    firsts, ends = ranking[starts], concat([starts, full(1, length, _INTP)])
+    return _All(x[(*[slice(None)] * axis, firsts)], firsts, inverse, ends[1:] - starts)
+
+
+def _count_nans(x: Array) -> int:
+    if x.dtype.kind not in "fc":
+        return 0
+    # In a dry run, every element has already been taken to be a distinct number.
+    return int(transfers.read_size(count_nonzero(elementwise.isnan(x))._get(), 0))
+
+
+def _turns(x: Array) -> list[tuple[Any, ...]]:
+    """Keys for every few elements of `x`, so that two arrays of positions take half a shard."""
+    if x.size * _INTP.itemsize <= running().policy.large:
+        return [(...,)]
+    axis, count = int(np.argmax(x.shape)), max(1, 4 * _INTP.itemsize // x.itemsize)
+    return [(*[slice(None)] * axis, slice(first, None, count)) for first in range(count)]
+
+
+def _flat_index(x: Array, turn: tuple[Any, ...], like: Array) -> Array:
+    """Where each element of `x[turn]` is in the flattened `x`."""
+    strides, start = [math.prod(x.shape[d + 1 :]) for d in range(x.ndim)], 0
+    if isinstance(own := turn[-1], slice):
+        start = own.start * strides[len(turn) - 1]
+        strides[len(turn) - 1] *= own.step
+    return generated_like(like, _INTP, creation.flat_index, tuple(strides)) + start
+
+
+publish(globals(), but=["distinct"])

@@ -1,0 +1,189 @@
+"""Indexing by integers, as functions, and repeating elements."""
+
+import operator
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index
+
+from skerry.api.array import Array
+from skerry.api.calls import operation, publish, value_of
+from skerry.api.functions import subscripts
+from skerry.api.functions.creation import arange, asarray, ones
+from skerry.api.functions.keys import rearranged
+from skerry.api.functions.manipulation import concat
+from skerry.driver import operations
+from skerry.driver.value import Value
+from skerry.errors import PlanError
+from skerry.ops import blockwise, views
+from skerry.ops.blockwise import WithOptions
+from skerry.ops.indexing import Digit, Ravel, takes_whole_lines
+
+_LONGEST_ON_DRIVER = 2**20  # of a mask
+
+
+@operation
+def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "raise") -> Array:
+    x, axis = along(x, axis)
+    if not isinstance(indices, Array):
+        indices = np.asarray(indices, None if np.size(indices) else np.intp)
+    if indices.dtype.kind not in "biu":
+        raise TypeError(f"Cannot cast array data from {indices.dtype} to integers for indexing")
+    if mode not in ("raise", "wrap", "clip"):
+        raise ValueError(f"mode must be one of 'raise', 'wrap' or 'clip'; got {mode!r}")
+    if mode != "raise" or indices.dtype == bool:
+        indices, last = indices.astype(np.intp), max(0, x.shape[axis] - 1)
+        if mode != "raise":
+            indices = indices % (last + 1) if mode == "wrap" else indices.clip(0, last)
+    return subscripts.get_by_arrays(x, (*[slice(None)] * axis, indices))
+
+
+@operation
+def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array:
+    (x, axis), indices = along(x, axis), asarray(indices)
+    _check_match(x, indices, axis)
+    operands = [x._get(), indices._get()]
+    if not takes_whole_lines(operands[0].spec, operands[1].spec, x._program.policy, axis):
+        return subscripts.get_by_arrays(x, _key_along(x, indices, axis))
+    function = WithOptions(np.take_along_axis, (("axis", axis),))
+    params = "take_along_axis", function, (axis,), axis, indices.shape[axis], x.dtype
+    return Array(operations.apply(blockwise.lines, operands, *params)[0])
+
+
+@operation
+def put_along_axis(x: Array, indices: Array, values: Any, /, axis: int) -> None:
+    axis, indices = normalize_axis_index(axis, x.ndim), asarray(indices)
+    _check_match(x, indices, axis)
+    subscripts.set_by_arrays(x, _key_along(x, indices, axis), values)
+
+
+@operation
+def compress(condition: Any, x: Array, /, axis: int | None = None) -> Array:
+    x, axis = along(x, axis)
+    mask = (condition if isinstance(condition, Array) else np.asarray(condition)).astype(bool)
+    if mask.ndim != 1:
+        raise ValueError("condition must be a 1-d array")
+    before = [slice(None)] * axis
+    return x[(*before, slice(mask.size))][(*before, mask)]
+
+
+@operation
+def extract(condition: Any, x: Array, /) -> Array:
+    return compress(along(condition, None)[0], x)
+
+
+@operation
+def delete(x: Array, obj: Any, /, axis: int | None = None) -> Array:
+    """`obj` is a slice, positions or a mask."""
+    x, axis = along(x, axis)
+    before, length = [slice(None)] * axis, x.shape[axis]
+    if isinstance(obj, (int, np.integer)):
+        gone = range(length)[obj]
+        return concat([x[(*before, slice(gone))], x[(*before, slice(gone + 1, None))]], axis=axis)
+    if isinstance(obj, tuple):  # positions, or what `nonzero` gave, and not a key for each axis
+        obj = obj[0] if len(obj) == 1 else list(obj)
+    on_driver = length <= _LONGEST_ON_DRIVER and not isinstance(obj, Array)
+    kept = np.ones(length, bool) if on_driver else ones(length, bool)
+    kept[obj] = False
+    return x[(*before, kept)]
+
+
+@operation
+def unravel_index(indices: Array, /, shape: Sequence[int]) -> tuple[Array, ...]:
+    shape, flat = tuple(np.atleast_1d(shape).tolist()), operations.resolve(value_of(indices))
+    digits = (Digit(shape, d) for d in range(len(shape)))
+    return tuple(Array(operations.elementwise(digit, [flat])) for digit in digits)
+
+
+@operation
+def ravel_multi_index(multi_index: Any, /, dims: Sequence[int], mode: Any = "raise") -> Array:
+    function = Ravel(tuple(dims), mode if isinstance(mode, str) else tuple(mode))
+    return Array(operations.elementwise(function, [value_of(index) for index in multi_index]))
+
+
+def ix_(*indices: Any) -> tuple[Array, ...]:
+    lines = [
+        asarray(x, None if isinstance(x, (Array, np.ndarray)) or len(x) else np.intp)
+        for x in indices
+    ]
+    if any(line.ndim != 1 for line in lines):
+        raise ValueError("Cross index must be 1 dimensional")
+    return tuple(
+        (line.nonzero()[0] if line.dtype == bool else line).reshape(
+            [-1 if d == own else 1 for d in range(len(lines))]
+        )
+        for own, line in enumerate(lines)
+    )
+
+
+def along(x: Any, axis: int | None) -> tuple[Array, int]:
+    """An array and one of its axes. No axis means the flattened array's."""
+    value = value_of(x)
+    if axis is None:
+        return Array(operations.reshape(value, (value.layout.size,))), 0
+    return Array(value), normalize_axis_index(axis, len(value.shape))
+
+
+def _check_match(x: Array, indices: Array, axis: int) -> None:
+    if indices.dtype.kind not in "iu":
+        raise IndexError("`indices` must be an integer array")
+    if indices.ndim != x.ndim:
+        raise ValueError("`indices` and `arr` must have the same number of dimensions")
+    pairs = enumerate(zip(x.shape, indices.shape, strict=True))
+    if any(d != axis and a != b and 1 not in (a, b) for d, (a, b) in pairs):
+        raise IndexError(f"shape mismatch: cannot index {x.shape} along {axis} by {indices.shape}")
+
+
+def _key_along(x: Array, indices: Array, axis: int) -> tuple[Array, ...]:
+    return tuple(
+        indices if d == axis else arange(size).reshape(size, *[1] * (x.ndim - d - 1))
+        for d, size in enumerate(x.shape)
+    )
+
+
+@operation
+def repeat(x: Array, repeats: Any, /, axis: int | None = None) -> Array:
+    x, axis = along(x if np.ndim(x) else Array(value_of(x)).reshape(1), axis)
+    repeats = repeats if isinstance(repeats, Array) else np.asarray(repeats)
+    if repeats.dtype.kind not in "biu" and repeats.size:
+        raise TypeError(f"repeats must be integers; got {repeats.dtype}")
+    if repeats.shape not in ((), (1,), (x.shape[axis],)):
+        raise ValueError(f"cannot repeat {x.shape[axis]} elements by shape {repeats.shape}")
+    if isinstance(repeats, Array) and x.mesh.dry_run:
+        raise PlanError("repeats that lie on the mesh have no upper bound for a dry run to use")
+    if repeats.size == 1:
+        times = [repeats.item() if d == axis else 1 for d in range(x.ndim)]
+        return Array(_stretched(x._get(), times, inner=True))
+    total = None
+    if isinstance(repeats, np.ndarray):
+        if repeats.min(initial=0) < 0:
+            raise ValueError("repeats may not contain negative values.")
+        repeats = repeats.astype(np.intp, copy=False)
+        total = int(repeats.sum())
+    value = operations.resolve(x._get())
+    counted = subscripts.count(value, (axis,), value_of(repeats), total)
+    return Array(subscripts.selected(value, (axis,), counted, axis))
+
+
+@operation
+def tile(x: Array, repetitions: int | Sequence[int], /) -> Array:
+    value, times = value_of(x), list(repetitions) if np.iterable(repetitions) else [repetitions]
+    ndim = len(value.shape)
+    value = rearranged(value, (*[None] * (len(times) - ndim), *range(ndim)))
+    return Array(_stretched(value, [1] * (ndim - len(times)) + times, inner=False))
+
+
+def _stretched(x: Value, times: Sequence[Any], inner: bool) -> Value:
+    """Broadcast along a new dimension beside each old one, and merge them. Neither step moves."""
+    times = [operator.index(count) for count in times]
+    if min(times, default=0) < 0:
+        raise ValueError("negative dimensions are not allowed")
+    pairs = [[(d, size), (None, times[d])][:: 1 if inner else -1] for d, size in enumerate(x.shape)]
+    sides = [(d, size) for pair in pairs for d, size in pair if d is not None or size != 1]
+    wide = rearranged(x, tuple(d for d, _ in sides))
+    (wide,) = operations.apply(views.broadcast, [wide], tuple(size for _, size in sides))
+    return operations.reshape(wide, tuple(a * b for a, b in zip(x.shape, times, strict=True)))
+
+
+publish(globals(), but=["along"])

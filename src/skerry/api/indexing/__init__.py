@@ -1,1 +1,0 @@
-"""Reading and writing through keys. Start at `subscripts`."""

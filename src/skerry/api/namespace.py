@@ -1,0 +1,58 @@
+"""Every public function, gathered into what `sk` is: NumPy's namespace, and the Array API's."""
+
+# A type checker also sees what each section imports, and some of those names clash.
+# mypy: disable-error-code="assignment, no-redef"
+
+import numpy as _np
+
+from skerry.api import fft, lib, linalg, protocols, random
+from skerry.api.array import Array
+from skerry.api.blocks import *
+from skerry.api.files import *
+from skerry.api.functions.applying import *
+from skerry.api.functions.averages import *
+from skerry.api.functions.calculus import *
+from skerry.api.functions.comparing import *
+from skerry.api.functions.creation import *
+from skerry.api.functions.dtypes import *
+from skerry.api.functions.dtypes import __array_namespace_info__
+from skerry.api.functions.editing import *
+from skerry.api.functions.elementwise import *
+from skerry.api.functions.histograms import *
+from skerry.api.functions.making import *
+from skerry.api.functions.manipulation import *
+from skerry.api.functions.nans import *
+from skerry.api.functions.padding import *
+from skerry.api.functions.polynomials import *
+from skerry.api.functions.products import *
+from skerry.api.functions.quantiles import *
+from skerry.api.functions.sorting import *
+from skerry.api.functions.statistics import *
+from skerry.api.functions.subscripts import *
+from skerry.api.functions.taking import *
+from skerry.api.placing import *
+from skerry.api.storage import *
+from skerry.driver.mesh import Mesh
+from skerry.errors import MeshError, PlanError, StoreError, UpperBoundWarning
+from skerry.layout import Partial, Replicate, Shard
+
+__array_api_version__ = "2024.12"
+
+# Importing a section binds its name here too. Of those, only the namespaces are public.
+globals()["__all__"] = [  # not assigned by name, which would hide them all from type checkers
+    *(
+        name
+        for name, x in dict(globals()).items()
+        if name[0] != "_" and type(x) is not type(linalg)
+    ),
+    *("fft", "lib", "linalg", "random"),
+    "__array_namespace_info__",
+    "__array_api_version__",
+]
+
+protocols.stand_in_for(_np, globals())
+protocols.stand_in_for(_np.linalg, vars(linalg))
+protocols.stand_in_for(_np.fft, vars(fft))
+protocols.stand_in_for(_np.lib.stride_tricks, vars(lib.stride_tricks))
+protocols.describe(vars(random), _np.random, "numpy.random")
+protocols.describe(dict(vars(random.Generator)), _np.random.Generator, "numpy.random.Generator")

@@ -1,1 +1,0 @@
-"""What compares elements with one another: sorting, searching, sets, quantiles and bins."""

@@ -1,0 +1,152 @@
+"""NumPy's own functions, called on our arrays: each is ours of the same name. None gathers."""
+
+import contextlib
+import functools
+import inspect
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+
+from skerry.api.array import Array
+from skerry.api.calls import operation
+from skerry.api.functions.creation import asarray
+from skerry.api.functions.subscripts import write_result
+
+Function = Callable[..., Any]
+
+_SECTIONS: dict[str, tuple[Any, dict[str, Any]]] = {}  # by module: NumPy's, and our namespace
+_OTHER_KEYWORDS = {"a_min": "min", "a_max": "max", "newshape": "shape"}
+# Settings that cannot change what a caller sees, where our function does not take them.
+_HARMLESS: dict[str, tuple[Any, ...]] = {
+    "order": ("C",),
+    "subok": (False, True),
+    "kind": ("quicksort", "mergesort", "heapsort", "stable"),
+    "overwrite_input": (False, True),
+    "copy": (True,),
+    "device": ("cpu",),
+}
+
+UNLIKE = ("save", "load")  # NumPy has these names for something else
+
+
+def array_function(func: Function, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+    return counterpart(func)(*args, **kwargs)
+
+
+@functools.cache
+def counterpart(func: Function) -> Function:
+    """Our function for one of NumPy's, taking its arguments."""
+    name = func.__name__
+    theirs, ours = _SECTIONS.get(func.__module__, (None, {}))
+    if getattr(theirs, name, None) is not func or name not in ours["__all__"]:
+        raise TypeError(
+            f"{func.__module__}.{name} is not available for arrays on a mesh. Run it on the "
+            f"workers with sk.apply_gufunc or sk.map_overlap, or read the array with to_numpy()"
+        )
+    function: Function = ours[name]
+    function = getattr(function, "_strict", function)
+    with contextlib.suppress(ValueError):  # older NumPy has no signatures for its C functions
+        return _adapted(f"{func.__module__}.{name}", inspect.signature(func), function)
+    return function
+
+
+def stand_in_for(theirs: Any, ours: dict[str, Any]) -> None:
+    """Have the functions of one of NumPy's modules call ours, and let ours be called as they are,
+    where our signature is the standard's."""
+    _SECTIONS[theirs.__name__] = theirs, ours
+    describe(ours, theirs, theirs.__name__)
+    for name in ours["__all__"]:
+        namesake = getattr(theirs, name, None)
+        same = namesake is None or namesake is ours[name] or isinstance(namesake, np.ufunc)
+        if inspect.isfunction(ours[name]) and not same and name not in UNLIKE:
+            ours[name] = _lenient(ours[name], namesake)
+
+
+def _lenient(function: Function, namesake: Any) -> Function:
+    @functools.wraps(function)
+    def call(*args: Any, **kwargs: Any) -> Any:
+        try:
+            return function(*args, **kwargs)
+        except TypeError:
+            if _takes(function, args, kwargs) or not _takes(namesake, args, kwargs):
+                raise
+        return counterpart(namesake)(*args, **kwargs)
+
+    vars(call)["_strict"] = function
+    return call
+
+
+def _takes(function: Function, args: tuple[Any, ...], kwargs: dict[str, Any]) -> bool:
+    try:
+        inspect.signature(function).bind(*args, **kwargs)
+    except (TypeError, ValueError):
+        return False
+    return True
+
+
+def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Function:
+    """Our positional-only parameters are NumPy's first ones, and the rest go by name."""
+    ours = inspect.signature(function).parameters
+    kinds = [parameter.kind for parameter in ours.values()]
+    leading = list(theirs.parameters)[: kinds.count(inspect.Parameter.POSITIONAL_ONLY)]
+
+    def adapted(*args: Any, **kwargs: Any) -> Any:
+        given = theirs.bind(*args, **kwargs).arguments
+        positional = [given.pop(key) for key in leading if key in given]
+        keywords = {}
+        for key, value in given.items():
+            parameter = theirs.parameters[key]
+            if parameter.kind is parameter.VAR_POSITIONAL:
+                positional += value
+            elif parameter.kind is parameter.VAR_KEYWORD:
+                keywords.update(value)
+            elif not _is_among(value, (parameter.default,)):
+                keywords[key if key in ours else _OTHER_KEYWORDS.get(key, key)] = value
+        out = None if "out" in ours else keywords.pop("out", None)
+        for key in [] if inspect.Parameter.VAR_KEYWORD in kinds else keywords.keys() - ours.keys():
+            if not _is_among(value := keywords.pop(key), _HARMLESS.get(key, ())):
+                raise TypeError(f"{name} does not take {key}={value!r} for arrays on a mesh")
+        if out is not None and "dtype" in ours and keywords.get("dtype") is None:
+            keywords["dtype"] = dtype_for(out, positional, integers=name == "numpy.einsum")
+        elif out is not None and "initial" in keywords and "dtype" not in ours:  # as `max`
+            positional[0] = asarray(positional[0], np.result_type(positional[0], out))
+        result = function(*positional, **keywords)
+        if out is not None and np.shape(out) != result.shape:
+            raise ValueError(f"out has shape {np.shape(out)}, and the result {result.shape}")
+        return result if out is None else write_result(out, result)
+
+    adapted.__name__ = name.rpartition(".")[2]  # for explain and traces
+    vars(adapted)["__signature__"] = theirs
+    vars(adapted)["_strict"] = function
+    return operation(adapted)
+
+
+def dtype_for(out: Any, arguments: Sequence[Any], integers: bool = False) -> np.dtype | None:
+    """NumPy adds up in the floats of `out`, if they are wider than the operands'. Its `integers`
+    matter only to a function that does not widen them anyway."""
+    given = [x.dtype for x in arguments if isinstance(x, (Array, np.ndarray))]
+    if not given or not isinstance(out, (Array, np.ndarray)):
+        return None
+    own = np.result_type(*given)
+    # Each is tried alone: int8 and uint8 both fit in float16, though their common type does not.
+    terms = given if integers else [np.result_type(own, 1.0)]
+    wider = own != out.dtype and all(np.can_cast(x, out.dtype) for x in terms)
+    return out.dtype if wider else None
+
+
+def _is_among(value: Any, settings: tuple[Any, ...]) -> bool:
+    return any(value is x or (type(value) is type(x) is str and value == x) for x in settings)
+
+
+def describe(ours: dict[str, Any], theirs: Any, prefix: str) -> None:
+    """Begin each public function's docstring with the summary from its namesake's."""
+    for name, function in ours.items():
+        if name[0] == "_" or name in UNLIKE or not inspect.isfunction(function):
+            continue
+        own = inspect.cleandoc(function.__doc__ or "")
+        if "`numpy." not in own and (namesake := getattr(theirs, name, function)) is not function:
+            paragraphs = (" ".join(x.split()) for x in (namesake.__doc__ or "").split("\n\n"))
+            first = next((x for x in paragraphs if x and f"{name}(" not in x), "")
+            summary = first.partition(". ")[0].removesuffix(".")
+            function.__doc__ = f"{summary}. As `{prefix}.{name}`.\n\n{own}".strip()

@@ -1,1 +1,0 @@
-"""The Array API standard's sections, but for indexing and for what depends on order."""

@@ -1,0 +1,163 @@
+"""`__array_ufunc__`: any ufunc, NumPy's or a third party's, and its methods."""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+
+from skerry.api.array import Array, as_array
+from skerry.api.calls import operands_of, operation
+from skerry.api.functions import elementwise, products, statistics, subscripts
+from skerry.api.functions.applying import apply_gufunc
+from skerry.api.functions.creation import arange, full_like
+from skerry.api.functions.manipulation import expand_dims
+from skerry.api.functions.nans import nanmax, nanmin
+from skerry.api.functions.reducing import prepared, reduce, widened
+from skerry.api.functions.sorting import searchsorted
+from skerry.api.functions.subscripts import write_result
+from skerry.api.protocols import dtype_for
+from skerry.driver import operations
+from skerry.layout import MONOID_OF, MONOIDS
+from skerry.ops.captured import Captured
+from skerry.ops.elementwise import Output
+
+_PRODUCTS: dict[str, Callable[..., Array]] = {
+    "matmul": products.matmul,
+    "vecdot": products.vecdot,
+    "matvec": lambda a, v: products.matmul(a, as_array(v)[..., None])[..., 0],
+    "vecmat": lambda v, a: products.matmul(as_array(v).conj()[..., None, :], a)[..., 0, :],
+}
+
+
+@operation
+def array_ufunc(
+    ufunc: np.ufunc, method: str, inputs: tuple[Any, ...], options: dict[str, Any]
+) -> Any:
+    if method == "at" and type(inputs[0]) is np.ndarray:
+        subscripts.ufunc_at(ufunc, copy := as_array(inputs[0]), *inputs[1:], wait=True)
+        write_result(inputs[0], copy)
+        return None
+    if method == "at":
+        return subscripts.ufunc_at(ufunc, *inputs, wait=True)
+    if method == "__call__" and not options and not ufunc.signature and ufunc.nout == 1:
+        return Array(operations.elementwise(_portable(ufunc), operands_of(inputs)))
+    options = {key: x for key, x in options.items() if key not in ("order", "subok")}
+    targets = options.pop("out", (None,) * ufunc.nout)
+    mask = True if method == "reduce" else options.pop("where", True)
+    if method in ("reduce", "accumulate", "reduceat") and options.get("dtype") is None:
+        options["dtype"] = dtype_for(targets[0], inputs[:1])
+        if options["dtype"] is None and ufunc in (np.maximum, np.minimum):
+            options["dtype"] = dtype_for(targets[0], inputs[:1], integers=True)
+    found = _METHODS[method](ufunc, *inputs, **options)
+    results = []
+    for result, out in zip(found if ufunc.nout > 1 else [found], targets, strict=True):
+        if isinstance(out, (Array, np.ndarray)):
+            casting = options.get("casting", "same_kind" if method == "__call__" else "unsafe")
+            if not np.can_cast(result.dtype, out.dtype, casting):
+                raise TypeError(
+                    f"cannot cast the result of {ufunc.__name__} from {result.dtype} to "
+                    f"{out.dtype} with casting rule {casting!r}"
+                )
+            result = result.astype(out.dtype, copy=False)
+        if mask is not True:
+            others = np.zeros((), result.dtype) if out is None else out
+            result = elementwise.where(mask, result, others)
+        results.append(result if out is None else write_result(out, result))
+    return results[0] if ufunc.nout == 1 else tuple(results)
+
+
+def _portable(ufunc: np.ufunc) -> Any:
+    """NumPy's own ufuncs travel as they are, so that rules and kernels know them."""
+    return ufunc if getattr(np, ufunc.__name__, None) is ufunc else _captured(ufunc)
+
+
+_captured = functools.lru_cache(maxsize=256)(Captured.of)
+
+
+def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
+    if ufunc.signature:
+        if ufunc.__name__ in _PRODUCTS and _portable(ufunc) is ufunc:
+            return _PRODUCTS[ufunc.__name__](*inputs, **options)
+        return apply_gufunc(ufunc, ufunc.signature, *inputs, **options)
+    function = _portable(ufunc)
+    if options:
+        function = Captured.of(functools.partial(ufunc, **options), ufunc.__name__)
+    values = operands_of(inputs)
+    if ufunc.nout == 1:
+        return Array(operations.elementwise(function, values))
+    values = [x if np.isscalar(x) else operations.resolve(x) for x in values]
+    return [Array(operations.elementwise(Output(function, k), values)) for k in range(ufunc.nout)]
+
+
+def _outer(ufunc: np.ufunc, a: Any, b: Any, **options: Any) -> Any:
+    b = as_array(b)
+    return _call(ufunc, as_array(a)[(..., *(None,) * b.ndim)], b, **options)
+
+
+def _reduce(
+    ufunc: np.ufunc, x: Any, axis: Any = 0, dtype: Any = None, keepdims: bool = False, **more: Any
+) -> Array:
+    x = as_array(x)
+    axis = None if not x.ndim else axis
+    if ufunc in MONOID_OF:
+        return reduce(MONOID_OF[ufunc], x, axis, keepdims, dtype, **more)
+    if more:
+        raise TypeError(f"{ufunc.__name__}.reduce does not take {', '.join(more)} on a mesh")
+    if ufunc in (np.fmax, np.fmin):
+        x = x if dtype is None else x.astype(dtype, copy=False)
+        return (nanmax if ufunc is np.fmax else nanmin)(x, axis, keepdims=keepdims)
+    axes = sorted(range(x.ndim) if axis is None else normalize_axis_tuple(axis, x.ndim))
+    ufunc.reduce(np.ones((1,) * x.ndim, x.dtype), tuple(axes))  # raises if the order would matter
+    if not axes:
+        return x.astype(ufunc.reduce(np.ones(1, x.dtype), dtype=dtype).dtype)
+    for d in reversed(axes):
+        x = _lines(ufunc.reduce, "(n)->()", x, d, dtype)
+    return expand_dims(x, axes) if keepdims else x
+
+
+def _accumulate(ufunc: np.ufunc, x: Any, axis: int = 0, dtype: Any = None) -> Array:
+    x = as_array(x)
+    axis = normalize_axis_index(axis, x.ndim)
+    if ufunc in MONOID_OF:
+        return statistics.scan(MONOID_OF[ufunc], x._get(), axis, dtype, include_initial=False)
+    return _lines(ufunc.accumulate, "(n)->(n)", x, axis, dtype)
+
+
+def _reduceat(ufunc: np.ufunc, x: Any, indices: Any, axis: int = 0, dtype: Any = None) -> Array:
+    """Each element is combined into its stretch's result. The indices are read on the driver."""
+    x, starts = as_array(x), np.asarray(indices, None if np.size(indices) else np.intp)
+    axis, starts = normalize_axis_index(axis, x.ndim), starts.astype(np.intp, casting="same_kind")
+    if starts.ndim != 1 or ((starts < 0) | (starts >= x.shape[axis])).any():
+        raise IndexError(f"the indices must be a list of integers from 0 to {x.shape[axis] - 1}")
+    if ufunc not in MONOID_OF or (np.diff(starts) < 0).any():
+        raise TypeError("on a mesh, reduceat needs an associative ufunc and indices that ascend")
+    monoid, terms, final = prepared(MONOID_OF[ufunc], x._get(), dtype)
+    before, work = (slice(None),) * axis, widened(final)
+    firsts = x[(*before, starts)].astype(final, copy=False)
+    if not starts.size:
+        return firsts
+    found = full_like(firsts, MONOIDS[monoid].identity(work), work)
+    stretches = searchsorted(as_array(starts), arange(starts[0], x.shape[axis]), side="right") - 1
+    rest = Array(terms)[(*before, slice(starts[0], None))].astype(work, copy=False)
+    subscripts.ufunc_at(MONOIDS[monoid].combine, found, (*before, stretches), rest)
+    empty = np.append(np.diff(starts) == 0, False).reshape(-1, *[1] * (x.ndim - axis - 1))
+    return elementwise.where(empty, firsts, found.astype(final, copy=False))
+
+
+def _lines(method: Callable[..., Any], signature: str, x: Array, axis: int, dtype: Any) -> Array:
+    """With no monoid to split the work by, each line is brought whole to one worker."""
+    function = functools.partial(method, axis=-1, dtype=dtype)
+    result = function(np.ones(1, x.dtype)).dtype
+    found: Array = apply_gufunc(function, signature, x, axis=axis, output_dtypes=result)
+    return found
+
+
+_METHODS: dict[str, Callable[..., Any]] = {
+    "__call__": _call,
+    "outer": _outer,
+    "reduce": _reduce,
+    "accumulate": _accumulate,
+    "reduceat": _reduceat,
+}
