@@ -139,14 +139,15 @@ store: setup
 faults: setup
 	$(PYTEST) -n 4 --thorough --timeout 900 tests/cluster tests/transport
 
-# The standard's own suite, on NumPy and on a mesh. SUITE is a checkout; see docs/array-api.md.
+# The standard's own suite, on a mesh. SUITE is a checkout; see docs/array-api.md.
 .PHONY: array-api
 array-api: setup
+	@[ -d "$(SUITE)/array_api_tests" ] || { echo "Give SUITE=<a checkout of array-api-tests>"; exit 1; }
 	$(BIN)/pip install --quiet --constraint constraints.txt ndindex pytest-json-report
-	cd $(SUITE) && for module in numpy skerry_on_a_mesh; do \
-		PYTHONPATH=$(CURDIR)/tests/array_api ARRAY_API_TESTS_MODULE=$$module \
-		ARRAY_API_TESTS_VERSION=2024.12 $(CURDIR)/$(BIN)/python -m pytest -q -n $(JOBS) -rf \
-		--tb=no -W ignore --disable-deadline --derandomize array_api_tests; done; true
+	cd $(SUITE) && PYTHONPATH=$(CURDIR)/tests/array_api ARRAY_API_TESTS_MODULE=skerry_on_a_mesh \
+		ARRAY_API_TESTS_VERSION=2024.12 OPENBLAS_NUM_THREADS=1 $(CURDIR)/$(BIN)/python -m pytest -q \
+		-n $(JOBS) --tb=short -W ignore --disable-deadline --derandomize -o xfail_strict=true \
+		--xfails-file $(CURDIR)/tests/array_api/expected_failures.txt array_api_tests $(TESTS)
 
 # The main job beside its peers, and the README's chart. About half an hour on 32 cores, with
 # 128 GiB of memory. For a quick look: make bench-main-job TRIALS=small

@@ -7,6 +7,8 @@ import skerry
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
 
+skerry.Array.__name__ = "Array"  # or Sphinx takes it for an alias; see api/shuffling.py
+
 project = html_title = "Skerry"
 release = skerry.__version__
 extensions = [

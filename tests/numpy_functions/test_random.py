@@ -29,6 +29,21 @@ DRAWS = [
     ("binomial", (40, 0.3), stats.binom(40, 0.3)),
     ("poisson", (2.5,), stats.poisson(2.5)),
     ("poisson", (300,), stats.poisson(300)),
+    ("standard_cauchy", (), stats.cauchy()),
+    ("f", (3, 9), stats.f(3, 9)),
+    ("noncentral_chisquare", (0.7, 4), stats.ncx2(0.7, 4)),
+    ("noncentral_f", (3, 9, 2), stats.ncf(3, 9, 2)),
+    ("power", (2.5,), stats.powerlaw(2.5)),
+    ("triangular", (1, 2, 5), stats.triang(0.25, 1, 4)),
+    ("vonmises", (0, 2), stats.vonmises(2)),
+    ("vonmises", (0, 0), stats.uniform(-np.pi, 2 * np.pi)),
+    ("vonmises", (1, 1e10), stats.norm(1, 1e-5)),
+    ("wald", (2, 5), stats.invgauss(0.4, 0, 5)),
+    ("geometric", (0.1,), stats.geom(0.1)),
+    ("logseries", (0.9,), stats.logser(0.9)),
+    ("zipf", (1.8,), stats.zipf(1.8)),
+    ("negative_binomial", (3.5, 0.2), stats.nbinom(3.5, 0.2)),
+    ("hypergeometric", (70, 130, 50), stats.hypergeom(200, 70, 50)),
 ]
 
 
@@ -124,3 +139,71 @@ def test_correlated_normals(mesh):
 def test_a_count_of_trials_that_a_float_cannot_carry_is_refused(mesh, n):
     with pytest.raises(ValueError, match="NaN or too large"):
         sk.random.default_rng(0).binomial(n, 0.3, size=6)
+
+
+def test_it_has_all_of_numpys_methods():
+    assert not [
+        name
+        for name in vars(np.random.Generator)
+        if name[0] != "_" and not hasattr(sk.random.Generator, name)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("name", "args", "law"),
+    [
+        ("dirichlet", ([0.3, 2, 5],), stats.dirichlet([0.3, 2, 5])),
+        (
+            "multinomial",
+            (20, [0.1, 0, 0.3, 0.2, 0.4]),
+            stats.multinomial(20, [0.1, 0, 0.3, 0.2, 0.4]),
+        ),
+        (
+            "multivariate_hypergeometric",
+            ([9, 0, 30, 4, 7], 12),
+            stats.multivariate_hypergeom([9, 0, 30, 4, 7], 12),
+        ),
+    ],
+)
+def test_vectors_have_their_laws_moments(mesh, name, args, law):
+    x = getattr(sk.random.default_rng(5), name)(*args, size=40_000).to_numpy()
+    want = getattr(np.random.default_rng(), name)(*args, size=40_000)
+    assert (x.shape, x.dtype) == (want.shape, want.dtype)
+    assert np.allclose(x.sum(1), want.sum(1))
+    assert (abs(x.mean(0) - law.mean()) <= 4 * np.sqrt(np.diag(law.cov()) / len(x))).all()
+    assert abs(np.cov(x.T) - law.cov()).max() < 0.03 * law.cov().max()
+
+
+LIMITS = """
+geometric(1) geometric(0) logseries(0) logseries(1) zipf(1) zipf(1e9) negative_binomial(3,1)
+hypergeometric(3,4,7) hypergeometric(3,4,8) hypergeometric(3,0,2) hypergeometric([3,0],4,[7,2])
+triangular(0,2,1) triangular(1,1,1) wald(0,1) vonmises(0,-1) power(0) f(0,1) dirichlet([0,1e-300])
+multinomial(5,[1]) multinomial([5,6],[0,1,0]) multinomial(5,[[1,0],[0,1]],(3,2))
+multinomial(5,[1,1,1]) multivariate_hypergeometric([2,3],5) multivariate_hypergeometric([2,3],6)
+integers([1,-7],[2,-6]) integers([1,2],2) integers(127,[128],dtype="i1")
+integers(0,[129],dtype="i1")
+"""
+
+
+@pytest.mark.parametrize("call", LIMITS.split())
+def test_parameters_at_their_limits(mesh, call):
+    def outcome(rng):
+        try:
+            found = np.asarray(eval(f"rng.{call}"))
+        except ValueError:
+            return None
+        return found.dtype, found.tolist()
+
+    assert outcome(sk.random.default_rng(0)) == outcome(np.random.default_rng(0))
+
+
+def test_permuted_out_and_the_state(mesh):
+    rng, x = sk.random.default_rng(3), sk.broadcast_to(sk.arange(9), (50, 9))
+    state = rng.bit_generator.state
+    rows = rng.permuted(x, axis=1).to_numpy()
+    assert (np.sort(rows) == np.arange(9)).all() and len(np.unique(rows, axis=0)) > 45
+    rng.bit_generator.state = state
+    assert (rng.permuted(x, axis=1).to_numpy() == rows).all()
+    assert sorted(rng.permuted(x).flat) == sorted(x.flat)
+    out = sk.zeros((4, 3))
+    assert rng.random(out=out) is out and out.all()

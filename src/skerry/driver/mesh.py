@@ -20,6 +20,7 @@ import numpy as np
 from skerry.cluster.launchers import choose_launcher
 from skerry.cluster.session import Session
 from skerry.driver import current, hooks, progress, sites
+from skerry.driver.cells import cells
 from skerry.driver.data import saving
 from skerry.driver.program import Program
 from skerry.driver.recovery.janitor import Janitor
@@ -54,7 +55,8 @@ class Mesh:
     """Worker processes arranged as a grid of `shape`.
 
     New arrays go to the mesh of the innermost `with` block. Outside any, they go to the newest mesh
-    that is open and is not a dry run.
+    that is open and is not a dry run. In a notebook, running a cell again closes the meshes that it
+    opened before, as it opens the next.
 
     Args:
         cluster: `HOST[:PORT]` of a Ray cluster's head, or the list given to `skerry node --head`.
@@ -127,6 +129,7 @@ class Mesh:
         self._store = choose_store(store, cluster, machines, dry_run)
         self._janitor = Janitor(store, cluster, machines)
         if not dry_run:
+            cells.make_way()
             self._launcher = choose_launcher(
                 self.size, cluster, machines, workers_per_core, queue_timeout, instruction_set
             )
@@ -146,6 +149,7 @@ class Mesh:
         threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
         atexit.register(self.close)
         current.opened(self)
+        cells.opened(self)
         if store:
             store.watch()
 
@@ -230,6 +234,7 @@ class Mesh:
         self._closing.set()
         atexit.unregister(self.close)
         current.closed(self)
+        cells.forget(self)
         if self._program.session:
             self._program.session.close()
         if self._program.keeper:
@@ -303,4 +308,5 @@ def default_mesh() -> Mesh:
             return mesh
         cores = len(os.sched_getaffinity(0))
         rows = max(n for n in range(1, math.isqrt(cores) + 1) if cores % n == 0)
-        return Mesh((rows, cores // rows))
+        cells.forget(mesh := Mesh((rows, cores // rows)))
+        return mesh

@@ -15,6 +15,7 @@ from skerry.ops.creation import Positions, grid
 # The increment and the two multipliers of SplitMix64 (Steele, Lea and Flood, 2014).
 _GOLDEN, _FIRST, _SECOND = 0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB
 _WORD = 2**64
+_MOST = 2.0**63 - 1024  # the largest float that is an int64
 
 
 def bits_at(positions: Positions, strides: tuple[int, ...], key: tuple[int, int]) -> Any:
@@ -135,13 +136,19 @@ def gamma(bits: np.ndarray, shape: np.ndarray) -> np.ndarray:
     return found
 
 
+def _log_gamma(bits: np.ndarray, shape: np.ndarray, k: int) -> np.ndarray:
+    return np.log(gamma(_next(bits, k), shape + 1)) - exponential(_next(bits, k + 2)) / shape
+
+
+@_flat
+def log_gamma(bits: np.ndarray, shape: np.ndarray) -> np.ndarray:
+    return _log_gamma(bits, shape, 1)
+
+
 @_flat
 def beta(bits: np.ndarray, a: np.ndarray, b: np.ndarray) -> np.ndarray:
     """A ratio of gammas, by their logarithms, since those of small shapes underflow."""
-    first, second = (
-        np.log(gamma(_next(bits, k), own + 1)) - exponential(_next(bits, k + 2)) / own
-        for k, own in ((1, a), (2, b))
-    )
+    first, second = _log_gamma(bits, a, 1), _log_gamma(bits, b, 2)
     return 1 / (1 + np.exp(second - first))
 
 
@@ -174,3 +181,81 @@ def poisson(bits: np.ndarray, mean: np.ndarray) -> np.ndarray:
         earlier = binomial(_next(bits, 2), np.where(time < mean, 0, stride - 1), mean / time)
         found[left] = np.where(time < mean, later, earlier)
     return found
+
+
+@_flat
+def hypergeometric(
+    bits: np.ndarray, good: np.ndarray, bad: np.ndarray, count: np.ndarray
+) -> np.ndarray:
+    """A coin sends each item to the front of the queue or the back. Either all of the front is
+    drawn or none of the back is, which settles half of the items."""
+    found = np.where(count >= good + bad, good, np.where(bad == 0, count, 0))
+    (left,) = np.nonzero((count > 0) & (count < good + bad) & (good > 0) & (bad > 0))
+    if left.size:
+        bits, good, bad, count = bits[left], good[left], bad[left], count[left]
+        front = binomial(_next(bits), good, 0.5), binomial(_next(bits, 2), bad, 0.5)
+        drawn = front[0] + front[1] <= count
+        rest = (np.where(drawn, whole - own, own) for whole, own in zip((good, bad), front))
+        more = hypergeometric(_next(bits, 3), *rest, count - drawn * (front[0] + front[1]))
+        found[left] = drawn * front[0] + more
+    return found
+
+
+def triangular(bits: np.ndarray, rise: Any, fall: Any, span: Any) -> np.ndarray:
+    """From 0 to `span`, with its peak at `rise`."""
+    area = uniform(bits) * span
+    return np.where(area < rise, np.sqrt(area * rise), span - np.sqrt((span - area) * fall))
+
+
+@_flat
+def wald(bits: np.ndarray, mean: np.ndarray, scale: np.ndarray) -> np.ndarray:
+    """By Michael, Schucany and Haas's method. The smaller root is found from the larger, which
+    has no cancellation."""
+    y = mean * normal(_next(bits)) ** 2 / (2 * scale)
+    ratio = 1 + y + np.sqrt(y * (y + 2))
+    return np.where(uniform(_next(bits, 2)) * (1 + ratio) < 1, mean * ratio, mean / ratio)
+
+
+@_flat
+def von_mises(bits: np.ndarray, kappa: np.ndarray) -> np.ndarray:
+    """About 0, by Best and Fisher's method. A very narrow one is normal to within rounding."""
+    k = kappa.clip(1e-30, 1e7)
+    tau = 1 + np.sqrt(1 + 4 * k * k)
+    rho = 2 * k / (tau + np.sqrt(2 * tau))
+    r, turn = (1 + rho * rho) / (2 * rho), 2 * uniform(_next(bits)) - 1
+    z = np.cos(np.pi * turn)
+    f = (1 + r * z) / (r + z)
+    found, c = np.copysign(np.arccos(f.clip(-1, 1)), turn), k * (r - f)
+    (again,) = np.nonzero(np.log(c) + 1 - c < -exponential(_next(bits, 2)))
+    if again.size:
+        found[again] = von_mises(_next(bits[again], 3), k[again])
+    return np.where(kappa > k, normal(_next(bits, 4)) / np.sqrt(kappa), found)
+
+
+def geometric(bits: np.ndarray, p: Any) -> np.ndarray:
+    with np.errstate(divide="ignore"):  # p may be 1
+        return _trials(bits, -np.log1p(-p))
+
+
+@_flat
+def log_series(bits: np.ndarray, p: np.ndarray) -> np.ndarray:
+    """A geometric deviate whose own chance of success is (1 - p) to a uniform power."""
+    return _trials(_next(bits), -np.log(-np.expm1(uniform(_next(bits, 2)) * np.log1p(-p))))
+
+
+@_flat
+def zipf(bits: np.ndarray, a: np.ndarray) -> np.ndarray:
+    """By Devroye's rejection from a Pareto distribution, cut off at the largest integer."""
+    power = (a - 1).clip(None, 1000)
+    x = np.floor((1 + uniform(_next(bits)) * np.expm1(-power * np.log(_MOST))) ** (-1 / power))
+    x = x.clip(1, _MOST)
+    ratio = np.expm1(-power * np.log(2)) / (x * np.expm1(-power * np.log1p(1 / x)))
+    found, (again,) = x.astype(np.int64), np.nonzero(uniform(_next(bits, 2)) > ratio)
+    if again.size:
+        found[again] = zipf(_next(bits[again], 3), a[again])
+    return found
+
+
+def _trials(bits: np.ndarray, rate: Any) -> np.ndarray:
+    """How many it takes to succeed, if each fails with probability exp(-rate)."""
+    return np.ceil(exponential(bits) / rate).clip(1, _MOST).astype(np.int64)

@@ -1,10 +1,12 @@
 """Sources of random arrays: `Generator`, and the module's own functions, which share one."""
 
+import builtins
 import functools
+import inspect
 import math
 import operator
 from collections.abc import Callable
-from typing import Any
+from typing import Any, ParamSpec, cast
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
@@ -13,27 +15,40 @@ from numpy.typing import DTypeLike
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operands_of, operation, publish
 from skerry.api.functions.creation import Shape, asarray, generated
-from skerry.api.functions.elementwise import exp, expm1, log, sqrt, unless
+from skerry.api.functions.elementwise import exp, expm1, log, sqrt, tan, unless, where
+from skerry.api.functions.manipulation import broadcast_to, concat, stack
 from skerry.api.functions.sorting import argsort, searchsorted
-from skerry.api.functions.taking import take
+from skerry.api.functions.taking import take, take_along_axis
 from skerry.api.placing import Placements
 from skerry.driver import operations
 from skerry.layout import Partial, Replicate
 from skerry.ops import sampling
 
 Size = Shape | None
+_P = ParamSpec("_P")
 
 
-def _distribution(method: Callable[..., Array]) -> Callable[..., Array]:
+def _distribution(method: Callable[_P, Array]) -> Callable[_P, Array]:
     """The bits are made where the result is wanted, so this seldom has anything to move."""
 
     @functools.wraps(method)
-    def placed(*args: Any, placements: Placements = None, **kwargs: Any) -> Array:
+    def placed(*args: Any, placements: Placements = None, out: Any = None, **kwargs: Any) -> Array:
+        if (
+            out is not None
+            and inspect.signature(method).bind(*args, **kwargs).arguments.get("size") is None
+        ):
+            kwargs["size"] = out.shape
         own = placements and [Replicate() if isinstance(x, Partial) else x for x in placements]
-        found = method(*args, placements=own, **kwargs)
+        kwargs["placements"] = own
+        found = method(*args, **kwargs)
+        if out is not None and (out.shape, out.dtype) != (found.shape, found.dtype):
+            raise ValueError(f"out must have shape {found.shape} and dtype {found.dtype}")
+        if out is not None:
+            out[...] = found
+            return out
         return found if placements is None else asarray(found, placements=placements)
 
-    return operation(placed)
+    return operation(cast(Callable[_P, Array], placed))
 
 
 class Generator:
@@ -43,8 +58,12 @@ class Generator:
     """
 
     def __init__(self, seed: Any = None) -> None:
-        given = isinstance(seed, np.random.SeedSequence)
-        self._keys = np.random.default_rng(seed if given else np.random.SeedSequence(seed))
+        self._keys = np.random.default_rng(seed)
+
+    @property
+    def bit_generator(self) -> np.random.BitGenerator:
+        """The source of the keys. Its `state` may be kept, and set again to repeat the draws."""
+        return self._keys.bit_generator
 
     def spawn(self, n_children: int) -> list["Generator"]:
         seeds: Any = self._keys.bit_generator.seed_seq
@@ -73,12 +92,14 @@ class Generator:
         return self.standard_normal(_shape(size, loc, scale), **place) * _at_least(0, scale) + loc
 
     @_distribution
-    def lognormal(self, mean: Any = 0.0, sigma: Any = 1.0, size: Size = None, **place: Any) -> Any:
+    def lognormal(
+        self, mean: Any = 0.0, sigma: Any = 1.0, size: Size = None, **place: Any
+    ) -> Array:
         return exp(self.normal(mean, sigma, size, **place))
 
     @_distribution
     def standard_exponential(
-        self, size: Size = None, dtype: DTypeLike = np.float64, **place: Any
+        self, size: Size = None, dtype: DTypeLike = np.float64, method: str = "zig", **place: Any
     ) -> Array:
         return self._draw(sampling.exponential, size, place).astype(_real(dtype), copy=False)
 
@@ -87,8 +108,11 @@ class Generator:
         return self.standard_exponential(_shape(size, scale), **place) * _at_least(0, scale)
 
     @_distribution
-    def standard_gamma(self, shape: Any, size: Size = None, **place: Any) -> Array:
-        return self._draw(sampling.gamma, size, place, _at_least(0, shape))
+    def standard_gamma(
+        self, shape: Any, size: Size = None, dtype: DTypeLike = np.float64, **place: Any
+    ) -> Array:
+        found = self._draw(sampling.gamma, size, place, _at_least(0, shape))
+        return found.astype(_real(dtype), copy=False)
 
     @_distribution
     def gamma(self, shape: Any, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
@@ -116,11 +140,11 @@ class Generator:
         return self.weibull(2.0, _shape(size, scale), **place) * (2**0.5 * _at_least(0, scale))
 
     @_distribution
-    def pareto(self, a: Any, size: Size = None, **place: Any) -> Any:
+    def pareto(self, a: Any, size: Size = None, **place: Any) -> Array:
         return expm1(self.standard_exponential(_shape(size, a), **place) / _positive(a))
 
     @_distribution
-    def gumbel(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Any:
+    def gumbel(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
         waits = self.standard_exponential(_shape(size, loc, scale), **place)
         return -log(waits + np.finfo(float).tiny) * _at_least(0, scale) + loc
 
@@ -130,27 +154,38 @@ class Generator:
         return self.exponential(scale, size, **place) - self.exponential(scale, size, **place) + loc
 
     @_distribution
-    def logistic(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Any:
+    def logistic(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
         size = _shape(size, loc, scale)
         return self.gumbel(loc, scale, size, **place) - self.gumbel(0, scale, size, **place)
 
     @_distribution
-    def multivariate_normal(self, mean: Any, cov: Any, size: Size = None, **place: Any) -> Array:
-        """The covariance is factorised on the driver, so it must be small."""
+    def multivariate_normal(
+        self,
+        mean: Any,
+        cov: Any,
+        size: Size = None,
+        check_valid: str = "warn",
+        tol: float = 1e-8,
+        *,
+        method: str = "svd",
+        **place: Any,
+    ) -> Array:
+        """The covariance is factorised on the driver, so it must be small. An invalid one raises,
+        unless `check_valid` is "ignore". Every `method` gives the same numbers."""
         (n,), cov = np.shape(mean), np.asarray(cov, float)
         if cov.shape != (n, n):
             raise ValueError("mean and cov must have same length")
         variances, axes = np.linalg.eigh(cov)
-        if variances[0] < -1e-8 * abs(variances[-1]) or not np.allclose(cov, cov.T):
+        is_valid = variances[0] >= -tol * abs(variances[-1]) and np.allclose(cov, cov.T)
+        if not is_valid and check_valid != "ignore":
             raise ValueError("covariance is not symmetric positive-semidefinite.")
         root = (axes * np.sqrt(variances.clip(0))) @ axes.T  # unlike the axes, it has no free signs
         return self.standard_normal((*_shape(size), n), **place) @ root + mean
 
     @_distribution
     def binomial(self, n: Any, p: Any, size: Size = None, **place: Any) -> Array:
-        n = _checked(n, lambda n: (n >= 0) & (n < 2**62), "n is negative, NaN or too large")
         p = _checked(p, lambda p: (p >= 0) & (p <= 1), "p < 0, p > 1 or p is NaN")
-        return self._draw(sampling.binomial, size, place, n.astype(np.int64), p)
+        return self._draw(sampling.binomial, size, place, _count(n), p)
 
     @_distribution
     def poisson(self, lam: Any = 1.0, size: Size = None, **place: Any) -> Array:
@@ -160,19 +195,154 @@ class Generator:
         return self._draw(sampling.poisson, size, place, lam)
 
     @_distribution
+    def standard_cauchy(self, size: Size = None, **place: Any) -> Array:
+        return tan((self.random(size, **place) - 0.5) * np.pi)
+
+    @_distribution
+    def f(self, dfnum: Any, dfden: Any, size: Size = None, **place: Any) -> Array:
+        return self.noncentral_f(dfnum, dfden, 0.0, size, **place)
+
+    @_distribution
+    def noncentral_chisquare(self, df: Any, nonc: Any, size: Size = None, **place: Any) -> Array:
+        extra = self.poisson(_floats(nonc) / 2, _shape(size, df, nonc), **place)
+        return self.chisquare(2 * extra + _positive(df), **place)
+
+    @_distribution
+    def noncentral_f(
+        self, dfnum: Any, dfden: Any, nonc: Any, size: Size = None, **place: Any
+    ) -> Array:
+        size = _shape(size, dfnum, dfden, nonc)
+        above = self.noncentral_chisquare(dfnum, nonc, size, **place) / _floats(dfnum)
+        return above / (self.chisquare(dfden, size, **place) / _floats(dfden))
+
+    @_distribution
+    def power(self, a: Any, size: Size = None, **place: Any) -> Array:
+        return self.random(_shape(size, a), **place) ** (1 / _positive(a))
+
+    @_distribution
+    def triangular(
+        self, left: Any, mode: Any, right: Any, size: Size = None, **place: Any
+    ) -> Array:
+        left, mode, right = map(_floats, (left, mode, right))
+        rise, fall = _at_least(0, mode - left), _at_least(0, right - mode)
+        span = _checked(right - left, lambda span: span != 0, "left == right")
+        return self._draw(sampling.triangular, size, place, rise, fall, span) + left
+
+    @_distribution
+    def vonmises(self, mu: Any, kappa: Any, size: Size = None, **place: Any) -> Array:
+        found = self._draw(sampling.von_mises, _shape(size, mu, kappa), place, _at_least(0, kappa))
+        return (found + _floats(mu) + np.pi) % (2 * np.pi) - np.pi
+
+    @_distribution
+    def wald(self, mean: Any, scale: Any, size: Size = None, **place: Any) -> Array:
+        return self._draw(sampling.wald, size, place, _positive(mean), _positive(scale))
+
+    @_distribution
+    def geometric(self, p: Any, size: Size = None, **place: Any) -> Array:
+        p = _checked(p, lambda p: (p > 0) & (p <= 1), "p <= 0, p > 1 or p contains NaNs")
+        return self._draw(sampling.geometric, size, place, p)
+
+    @_distribution
+    def logseries(self, p: Any, size: Size = None, **place: Any) -> Array:
+        p = _checked(p, lambda p: (p >= 0) & (p < 1), "p < 0, p >= 1 or p is NaN")
+        return self._draw(sampling.log_series, size, place, p)
+
+    @_distribution
+    def zipf(self, a: Any, size: Size = None, **place: Any) -> Array:
+        a = _checked(a, lambda a: a > 1, "a <= 1 or a is NaN")
+        return self._draw(sampling.zipf, size, place, a)
+
+    @_distribution
+    def negative_binomial(self, n: Any, p: Any, size: Size = None, **place: Any) -> Array:
+        p = _checked(p, lambda p: (p > 0) & (p <= 1), "p <= 0, p > 1 or p contains NaNs")
+        return self.poisson(self.gamma(_positive(n), (1 - p) / p, size, **place), **place)
+
+    @_distribution
+    def hypergeometric(
+        self, ngood: Any, nbad: Any, nsample: Any, size: Size = None, **place: Any
+    ) -> Array:
+        good, bad = _count(ngood), _count(nbad)
+        left = _count(good + bad - _count(nsample), "ngood + nbad < nsample")
+        return self._draw(sampling.hypergeometric, size, place, good, bad, good + bad - left)
+
+    @_distribution
+    def dirichlet(self, alpha: Any, size: Size = None, **place: Any) -> Array:
+        if np.ndim(alpha) != 1:
+            raise ValueError("alpha must have one dimension")
+        shape = (*_shape(size), len(alpha))
+        logs = self._draw(sampling.log_gamma, shape, place, _at_least(0, alpha))
+        weights = exp(logs - logs.max(-1, keepdims=True))
+        return weights / weights.sum(-1, keepdims=True)
+
+    @_distribution
+    def multinomial(self, n: Any, pvals: Any, size: Size = None, **place: Any) -> Array:
+        if not np.ndim(pvals) or not np.shape(pvals)[-1]:
+            raise ValueError("pvals must have at least 1 dimension and 1 element in its last")
+        p = _checked(pvals, lambda p: (p >= 0) & (p <= 1), "pvals < 0, pvals > 1 or pvals is NaN")
+        # As in NumPy, the last outcome has whatever probability the others leave.
+        rest = 1 - p[..., :-1].sum(-1, keepdims=True)
+        rest = _checked(rest, lambda rest: rest > -1e-12, "sum(pvals[:-1]) > 1.0").clip(0)
+
+        def share(count: Array, first: Array, second: Array) -> Array:
+            return self.binomial(count, where(first > 0, first / (first + second), 0))
+
+        counts = broadcast_to(_count(n), _shape(size, n, rest[..., 0]))
+        return _shared_out(counts, concat([p[..., :-1], rest], axis=-1), share)
+
+    @_distribution
+    def multivariate_hypergeometric(
+        self, colors: Any, nsample: int, size: Size = None, method: str = "marginals", **place: Any
+    ) -> Array:
+        if np.ndim(colors) != 1 or not len(colors):
+            raise ValueError("colors must be a one-dimensional sequence of nonnegative integers")
+        total = _count(colors).sum()
+        count = total - _count(total - _count(nsample), "nsample > sum(colors)")
+
+        def share(count: Array, first: Array, second: Array) -> Array:
+            return self.hypergeometric(first, second, count)
+
+        return _shared_out(broadcast_to(count, _shape(size)), as_array(_count(colors)), share)
+
+    @_distribution
     def integers(
         self,
-        low: int,
-        high: int | None = None,
+        low: Any,
+        high: Any = None,
         size: Size = None,
         dtype: DTypeLike = np.int64,
         endpoint: bool = False,
         **place: Any,
     ) -> Array:
-        low, high = map(operator.index, (0, low) if high is None else (low, high))
+        low, high = (0, low) if high is None else (low, high)
+        if np.ndim(low) or np.ndim(high):
+            low, high = as_array(low), as_array(high)
+            if low.dtype.kind not in "biu" or high.dtype.kind not in "biu":
+                raise TypeError("on a mesh, arrays of bounds must be integers")
+            limits = np.iinfo(np.dtype(dtype).name)
+            wrong = (low > high if endpoint else low >= high) | (low < limits.min)
+            wrong = wrong | (high > limits.max + (not endpoint))
+            start = low.astype(np.uint64)
+            most = high.astype(np.uint64) - start - np.uint64(not endpoint)
+            most = unless(most, wrong, ValueError, "low >= high, or one is out of bounds")
+            return (self._draw(sampling.up_to, size, place, most) + start).astype(dtype, copy=False)
+        low, high = map(operator.index, (low, high))
         np.random.default_rng(0).integers(low, high, 1, dtype, endpoint)  # for its errors
         found = self._draw(sampling.up_to, size, place, np.uint64(high - low - (not endpoint)))
         return (found + np.uint64(low % 2**64)).astype(dtype, copy=False)
+
+    @operation
+    def permuted(self, x: Any, *, axis: int | None = None, out: Array | None = None) -> Array:
+        x = as_array(x)
+        if axis is None:
+            found = self.permutation(x.reshape(-1)).reshape(x.shape, copy=True)
+        else:
+            found = take_along_axis(x, argsort(self._bits(x.shape), axis), axis)
+        if out is None:
+            return found
+        if out.shape != x.shape or not np.can_cast(x.dtype, out.dtype):
+            raise ValueError("out must have the same shape as x, and a dtype that holds it")
+        out[...] = found
+        return out
 
     @operation
     def permutation(self, x: Any, axis: int = 0) -> Array:
@@ -187,7 +357,13 @@ class Generator:
 
     @operation
     def choice(
-        self, a: Any, size: Size = None, replace: bool = True, p: Any = None, axis: int = 0
+        self,
+        a: Any,
+        size: Size = None,
+        replace: bool = True,
+        p: Any = None,
+        axis: int = 0,
+        shuffle: bool = True,
     ) -> Array:
         a = as_array(a) if np.ndim(a) else operator.index(a)
         length, shape = a if isinstance(a, int) else a.shape[axis], _shape(size)
@@ -214,10 +390,14 @@ class Generator:
             index = argsort(waits)[: math.prod(shape)].reshape(shape, copy=True)
         return index if isinstance(a, int) else a[(slice(None),) * (axis % a.ndim) + (index,)]
 
+    def bytes(self, length: int) -> builtins.bytes:
+        """They are made on the driver."""
+        return self._keys.bytes(length)
+
     def _bits(
         self, shape: tuple[int, ...], device: Any = None, placements: Placements = None
     ) -> Array:
-        key = tuple(self._keys.bit_generator.random_raw(2).tolist())
+        key = tuple(self._keys.integers(2**64, size=2, dtype=np.uint64).tolist())
         strides = tuple(math.prod(shape[d + 1 :]) for d in range(len(shape)))
         return generated(
             shape, np.dtype(np.uint64), device, placements, sampling.bits_at, strides, key
@@ -240,6 +420,26 @@ def _shape(size: Size, *parameters: Any) -> tuple[int, ...]:
     if size is not None and shape != np.broadcast_shapes(size):
         raise ValueError(f"the parameters' shapes do not broadcast to size={size}")
     return shape
+
+
+def _shared_out(counts: Array, weights: Array, share: Callable[..., Array]) -> Array:
+    """Divide each count among the outcomes on the last axis of `weights`, by halving them.
+
+    `share(count, first, second)` draws how many of `count` go to the first of two weights.
+    """
+    if (length := weights.shape[-1]) == 1:
+        return counts[..., None].copy()
+    if length % 2:
+        weights = concat([weights, 0 * weights[..., :1]], axis=-1)
+    first, second = weights[..., ::2], weights[..., 1::2]
+    both = _shared_out(counts, first + second, share)
+    some = share(both, first, second)
+    pairs = stack([some, both - some], axis=-1)
+    return pairs.reshape(*counts.shape, weights.shape[-1])[..., :length].copy()
+
+
+def _count(n: Any, message: str = "a count is negative, NaN or too large") -> Any:
+    return _checked(n, lambda n: (n >= 0) & (n < 2**62), message).astype(np.int64)
 
 
 def _real(dtype: DTypeLike) -> np.dtype:
@@ -297,7 +497,12 @@ gamma, standard_gamma = map(_function, ("gamma", "standard_gamma"))
 beta, chisquare, binomial, poisson = map(_function, ("beta", "chisquare", "binomial", "poisson"))
 weibull, rayleigh, pareto, gumbel = map(_function, ("weibull", "rayleigh", "pareto", "gumbel"))
 laplace, logistic = map(_function, ("laplace", "logistic"))
-multivariate_normal = _function("multivariate_normal")
+f, noncentral_f, power, wald = map(_function, ("f", "noncentral_f", "power", "wald"))
+noncentral_chisquare, standard_cauchy = map(_function, ("noncentral_chisquare", "standard_cauchy"))
+triangular, vonmises, zipf = map(_function, ("triangular", "vonmises", "zipf"))
+geometric, hypergeometric, logseries = map(_function, ("geometric", "hypergeometric", "logseries"))
+negative_binomial, multinomial = map(_function, ("negative_binomial", "multinomial"))
+dirichlet, multivariate_normal = map(_function, ("dirichlet", "multivariate_normal"))
 randint, choice = map(_function, ("integers", "choice"))
 permutation, shuffle = map(_function, ("permutation", "shuffle"))
 
