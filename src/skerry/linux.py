@@ -11,6 +11,9 @@ from pathlib import Path
 
 _prctl = ctypes.CDLL(None).prctl  # looked up now, since it is called just after a fork
 _clock_nanosleep = ctypes.CDLL(None).clock_nanosleep
+_process_vm_readv = ctypes.CDLL(None, use_errno=True).process_vm_readv
+_process_vm_readv.restype = ctypes.c_ssize_t
+_Vector = ctypes.c_size_t * 2
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
 
 
@@ -26,6 +29,30 @@ def adopt_orphans() -> None:
 def allow_descendants_of(pid: int) -> None:
     """Under Yama, a process must name who may read it. Elsewhere this fails harmlessly."""
     _prctl(_PR_SET_PTRACER, ctypes.c_ulong(pid), 0, 0, 0)
+
+
+def read_memory(pid: int, address: int, start: int, size: int) -> None:
+    """Copy straight out of another process on this machine, to our own address `start`."""
+    done = 0
+    while left := size - done:
+        local, remote = _Vector(start + done, left), _Vector(address + done, left)
+        count = _process_vm_readv(pid, local, 1, remote, 1, 0)
+        if count <= 0:
+            raise OSError(code := ctypes.get_errno(), os.strerror(code))
+        done += count
+
+
+def can_read_memory() -> bool:
+    """Whether the kernel allows `read_memory`. It is tried from a child of this process."""
+    parent, sample = os.getpid(), ctypes.c_int64()
+    allow_descendants_of(parent)
+    if child := os.fork():
+        return os.waitpid(child, 0)[1] == 0
+    try:
+        read_memory(parent, ctypes.addressof(sample), ctypes.addressof(sample), 8)
+        os._exit(0)
+    finally:
+        os._exit(1)
 
 
 def sleep_until_worked(seconds: float) -> None:

@@ -13,7 +13,7 @@ def reading(rank, doing, busy):
 
 
 @pytest.mark.parametrize(
-    ("ranks", "knot"),
+    ("ranks", "cycle"),
     [
         (["works", 2, 3, 2], [2, 3]),
         (["done", "works", 1, 2], []),
@@ -21,7 +21,7 @@ def reading(rank, doing, busy):
         (["behind", 0], []),
     ],
 )
-def test_only_a_wait_that_nobody_is_working_to_end(ranks, knot):
+def test_only_a_wait_that_nobody_is_working_to_end(ranks, cycle):
     deadlocks = Deadlocks(3.0)
 
     def look(busy):
@@ -29,7 +29,7 @@ def test_only_a_wait_that_nobody_is_working_to_end(ranks, knot):
         return [own.rank for own in deadlocks.find(readings, 1.0)]
 
     assert not any(map(look, range(9)))  # they get on between looks
-    assert [look(9) for _ in range(4)] == [[], [], [], knot]
+    assert [look(9) for _ in range(4)] == [[], [], [], cycle]
 
 
 def test_a_call_is_overdue_only_by_the_time_in_which_both_ends_took_turns():
@@ -38,7 +38,7 @@ def test_a_call_is_overdue_only_by_the_time_in_which_both_ends_took_turns():
     def is_overdue(call, own_turns, their_turns):
         caller = reading(0, 1, 0)._replace(turns=own_turns, callee=1, call=call)
         callee = reading(1, "works", 0)._replace(turns=their_turns)
-        return deadlocks.find_unechoed([caller, callee], 1.0) == caller
+        return deadlocks.find_unanswered([caller, callee], 1.0) == caller
 
     assert not any(is_overdue(0, k, k) for k in range(9))  # there is no call
     assert not any(is_overdue(k, k, k) for k in range(9, 19))  # each is answered
@@ -47,7 +47,7 @@ def test_a_call_is_overdue_only_by_the_time_in_which_both_ends_took_turns():
     assert [is_overdue(20, k, k) for k in range(29, 32)] == [False, False, True]
 
 
-def test_a_knot_is_named_before_the_calls_that_it_leaves_unanswered():
+def test_a_wait_cycle_is_named_before_the_calls_that_it_leaves_unanswered():
     """Rank 1's host reports a look later than rank 0's, which calls after its first."""
     deadlocks = Deadlocks(3.0)
     for k in range(9):
@@ -55,5 +55,5 @@ def test_a_knot_is_named_before_the_calls_that_it_leaves_unanswered():
         readings = [caller, reading(1, 0 if k else "works", 0)._replace(turns=k)]
         if deadlocks.find(readings, 1.0):
             return
-        assert not deadlocks.find_unechoed(readings, 1.0)
-    pytest.fail("no knot was found")
+        assert not deadlocks.find_unanswered(readings, 1.0)
+    pytest.fail("no cycle was found")

@@ -2,11 +2,15 @@
 
 import os
 import signal
+import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
 
+import numpy as np
 import psutil
+import pytest
 
 import skerry as sk
 from tests.support import faults, network
@@ -31,6 +35,27 @@ def test_one_rank_in_one_long_call(thorough):
         x = sk.arange(2.0)
         y = sk.local_map(lambda comm, block: slowly(block), x, placements=x.placements)
         assert float(y.sum() + 1) == 2
+
+
+def test_a_function_may_wait_for_its_child_while_that_computes(thorough):
+    """The work is a grandchild's, and takes a tenth of a core. One that only sleeps is lost."""
+    seconds = 40 if thorough else DEADLINE + 7
+    work = f"""
+import time
+end = time.monotonic() + {seconds}
+while time.monotonic() < end:
+    sum(range(300_000)), time.sleep(0.05)
+print(7)
+"""
+
+    def model(comm, code):
+        command = ["sh", "-c", '"$@"; true', "sh", sys.executable, "-c", code]
+        return np.array([int(subprocess.run(command, capture_output=True).stdout)])
+
+    with sk.Mesh((1,), deadline=DEADLINE):
+        assert sk.local_map(model, work, placements=(sk.Shard(0),)).to_numpy().tolist() == [7]
+        with pytest.raises(sk.MeshError, match="neither computed nor done I/O"):
+            sk.local_map(model, "import time; time.sleep(15)", placements=(sk.Shard(0),))
 
 
 def test_sixteen_workers_to_a_core(thorough):

@@ -1,11 +1,150 @@
-"""People who share machines, and a network that cannot be trusted."""
+"""People who share machines, on a network that cannot be trusted."""
 
-from tests.support.lab import Lab, run_in_lab
+import time
+from pathlib import Path
+
+import numpy as np
+
+from tests.support.lab import ALICE, BOB, CLI, DISK_PORT, HEAD, LOGIN, Lab, run_in_lab, script
+
+TRANSPOSE = """
+    data = np.random.default_rng(0).random((600, 600))
+    x = sk.asarray(data).redistribute((sk.Shard(0),)).redistribute((sk.Shard(1),))
+    print("wrong:", (x.to_numpy() != data).sum())
+    """
 
 
-def a_save_comes_back():
-    assert Lab().has_thesis()
+def damaged_packets():
+    lab = Lab()
+    for options in ("encrypt=False", "encrypt=True"):
+        hits = lab.damage_once(lambda ends, port: ends == {2, 3} and port != DISK_PORT)
+        said = lab.on_mesh(BOB, TRANSPOSE, options)
+        assert hits and "MeshError" in said and "damaged" in said and "wrong:" not in said, said
+    for ends in ({LOGIN, 2}, {2, 3}):  # the driver's link too, and recovery mends both
+        hits = lab.damage_once(lambda found, port, ends=ends: found == ends and port != DISK_PORT)
+        said = lab.on_mesh(BOB, TRANSPOSE, "on_failure='recover'")
+        assert hits and "wrong: 0" in said, said
 
 
-def test_the_lab():
-    run_in_lab(a_save_comes_back)
+def test_a_damaged_packet_gives_no_wrong_value():
+    run_in_lab(damaged_packets)
+
+
+def damaged_chunk():
+    lab = Lab()
+    hits = lab.damage_once(lambda ends, port: port == DISK_PORT)
+    code = """
+        sk.save(x := sk.random.default_rng(0).random((600, 600)), "new")
+        print("same:", bool((sk.load("new") == x).all()))
+        """
+    said = lab.on_mesh(BOB, code)
+    assert hits and "same: True" in said, said
+    verdict = lab.run(BOB, [*CLI, "store", "verify", "--cluster", HEAD])
+    assert "new" in verdict and "AT RISK" not in verdict and "LOST" not in verdict, verdict
+
+
+def test_a_damaged_chunk_is_not_acknowledged():
+    run_in_lab(damaged_chunk)
+
+
+# Alice's functions run under the same account as Bob's workers, so she can take one over, with its
+# keys. That is played here by a worker that forges its replies, which then reach Bob through TLS.
+FORGERIES = """
+    import pickle, subprocess
+    from skerry.net import values
+
+    class Mark:
+        def __reduce__(self):
+            return os.mkdir, (MARK,)
+
+    def error(name, *arguments):
+        return values._ENCODER.encode(["error", [name], "", ["tuple", *arguments], {}])
+
+    pickled = pickle.dumps(Mark())
+    forgeries = {
+        "pickled reply": pickled,
+        "function as a class": error("os:mkdir", MARK),
+        "class that is no error": error("subprocess:Popen", ["list", "mkdir", MARK]),
+        "module to import": error("planted:Error"),
+        "array of objects": values._ENCODER.encode(["array", ["dtype", "|O"], [1], bytes(8)]),
+    }
+
+    def forge(comm, reply):
+        values.encode = lambda _: reply
+        return np.zeros(1)
+
+    for name, reply in forgeries.items():
+        with sk.Mesh((1,), cluster=HEAD) as mesh:
+            try:
+                sk.local_map(forge, reply, placements=(sk.Shard(0),))
+            except Exception as error:
+                print(name, "was refused:", repr(error))
+    """
+
+# And this is the audit's own attack: she writes to every socket that leads to a driver.
+INJECTION = """
+    def write_to_drivers(comm):
+        import contextlib, ctypes, pathlib, pickle, socket
+        from skerry.net.wire import header_for
+
+        class Mark:
+            def __reduce__(self):
+                return os.mkdir, (MARK,)
+
+        pickled = pickle.dumps(Mark())
+        for fd in pathlib.Path("/proc").glob("[0-9]*/fd/*"):
+            with contextlib.suppress(OSError, ValueError):
+                if "socket" in os.readlink(fd):
+                    owner = os.pidfd_open(int(fd.parts[2]))
+                    copy = ctypes.CDLL(None).syscall(438, owner, int(fd.name), 0)
+                    os.close(owner)
+                    with socket.socket(fileno=copy) as link:
+                        if link.getpeername()[:1] == ("10.88.0.9",):
+                            link.send(header_for(pickled) + pickled)
+        return np.zeros(1)
+
+    sk.local_map(write_to_drivers, placements=(sk.Shard(0),))
+    """
+
+
+def one_member_attacks_another():
+    lab, mark = Lab(), Path(str(BOB), "mark").absolute()
+    Path(str(BOB), "planted.py").write_text(f"import os; os.mkdir({str(mark)!r})")
+    said = lab.run(BOB, script(FORGERIES.replace("MARK", repr(str(mark)))))
+    assert said.count("was refused") == 5 and not mark.exists(), said
+
+    code = """
+        with sk.Mesh((3,), cluster=HEAD, machines=3) as mesh:
+            print("ready")
+            input()
+            mesh.wait()
+        """
+    bob = lab.start(BOB, script(code))
+    assert bob.stdout.readline() == "ready\n"
+    lab.on_mesh(ALICE, INJECTION.replace("MARK", repr(str(mark))))
+    time.sleep(1)
+    said = bob.communicate("\n")[0]
+    assert "MeshError" in said and not mark.exists(), said  # her bytes reached him
+
+
+def test_a_member_cannot_run_code_as_another():
+    run_in_lab(one_member_attacks_another)
+
+
+def eavesdropping(options, outcomes):
+    lab, seen, pattern = Lab(), [], np.full(4, 1234.5).tobytes()
+    lab.tap = lambda packet: (pattern in packet and seen.append({packet[15], packet[19]})) or packet
+    code = """
+        x = sk.asarray(np.full((600, 600), 1234.5), placements=(sk.Shard(0),))
+        sk.save(x := x.redistribute((sk.Shard(1),)), "new")
+        print("same:", (sk.load("new").to_numpy() == 1234.5).all())
+        """
+    for own, is_seen in zip(options, outcomes):
+        seen.clear()
+        said = lab.on_mesh(BOB, code, own)
+        assert "same: True" in said and bool(seen) == is_seen, (own, said, seen)
+        assert not any(LOGIN in ends for ends in seen)
+
+
+def test_arrays_are_in_the_clear_only_between_workers_who_were_told_so():
+    run_in_lab(eavesdropping, ["", "encrypt=False"], [False, True])

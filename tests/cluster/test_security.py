@@ -5,15 +5,17 @@ import os
 import pickle
 import select
 import socket
+from functools import partial
 
 import psutil
 import pytest
 
 import skerry as sk
-from skerry.cluster.channel import frame
 from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
-from skerry.net.auth import Acceptor, Connector, call, listen
+from skerry.net import seal, tls
+from skerry.net.connections import Acceptor, Connector, calling, connect_each, listen
+from skerry.net.wire import header_for
 from skerry.units import MiB
 from tests.support import faults
 
@@ -44,16 +46,25 @@ def test_junk_neither_stops_a_mesh_nor_grows_it(tmp_path):
     with sk.Mesh((2, 1), machines=2, shard_above=0) as mesh, contextlib.ExitStack() as held:
         ours = faults.processes_of(mesh)
         before = {process: process.memory_info().rss for process in ours}
-        bomb = Bomb(tmp_path / "exploded")
+        pickled = pickle.dumps(Bomb(tmp_path / "exploded"))
+        agents = {agent.address for agent in mesh._program.session.hosts}
         for address in listeners(ours):  # no worker has yet linked to the other
-            for junk in b"\xff" * 8 * MiB, frame(bomb) * 9, pickle.dumps(bomb) * 9, os.urandom(56):
+            for junk in (
+                b"\xff" * 8 * MiB,
+                header_for(pickled) + pickled,
+                pickled * 9,
+                os.urandom(56),
+            ):
                 with socket.create_connection(address, 10) as sock, contextlib.suppress(OSError):
                     sock.sendall(junk)
             for k in range(1000):
                 with contextlib.suppress(ConnectionError):
                     held.enter_context(socket.create_connection(address, 10)).send(b"x" * (k % 9))
-            with pytest.raises(PermissionError):
-                call(address, b"a guess", 0, 1, 10)
+            guess = partial(seal.call, b"a guess", 0, 1)
+            if address in agents:
+                guess = calling(tls.issue(b"a guess", "driver"), "agent 0")
+            ((_, outcome),) = connect_each([(address, guess)], 10)
+            assert isinstance(outcome, PermissionError)
         assert all(process.memory_info().rss - before[process] < 4 * MiB for process in ours)
         assert all(process.num_fds() < 600 for process in ours)
         assert float(sk.arange(100.0).sum() + 1) == 4951
@@ -62,20 +73,21 @@ def test_junk_neither_stops_a_mesh_nor_grows_it(tmp_path):
 
 def test_a_recorded_handshake_is_worthless():
     with listen("127.0.0.1") as listener:
-        door, address = Acceptor([listener], b"secret", 7), listener.getsockname()
+        door = Acceptor([listener], partial(seal.accept, b"secret", 7))
+        address = listener.getsockname()
 
         def turn():
             select.select([door], [], [], 10)
             return list(door.admit())
 
-        honest = Connector(address, b"secret", 3, 7)
+        honest = Connector(address, partial(seal.call, b"secret", 3, 7))
         turn()
         select.select([honest.sock], [], [], 10)
         honest.advance()
         select.select([door], [], [], 10)
-        ((sock, _, _),) = door._pending.values()
-        recorded = sock.recv(100, socket.MSG_PEEK)
-        assert [identity for identity, _ in turn()] == [3]
+        (opening,) = door._pending.values()
+        recorded = opening.sock.recv(100, socket.MSG_PEEK)
+        assert [link.peer for link in turn()] == [3]
         with socket.create_connection(address) as thief:
             turn()
             thief.send(recorded)

@@ -99,7 +99,7 @@ def test_a_mesh_that_recovers_also_survives_its_first_start(monkeypatch):
     def connect(relay, identity, start, *more):
         if not spared:
             spared.append(True)
-            os.kill(start.hosts[0].workers[0].pid, signal.SIGKILL)
+            os.kill(start.agents[0].workers[0].pid, signal.SIGKILL)
         return real(relay, identity, start, *more)
 
     monkeypatch.setattr(session.Relay, "connect", connect)

@@ -5,11 +5,12 @@ import queue
 import socket
 
 from skerry.cluster import numerics
-from skerry.cluster.channel import frame
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.remote.protocol import Machine
-from skerry.net.auth import Acceptor, listen
-from skerry.net.sockets import Endpoint
+from skerry.net import tls
+from skerry.net.connections import acceptor, listen
+from skerry.net.transport import Endpoint
+from skerry.net.wire import frame
 from tests.fuzzing.harm import PYTHON, altered, damaged
 
 KEY = b"a secret of some length"
@@ -25,24 +26,37 @@ def spoilt(messages, rng):
     if rng.random() < 0.25:
         return damaged(b"".join(map(frame, messages)), rng)
     messages, at = list(messages), rng.randrange(len(messages))
-    messages[at] = altered(messages[at], rng, (*PYTHON, *messages))
-    return b"".join(map(frame, messages))
+    frames = list(map(frame, messages))
+    frames[at] = wrong(messages[at], rng, messages)
+    return b"".join(frames)
+
+
+def wrong(message, rng, others=()):
+    """The sound frame of a message that has one part altered."""
+    while True:
+        with contextlib.suppress(OverflowError):  # the format has no room for that number
+            return frame(altered(message, rng, (*PYTHON, *others)))
 
 
 class Peer:
     """It gives every caller the bytes in `says`, and then says no more."""
 
-    def __init__(self, identity, key=KEY):
+    def __init__(self, name, key=KEY):
         self.says, self._callers = b"", queue.SimpleQueue()
         listener = listen("127.0.0.1")
         self.place = listener.getsockname()
-        self.door = Acceptor([listener], key, identity)
-        self.door.attend(self._answer)
+        self.acceptor = acceptor([listener], tls.issue(key, str(name)))
+        self.acceptor.attend(self._answer)
 
-    def _answer(self, _, sock):
+    def close(self):
+        self.acceptor.close()
+        while self._callers.qsize():
+            self._callers.get().close()
+
+    def _answer(self, channel):
         while self._callers.qsize() > 8:
             self._callers.get().close()
-        self._callers.put(sock)
+        self._callers.put(channel)
         with contextlib.suppress(OSError):
-            sock.send(self.says)
-            sock.shutdown(socket.SHUT_WR)
+            channel.send(self.says)
+            channel.sock.shutdown(socket.SHUT_WR)

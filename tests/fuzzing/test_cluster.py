@@ -10,16 +10,17 @@ from types import SimpleNamespace
 import pytest
 
 import skerry as sk
-from skerry.cluster.channel import Channel, frame
 from skerry.cluster.remote import protocol as says
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder, ask_nodes, best_head
 from skerry.cluster.remote.launcher import RemoteLauncher
 from skerry.cluster.remote.queue import Ticket, schedule
+from skerry.net.channel import Channel
+from skerry.net.wire import frame
 from skerry.tools.node import config, daemon
 from skerry.units import GiB
-from tests.fuzzing.harm import PYTHON, altered, damaged
-from tests.fuzzing.peers import KEY, MACHINE, Peer, host_at, spoilt
+from tests.fuzzing.harm import damaged
+from tests.fuzzing.peers import KEY, MACHINE, Peer, host_at, spoilt, wrong
 from tests.support.clusters import command, family, free_ports, has, wait_for
 
 REQUEST = says.Request("me", 2, 2, MACHINE.versions, least=1, former=("id",), secret=KEY)
@@ -84,7 +85,7 @@ def test_no_request_upsets_the_queue(trials):
     def check(rng):
         near, far = socket.socketpair()
         with near, far, contextlib.suppress(ConnectionError):
-            near.send(frame(altered(REQUEST, rng, PYTHON)))
+            near.send(wrong(REQUEST, rng))
             request = says.read_request(Channel(far), 1.0)
             tickets = [Ticket(request, 0.0), Ticket(REQUEST, 0.0)]
             for now in (rng.choice([0.0, 7.0, 99.0]), 200.0):
@@ -109,8 +110,8 @@ def test_a_real_broker_outlives_any_request(trials, tmp_path):
 
             @trials(0, 3_000)
             def check(rng):
-                with finder.connect(0).sock as sock:
-                    sock.send(spoilt([rng.choice([REQUEST] * 5 + [says.AskStatus()])], rng))
+                with (channel := finder.connect(0)).sock as sock:
+                    channel.send(spoilt([rng.choice([REQUEST] * 5 + [says.AskStatus()])], rng))
                     sock.settimeout(0.15)  # long enough for the queue to look at it
                     with contextlib.suppress(OSError):
                         sock.recv(1)

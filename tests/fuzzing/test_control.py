@@ -1,21 +1,33 @@
 """What the driver, the hosts and the workers say to one another, spoilt."""
 
+import collections
 import contextlib
-import pickle
 import socket
-import sys
 import types
 
 import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.cluster.channel import Channel, frame
-from skerry.cluster.messages import Done, Failed, Heartbeat, Reading, Start, Stop, Work
+from skerry.cluster.messages import (
+    FROM_ABOVE,
+    FROM_BELOW,
+    Done,
+    Failed,
+    Heartbeat,
+    Reading,
+    Start,
+    Stop,
+    Work,
+    link_name,
+)
 from skerry.cluster.relay import Relay
 from skerry.cluster.session import Session
-from tests.fuzzing.harm import PYTHON, altered, damaged
-from tests.fuzzing.peers import Peer, host_at, spoilt
+from skerry.net import values
+from skerry.net.channel import Channel
+from skerry.net.wire import frame
+from tests.fuzzing.harm import damaged
+from tests.fuzzing.peers import Peer, host_at, spoilt, wrong
 from tests.support.faults import processes_of
 from tests.support.processes import assert_all_end
 
@@ -27,7 +39,7 @@ def heard(stream):
         near.shutdown(socket.SHUT_WR)
         channel = Channel(far)
         while True:
-            yield from channel.receive()
+            yield from channel.receive(FROM_ABOVE | FROM_BELOW)
 
 
 def test_a_damaged_message_is_never_believed(trials, monkeypatch):
@@ -37,7 +49,7 @@ def test_a_damaged_message_is_never_believed(trials, monkeypatch):
     with sk.Mesh(2, shard_above=0):
         (sk.asarray(np.arange(9.0)) + 1).to_numpy()
     assert {Start, Work, Done, Stop} <= set(map(type, real))
-    frames = [frame(pickle.loads(pickle.dumps(message, 5))) for message in real]
+    frames = [bytes(frame(message)) for message in real]
 
     @trials(1_000, 500_000)
     def check(rng):
@@ -46,38 +58,35 @@ def test_a_damaged_message_is_never_believed(trials, monkeypatch):
         assert len(found) <= stream.startswith(sent[0]) + (sent[1] in stream)
 
 
-def test_a_message_of_an_unknown_class_breaks_the_link(monkeypatch):
+def test_a_message_of_an_unknown_class_breaks_the_link():
     """As one from a later version of the library might."""
-    stream = frame(Stop())
-    monkeypatch.delattr(sys.modules[Stop.__module__], "Stop")
-    assert not list(heard(stream))
+    later = collections.namedtuple("Pause", Stop._fields)
+    assert list(heard(frame(Stop("")))) and not list(heard(frame(later("")) + frame(Stop(""))))
 
 
-def test_a_driver_that_hears_nonsense_from_a_host(trials):
-    host = Peer(0)
+def test_a_driver_that_hears_nonsense_from_an_agent(trials):
     reading = Reading(0, 1, False, 1, 0, 0.5, 1, 0, 9, 0.1, 0.1, 0, 0.5, 0.5, 0.5, 0.0)
     sound = [
         Done(0, {}),
         Heartbeat(True, [(0, 1, 2)], (reading,)),
-        Done(1, {0: 7}),
+        Done(1, {0: values.encode(7)}),
         Failed("no", 1),
     ]
-
-    def start(secret, _):
-        host.door._secret = secret
-        return [host_at(host.place)]
 
     def nothing(*_):
         pass
 
     idle = dict.fromkeys(["trouble", "was_evicted", "note_failure", "stop"], nothing)
-    launcher = types.SimpleNamespace(start=start, **idle)
 
     @trials(100, 20_000)
     def check(rng):
-        host.says = spoilt(sound, rng)
-        session = Session.__new__(Session)
-        with pytest.raises(sk.MeshError):
+        def start(secret, _):
+            agent = cleanup.enter_context(contextlib.closing(Peer(link_name(0), secret)))
+            agent.says = spoilt(sound, rng)
+            return [host_at(agent.place)]
+
+        session, launcher = Session.__new__(Session), types.SimpleNamespace(start=start, **idle)
+        with contextlib.ExitStack() as cleanup, pytest.raises(sk.MeshError):
             session.__init__((1,), launcher, 2.0, str, contextlib.nullcontext)
             with contextlib.closing(session):
                 for _ in range(2):  # it never says that the second batch is done
@@ -94,10 +103,10 @@ def test_a_mesh_that_hears_nonsense_from_its_driver(trials):
             x, session, ours = sk.arange(9.0), mesh._supervisor.current, processes_of(mesh)
             sound = Work(9, b"", [(frozenset([0]), b"")]), Start((2,), session.hosts, 32), Stop("")
             message = rng.choice(sound)
-            junk = rng.choice([frame(altered(message, rng, PYTHON)), damaged(frame(message), rng)])
+            junk = rng.choice([wrong(message, rng), damaged(frame(message), rng)])
             mesh.wait()
             with session._lock:
-                session._relay.send(session._relay.hosts[0].channel, junk)
+                session._relay.send(next(iter(session._relay.agents)).channel, junk)
             with contextlib.suppress(sk.MeshError):
                 assert float(x.sum()) == 36
         assert_all_end(ours)

@@ -3,7 +3,6 @@
 import contextlib
 import select
 import socket
-import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -11,7 +10,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from skerry.io.store.disks import wire
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.documents import StoredDocuments
 from skerry.io.store.disks.volume import Folder
@@ -19,14 +17,15 @@ from skerry.io.store.format.manifest import Saved
 from skerry.io.store.format.zarr3 import Codec
 from skerry.io.store.places import StandIns
 from skerry.io.store.protocol.voter import Refused, Voter
-from skerry.net import checksums
+from skerry.net import rpc, wire
+from skerry.net.channel import Channel
 
 KEY = "a" * 32
 VERSION = f"{KEY}-{'0' * 16}-{'0' * 8}"
 ESCAPES = ["", ".", "..", "../..", "../../../bait", f"{VERSION}/../../../bait", f"{VERSION}\n"]
 PATHS = st.sampled_from([*ESCAPES, KEY, VERSION, f"{VERSION}/x/c.0"])
 JSON = st.recursive(
-    PATHS | st.none() | st.integers() | st.text(max_size=5),
+    PATHS | st.none() | st.integers(-(2**63), 2**64 - 1) | st.text(max_size=5),
     lambda inner: st.lists(inner, max_size=3) | st.dictionaries(PATHS, inner, max_size=2),
     max_leaves=4,
 )
@@ -50,8 +49,8 @@ def test_a_stranger_gets_nothing(served):
             wrong.open().call("seat")
     with socket.create_connection(address.server) as sock, pytest.raises(OSError):
         sock.recv(64)
-        wire.send(sock, ["seat", "padded to the length of a claim" * 3])
-        wire.receive(sock)
+        Channel(sock).put(rpc.Request("seat", []), 30)
+        Channel(sock).take(rpc.Answer | rpc.Refusal, 30)
 
 
 @settings(max_examples=3 * settings().max_examples)
@@ -66,14 +65,37 @@ def test_no_request_reaches_outside_the_disk(served, method, arguments, data):
     assert (root / "bait").read_text() == "untouched"
 
 
-@given(text=st.binary(max_size=40) | st.just(b"[" * 9000), extra=st.integers(-3, 2**31 - 1))
-def test_a_message_is_a_list_or_a_broken_connection(text, extra):
+@given(
+    start=st.sampled_from([b"", b"\x92\xa7Request", b"\x92\xa7Request\x93\xa1x"]),
+    text=st.binary(max_size=40) | st.just(b"\x91" * 90_000) | st.just(b"\xdd\xff\xff\xff\xff"),
+)
+def test_a_message_is_a_request_or_a_broken_connection(start, text):
     near, far = socket.socketpair()
     with near, far, contextlib.suppress(ConnectionError):
-        body = struct.pack("<i", extra) + text
-        near.sendall(checksums.header_for(body) + body)
+        near.sendall(wire.header_for(start + text) + start + text)
         near.shutdown(socket.SHUT_WR)
-        assert isinstance(wire.receive(far), list)
+        assert isinstance(Channel(far).take(rpc.Request, 30), rpc.Request)
+
+
+@pytest.mark.parametrize("length", [-1, 2**31 - 1, 2**62])
+def test_a_server_gives_no_memory_to_a_wrong_length(served, length):
+    with contextlib.closing(served[1].open()._borrow()) as channel:
+        channel.put(rpc.Request("put", [f"{VERSION}/x/c.0"], length), 30)
+        with pytest.raises(ConnectionResetError):
+            channel.take(rpc.Answer | rpc.Refusal, 30)
+
+
+def test_a_disk_does_not_acknowledge_a_chunk_that_fails_its_own_checksum(served):
+    _, address = served
+    saved = Saved(f"{VERSION}/x", (3,), "float64", 8, (3,), (1,), ())
+    sound, key = bytes(Codec(saved).encode(np.ones(3))), f"{VERSION}/x/c.0"
+    with contextlib.closing(address.open()) as link:
+        link.call("begin", {f"{VERSION}/x/zarr.json": "{}"})
+        link.call("put", key, sound)
+        for method in ("put", "mend"):
+            with pytest.raises(OSError, match="damaged"):
+                link.call(method, key, sound[2:4] + sound[6:8] + sound[4:])
+        assert link.call("get", key) == sound
 
 
 def damaged(sound):

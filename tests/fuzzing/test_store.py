@@ -9,25 +9,27 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.store.disks import wire
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.places import open_store
 from skerry.io.store.repair import repair
+from skerry.net.channel import Channel
+from skerry.net.rpc import Request
+from skerry.net.wire import frame
 from tests.fuzzing.harm import damaged
 from tests.fuzzing.reading import DATA
 
 
 def test_a_damaged_message_is_never_believed(trials):
-    sound = ["accept", ["store", 1, ["a", "b"]], "a" * 32, "0" * 25, {"arrays": [[None, [16, 20]]]}]
+    record = {"arrays": [[None, [16, 20]]]}
+    sound = Request("accept", [["store", 1, ["a", "b"]], "a" * 32, "0" * 25, record])
 
     @trials(500, 300_000)
     def check(rng):
         near, far = socket.socketpair()
         with near, far, contextlib.suppress(ConnectionError):
-            wire.send(near, sound)
-            near.send(damaged(far.recv(999), rng))
+            near.send(damaged(frame(sound), rng))
             near.shutdown(socket.SHUT_WR)
-            assert wire.receive(far) == sound
+            assert Channel(far).take(Request, 30) == sound
 
 
 def test_any_file_on_one_disk(trials, tmp_path):

@@ -1,7 +1,7 @@
 """Any bytes at all, cut up in any way, at each parser of a socket. The store has its own tests.
 
-Pickles are read only from a peer that has proved that it holds the secret. So for the control
-channel, the broker and the nodes, what must withstand a stranger is the handshake.
+Nothing is parsed until a peer has proved that it holds the secret. So what must withstand a
+stranger is the handshake: TLS on a channel, and our own between workers.
 """
 
 import contextlib
@@ -9,6 +9,7 @@ import itertools
 import os
 import select
 import socket
+from functools import partial
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -17,13 +18,19 @@ from hypothesis import example, given
 from hypothesis import strategies as st
 
 import skerry as sk
-from skerry.cluster.channel import Channel, frame
-from skerry.net.auth import Acceptor, Connector, listen
-from skerry.net.base import Tag
-from skerry.net.link import Link
+from skerry.net import seal, tls
+from skerry.net.channel import Channel
+from skerry.net.connections import Acceptor, Connector, acceptor, calling, listen
+from skerry.net.link import LocalLink, RemoteLink
+from skerry.net.transport import Tag
+from skerry.net.wire import Garbled, frame
 
 SIZES = st.lists(st.integers(1, 70), min_size=1, max_size=5)
 TAG = Tag(5, 77)
+CALLS = {
+    "worker": partial(seal.call, b"secret", 3, 7),
+    "channel": calling(tls.issue(b"secret", "caller"), "listener"),
+}
 
 
 def fuzz(*strategies):
@@ -55,12 +62,12 @@ def pair():
         yield near, far
 
 
-def test_a_door_admits_only_the_true_claim():
+def test_a_worker_admits_only_the_true_claim():
     with listen("127.0.0.1") as listener, listen("127.0.0.1") as decoy:
-        door = Acceptor([listener], b"secret", 7)
+        door = Acceptor([listener], partial(seal.accept, b"secret", 7))
 
         def true_claim(nonce):
-            dial = Connector(decoy.getsockname(), b"secret", 3, 7)
+            dial = Connector(decoy.getsockname(), CALLS["worker"])
             with dial.sock, decoy.accept()[0] as middle:
                 middle.send(nonce)
                 ready(dial.sock)
@@ -82,15 +89,53 @@ def test_a_door_admits_only_the_true_claim():
                 while door._pending:
                     ready(door)
                     admitted += door.admit()
-            assert [identity for identity, _ in admitted] == [3] * (harm is None)
+            assert [link.peer for link in admitted] == [3] * (harm is None)
 
 
-def test_a_caller_believes_no_stranger():
+def test_a_channel_is_opened_only_by_an_unaltered_handshake():
+    """One bit is flipped somewhere in what the caller sends."""
+    with listen("127.0.0.1") as listener, listen("127.0.0.1") as decoy:
+        door = acceptor([listener], tls.issue(b"secret", "listener"))
+
+        @fuzz(st.none() | st.integers(0, 8 * 600), SIZES)
+        def check(bit, sizes):
+            caller, admitted = Connector(decoy.getsockname(), CALLS["channel"]), []
+            near, far = decoy.accept()[0], socket.create_connection(listener.getsockname())
+            passed, is_harmed, channel = 0, False, None
+            with caller.sock, near, far, contextlib.suppress(OSError):
+                # A wrong length leaves both ends waiting, which is the caller's to time out.
+                while not channel:
+                    patience = 0.05 if is_harmed else 30
+                    found = select.select([door, caller.sock, near, far], [], [], patience)[0]
+                    if not found:
+                        break
+                    admitted += door.admit()
+                    if far in found:
+                        near.sendall(data := far.recv(9999))
+                        if not data:
+                            break
+                    channel = caller.advance()
+                    if near in found:
+                        data = near.recv(9999)
+                        # TLS ignores the minor version in a header that is not yet encrypted.
+                        at = -1 if bit is None else bit // 8 - passed
+                        if 0 <= at < len(data) and at != 2:
+                            data, is_harmed = flipped(data, bit - 8 * passed), True
+                        passed += len(data)
+                        for piece in pieces(data, sizes):
+                            far.send(piece)
+                            admitted += door.admit()
+            assert [own.peer for own in admitted] == ["caller"] * (not is_harmed)
+
+
+@pytest.mark.parametrize("kind", CALLS)
+def test_a_caller_believes_no_stranger(kind):
     with listen("127.0.0.1") as listener:
+        starts = st.sampled_from([b"", tls._GREETING, tls._GREETING + b"\x16\x03\x03\x00\x20"])
 
-        @fuzz(st.binary(max_size=100) | st.binary(min_size=48, max_size=48))
-        def check(answer):
-            dial = Connector(listener.getsockname(), b"secret", 3, 7)
+        @fuzz(starts, st.binary(max_size=100) | st.binary(min_size=48, max_size=48))
+        def check(start, answer):
+            dial, answer = Connector(listener.getsockname(), CALLS[kind]), start + answer
             with dial.sock, listener.accept()[0] as stranger, pytest.raises(OSError):
                 stranger.sendall(answer)
                 stranger.shutdown(socket.SHUT_WR)
@@ -98,23 +143,52 @@ def test_a_caller_believes_no_stranger():
                     ready(dial.sock)
 
 
-def test_a_link_gives_what_was_sent_or_refuses_the_header():
-    @fuzz(st.lists(st.binary(max_size=90), min_size=1, max_size=3), SIZES, st.integers(-200, 191))
-    def check(messages, sizes, bit):
-        sender, receiver = Link(1, None), Link(0, None)
-        rooms = [np.zeros(len(message), np.uint8) for message in messages]
-        for message, room in zip(messages, rooms):
-            sender.will_send(TAG, np.frombuffer(message, np.uint8))
-            receiver.will_receive(room)
-        with pair() as (sender.sock, tap):
+@pytest.mark.parametrize("kind", ["local", "checked", "encrypted"])
+def test_a_link_gives_what_was_sent_or_refuses_it(kind):
+    """Between machines any bit may be flipped, and within one any bit of the first header."""
+    lengths = st.integers(1, 90) | st.integers(2040, 2060)
+
+    def link(rank, sock):
+        found = LocalLink(1 - rank, None)
+        if kind != "local":
+            found = RemoteLink(rank, 1 - rank, encrypt=kind == "encrypted")
+        found.open(seal.Opened(1 - rank, sock, b"key"))
+        return found
+
+    @fuzz(st.lists(lengths, min_size=1, max_size=3), SIZES, st.floats(-1, 1, exclude_max=True))
+    def check(lengths, sizes, where):
+        messages = [np.arange(length).astype(np.uint8) for length in lengths]
+        rooms = [np.zeros_like(message) for message in messages]
+        with pair() as (near, tap):
+            sender = link(0, near)
+            for message in messages:
+                sender.will_send(TAG, message)
             sender.send()
-            stream = tap.recv(1000)
-        outcome = pytest.raises(sk.MeshError) if bit >= 0 else contextlib.nullcontext()
-        with pair() as (near, receiver.sock), outcome:
+            stream = tap.recv(9999)
+        bit = int(where * (192 if kind == "local" else 8 * len(stream)))
+        outcome = pytest.raises((sk.MeshError, Garbled)) if bit >= 0 else contextlib.nullcontext()
+        with pair() as (near, far), outcome:
+            receiver = link(1, far)
+            for room in rooms:
+                receiver.will_receive(room)
             for piece in pieces(flipped(stream, bit) if bit >= 0 else stream, sizes):
                 near.send(piece)
                 receiver.receive(TAG)
-            assert not receiver.events and [room.tobytes() for room in rooms] == messages
+            assert not receiver.events and all(map(np.array_equal, rooms, messages))
+
+
+@pytest.mark.parametrize("encrypt", [False, True])
+def test_a_record_cannot_be_repeated_moved_or_reflected(encrypt):
+    data = np.arange(5000).astype(np.uint8)
+    sender = seal.Seal(b"key", 0, 1, encrypt)
+    first, second = ([np.frombuffer(x, np.uint8) for x in sender.wrap(data)] for _ in range(2))
+    assert (data.tobytes() in b"".join(first)) != encrypt
+    for ends, order in ((0, 1), [first, first]), ((0, 1), [second]), ((1, 0), [first]):
+        receiver = seal.Seal(b"key", *ends, encrypt)
+        for record in order[:-1]:
+            receiver.unwrap(record, data.copy())
+        with pytest.raises(Garbled):
+            receiver.unwrap(order[-1], data.copy())
 
 
 def test_a_link_within_a_machine_does_too_among_receipts_and_early_messages():
@@ -123,7 +197,7 @@ def test_a_link_within_a_machine_does_too_among_receipts_and_early_messages():
 
     @fuzz(st.lists(st.booleans(), min_size=1, max_size=3), SIZES, st.integers(-200, 191), st.data())
     def check(direct, sizes, bit, data):
-        sender, receiver = Link(1, os.getpid()), Link(0, os.getpid())
+        sender, receiver = LocalLink(1, os.getpid()), LocalLink(0, os.getpid())
         messages = [large if is_direct else large[:32] for is_direct in direct]
         for message in messages:
             sender.will_send(TAG, message)
@@ -155,10 +229,10 @@ def test_a_channel_gives_only_whole_messages_wherever_it_is_cut():
             channel = Channel(far)
             for piece in pieces(b"".join(frames)[:cut], sizes):
                 near.send(piece)
-                got += channel.receive()
+                got += channel.receive(bytes)
             near.close()
             with pytest.raises(OSError):
-                channel.receive()
+                channel.receive(bytes)
         assert got == messages[: sum(end <= cut for end in itertools.accumulate(map(len, frames)))]
 
 

@@ -37,7 +37,7 @@ class Tape:
 
 
 def test_what_a_rank_joins_with(trials):
-    items = "prted --prtemca ess_base_vpid 1", {"PMIX_RANK": "1", "PMIX_NAMESPACE": "job@1"}
+    items = "prted --prtemca ess_base_vpid 1", b"PMIX_RANK=1\0PMIX_NAMESPACE=job@1\0"
 
     @trials(300, 100_000)
     def check(rng):
@@ -83,12 +83,11 @@ def receive_anything(count):
     """A job of one rank, which sends itself messages of any tag and size."""
     from mpi4py import MPI
 
-    from skerry.net.base import Tag
     from skerry.net.mpi.messages import MpiTransport
-    from skerry.net.sockets import Endpoint
+    from skerry.net.transport import Endpoint, Peers, Tag
 
     rng, endpoint = np.random.default_rng(), Endpoint(0, 0, ("127.0.0.1", 1), "", False)
-    transport = MpiTransport(MPI, [endpoint], 2.0, lambda _: None, lambda *_: None)
+    transport = MpiTransport(MPI, Peers(0, [endpoint], b"", 2.0), lambda _: None, lambda *_: None)
     for _ in range(count):
         tag, memory = Tag(*rng.integers(2**62, size=2).tolist()), np.zeros(300, np.uint8)
         room = memory[: rng.integers(1, 100)]

@@ -108,15 +108,19 @@ class Lab:
             assert said.endswith("ok"), said
 
     def _start_nodes(self):
+        nodes = []
         for k in (1, 2, 3):
             options = f"node --head {HEAD} --data data{k} --name n{k} --cores 4 --memory 2GiB"
             with open(f"n{k}.log", "w") as log:
-                self._popen(k, NODE, CLI + options.split(), stdout=log, stderr=log)
+                nodes.append(self._popen(k, NODE, CLI + options.split(), stdout=log, stderr=log))
         while not all("has joined" in Path(f"n{k}.log").read_text() for k in (1, 2, 3)):
+            for k, node in enumerate(nodes, 1):
+                assert node.poll() is None, Path(f"n{k}.log").read_text()
             time.sleep(0.2)
 
     def _wire(self, k):
-        holder = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; exec cat"], **PIPES)
+        hold = f"echo n{k} >/proc/sys/kernel/hostname; echo; exec cat"
+        holder = subprocess.Popen(["unshare", "-nu", "sh", "-c", hold], **PIPES)
         holder.stdout.readline()
         self._machines[k], self._wires[k] = holder, os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(self._wires[k], _TUNSETIFF, struct.pack("16sH", b"t%d" % k, _BARE_PACKETS))
@@ -133,7 +137,7 @@ class Lab:
 
     def _popen(self, k, user, arguments, **options):
         home = os.path.abspath(str(user))
-        command = ["nsenter", "-n", "-t", str(self._machines[k].pid), "setpriv", "--clear-groups"]
+        command = ["nsenter", "-n", "-u", f"-t{self._machines[k].pid}", "setpriv", "--clear-groups"]
         command += [f"--reuid={user}", f"--regid={user}", sys.executable, *arguments]
         return subprocess.Popen(command, env=os.environ | {"HOME": home}, cwd=home, **options)
 

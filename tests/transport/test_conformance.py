@@ -1,4 +1,4 @@
-"""What `transport.base.Transport` promises, held to by every transport on real workers."""
+"""What `net.transport.Transport` promises, held to by every transport on real workers."""
 
 import itertools
 import math
@@ -17,14 +17,14 @@ from skerry.api.calls import operation
 from skerry.plan.steps import Task
 from skerry.units import GiB, MiB
 
-SETTINGS = [(transport, machines) for transport in ("tcp", "mpi") for machines in (1, 2)]
-SIZES = [1, 7, 2048, 2049, 65_536, 65_537, 3 * MiB + 1]  # on both sides of each change of method
+SETTINGS = [(t, *own) for t in ("tcp", "mpi") for own in ((1, True), (2, True), (2, False))]
+SIZES = [1, 7, 2048, 2049, 65_536, 65_537, 2**18, 2**18 + 1, 3 * MiB + 1]  # around each limit
 
 
 @pytest.fixture(scope="module", params=SETTINGS, ids=str)
 def linked(request: pytest.FixtureRequest) -> Iterator[sk.Mesh]:
-    transport, machines = request.param
-    mesh = sk.Mesh((2, 2), machines=machines, transport=transport, shard_above=0)
+    transport, machines, encrypt = request.param
+    mesh = sk.Mesh((2, 2), machines=machines, transport=transport, encrypt=encrypt, shard_above=0)
     yield mesh
     mesh.close()
 
@@ -174,8 +174,12 @@ def out_of_step(worker: Any, how: str) -> None:
 
 @pytest.mark.parametrize("transport", ["tcp", "mpi"])
 @pytest.mark.parametrize("how", ["sequence", "fingerprint", "longer", "shorter"])
-def test_a_message_that_was_not_expected_is_an_error(transport: Any, how: str) -> None:
-    with sk.Mesh(2, transport=transport) as mesh, pytest.raises(sk.MeshError, match="out of step"):
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_message_that_was_not_expected_is_an_error(
+    transport: Any, how: str, machines: int
+) -> None:
+    mesh = sk.Mesh(2, transport=transport, machines=machines)
+    with mesh, pytest.raises(sk.MeshError, match="out of step"):
         on_every_rank(mesh, out_of_step, how)
 
 

@@ -165,7 +165,7 @@ def test_echoes_do_not_keep_a_stuck_rank_alive(options):
 def probe_a_cut_port():
     network.drop("dport 999")
     probe = watchdog.Probe(("127.0.0.1", 999))
-    assert probe.unanswered_for(1.0) == 1.0
+    assert not probe.is_answered()
 
 
 def test_a_probe_that_has_just_dialled_has_not_been_answered():

@@ -1,6 +1,6 @@
 """Starts, watches and stops workers.
 
-Each machine runs one *host* for each mesh, which forks that machine's workers and watches them.
-Batches flow down a tree from the driver's `Session` through hosts to workers; answers flow up.
-A *launcher* only has to get hosts running: here (`local`), or on a Ray cluster (`remote`).
+Each machine runs one *agent* for each mesh, which forks that machine's workers and watches them.
+Batches flow down a tree from the driver's `Session` through agents to workers; answers flow up.
+A *launcher* only has to get agents running: here (`local`), or on a Ray cluster (`remote`).
 """

@@ -1,13 +1,11 @@
-"""The process that forks, feeds and watches one machine's workers for one mesh.
+"""The node agent: the process that forks, feeds and watches one machine's workers for one mesh.
 
-It reads `AgentSettings` from its standard input, writes
-`AgentInfo` to its standard output, and ends with its workers when that input closes.
+It reads `AgentSettings` from its standard input, writes `AgentInfo` to its standard output, and
+ends with its workers when that input closes. The driver, or the agent above it, then calls it.
 """
 
 import gc
 import os
-import pickle
-import secrets
 import select
 import signal
 import socket
@@ -16,82 +14,95 @@ import time
 from importlib import import_module
 
 from skerry.cluster import numerics
-from skerry.cluster.channel import Channel, frame
 from skerry.cluster.local import allow_many_files
-from skerry.cluster.messages import DRIVER, AgentInfo, AgentSettings, Failed, Heartbeat, Start, Stop
+from skerry.cluster.messages import (
+    DRIVER,
+    FROM_ABOVE,
+    AgentInfo,
+    AgentSettings,
+    Failed,
+    Heartbeat,
+    Start,
+    Stop,
+    link_name,
+)
+from skerry.cluster.monitor import MemoryMonitor, ProcessTree, WorkerMonitor, is_stopped
 from skerry.cluster.rank import run_rank
-from skerry.cluster.ration import Ration
 from skerry.cluster.relay import Child, Relay, describe
-from skerry.cluster.watch import Watched, is_stopped
-from skerry.net import direct, watchdog
-from skerry.net.auth import Acceptor, listen
-from skerry.net.sockets import Endpoint
+from skerry.linux import can_read_memory
+from skerry.net import tls
+from skerry.net.channel import Channel
+from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, with_process
+from skerry.net.transport import Endpoint
+from skerry.net.watchdog import TICK, Ticker, Watchdog, is_unanswered
+from skerry.net.wire import frame, read_message
 from skerry.worker.context import Slot
 from skerry.worker.fused import loops
 
-_BACKLOG = 4096
 _GRACE = 2.0  # seconds for a worker to raise its error before it is killed
 
 
 class Agent:
     def __init__(self, settings: AgentSettings) -> None:
         self._settings, self._launcher = settings, os.getppid()
-        self._watched: dict[Child, Watched] = {}
+        self._monitors: dict[Child, WorkerMonitor] = {}
         self._parent: Channel | None = None
-        self._is_below_driver = True
-        self._out_of_touch = 0.0  # seconds
+        # It is late, so that the driver blames what is cut off, and not those who then stop.
+        self._parent_watchdog = Watchdog(settings.deadline, slack=3 * TICK)
         self._transport = ""
-        self._failed_for: float | None = None
-        can_copy, endpoints = direct.is_allowed(), {}
+        self._grace: Watchdog | None = None  # runs from the first failure
+        can_copy, endpoints = can_read_memory(), {}
         self._compiler = loops.start_compiler()
         gc.freeze()  # so that collecting garbage does not copy the pages that workers share
         for rank in settings.ranks:
             endpoints[rank] = self._fork(rank, can_copy)
-        self._ration = Ration(settings.memory or sys.maxsize, self._watched.values())
+        self._memory = MemoryMonitor(settings.memory or sys.maxsize, self._monitors.values())
         self._relay = Relay(settings.deadline)
-        for child in self._watched:
+        for child in self._monitors:
             self._relay.adopt(child)
-        listener = listen(settings.interface, settings.ports)
-        self._door = Acceptor([listener], settings.secret, settings.machine)
+        if settings.is_alone:
+            listener = listen_locally()
+            address = listener.getsockname().decode()
+            self._acceptor = Acceptor([listener], with_process(self._launcher, link_name(DRIVER)))
+        else:
+            listener = listen(settings.interface, settings.ports)
+            address = listener.getsockname()
+            credentials = tls.issue(settings.secret, link_name(settings.machine))
+            self._acceptor = acceptor([listener], credentials)
         sample = numerics.sample() if settings.instruction_set else {}
         self.info = AgentInfo(
-            settings.machine, os.getpid(), listener.getsockname(), endpoints, settings.name, sample
+            settings.machine, os.getpid(), address, endpoints, settings.name, sample
         )
 
     def _fork(self, rank: int, can_copy: bool) -> Endpoint:
-        settings, host_pid = self._settings, os.getpid()
-        unix = f"\0skerry-{secrets.token_hex(12)}"
-        listeners = [
-            listen(settings.interface, settings.ports),
-            socket.create_server(unix, family=socket.AF_UNIX, backlog=_BACKLOG),
-        ]
+        settings, agent_pid = self._settings, os.getpid()
+        listeners = [listen(settings.interface, settings.ports), listen_locally()]
+        tcp, unix = listeners[0].getsockname(), listeners[1].getsockname().decode()
         ours, theirs = socket.socketpair()
-        watched = Watched(rank, settings.label)
-        watched.pid = os.fork()
-        if not watched.pid:
+        monitor = WorkerMonitor(rank, settings.label, settings.deadline)
+        monitor.pid = os.fork()
+        if not monitor.pid:
             try:
                 ours.close()
                 os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
                 os.dup2(2, 1)
-                run_rank(rank, settings, host_pid, theirs, listeners, watched.board)
+                run_rank(rank, settings, agent_pid, theirs, listeners, monitor.board)
                 sys.stdout.flush()
             finally:
                 os._exit(0)
-        endpoint = Endpoint(
-            settings.machine, watched.pid, listeners[0].getsockname(), unix, can_copy, settings.name
-        )
+        endpoint = Endpoint(settings.machine, monitor.pid, tcp, unix, can_copy, settings.name)
         for sock in (theirs, *listeners):
             sock.close()
-        self._watched[Child(watched.name, Channel(ours), frozenset([rank]))] = watched
+        self._monitors[Child(monitor.name, Channel(ours), frozenset([rank]))] = monitor
         return endpoint
 
     def serve(self) -> Stop:
         """Pass messages both ways until it is time to stop."""
-        relay, ticker = self._relay, watchdog.Ticker()
+        relay, ticker = self._relay, Ticker()
         relay.poller.register(0, select.EPOLLIN)
-        relay.poller.register(self._door, select.EPOLLIN)
+        relay.poller.register(self._acceptor, select.EPOLLIN)
         while True:
-            for fd, _ in relay.poller.poll(min(ticker.remaining(), self._ration.remaining())):
+            for fd, _ in relay.poller.poll(min(ticker.remaining(), self._memory.remaining())):
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
                 elif fd == 0:
@@ -99,32 +110,33 @@ class Agent:
                     where = f"{describe(self.info)} was lost: {reason}"
                     self._tell(Failed(where, secondhand=True, suspect=self.info.machine))
                     return Stop(reason)
-                elif fd == self._door.fileno():
+                elif fd == self._acceptor.fileno():
                     self._admit()
                 elif stop := self._from_above():
                     return stop
-            if failure := self._ration.look():
-                for watched in self._watched.values():
-                    os.kill(watched.pid, signal.SIGKILL)
+            if failure := self._memory.look():
+                for monitor in self._monitors.values():
+                    os.kill(monitor.pid, signal.SIGKILL)
                 self._tell(failure)
-            if (elapsed := ticker.tick()) and (stop := self._tick(elapsed)):
+            if ticker.tick() and (stop := self._tick()):
                 return stop
 
     def _admit(self) -> None:
-        for identity, sock in self._door.admit():
+        for channel in self._acceptor.admit():
             if self._parent is None:
-                self._parent, self._is_below_driver = Channel(sock), identity == DRIVER
-                self._relay.poller.register(sock, select.EPOLLIN)
+                self._parent = channel
+                self._relay.poller.register(channel.sock, select.EPOLLIN)
+            else:
+                channel.close()
 
     def _from_above(self) -> Stop | None:
         assert self._parent
         self._relay.send(self._parent)
         try:
-            messages = self._parent.receive()
+            messages = self._parent.receive(FROM_ABOVE)
         except OSError:
             return Stop("the driver has gone")
-        if not self._is_below_driver:
-            self._out_of_touch = 0.0
+        self._parent_watchdog.feed()
         for message in messages:
             if isinstance(message, Stop):
                 return message
@@ -138,10 +150,8 @@ class Agent:
 
     def _connect(self, start: Start) -> Failed | None:
         self._transport = start.transport
-        settings, alive = self._settings, Heartbeat(True, [])
-        return self._relay.connect(
-            settings.machine, start, settings.secret, lambda: self._beat(alive)
-        )
+        machine, secret, alive = self._settings.machine, self._settings.secret, Heartbeat(True, [])
+        return self._relay.connect(machine, start, secret, lambda: self._beat(alive))
 
     def _from_below(self, child: Child) -> None:
         try:
@@ -149,48 +159,41 @@ class Agent:
                 self._tell(message)
         except OSError:
             self._relay.forget(child)
-            watched = self._watched.get(child)
-            self._tell(_obituary(watched, self._transport) if watched else child.lost("was lost"))
+            monitor = self._monitors.get(child)
+            self._tell(_obituary(monitor, self._transport) if monitor else child.lost("was lost"))
 
-    def _tick(self, elapsed: float) -> Stop | None:
-        deadline = self._settings.deadline
-        reports = [self._relay.tick(elapsed)]
-        reports += [watched.look(elapsed, deadline) for watched in self._watched.values()]
+    def _tick(self) -> Stop | None:
+        processes = ProcessTree()
+        reports = [self._relay.tick(), *(own.look(processes) for own in self._monitors.values())]
         self._beat(Heartbeat.of([report for report in reports if isinstance(report, Heartbeat)]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)
-        if self._failed_for is not None:
-            self._failed_for += elapsed
-        # A host beats. The driver may be suspended for hours, but its kernel answers our beats.
-        silent = self._parent is not None and (
-            not self._is_below_driver or watchdog.is_unanswered(self._parent.sock)
-        )
-        self._out_of_touch = self._out_of_touch + elapsed if silent else 0.0
-        # A tick late, so that the driver blames what is cut off, and not those who then stop.
-        limit = deadline + watchdog.SLACK + watchdog.TICK
-        if self._out_of_touch >= limit or os.getppid() != self._launcher:
+        # An agent sends heartbeats. A driver may be suspended, but its kernel still answers ours.
+        parent = self._parent
+        alive = not parent or (parent.peer == link_name(DRIVER) and not is_unanswered(parent.sock))
+        if self._parent_watchdog.expired(alive) or os.getppid() != self._launcher:
             return Stop("the driver cannot be reached")
-        return Stop("the mesh has failed") if (self._failed_for or 0) > _GRACE else None
+        return Stop("the mesh has failed") if self._grace and self._grace.expired() else None
 
-    def _beat(self, beat: Heartbeat) -> None:
-        self._tell(beat)
-        for child in self._relay.hosts:
+    def _beat(self, heartbeat: Heartbeat) -> None:
+        self._tell(heartbeat)
+        for child in self._relay.agents:
             self._relay.send(child.channel, frame(Heartbeat(False, [])))
 
     def _tell(self, message: object) -> None:
-        if isinstance(message, Failed) and self._failed_for is None:
-            self._failed_for = 0.0
+        if isinstance(message, Failed) and not self._grace:
+            self._grace = Watchdog(_GRACE)
         if self._parent:
             self._relay.send(self._parent, frame(message))
 
     def stop(self, stop: Stop) -> None:
         self._relay.broadcast(stop)
-        left = {watched.pid for watched in self._watched.values()}
+        left = {monitor.pid for monitor in self._monitors.values()}
         left |= {self._compiler} if self._compiler else set()
         for pid in left:
             os.kill(pid, signal.SIGTERM if stop.reason and not is_stopped(pid) else signal.SIGKILL)
-        give_up = time.monotonic() + _GRACE
-        while left and time.monotonic() < give_up:
+        grace = Watchdog(_GRACE)
+        while left and not grace.expired():
             left = {pid for pid in left if not os.waitpid(pid, os.WNOHANG)[0]}
             time.sleep(0.005 if left else 0)
         for pid in left:
@@ -199,13 +202,13 @@ class Agent:
             os.waitpid(pid, 0)
 
 
-def _obituary(watched: Watched, transport: str) -> Failed:
+def _obituary(monitor: WorkerMonitor, transport: str) -> Failed:
     """Why a worker's socket closed. It is left unreaped, so that its pid stays ours."""
-    site = watched.board[Slot.SITE]
+    site = monitor.board[Slot.SITE]
     for _ in range(50):
-        if end := os.waitid(os.P_PID, watched.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG):
+        if end := os.waitid(os.P_PID, monitor.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG):
             if end.si_code == os.CLD_EXITED:
-                reason = f"{watched.name} exited with code {end.si_status}"
+                reason = f"{monitor.name} exited with code {end.si_status}"
                 # MPI ends a process that has lost a peer.
                 return Failed(reason, site, secondhand=not end.si_status or transport == "mpi")
             hint = (
@@ -213,25 +216,25 @@ def _obituary(watched: Watched, transport: str) -> Failed:
             )
             name = signal.strsignal(end.si_status)
             return Failed(
-                f"{watched.name} was killed by signal {end.si_status}, {name}{hint}", site
+                f"{monitor.name} was killed by signal {end.si_status}, {name}{hint}", site
             )
         time.sleep(0.002)
-    return Failed(f"{watched.name} was lost", site)
+    return Failed(f"{monitor.name} was lost", site)
 
 
 def main() -> None:
-    settings: AgentSettings = pickle.load(sys.stdin.buffer)
+    settings: AgentSettings = read_message(sys.stdin.buffer, AgentSettings)
     sys.path += [entry for entry in settings.path if entry not in sys.path]
     for module in settings.preload:
         import_module(module)
     allow_many_files()  # a full transposition links every pair
-    host = Agent(settings)
-    stop = Stop("the host failed")
+    agent = Agent(settings)
+    stop = Stop("the agent failed")
     try:
-        pickle.dump(host.info, sys.stdout.buffer)
+        sys.stdout.buffer.write(frame(agent.info))
         sys.stdout.flush()
         os.dup2(2, 1)
-        stop = host.serve()
+        stop = agent.serve()
     finally:
-        host.stop(stop)
+        agent.stop(stop)
     os._exit(0)

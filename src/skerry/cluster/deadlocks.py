@@ -2,7 +2,7 @@
 
 MPI never says that a link is cut. But a rank that waits keeps MPI moving, so ranks that all wait
 for each other, or for one that has finished, can only have lost a message. A wait for a
-rank that is computing is judged by its echoes: see `transport/mpi/echoes.py`.
+rank that is computing is judged by pings: see `net/mpi/pings.py`.
 """
 
 from collections.abc import Sequence
@@ -16,24 +16,24 @@ class Deadlocks:
         self._patience = patience
         self._still: dict[tuple[object, ...], float] = {}  # seconds, by all that work would change
         self._turns: dict[int, int] = {}
-        self._unechoed: dict[tuple[int, int], float] = {}  # seconds, by rank and call
+        self._unanswered: dict[tuple[int, int], float] = {}  # seconds, by rank and call
 
-    def find_unechoed(self, readings: Sequence[Reading], elapsed: float) -> Reading | None:
-        """A rank whose call has long had no echo. Time counts only while both ends take turns,
-        and from the second look, so that a knot that began with the call is found first."""
+    def find_unanswered(self, readings: Sequence[Reading], elapsed: float) -> Reading | None:
+        """A rank whose call has long had no answer. Time counts only while both ends take turns,
+        and from the second look, so that a wait cycle that began with the call is found first."""
         turned = {own.rank for own in readings if own.turns != self._turns.get(own.rank, 0)}
         self._turns = {own.rank: own.turns for own in readings}
         calls = {(own.rank, own.call): own for own in readings if own.call}
-        self._unechoed = {
-            key: self._unechoed[key] + elapsed * ({own.rank, own.callee} <= turned)
-            if key in self._unechoed
+        self._unanswered = {
+            key: self._unanswered[key] + elapsed * ({own.rank, own.callee} <= turned)
+            if key in self._unanswered
             else 0.0
             for key, own in calls.items()
         }
-        return next((calls[key] for key in calls if self._unechoed[key] >= self._patience), None)
+        return next((calls[key] for key in calls if self._unanswered[key] >= self._patience), None)
 
     def find(self, readings: Sequence[Reading], elapsed: float) -> list[Reading]:
-        """The waiting ranks of one such knot, if it has lasted long enough."""
+        """The waiting ranks of one such cycle, if it has lasted long enough."""
         resting = {
             (own.rank, own.state, own.peer, own.position, own.busy): own
             for own in readings

@@ -1,9 +1,8 @@
-"""Launching hosts on this computer. Several can stand in for several machines."""
+"""Launching agents on this computer. Several can stand in for several machines."""
 
 import contextlib
 import math
 import os
-import pickle
 import resource
 import select
 import signal
@@ -16,8 +15,9 @@ from pathlib import Path
 from skerry.booting import python_command
 from skerry.cluster import numerics
 from skerry.cluster.messages import AgentInfo, AgentSettings
-from skerry.cluster.watch import is_stopped
+from skerry.cluster.monitor import is_stopped
 from skerry.errors import MeshError
+from skerry.net import wire
 from skerry.units import MiB
 
 # One BLAS thread, since a worker has one core and the count changes bits. Fixed thresholds make
@@ -27,7 +27,7 @@ _ENVIRONMENT = {
     "MALLOC_MMAP_THRESHOLD_": str(1 * MiB),
     "MALLOC_TRIM_THRESHOLD_": str(4 * MiB),
 }
-_PATIENCE = 22.0  # seconds for a host to start, or to end
+_PATIENCE = 22.0  # seconds for an agent to start, or to end
 
 
 class AgentProcess:
@@ -43,7 +43,7 @@ class AgentProcess:
         )
         assert self._process.stdin
         with contextlib.suppress(BrokenPipeError):  # `info` reports it
-            pickle.dump(settings, self._process.stdin)
+            self._process.stdin.write(wire.frame(settings))
             self._process.stdin.flush()
 
     def info(self, give_up: float) -> AgentInfo:
@@ -55,8 +55,8 @@ class AgentProcess:
                 break
             data += more
         try:
-            info: AgentInfo = pickle.loads(data)
-        except (EOFError, pickle.UnpicklingError):
+            info: AgentInfo = wire.parse(data, AgentInfo)
+        except wire.Garbled:
             raise MeshError(f"{self._name} did not start its workers") from None
         return info
 
@@ -95,7 +95,7 @@ class LocalLauncher:
         for machine, ranks in enumerate(self._shares):
             settings = AgentSettings(machine, ranks, "127.0.0.1", secret, deadline, tuple(sys.path))
             settings = settings._replace(preload=self.preload, instruction_set=self.instruction_set)
-            self._processes.append(AgentProcess(settings))
+            self._processes.append(AgentProcess(settings._replace(is_alone=len(self._shares) == 1)))
         return [process.info(time.monotonic() + _PATIENCE) for process in self._processes]
 
     def others_are_queueing(self) -> bool:

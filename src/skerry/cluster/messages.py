@@ -1,15 +1,21 @@
-"""What the driver, the hosts and the workers say to one another."""
+"""What the driver, the agents and the workers say to one another."""
 
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from skerry.net.sockets import Endpoint
+from skerry.net.connections import Address
+from skerry.net.transport import Endpoint
 
-DRIVER = -1  # its identity on a link; a host's is its machine's number
+DRIVER = -1  # its place in the control tree; an agent's is its machine's number
+
+
+def link_name(place: int) -> str:
+    """The name in the TLS certificate of the driver or an agent."""
+    return "driver" if place == DRIVER else f"agent {place}"
 
 
 class AgentSettings(NamedTuple):
-    """Given to a host on its standard input, where no other user can read the secret."""
+    """Given to an agent on its standard input, where no other user can read the secret."""
 
     machine: int
     ranks: tuple[int, ...]
@@ -20,9 +26,10 @@ class AgentSettings(NamedTuple):
     name: str = ""  # stays the same from one cluster to the next; a stand-in machine has none
     data: str | None = None  # the machine's own disk
     ports: range | None = None  # to listen on; by default, any
-    instruction_set: str | None = None  # if set, the host gives a sample of its arithmetic
+    instruction_set: str | None = None  # if set, the agent gives a sample of its arithmetic
     preload: tuple[str, ...] = ()  # modules to import once, before the workers are forked
     memory: int | None = None  # bytes for all its workers, on a machine that others may share
+    is_alone: bool = False  # the only agent, and the driver's own child, so no link needs TLS
 
     @property
     def label(self) -> str:
@@ -30,11 +37,11 @@ class AgentSettings(NamedTuple):
 
 
 class AgentInfo(NamedTuple):
-    """A host's answer, on its standard output."""
+    """An agent's answer, on its standard output."""
 
     machine: int
     pid: int
-    address: tuple[str, int]
+    address: Address
     workers: dict[int, Endpoint]
     name: str
     sample: dict[str, str]  # see `numerics.sample`
@@ -42,26 +49,27 @@ class AgentInfo(NamedTuple):
 
 class Start(NamedTuple):
     mesh: tuple[int, ...]
-    hosts: tuple[AgentInfo, ...]
-    fan_out: int  # hosts directly below the driver, and below each host
+    agents: tuple[AgentInfo, ...]
+    fan_out: int  # agents directly below the driver, and below each agent
     transport: str = "tcp"
+    encrypt: bool = True  # array bytes between machines
 
 
 class Work(NamedTuple):
     number: int
-    batch: bytes
-    parcels: list[tuple[frozenset[int], bytes]]  # each for some ranks only
+    batch: bytes  # pickled, like the payloads: a worker runs its driver's code in any case
+    payloads: list[tuple[frozenset[int], bytes]]  # each for some ranks only
 
 
 class Done(NamedTuple):
     """Every rank below the sender has finished this batch. Batch 0 is start-up."""
 
     number: int
-    replies: dict[int, Any]
+    replies: dict[int, bytes]  # by rank, as `net.values` encodes them. Only the driver reads them
 
 
 class Reading(NamedTuple):
-    """One worker as its host last saw it, for progress bars, the live page and `deadlocks`."""
+    """One worker as its agent last saw it, for progress bars, the live page and `deadlocks`."""
 
     rank: int
     state: int
@@ -85,17 +93,17 @@ class Reading(NamedTuple):
 
 
 class Heartbeat(NamedTuple):
-    """Sent by a host every tick: up the tree, and to the hosts below as a sign of life."""
+    """Sent by an agent every tick: up the tree, and to the agents below as a sign of life."""
 
     progress: bool  # some rank below it is computing, or has got further
     waits: list[tuple[int, int, int]]  # a few ranks that are waiting: rank, peer, site
     readings: tuple[Reading, ...] = ()
 
     @classmethod
-    def of(cls, beats: Sequence["Heartbeat"]) -> "Heartbeat":
-        waits = [wait for beat in beats for wait in beat.waits][:4]
-        readings = tuple(reading for beat in beats for reading in beat.readings)
-        return cls(any(beat.progress for beat in beats), waits, readings)
+    def of(cls, heartbeats: Sequence["Heartbeat"]) -> "Heartbeat":
+        waits = [wait for own in heartbeats for wait in own.waits][:4]
+        readings = tuple(reading for own in heartbeats for reading in own.readings)
+        return cls(any(own.progress for own in heartbeats), waits, readings)
 
 
 class Failed(NamedTuple):
@@ -108,3 +116,7 @@ class Failed(NamedTuple):
 
 class Stop(NamedTuple):
     reason: str = ""  # empty for an orderly close
+
+
+FROM_ABOVE = Start | Work | Heartbeat | Stop
+FROM_BELOW = Done | Heartbeat | Failed

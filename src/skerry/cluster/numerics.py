@@ -1,7 +1,7 @@
 """Making unlike processors give the same bits, and checking that they do.
 
 NumPy and its BLAS choose their loops by the processor, and the loops round differently. Both can
-be held to an older instruction set through the environment that a host starts in.
+be held to an older instruction set through the environment that an agent starts in.
 """
 
 import hashlib

@@ -13,14 +13,16 @@ from pathlib import Path
 
 import numpy as np
 
-from skerry.cluster.channel import Channel, frame
-from skerry.cluster.messages import AgentSettings, Done, Failed, Start, Stop, Work
+from skerry.cluster.messages import FROM_ABOVE, AgentSettings, Done, Failed, Start, Stop, Work
 from skerry.errors import MeshError
 from skerry.linux import allow_descendants_of, end_with_parent, is_readable
-from skerry.net.base import LinkCut, Transport
+from skerry.net import values
+from skerry.net.channel import Channel
 from skerry.net.mpi.joining import join
 from skerry.net.mpi.messages import MpiTransport
 from skerry.net.sockets import SocketTransport
+from skerry.net.transport import LinkCut, LinkFault, Peers, Transport
+from skerry.net.wire import frame
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import spares
@@ -31,16 +33,16 @@ _SPARES_KEPT = 1.0  # seconds of idleness: longer than a read keeps a large mesh
 def run_rank(
     rank: int,
     settings: AgentSettings,
-    host_pid: int,
+    agent_pid: int,
     control: socket.socket,
     listeners: Sequence[socket.socket],
     board: memoryview,
 ) -> None:
-    # An idle worker blocks for ever on its host, so the kernel must end it if the host dies.
+    # An idle worker blocks for ever on its agent, so the kernel must end it if the agent dies.
     end_with_parent()
-    if os.getppid() != host_pid:
+    if os.getppid() != agent_pid:
         return
-    allow_descendants_of(host_pid)
+    allow_descendants_of(agent_pid)
     with contextlib.suppress(OSError):  # out of memory, the kernel should not pick a daemon
         Path("/proc/self/oom_score_adj").write_text("1000")
     signal.signal(signal.SIGTERM, _interrupt)
@@ -50,11 +52,14 @@ def run_rank(
     try:
         _serve(rank, settings, channel, listeners, board)
     except MeshError as error:
-        failed = Failed(f"{name}: {error}", board[Slot.SITE], not error.lasting, error.lasting)
+        # Most such errors are only the effects of a failure elsewhere.
+        secondhand = not (error.lasting or isinstance(error, LinkFault))
         suspect = error.machine if isinstance(error, LinkCut) else None
-        channel.send(frame(failed._replace(suspect=suspect)))
+        reason = _printable(f"{name}: {error}")
+        channel.send(frame(Failed(reason, board[Slot.SITE], secondhand, error.lasting, suspect)))
     except BaseException:
-        channel.send(frame(Failed(f"{name} failed:\n{traceback.format_exc()}", board[Slot.SITE])))
+        reason = _printable(f"{name} failed:\n{traceback.format_exc()}")
+        channel.send(frame(Failed(reason, board[Slot.SITE])))
 
 
 def _serve(
@@ -68,7 +73,7 @@ def _serve(
         enter(board, State.IDLE)
         if spares.pages and not is_readable(channel.sock, _SPARES_KEPT):
             spares.clear()
-        for message in channel.receive():
+        for message in channel.receive(FROM_ABOVE):
             enter(board, State.WORKING)
             if isinstance(message, Stop):
                 return
@@ -78,31 +83,35 @@ def _serve(
                 executor = Executor(worker)
                 channel.send(frame(Done(0, {})))
             elif isinstance(message, Work):
-                worker.parcels = [pickle.loads(data) for _, data in message.parcels]
+                worker.parcels = [pickle.loads(data) for _, data in message.payloads]
                 batch = pickle.loads(message.batch)
                 board[Slot.LEFT] = board[Slot.LENGTH] = len(batch.instructions)
                 board[Slot.FILED], board[Slot.BATCH] = 0, message.number
                 executor.run(batch)
                 board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
-                replies = {} if worker.reply is None else {rank: worker.reply}
+                replies = {} if worker.reply is None else {rank: values.encode(worker.reply)}
                 channel.send(frame(Done(message.number, replies)))
                 worker.parcels, worker.reply, replies = [], None, {}
-            message = batch = None  # its parcels may be large
+            message = batch = None  # its payloads may be large
 
 
 def _transport(
     worker: Worker, start: Start, settings: AgentSettings, listeners: Sequence[socket.socket]
 ) -> Transport:
-    found = {rank: endpoint for host in start.hosts for rank, endpoint in host.workers.items()}
+    found = {rank: endpoint for agent in start.agents for rank, endpoint in agent.workers.items()}
     endpoints = [found[rank] for rank in range(len(found))]
-    sockets = SocketTransport(
-        worker.rank, endpoints, listeners, settings.secret, settings.deadline, worker.note_wait
-    )
+    peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
+    sockets = SocketTransport(peers, listeners, worker.note_wait)
     if start.transport == "tcp" or len(endpoints) == 1:
         return sockets
     mpi = join(worker.rank, endpoints, sockets, settings.ports, worker.note_work)
     on_wait = partial(worker.note_wait, state=State.POLLING)
-    return MpiTransport(mpi, endpoints, settings.deadline, on_wait, worker.note_turn)
+    return MpiTransport(mpi, peers, on_wait, worker.note_turn)
+
+
+def _printable(text: str) -> str:
+    """A file's name may hold bytes that are not UTF-8, which a message's text must be."""
+    return text.encode(errors="backslashreplace").decode()
 
 
 def _interrupt(*_: object) -> None:

@@ -5,17 +5,26 @@ import pickle
 import secrets
 import select
 import threading
-import time
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
 from skerry.cluster.deadlocks import Deadlocks
-from skerry.cluster.messages import DRIVER, AgentInfo, Done, Failed, Reading, Start, Stop, Work
+from skerry.cluster.messages import (
+    DRIVER,
+    AgentInfo,
+    Done,
+    Failed,
+    Reading,
+    Start,
+    Stop,
+    Work,
+)
 from skerry.cluster.relay import Child, Relay
 from skerry.errors import MeshError
-from skerry.net import watchdog
-from skerry.net.checksums import Garbled
+from skerry.net import values, watchdog
+from skerry.net.watchdog import TICK, Ticker, Watchdog
+from skerry.net.wire import Garbled
 
 Parcel = tuple[Sequence[int], Any]  # some ranks, and what only they need
 
@@ -38,7 +47,7 @@ class Launcher(Protocol):
     instruction_set: str | None
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
-        """Get every host running, or raise `MeshError`. Hosts are numbered from 0, in order."""
+        """Get every agent running, or raise `MeshError`. Agents are numbered from 0, in order."""
 
     def others_are_queueing(self) -> bool:
         """Whether another mesh is waiting for these machines. It must return at once."""
@@ -53,7 +62,7 @@ class Launcher(Protocol):
         """The next start is a recovery, which should do without the machine that is suspected."""
 
     def stop(self) -> None:
-        """End every host that is left. It must not hang, and may be called twice."""
+        """End every agent that is left. It must not hang, and may be called twice."""
 
 
 class Onlooker(Protocol):
@@ -62,7 +71,7 @@ class Onlooker(Protocol):
 
 
 class Session:
-    """A thread listens to the hosts, so a failure is noticed even while the analyst is away."""
+    """A thread listens to the agents, so a failure is noticed even while the analyst is away."""
 
     def __init__(
         self,
@@ -72,17 +81,19 @@ class Session:
         describe_site: Callable[[int | None], str],
         onlooker: Callable[[], AbstractContextManager[Onlooker]],
         transport: str = "tcp",
+        encrypt: bool = True,
     ) -> None:
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
         self._relay, self._onlooker = Relay(deadline), onlooker
         # A little longer than the deadline, so that a more exact cause gets there first.
-        self._patience = deadline + 3 * watchdog.SLACK
+        self._patience = deadline + 6 * TICK
+        self._progress = Watchdog(self._patience)
         self._deadlocks = Deadlocks(self._patience) if transport == "mpi" else None
         # A `Condition` is written in Python, so Ctrl-C within it can leave its lock held for ever.
         self._lock, self._bell = threading.RLock(), threading.Lock()
-        self._sent, self._finished, self._replies = 0, -1, dict[int, Any]()
+        self._sent, self._finished, self._replies = 0, -1, dict[int, bytes]()
         self._reports: list[Failed] = []
-        self._first_report = self._stalled = 0.0
+        self._first_report = 0.0
         self._wake, self._closing = os.eventfd(0), False
         self.failure: str | None = None
         self.cause: str | None = None  # the same, but not for an orderly close
@@ -93,7 +104,7 @@ class Session:
         try:
             secret = secrets.token_bytes(32)
             self.hosts = tuple(launcher.start(secret, deadline))
-            start = Start(mesh, self.hosts, FAN_OUT, transport)
+            start = Start(mesh, self.hosts, FAN_OUT, transport, encrypt)
             if failure := self._relay.connect(DRIVER, start, secret, lambda: None):
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
@@ -140,7 +151,11 @@ class Session:
         """Wait for everything sent, and return the ranks' replies to the last batch."""
         self._wait_until(self._sent)
         replies, self._replies = self._replies, {}
-        return replies
+        try:
+            return {rank: values.decode(reply) for rank, reply in replies.items()}
+        except Garbled as error:
+            self.fail(f"{error}\n  while running {self._describe_site(self.last_site)}")
+            raise MeshError(self.failure) from None
 
     def check(self) -> None:
         if self.failure is not None:
@@ -186,13 +201,13 @@ class Session:
                     onlooker.show(share, filed, self.oldest_site())
 
     def _reaches(self, number: int) -> bool:
-        until = time.monotonic() + _GLANCE
+        until = watchdog.now() + _GLANCE
         while True:
             with self._lock:
                 self.check()
                 if self._finished >= number:
                     return True
-            if (left := until - time.monotonic()) <= 0:
+            if (left := until - watchdog.now()) <= 0:
                 return False
             self._bell.acquire(timeout=left)
 
@@ -202,7 +217,7 @@ class Session:
             self._bell.release()
 
     def _listen(self) -> None:
-        relay, ticker = self._relay, watchdog.Ticker()
+        relay, ticker = self._relay, Ticker()
         relay.poller.register(self._wake, select.EPOLLIN)
         try:
             while self.failure is None:
@@ -226,7 +241,7 @@ class Session:
                     if message.number != self._finished + 1:
                         raise Garbled(f"it finished batch {message.number} out of turn")
                     self._finished, self._replies = message
-                    self._stalled = 0.0
+                    self._progress.feed()
                     self._ring()
                 else:
                     self._report(message)
@@ -237,27 +252,26 @@ class Session:
     def _tick(self, elapsed: float) -> None:
         if reason := self._launcher.trouble(elapsed):
             self._report(Failed(reason))
-        news = self._relay.tick(elapsed)
+        news = self._relay.tick()
         if isinstance(news, Failed):
             self._report(news)
             return
-        self._stalled = (
-            0.0 if news.progress or self._finished == self._sent else self._stalled + elapsed
-        )
-        if self._stalled >= self._patience:
+        if self._progress.expired(alive=news.progress or not self.busy):
             waits = "".join(f"; rank {rank} waits for rank {peer}" for rank, peer, _ in news.waits)
             site = news.waits[0][2] if news.waits else 0
             self._report(
-                Failed(f"no rank has made progress for {self._stalled:.0f} s{waits}", site)
+                Failed(f"no rank has made progress for {self._patience:.0f} s{waits}", site)
             )
-        elif self._deadlocks and (knot := self._deadlocks.find(news.readings, elapsed)):
-            waits = "; ".join(f"rank {own.rank} waits for rank {own.peer}" for own in knot[:4])
+        elif self._deadlocks and (cycle := self._deadlocks.find(news.readings, elapsed)):
+            waits = "; ".join(f"rank {own.rank} waits for rank {own.peer}" for own in cycle[:4])
             reason = (
                 f"no rank has made progress for {self._patience:.0f} s among these, so MPI's "
                 f"links between them may be cut: {waits}"
             )
-            self._report(Failed(reason, knot[0].site))
-        elif self._deadlocks and (caller := self._deadlocks.find_unechoed(news.readings, elapsed)):
+            self._report(Failed(reason, cycle[0].site))
+        elif self._deadlocks and (
+            caller := self._deadlocks.find_unanswered(news.readings, elapsed)
+        ):
             reason = (
                 f"MPI's link between two ranks may be cut: rank {caller.rank} has had no answer "
                 f"from rank {caller.callee} for {self._patience:.0f} s, though both are listening"
@@ -266,9 +280,9 @@ class Session:
 
     def _report(self, report: Failed) -> None:
         if not self._reports:
-            self._first_report = time.monotonic()
+            self._first_report = watchdog.now()
         if report.secondhand and (reason := self._launcher.trouble(0)):
-            report = Failed(reason)  # hosts end when Ray's head does
+            report = Failed(reason)  # agents end when Ray's head does
         self._reports.append(report)
 
     def _judge(self) -> None:
@@ -278,13 +292,11 @@ class Session:
             return
         # A cut or a lost machine comes before the links that broke as ranks gave up because of it.
         cause = min(self._reports, key=lambda report: (report.secondhand, report.suspect is None))
-        if not cause.secondhand or time.monotonic() - self._first_report > _FIRSTHAND_WAIT:
+        if not cause.secondhand or watchdog.now() - self._first_report > _FIRSTHAND_WAIT:
             site = cause.site or self.last_site
-            if cause.secondhand and (
-                quiet := [
-                    h for h in self._relay.hosts if h.silent > self._deadline / 2 + watchdog.SLACK
-                ]
-            ):
+            long = self._deadline / 2 + TICK
+            quiet = [agent for agent, own in self._relay.agents.items() if own.silence > long]
+            if cause.secondhand and quiet:
                 cause = quiet[0].lost(f"is silent: it is paused, cut off or lost ({cause.reason})")
             where = f"\n  while running {self._describe_site(site)}" if site else ""
             if not cause.site and not self.busy and self.failure is None:

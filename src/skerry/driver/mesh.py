@@ -78,6 +78,8 @@ class Mesh:
         lease: Seconds for which the mesh may be idle while others queue for its cluster. After
             that it calls `release()`. None means for ever.
         fuse: Whether workers may run several operations in one pass. It never changes a bit.
+        encrypt: Whether array traffic between machines is encrypted. It is always checked for
+            damage and forgery, and all other links are always encrypted; see docs/security.md.
         transport: "tcp", or "mpi" to reach a fast fabric; see docs/transports.md.
         dry_run: Start no workers. Everything is planned and counted, and reading a value raises.
     """
@@ -98,6 +100,7 @@ class Mesh:
         on_failure: Literal["raise", "recover"] = "raise",
         lease: float | None = 900.0,
         fuse: bool = True,
+        encrypt: bool = True,
         transport: Literal["tcp", "mpi"] = "tcp",
         dry_run: bool = False,
     ) -> None:
@@ -133,7 +136,7 @@ class Mesh:
             self._launcher = choose_launcher(
                 self.size, cluster, machines, workers_per_core, queue_timeout, instruction_set
             )
-            start = partial(self._new_session, deadline, transport, memory_limit)
+            start = partial(self._new_session, deadline, transport, bool(encrypt), memory_limit)
             self._open(start, recovers=on_failure == "recover")
 
     def _open(self, start: Callable[[], Session], recovers: bool) -> None:
@@ -153,10 +156,14 @@ class Mesh:
         if store:
             store.watch()
 
-    def _new_session(self, deadline: float, transport: str, memory_limit: float | None) -> Session:
+    def _new_session(
+        self, deadline: float, transport: str, encrypt: bool, memory_limit: float | None
+    ) -> Session:
         launcher, ledger = self._launcher, self._program.ledger
         launcher.memory_needed = ledger.peak
-        session = Session(self.shape, launcher, deadline, sites.describe, progress.job, transport)
+        session = Session(
+            self.shape, launcher, deadline, sites.describe, progress.job, transport, encrypt
+        )
         _log.info("skerry: the workers are ready (%d of them)", self.size)
         # After a recovery, workers may have to share fewer machines.
         ledger.limit = int(memory_limit or launcher.memory_per_worker)

@@ -1,1 +1,17 @@
-"""Bytes between workers. Nothing here knows what they mean."""
+"""Everything that passes between processes.
+
+There are two kinds of link. *Control and disk links* carry typed messages under TLS:
+
+    wire          the one message format
+    values        what a worker may reply with: arrays, records and exceptions, without pickle
+    tls           credentials, and the TLS handshake
+    channel       messages over a socket
+    rpc           calls and answers over channels
+
+*Links between workers* carry array bytes:
+
+    transport     the interface, which `sockets` (with `link`) and `mpi` both keep
+    seal          checks, and may encrypt, all that goes to another machine
+
+Both kinds are made by `connections`, and every deadline is kept by `watchdog`.
+"""

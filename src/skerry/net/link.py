@@ -1,27 +1,179 @@
-"""The messages still to pass between this worker and one peer."""
+"""The messages still to pass between this worker and one peer, over a socket that never blocks."""
 
+import abc
 import contextlib
 import itertools
 import select
 import socket
 import struct
 from collections import deque
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
 from skerry.errors import MeshError
-from skerry.net import direct
-from skerry.net.auth import Connector
-from skerry.net.base import Tag
+from skerry.linux import read_memory
+from skerry.net.connections import Connector
+from skerry.net.seal import RECORD, Opened, Seal, records
+from skerry.net.transport import Tag
 
 _HEADER = struct.Struct("<QQQQ")  # sequence, fingerprint, size, address for a direct copy
+_RECORD_HEADER = struct.Struct("<QQQ")  # sequence, fingerprint, bytes left of the message
 _DIRECT_ABOVE = 2**16
+_MOST_BUFFERS = 64  # in one system call
 _NOTHING = np.empty(0, np.uint8)
 
 
-class Link:
-    """A large message to a peer on this machine is only a header: the peer copies the rest.
+class Link(abc.ABC):
+    def __init__(self, peer: int) -> None:
+        self.peer = peer
+        self.sock: socket.socket | None = None
+        self.connector: Connector[Opened] | None = None
+        self._outgoing: deque[Any] = deque()  # buffers of bytes, ready for the socket
+
+    def open(self, opened: Opened) -> None:
+        self.sock, self.connector = opened.sock, None
+
+    @abc.abstractmethod
+    def will_send(self, tag: Tag, data: np.ndarray) -> None: ...
+
+    @abc.abstractmethod
+    def will_receive(self, into: np.ndarray) -> None: ...
+
+    @abc.abstractmethod
+    def receive(self, tag: Tag) -> None:
+        """Read what the socket has."""
+
+    @property
+    @abc.abstractmethod
+    def events(self) -> int:
+        """What to poll for: 0 once everything has passed."""
+
+    def catch_up(self, tag: Tag) -> None:  # noqa: B027
+        """Take any messages that were set aside."""
+
+    def offer(self, tag: Tag, data: np.ndarray) -> bool:
+        """See `Transport.offer`."""
+        return False
+
+    def send(self) -> None:
+        """Write what the socket will take."""
+        assert self.sock
+        while self._outgoing:
+            try:
+                sent = self.sock.sendmsg(itertools.islice(self._outgoing, _MOST_BUFFERS))
+            except BlockingIOError:
+                return
+            if _consume(self._outgoing, sent):
+                return
+
+    def _out_of_step(self, header: Sequence[int], expected: Sequence[int]) -> MeshError:
+        return MeshError(
+            f"rank {self.peer} is out of step, or its message was damaged: it sent {header[2]} "
+            f"bytes for {Tag(*header[:2])}, and {expected[2]} were expected for "
+            f"{Tag(*expected[:2])}"
+        )
+
+
+def _consume(buffers: deque[Any], count: int) -> bool:
+    """Take so many bytes off the queue. Returns whether that split a buffer."""
+    while buffers and count >= len(buffers[0]):
+        count -= len(buffers.popleft())
+    if count:
+        buffers[0] = buffers[0][count:]
+    return bool(count)
+
+
+class RemoteLink(Link):
+    """To another machine. Records are sealed only as the socket takes them, to bound memory."""
+
+    def __init__(self, rank: int, peer: int, encrypt: bool) -> None:
+        super().__init__(peer)
+        self._rank, self._encrypt = rank, encrypt
+        self._unsealed: deque[tuple[bytes, np.ndarray]] = deque()  # each with its header
+        self._incoming: deque[tuple[int, np.ndarray]] = deque()  # and its message's bytes left
+        self._header = memoryview(bytearray(_RECORD_HEADER.size))
+        self._rooms: list[np.ndarray] = []  # of the record that is arriving
+        self._unfilled: deque[Any] = deque()  # what is left of the header and those rooms
+        self._is_checked = False  # that header
+        # After an offer that did not all go: how many records were sealed, and their unsent end.
+        self._offered: tuple[int, bytes] | None = None
+
+    def open(self, opened: Opened) -> None:
+        super().open(opened)
+        self._out = Seal(opened.key, self._rank, self.peer, self._encrypt)
+        self._in = Seal(opened.key, self.peer, self._rank, self._encrypt)
+
+    def will_send(self, tag: Tag, data: np.ndarray) -> None:
+        (sealed, unsent), self._offered = self._offered or (0, b""), None
+        if unsent:
+            self._outgoing.append(unsent)
+        for index, record in enumerate(records(data)):
+            if index >= sealed:
+                header = _RECORD_HEADER.pack(*tag, len(data) - index * RECORD)
+                self._unsealed.append((header, record))
+
+    def will_receive(self, into: np.ndarray) -> None:
+        for index, record in enumerate(records(into)):
+            self._incoming.append((len(into) - index * RECORD, record))
+
+    def offer(self, tag: Tag, data: np.ndarray) -> bool:
+        if self.sock is None or self._offered:
+            return False
+        self.will_send(tag, np.ascontiguousarray(data).reshape(-1).view(np.uint8))
+        count = len(self._unsealed)
+        with contextlib.suppress(OSError):  # if the link is broken, the transfer will say so
+            self.send()
+        if self._outgoing or self._unsealed:
+            self._offered = count - len(self._unsealed), b"".join(self._outgoing)
+            self._outgoing.clear()
+            self._unsealed.clear()
+        return not self._offered
+
+    @property
+    def events(self) -> int:
+        reading = select.POLLIN if self._incoming else 0
+        return reading | (select.POLLOUT if self._outgoing or self._unsealed else 0)
+
+    def send(self) -> None:
+        super().send()
+        while self._unsealed and not self._outgoing:
+            size = 0
+            while self._unsealed and size < RECORD and len(self._outgoing) < _MOST_BUFFERS:
+                header, record = self._unsealed.popleft()
+                self._outgoing += header, *self._out.wrap(record)
+                size += len(record)
+            super().send()
+
+    def receive(self, tag: Tag) -> None:
+        assert self.sock
+        unfilled = self._unfilled
+        while self._incoming:
+            left, record = self._incoming[0]
+            if not unfilled:
+                self._rooms, self._is_checked = self._in.rooms(record), False
+                unfilled += self._header, *self._rooms
+            try:
+                count = self.sock.recvmsg_into(unfilled)[0]
+            except BlockingIOError:
+                return
+            if not count:
+                raise ConnectionResetError("it closed the connection")
+            _consume(unfilled, count)
+            if not self._is_checked and len(unfilled) <= len(self._rooms):
+                if (header := _RECORD_HEADER.unpack(self._header)) != (*tag, left):
+                    raise self._out_of_step(header, (*tag, left))
+                self._is_checked = True
+            if unfilled:
+                return
+            self._in.unwrap(self._rooms, record)
+            self._rooms = []
+            self._incoming.popleft()
+
+
+class LocalLink(Link):
+    """Within a machine. A large message is only a header, and the peer copies the rest.
 
     It answers with a *receipt*, a header of size 0, to say that the buffer may be reused. That may
     come behind messages which we have yet to ask for, so those are set aside. There are only as
@@ -29,30 +181,13 @@ class Link:
     """
 
     def __init__(self, peer: int, pid: int | None) -> None:
-        self.peer = peer
-        self.sock: socket.socket | None = None
-        self.dial: Connector | None = None
-        self.unanswered = 0.0  # seconds
+        super().__init__(peer)
         self._pid = pid  # set if the peer's memory can be read directly
-        self._outgoing: deque[Any] = deque()  # headers, and arrays of bytes
         self._incoming: deque[np.ndarray] = deque()
         self._early: deque[tuple[tuple[int, ...], np.ndarray]] = deque()  # headers and bodies
         self._header, self._got = memoryview(bytearray(_HEADER.size)), 0
         self._body = _NOTHING  # of the message that is arriving
         self._lent = 0  # receipts to come
-        self._offered = 0  # bytes of the next message, with its header, that have gone already
-
-    def offer(self, tag: Tag, data: np.ndarray) -> bool:
-        """Give the kernel as much of the next message as it will take now."""
-        if self.sock is None:
-            return False
-        data = np.ascontiguousarray(data).reshape(-1).view(np.uint8)
-        with contextlib.suppress(OSError):  # if the link is broken, the transfer will say so
-            self._offered = self.sock.sendmsg([_HEADER.pack(*tag, len(data), 0), data.data])
-        gone = self._offered == _HEADER.size + len(data)
-        if gone:
-            self._offered = 0
-        return gone
 
     def will_send(self, tag: Tag, data: np.ndarray) -> None:
         if self._is_direct(len(data)):
@@ -60,43 +195,18 @@ class Link:
             self._lent += 1
         else:
             self._outgoing += _HEADER.pack(*tag, len(data), 0), data
-            if self._offered:
-                self._offered, offered = 0, self._offered
-                self._forget(offered)
 
     def will_receive(self, into: np.ndarray) -> None:
         self._incoming.append(into)
 
     def catch_up(self, tag: Tag) -> None:
-        """Take what was set aside."""
         while self._early and self._incoming:
             self._deliver(tag, *self._early.popleft())
 
     @property
     def events(self) -> int:
-        """What to poll for: 0 once everything has passed."""
         reading = select.POLLIN if self._incoming or self._lent else 0
         return reading | (select.POLLOUT if self._outgoing else 0)
-
-    def send(self) -> None:
-        assert self.sock
-        outgoing = self._outgoing
-        while outgoing:
-            try:
-                sent = self.sock.sendmsg(itertools.islice(outgoing, 64))
-            except BlockingIOError:
-                return
-            if self._forget(sent):
-                return
-
-    def _forget(self, sent: int) -> bool:
-        """Take so many bytes off the queue. Returns whether that split a buffer."""
-        outgoing = self._outgoing
-        while outgoing and sent >= len(outgoing[0]):
-            sent -= len(outgoing.popleft())
-        if sent:
-            outgoing[0] = outgoing[0][sent:]
-        return bool(sent)
 
     def receive(self, tag: Tag) -> None:
         assert self.sock
@@ -138,17 +248,14 @@ class Link:
         self._check(tag, header)
         into = self._incoming.popleft()
         if self._pid and self._is_direct(len(into)):
-            direct.pull(self._pid, header[3], into)
+            read_memory(self._pid, header[3], into.ctypes.data, len(into))
             self._outgoing.append(_HEADER.pack(*tag, 0, 0))
         elif body is not into:
             into[...] = body
 
     def _check(self, tag: Tag, header: tuple[int, ...]) -> None:
         if header[:3] != (*tag, len(self._incoming[0])):
-            raise MeshError(
-                f"rank {self.peer} is out of step: it sent {header[2]} bytes for "
-                f"{Tag(*header[:2])}, and {len(self._incoming[0])} were expected for {tag}"
-            )
+            raise self._out_of_step(header, (*tag, len(self._incoming[0])))
 
     def _is_direct(self, size: int) -> bool:
         return self._pid is not None and size > _DIRECT_ABOVE

@@ -1,65 +1,30 @@
-"""The default transport: authenticated TCP between machines, and direct copies within one."""
+"""The default transport: sealed TCP between machines, and direct copies within one."""
 
 import contextlib
 import os
 import select
 import socket
 from collections import deque
-from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 
-from skerry.errors import MeshError
-from skerry.net import watchdog
-from skerry.net.auth import Acceptor, Connector
-from skerry.net.base import LinkCut, Message, OnWait, Tag
-from skerry.net.link import Link
-
-
-class Endpoint(NamedTuple):
-    """How to reach one worker."""
-
-    machine: int
-    pid: int
-    tcp: tuple[str, int]
-    unix: str
-    direct: bool  # workers of its machine may read one another's memory
-    name: str = ""  # its machine's, if that has more than a number
-
-
-class Probes:
-    """For one wait: whether the machines of peers can be reached, where we have no link to ask."""
-
-    def __init__(self, endpoints: Sequence[Endpoint], deadline: float) -> None:
-        self._endpoints, self._deadline = endpoints, deadline
-        self._by_machine: dict[int, watchdog.Probe] = {}
-
-    def check(self, peers: Iterable[int], elapsed: float) -> None:
-        for machine, peer in {self._endpoints[peer].machine: peer for peer in peers}.items():
-            if machine not in self._by_machine:
-                self._by_machine[machine] = watchdog.Probe(self._endpoints[peer].tcp)
-            if self._by_machine[machine].unanswered_for(elapsed) >= self._deadline + watchdog.TICK:
-                raise cut_off(self._endpoints, peer, f"no answer for {self._deadline:g} s")
+from skerry.net import seal
+from skerry.net.connections import DROPPED, Acceptor, Connector
+from skerry.net.link import Link, LocalLink, RemoteLink
+from skerry.net.transport import Message, OnWait, Peers, Probes, Tag
+from skerry.net.watchdog import TICK, Ticker, Watchdog, is_unanswered, keep_alive
 
 
 class SocketTransport:
     """Links are made on first use, by the lower rank, and kept."""
 
-    def __init__(
-        self,
-        rank: int,
-        endpoints: Sequence[Endpoint],
-        listeners: Sequence[socket.socket],
-        secret: bytes,
-        deadline: float,
-        on_wait: OnWait,
-    ) -> None:
-        self._rank, self._endpoints, self._secret = rank, endpoints, secret
-        self._deadline, self._on_wait = deadline, on_wait
+    def __init__(self, peers: Peers, listeners: Sequence[socket.socket], on_wait: OnWait) -> None:
+        self._peers, self._on_wait = peers, on_wait
         self._links: dict[int, Link] = {}
-        self._arrivals, self._bell = deque[tuple[int, socket.socket]](), os.eventfd(0)
-        Acceptor(listeners, secret, rank).attend(self._ring)
+        self._arrivals, self._bell = deque[seal.Opened](), os.eventfd(0)
+        Acceptor(listeners, partial(seal.accept, peers.secret, peers.rank)).attend(self._ring)
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         busy: dict[int, Link] = {}
@@ -74,18 +39,18 @@ class SocketTransport:
         self._wait(tag, [link for link in busy.values() if link.events])
 
     def offer(self, tag: Tag, peer: int, data: np.ndarray) -> bool:
-        return not self._is_near(peer) and self._link(peer).offer(tag, data)
+        return self._link(peer).offer(tag, data)
 
     def _wait(self, tag: Tag, links: list[Link]) -> None:
         """Only the links that are ready are looked at, since there may be one for every rank."""
-        ticker, poller, probed = watchdog.Ticker(), select.poll(), set[Link]()
+        ticker, poller, watchdogs = Ticker(), select.poll(), dict[Link, Watchdog]()
         left, by_fd = dict.fromkeys(links), dict[int, Link]()
         probes: Probes | None = None
 
         def watch(link: Link) -> None:
             if not link.events:
                 left.pop(link, None)
-            elif sock := link.sock or (link.dial and link.dial.sock):
+            elif sock := _socket_of(link):
                 poller.register(sock, link.events if link.sock else select.POLLIN)
                 by_fd[sock.fileno()] = link
             else:
@@ -103,29 +68,29 @@ class SocketTransport:
                 else:
                     os.eventfd_read(self._bell)
                     while self._arrivals:
-                        peer, admitted = self._arrivals.popleft()
-                        self._link(peer).sock = admitted
-                        watch(self._link(peer))
-            if elapsed := ticker.tick():
+                        opened = self._arrivals.popleft()
+                        self._link(opened.peer).open(opened)
+                        watch(self._link(opened.peer))
+            if ticker.tick():
                 for link in left:
-                    self._check(link, elapsed)
-                probed.update(left)
+                    if link not in watchdogs:
+                        watchdogs[link] = Watchdog(self._peers.deadline, slack=TICK)
+                    self._check(link, watchdogs[link])
                 # A lower rank calls only when it gets here, and may compute for long before that.
-                uncalled = [link.peer for link in left if not (link.sock or link.dial)]
-                probes = probes or Probes(self._endpoints, self._deadline)
-                probes.check([peer for peer in uncalled if not self._is_near(peer)], elapsed)
-        for link in probed:  # a thousand machines should not probe links that nobody waits on
+                uncalled = [link.peer for link in left if not _socket_of(link)]
+                probes = probes or Probes(self._peers)
+                probes.check([peer for peer in uncalled if not self._peers.is_near(peer)])
+        for link in watchdogs:  # a thousand machines should not probe links that nobody waits on
             assert link.sock
-            link.unanswered = 0
-            watchdog.probe(link.sock, on=False)
+            keep_alive(link.sock, on=False)
 
-    def _ring(self, peer: int, sock: socket.socket) -> None:
-        self._arrivals.append((peer, sock))
+    def _ring(self, opened: seal.Opened) -> None:
+        self._arrivals.append(opened)
         os.eventfd_write(self._bell, 1)
 
     def _advance(self, link: Link, tag: Tag, receive: bool = True) -> None:
         try:
-            if link.sock is None and link.peer > self._rank:
+            if link.sock is None and link.peer > self._peers.rank:
                 self._connect(link)
             if link.sock is not None:
                 link.catch_up(tag)
@@ -133,47 +98,34 @@ class SocketTransport:
                     link.receive(tag)
                 link.send()
         except OSError as error:
-            # A refusal or a reset means that the peer has ended. Anything else is the network.
-            if isinstance(error, (ConnectionError, ProcessLookupError)):
-                name = _name(self._endpoints, link.peer)
-                raise MeshError(f"the link to {name} broke: {error}") from None
-            raise cut_off(self._endpoints, link.peer, error) from None
+            raise self._peers.blame(link.peer, error) from None
 
     def _connect(self, link: Link) -> None:
-        if dial := link.dial:
-            # A door that is being flooded drops its oldest callers, who call again.
-            with contextlib.suppress(ConnectionResetError, BrokenPipeError):
-                if dial.advance():
-                    link.sock, link.dial = dial.sock, None
+        if connector := link.connector:
+            with contextlib.suppress(*DROPPED):
+                if opened := connector.advance():
+                    link.open(opened)
                 return
-            dial.sock.close()
-        theirs = self._endpoints[link.peer]
-        address = theirs.unix if self._is_near(link.peer) else theirs.tcp
-        link.dial = Connector(address, self._secret, self._rank, link.peer)
+            connector.sock.close()
+        peers, theirs = self._peers, self._peers.endpoints[link.peer]
+        address = theirs.unix if peers.is_near(link.peer) else theirs.tcp
+        link.connector = Connector(address, partial(seal.call, peers.secret, peers.rank, link.peer))
 
-    def _check(self, link: Link, elapsed: float) -> None:
-        if sock := link.sock or (link.dial and link.dial.sock):
-            watchdog.probe(sock, on=True)
-            link.unanswered = link.unanswered + elapsed if watchdog.is_unanswered(sock) else 0
-        if link.unanswered >= self._deadline + watchdog.TICK:
-            raise cut_off(self._endpoints, link.peer, f"no answer for {self._deadline:g} s")
+    def _check(self, link: Link, watchdog: Watchdog) -> None:
+        if sock := _socket_of(link):
+            keep_alive(sock, on=True)
+        if watchdog.expired(alive=not (sock and is_unanswered(sock))):
+            raise self._peers.cut_off(link.peer, watchdog.error())
 
     def _link(self, peer: int) -> Link:
         if peer not in self._links:
-            theirs = self._endpoints[peer]
-            readable = theirs.direct and self._is_near(peer)
-            self._links[peer] = Link(peer, theirs.pid if readable else None)
+            peers, theirs = self._peers, self._peers.endpoints[peer]
+            if peers.is_near(peer):
+                self._links[peer] = LocalLink(peer, theirs.pid if theirs.direct else None)
+            else:
+                self._links[peer] = RemoteLink(peers.rank, peer, peers.encrypt)
         return self._links[peer]
 
-    def _is_near(self, peer: int) -> bool:
-        return self._endpoints[peer].machine == self._endpoints[self._rank].machine
 
-
-def cut_off(endpoints: Sequence[Endpoint], peer: int, cause: object) -> LinkCut:
-    error = LinkCut(f"the link to {_name(endpoints, peer)} is cut: {cause}")
-    error.machine = endpoints[peer].machine
-    return error
-
-
-def _name(endpoints: Sequence[Endpoint], peer: int) -> str:
-    return f"rank {peer} on machine {endpoints[peer].name or endpoints[peer].machine}"
+def _socket_of(link: Link) -> socket.socket | None:
+    return link.connector.sock if link.connector else link.sock

@@ -1,36 +1,96 @@
-"""Telling a cut link from a busy peer, by asking the kernel: it answers for a busy process."""
+"""The one way in which deadlines are kept, and the clock that they read.
+
+A deadline limits silence, and never the length of a job. It counts only the time for which this
+process was itself running, so that a driver that was suspended blames nobody when it wakes.
+"""
 
 import contextlib
 import errno
+import select
 import socket
 import time
 
-_TCP_RTO_MAX_MS, _SYN_SENT = 44, 2
 TICK = 1.0  # seconds between looks at anything that has a deadline
-# A count of silence runs ahead of the pause that caused it: by the gap between two beats, and by
-# the part of a tick that had already gone. So a deadline is only enforced this much later.
-SLACK = 2 * TICK
+# A longer gap between two looks means that we were paused, and the rest of it is not counted.
+_LONGEST_GAP = 2 * TICK
+_TCP_RTO_MAX_MS, _SYN_SENT = 44, 2
+
+
+class Clock:
+    """A test may put anything that has this method in `watchdog.clock`."""
+
+    def now(self) -> float:
+        return time.monotonic()
+
+
+clock = Clock()
+
+
+def now() -> float:
+    return clock.now()
 
 
 class Ticker:
-    """Time as this process has lived it, so that its own pause is not blamed on others."""
+    """Tells a loop that wakes for many reasons when to look at its watchdogs."""
 
     def __init__(self) -> None:
-        self._last = time.monotonic()
+        self._last = clock.now()
 
     def remaining(self) -> float:
-        return max(0.0, self._last + TICK - time.monotonic())
+        return max(0.0, self._last + TICK - clock.now())
 
     def tick(self) -> float:
         """The seconds to count, or 0 if a tick is not yet due."""
-        now = time.monotonic()
-        if now - self._last < TICK:
+        present = clock.now()
+        if present - self._last < TICK:
             return 0.0
-        elapsed, self._last = now - self._last, now
-        return min(elapsed, 2 * TICK)
+        elapsed, self._last = present - self._last, present
+        return min(elapsed, _LONGEST_GAP)
 
 
-def probe(sock: socket.socket, on: bool) -> None:
+class Watchdog:
+    """Expires after `limit` seconds without a sign of life. Look at it at least once a tick.
+
+    Where life shows only once a tick, a silence starts up to a tick before the pause that caused
+    it. `slack` is added to the limit, so that no shorter pause is blamed.
+    """
+
+    def __init__(self, limit: float, slack: float = 0.0) -> None:
+        self.limit, self.slack = limit, slack
+        self.feed()
+
+    def feed(self) -> None:
+        """There has just been a sign of life."""
+        self.silence, self._looked = 0.0, clock.now()
+
+    def expired(self, alive: bool = False) -> bool:
+        """Count the time since the last look as silence, unless `alive`."""
+        present = clock.now()
+        self.silence = 0.0 if alive else self.silence + min(present - self._looked, _LONGEST_GAP)
+        self._looked = present
+        return self.silence >= self.limit + self.slack
+
+    def remaining(self) -> float:
+        """Seconds until the next look is due."""
+        return max(0.0, min(TICK, self.limit + self.slack - self.silence))
+
+    def wait(self, file: socket.socket | int, events: int = select.POLLIN) -> None:
+        """Block until the file is ready, which is a sign of life, or raise `TimeoutError`."""
+        poller = select.poll()
+        poller.register(file, events)
+        while not poller.poll(1000 * self.remaining()):
+            if self.expired():
+                raise self.error()
+        self.feed()
+
+    def error(self) -> TimeoutError:
+        return TimeoutError(f"no answer for {self.limit:g} s")
+
+
+# A busy peer is as silent as one that is cut off, but its kernel still answers. So we ask ours.
+
+
+def keep_alive(sock: socket.socket, on: bool) -> None:
     """Have the kernel test an idle link every second. Giving up is left to us."""
     if sock.family != socket.AF_UNIX:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
@@ -60,24 +120,23 @@ class Probe:
     """A connection that carries nothing, to learn whether a machine can still be reached."""
 
     def __init__(self, address: tuple[str, int]) -> None:
-        self._address, self._unanswered = address, 0.0
-        self._dial()
+        self._address = address
+        self._connect()
 
-    def unanswered_for(self, elapsed: float) -> float:
+    def is_answered(self) -> bool:
         error = self._error or self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
         answered = error in (0, errno.ECONNREFUSED, errno.ECONNRESET)
         answered = answered and not is_unanswered(self._sock)
-        self._unanswered = 0.0 if answered else self._unanswered + elapsed
         if error:
             self._sock.close()
-            self._dial()
-        return self._unanswered
+            self._connect()
+        return answered
 
-    def _dial(self) -> None:
+    def _connect(self) -> None:
         self._sock = socket.socket()
         self._sock.setblocking(False)
         retry_often(self._sock)
-        probe(self._sock, on=True)
+        keep_alive(self._sock, on=True)
         code = self._sock.connect_ex(self._address)
         self._error = 0 if code == errno.EINPROGRESS else code
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from skerry.layout.folding import relatives
 from skerry.layout.layout import peers
-from skerry.net.base import Message
+from skerry.net.transport import Message
 from skerry.worker.context import Worker
 
 _FAN_IN = 8

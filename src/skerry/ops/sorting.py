@@ -15,7 +15,7 @@ import numpy as np
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
-from skerry.net.base import Message
+from skerry.net.transport import Message
 from skerry.ops import blockwise
 from skerry.ops.blockwise import lines_fit
 from skerry.ops.group import Group

@@ -8,7 +8,13 @@ from typing import Any
 
 import numpy as np
 
-from skerry.net.base import Message, OnWait, Tag, Transport
+from skerry.net import values
+from skerry.net.transport import Message, OnWait, Tag, Transport
+from skerry.plan.instructions import Counters, Fault
+
+# These are defined below `net`, so they cannot say for themselves that they may be replies.
+values.record(Counters)
+values.record(Fault)
 
 
 class State(IntEnum):
@@ -19,7 +25,7 @@ class State(IntEnum):
 
 
 class Slot(IntEnum):
-    """The numbers that a worker keeps in memory shared with its host, who watches them."""
+    """The numbers that a worker keeps in memory shared with its agent, who watches them."""
 
     STATE = 0
     BEATS = 1  # rises whenever the worker shows life, even while it waits
@@ -32,7 +38,7 @@ class Slot(IntEnum):
     RECEIVED = 9  # array bytes
     BATCH, LENGTH, LEFT = 10, 11, 12  # its number, its instructions, and those yet to start
     FILED = 13  # bytes that this batch has saved or loaded
-    # These are for the driver, under MPI. See `Echoes`.
+    # These are for the driver, under MPI. See `Pings`.
     TURNS, CALLEE, CALL = 14, 15, 16
 
 
@@ -54,7 +60,7 @@ class Worker:
         self.sequence = self.fingerprint = 0  # of the running instruction
         self.bytes_moved = 0
         self.parcels: list[Any] = []  # what came with this batch for this rank alone
-        self.reply: Any = None  # goes back to the driver when the batch ends
+        self.reply: Any = None  # goes back to the driver when the batch ends; see `net.values`
         self.on_wait: OnWait | None = None  # a step may set it, and raise from it to give up
         self.spans: list[Any] | None = None  # see `timeline`
 

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable, Container
 from typing import NamedTuple, ParamSpec, TypeVar
 
+from skerry.net import values
 from skerry.worker.context import Slot, Worker
 from skerry.worker.memory import meter
 
@@ -14,6 +15,7 @@ _P = ParamSpec("_P")
 _R = TypeVar("_R")
 
 
+@values.record
 class Span(NamedTuple):
     name: str
     site: int

@@ -6,7 +6,6 @@ It writes the broker's place and secret to its standard output.
 
 import logging
 import os
-import pickle
 import secrets
 import sys
 import threading
@@ -17,6 +16,7 @@ import ray
 import skerry
 from skerry.cluster.remote.broker import Broker
 from skerry.cluster.remote.protocol import Place
+from skerry.net.wire import frame
 
 _IDLE_LIMIT = 600.0  # seconds, after which it leaves nothing of ours on the cluster
 
@@ -50,4 +50,4 @@ def main() -> None:
         resources={"node:__internal_head__": 0.001},
     ).remote()
     with answer:
-        pickle.dump(ray.get(actor.credentials.remote()), answer)
+        answer.write(frame(ray.get(actor.credentials.remote())))

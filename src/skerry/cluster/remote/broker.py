@@ -10,13 +10,13 @@ from typing import Any
 
 import ray
 
-from skerry.cluster.channel import Channel, frame
 from skerry.cluster.local import allow_many_files
 from skerry.cluster.messages import AgentSettings
 from skerry.cluster.remote import actors
 from skerry.cluster.remote.protocol import (
     BROKER,
     Alive,
+    Awake,
     Evicted,
     Granted,
     MeshStatus,
@@ -31,9 +31,10 @@ from skerry.cluster.remote.protocol import (
 )
 from skerry.cluster.remote.queue import Ticket, schedule
 from skerry.cluster.remote.survey import Survey
-from skerry.net import watchdog
-from skerry.net.auth import Acceptor
-from skerry.net.checksums import Garbled
+from skerry.net import tls, watchdog
+from skerry.net.channel import Channel
+from skerry.net.connections import acceptor
+from skerry.net.wire import Garbled, frame
 
 _log = logging.getLogger(__name__)
 
@@ -55,8 +56,8 @@ class Broker:
         self._surveyed = self._used = time.monotonic()
         listener = socket.create_server(place, backlog=1024)
         self.place: Place = listener.getsockname()
-        Acceptor([listener], secret, BROKER).attend(
-            lambda _, sock: threading.Thread(target=self._serve, args=(sock,), daemon=True).start()
+        acceptor([listener], tls.issue(secret, str(BROKER))).attend(
+            lambda own: threading.Thread(target=self._serve, args=(own,), daemon=True).start()
         )
 
     def run(self, idle_limit: float = float("inf")) -> None:
@@ -90,10 +91,10 @@ class Broker:
     def _rest(self) -> float:
         return max(watchdog.TICK, len(self._survey.machines) / _PROBES_A_SECOND)
 
-    def _serve(self, sock: socket.socket) -> None:
-        with sock, contextlib.suppress(OSError):
+    def _serve(self, channel: Channel) -> None:
+        with channel.sock, contextlib.suppress(OSError):
             try:
-                message = read_request(channel := Channel(sock), _START)
+                message = read_request(channel, _START)
             except Garbled as error:
                 channel.send(frame(Refused(f"the head cannot understand it: {error}")))
                 raise
@@ -102,7 +103,7 @@ class Broker:
                 while True:  # it was evicted, and must be able to read that when it wakes
                     driver.wait(watchdog.TICK)
             else:
-                channel.send(frame(self._status()))
+                channel.put(self._status(), _START)
         self._used = time.monotonic()
 
     def _serve_mesh(self, driver: "_Driver", request: Request) -> None:
@@ -182,13 +183,13 @@ class _Driver:
         self._poller.modify(channel.sock, select.POLLIN | select.POLLOUT * bool(channel.unsent))
         if self._poller.poll(1000 * min(seconds, self._ticker.remaining())):
             channel.flush()
-            if channel.receive():
+            if channel.receive(Awake):
                 self.quiet = 0.0
         if elapsed := self._ticker.tick():
             self.quiet += elapsed
             cut_off = watchdog.is_unanswered(channel.sock)
             self._unanswered = self._unanswered + elapsed if cut_off else 0.0
-            if self._unanswered >= self._deadline + 2 * watchdog.SLACK:
+            if self._unanswered >= self._deadline + 2 * 2 * watchdog.TICK:
                 raise TimeoutError
             # A sleeper is called seldom, so that its buffers do not fill.
             due = self.quiet < _SELDOM or self.quiet % _SELDOM < elapsed

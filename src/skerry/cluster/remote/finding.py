@@ -2,7 +2,6 @@
 
 import contextlib
 import importlib.util
-import pickle
 import secrets
 import socket
 import subprocess
@@ -11,7 +10,6 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from skerry.booting import python_command
-from skerry.cluster.channel import Channel, frame
 from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.protocol import (
     ANYONE,
@@ -26,6 +24,8 @@ from skerry.cluster.remote.protocol import (
     parse_places,
 )
 from skerry.errors import MeshError
+from skerry.net.channel import Channel
+from skerry.net.wire import frame, parse
 
 AUTO = "auto"  # as Ray has it: whichever cluster this machine is in
 _ANSWER = 2.0  # seconds for one node
@@ -139,7 +139,7 @@ class Finder:
             cause = f"no answer for {_ATTACH:g} s"
         else:
             if done.stdout:
-                return pickle.loads(done.stdout)
+                return parse(done.stdout, tuple[Place, bytes] | None)
             cause = done.stderr.decode(errors="replace").strip().rpartition("\n")[2]
         raise MeshError(
             f"could not join the Ray cluster at {self.address}. This machine must be one of its "

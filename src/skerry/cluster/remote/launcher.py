@@ -13,7 +13,6 @@ from collections.abc import Sequence
 from typing import Any
 
 from skerry.cluster import numerics
-from skerry.cluster.channel import Channel, frame
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.remote.finding import Finder
 from skerry.cluster.remote.protocol import (
@@ -31,7 +30,8 @@ from skerry.cluster.remote.protocol import (
 from skerry.cluster.session import FalseStart
 from skerry.errors import MeshError
 from skerry.net import watchdog
-from skerry.net.checksums import Garbled
+from skerry.net.channel import Channel
+from skerry.net.wire import Garbled, frame
 
 _log = logging.getLogger("skerry")
 
@@ -72,7 +72,7 @@ class RemoteLauncher:
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         began = time.monotonic()
         self._channel = channel = self._finder.connect()
-        self._silent, self._patience = 0.0, max(deadline, _LEAST_SILENCE) + 2 * watchdog.SLACK
+        self._silent, self._patience = 0.0, max(deadline, _LEAST_SILENCE) + 2 * 2 * watchdog.TICK
         self._evicted = False
         request = self._request._replace(
             lease=self.lease,

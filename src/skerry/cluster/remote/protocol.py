@@ -2,13 +2,12 @@
 
 import math
 import socket
-import time
 from typing import Any, NamedTuple
 
-from skerry.cluster.channel import Channel
 from skerry.cluster.messages import AgentInfo
-from skerry.net.auth import call
-from skerry.net.checksums import Garbled
+from skerry.net import connections, tls
+from skerry.net.channel import Channel
+from skerry.net.wire import Garbled
 
 Place = tuple[str, int]  # a host and a port
 
@@ -146,22 +145,18 @@ def connect(place: Place, secret: bytes, identity: int, listener: int, patience:
         address = socket.gethostbyname(place[0]), place[1]
     except UnicodeError as error:
         raise OSError(f"{place[0]!r} is not a host's name: {error}") from None
-    return Channel(call(address, secret, identity, listener, patience))
+    return connections.connect(address, tls.issue(secret, str(identity)), str(listener), patience)
 
 
 def first_message(channel: Channel, expected: Any, patience: float) -> Any:
-    give_up = time.monotonic() + patience
-    while True:
-        channel.sock.settimeout(max(1e-3, give_up - time.monotonic()))
-        if messages := channel.receive(expected):
-            return messages[0]
+    return channel.take(expected, patience)
 
 
 def read_request(channel: Channel, patience: float) -> Request | AskStatus:
     """One queue serves everyone, so nothing may enter it that it could not schedule."""
     found = first_message(channel, Request | AskStatus, patience)
     if isinstance(found, Request) and not (
-        1 <= found.machines <= found.cores <= found.workers
+        1 <= found.machines <= found.cores <= found.workers < 2**63
         and found.deadline > 0
         and math.isfinite(found.age)
     ):

@@ -18,6 +18,7 @@ from skerry.io.store.format.grids import edges
 from skerry.io.store.format.manifest import Index, Saved, checksum_of
 from skerry.layout import Layout
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
+from skerry.net import values
 from skerry.worker import lazy, memory
 from skerry.worker.context import Slot, Worker
 from skerry.worker.tree import Tree
@@ -50,6 +51,7 @@ class Target(NamedTuple):
     metadata: Mapping[str, str]  # for a disk that was not planned for, and so lacks its folder
 
 
+@values.record
 class Written(NamedTuple):
     """One rank's reply. Each dict is by the array's folder."""
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import pickle
 import re
 import secrets
 import socket
@@ -20,10 +19,12 @@ from skerry.errors import StoreError
 from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
 from skerry.io.store.disks.fleet import Fleet, attended
 from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.disks.server import ServerSettings
 from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.pins import Holder, Pin
 from skerry.io.store.repair import Caretaker
+from skerry.net.wire import frame
 from skerry.units import MiB
 
 if TYPE_CHECKING:  # a disk server has a store too, and starts without NumPy
@@ -225,7 +226,7 @@ class StandIns(_Watched):
             )
             self._servers[name] = server
             assert server.stdin
-            pickle.dump((name, folder, secret, listener.fileno()), server.stdin)
+            server.stdin.write(frame(ServerSettings(name, folder, secret, listener.fileno())))
             server.stdin.flush()
             return DiskAddress(name, folder, listener.getsockname(), secret)
 

@@ -3,17 +3,14 @@
 import faulthandler
 import functools
 import importlib
-import json
 import os
 import socket
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from skerry.errors import misuse
-from skerry.net import texts
-from skerry.net.base import Tag, Transport
 from skerry.net.mpi.runtime import Runtime, interface_of, is_loopback
-from skerry.net.sockets import Endpoint
+from skerry.net.transport import Endpoint, Tag, Transport, receive_messages, send_messages
 
 _TAG = Tag(0, 0)
 _kept: list[Runtime] = []
@@ -50,7 +47,8 @@ def join(
         command = _deal(sockets, rank, leaders, commands)
         first = job_order(endpoints).index(rank)
         environments = runtime.join(command, range(first, first + len(near)), on_work)
-    os.environ.update(_deal(sockets, rank, near, environments))
+    variables = _deal(sockets, rank, near, environments).split(b"\0")
+    os.environb.update(variable.split(b"=", 1) for variable in variables if variable)
     # Open MPI files what it knows of a machine under its host name, and would abort in silence.
     if int(os.environ.get("OMPI_COMM_WORLD_LOCAL_SIZE", len(near))) != len(near):
         raise misuse(
@@ -68,9 +66,9 @@ def _deal(sockets: Transport, rank: int, group: Sequence[int], items: Sequence[A
     """The first of `group` hands one of its `items` to each member."""
     transfer = functools.partial(sockets.transfer, _TAG)
     if rank == group[0]:
-        texts.send(transfer, group[1:], [json.dumps(item).encode() for item in items[1:]])
+        send_messages(transfer, group[1:], items[1:])
         return items[0]
-    return json.loads(*texts.receive(transfer, group[:1]))
+    return receive_messages(transfer, group[:1], str | bytes)[0]
 
 
 def _settings(address: str, ports: range | None, stand_ins: bool) -> dict[str, str]:

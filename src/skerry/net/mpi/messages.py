@@ -1,77 +1,78 @@
 """Transfers as MPI messages. No call here blocks inside MPI, where it would spin for ever."""
 
 import contextlib
+import hmac
 import os
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.errors import MeshError
 from skerry.linux import sleep_until_worked
-from skerry.net import watchdog
-from skerry.net.base import Message, OnWait, Tag
-from skerry.net.mpi.echoes import Echoes, OnTurn
 from skerry.net.mpi.joining import job_order
-from skerry.net.sockets import Endpoint, Probes
+from skerry.net.mpi.pings import OnTurn, Pings
+from skerry.net.seal import RECORD, Seal, records
+from skerry.net.transport import Message, OnWait, Peers, Probes, Tag
+from skerry.net.watchdog import Ticker
+from skerry.net.wire import Garbled
 from skerry.units import GiB, KiB
 
 _LONGEST = GiB  # MPI counts in 32 bits
 _SHORT, _UNCONFIRMED = 2 * KiB, 16  # so many short messages to a peer may be sent on trust
+_WINDOW = 2 * RECORD  # sealed bytes in flight each way between two ranks, to bound memory
 _EAGER_FOR = 200e-6  # seconds without news, before a waiting worker starts to sleep
 _LONGEST_SLEEP = 0.01
 _LINGER = 2.0  # seconds after a transfer for which MPI may still have receipts to send
-_TURN = 0.1  # seconds between turns at the echoes, at least
+_TURN = 0.1  # seconds between turns at the pings, at least
 _WORK_A_TURN = 0.005  # and seconds of processor time
 
 
 class _Posted(NamedTuple):
-    peer: int
+    request: Any
+    buffer: Any  # kept alive for MPI
     expected: tuple[int, int] | None  # a receive's label and size
+
+
+class _Flow:
+    """One transfer's messages one way with one peer. The next lot is posted when one has passed."""
+
+    def __init__(self, peer: int, lots: Iterator[list[_Posted]]) -> None:
+        self.peer, self._lots = peer, lots
+        self.unfinished = 0
+
+    def post(self) -> list[tuple["_Flow", _Posted]]:
+        lot = next(self._lots, [])
+        self.unfinished = len(lot)
+        return [(self, posted) for posted in lot]
 
 
 class MpiTransport:
     """A message's MPI tag is a hash of our tag and its size, and is checked on arrival."""
 
-    def __init__(
-        self,
-        mpi: Any,
-        endpoints: Sequence[Endpoint],
-        deadline: float,
-        on_wait: OnWait,
-        on_turn: OnTurn,
-    ) -> None:
-        self._mpi, self._world, self._endpoints = mpi, mpi.COMM_WORLD, endpoints
-        self._deadline, self._on_wait = deadline, on_wait
-        self._places = np.argsort(job_order(endpoints)).tolist()
+    def __init__(self, mpi: Any, peers: Peers, on_wait: OnWait, on_turn: OnTurn) -> None:
+        self._mpi, self._world, self._peers, self._on_wait = mpi, mpi.COMM_WORLD, peers, on_wait
+        self._places = np.argsort(job_order(peers.endpoints)).tolist()
+        self._key = hmac.digest(peers.secret, b"mpi", "sha256")
+        self._seals: dict[tuple[int, int], Seal] = {}  # by sender and receiver
         self._labels = self._world.Get_attr(mpi.TAG_UB)
-        self._sent = [0] * len(endpoints)
+        self._sent = [0] * len(peers.endpoints)
         self._lock, self._used = threading.Lock(), threading.Event()
         self._stranded: list[Any] = []  # MPI may yet write to a failed transfer's buffers
-        self._echoes = Echoes(self._second_world(), self._places, on_turn)
+        self._pings = Pings(self._second_world(), self._places, on_turn)
         threading.Thread(target=self._linger, name="skerry-mpi", daemon=True).start()
-        threading.Thread(target=self._answer, name="skerry-echoes", daemon=True).start()
+        threading.Thread(target=self._answer, name="skerry-pings", daemon=True).start()
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
-        requests: list[Any] = []
-        posted: list[_Posted] = []
+        flows = [_Flow(p, self._receiving(tag, p, own)) for p, own in _by_peer(receives).items()]
+        flows += [_Flow(p, self._sending(tag, p, own)) for p, own in _by_peer(sends).items()]
         with self._lock:
             try:
-                for peer, data in receives:
-                    label, place = self._label(tag, data), self._places[peer]
-                    for part in _parts(data.reshape(-1, copy=False)):
-                        requests.append(self._world.Irecv(part, place, self._mpi.ANY_TAG))
-                        posted.append(_Posted(peer, (label, len(part))))
-                for peer, data in sends:
-                    label, place = self._label(tag, data), self._places[peer]
-                    for part in _parts(data.reshape(-1)):
-                        requests.append(self._sender(peer, part)(part, place, label))
-                        posted.append(_Posted(peer, None))
-                self._wait(tag, requests, posted)
+                self._wait(tag, flows)
             except BaseException as error:
-                self._stranded.append((requests, sends, receives))
+                self._stranded.append((flows, sends, receives))
                 if isinstance(error, self._mpi.Exception):
                     raise MeshError(
                         f"MPI failed in {tag}, as a peer is lost or out of step: {error}"
@@ -91,36 +92,94 @@ class MpiTransport:
             time.sleep(_LONGEST_SLEEP / 4)
         return comm
 
+    def _sending(self, tag: Tag, peer: int, messages: list[np.ndarray]) -> Iterator[list[_Posted]]:
+        seal, place = self._seal(self._peers.rank, peer), self._places[peer]
+        for lot in self._lots(tag, [data.reshape(-1) for data in messages], bool(seal)):
+            posted = [
+                _Posted(self._sender(peer, buffer)(buffer, place, label), buffer, None)
+                for label, part in lot
+                for buffer in (seal.wrap(part) if seal else [part])
+            ]
+            yield posted
+
+    def _receiving(self, tag: Tag, peer: int, into: list[np.ndarray]) -> Iterator[list[_Posted]]:
+        seal, place = self._seal(peer, self._peers.rank), self._places[peer]
+        for lot in self._lots(tag, [data.reshape(-1, copy=False) for data in into], bool(seal)):
+            rooms = [seal.rooms(part) if seal else [part] for _, part in lot]
+            posted = [
+                _Posted(self._world.Irecv(room, place, self._mpi.ANY_TAG), room, (label, len(room)))
+                for (label, _), own in zip(lot, rooms)
+                for room in own
+            ]
+            yield posted
+            try:
+                for (_, part), own in zip(lot, rooms):
+                    if seal:
+                        seal.unwrap(own, part)
+            except Garbled as error:
+                raise self._peers.blame(peer, error) from None
+
+    def _lots(
+        self, tag: Tag, messages: list[np.ndarray], is_sealed: bool
+    ) -> Iterator[list[tuple[int, np.ndarray]]]:
+        """The parts of the messages, each with its label. Unsealed, they are all one lot."""
+        lot, size = [], 0
+        for data in messages:
+            label, flat = self._label(tag, data), data.view(np.uint8)
+            for part in records(flat, RECORD if is_sealed else _LONGEST):
+                lot.append((label, part))
+                if is_sealed and (size := size + len(part)) >= _WINDOW:
+                    yield lot
+                    lot, size = [], 0
+        if lot:
+            yield lot
+
+    def _seal(self, sender: int, receiver: int) -> Seal | None:
+        peers = self._peers
+        if peers.is_near(sender) and peers.is_near(receiver):
+            return None
+        if (sender, receiver) not in self._seals:
+            self._seals[sender, receiver] = Seal(self._key, sender, receiver, peers.encrypt)
+        return self._seals[sender, receiver]
+
     def _label(self, tag: Tag, data: np.ndarray) -> int:
         return int(hash((*tag, data.nbytes)) % self._labels)
 
-    def _sender(self, peer: int, part: np.ndarray) -> Any:
+    def _sender(self, peer: int, part: Any) -> Any:
         """A plain send may be buffered by the receiver without limit. A synchronous one is not."""
         count = self._sent[peer]
         self._sent[peer] += 1
         trusted = len(part) <= _SHORT and count % _UNCONFIRMED
         return self._world.Isend if trusted else self._world.Issend
 
-    def _wait(self, tag: Tag, requests: list[Any], posted: list[_Posted]) -> None:
-        left, probes = dict(enumerate(posted)), Probes(self._endpoints, self._deadline)
-        statuses: list[Any] = []
-        ticker, told = watchdog.Ticker(), -1
+    def _wait(self, tag: Tag, flows: list[_Flow]) -> None:
+        left = dict(enumerate(entry for flow in flows for entry in flow.post()))
+        requests = [posted.request for _, posted in left.values()]
+        probes, ticker, told, statuses = Probes(self._peers), Ticker(), -1, list[Any]()
         news = turn = time.monotonic()
         while left:
             if done := self._mpi.Request.Testsome(requests, statuses):
+                more = []
                 for index, status in zip(done, statuses):
-                    _verify(tag, left.pop(index), status)
+                    flow, posted = left.pop(index)
+                    _verify(tag, flow.peer, posted, status)
+                    flow.unfinished -= 1
+                    if not flow.unfinished:
+                        more += flow.post()
+                if more:
+                    left = dict(enumerate([*left.values(), *more]))
+                    requests = [posted.request for _, posted in left.values()]
                 news = time.monotonic()
                 continue
-            elapsed, peer = ticker.tick(), next(iter(left.values())).peer
+            elapsed, peer = ticker.tick(), next(iter(left.values()))[0].peer
             if elapsed or peer != told:
                 self._on_wait(told := peer)
             if elapsed:  # MPI waits on a cut link for ever, so we test the way there ourselves
-                probes.check(peers := {own.peer for own in left.values()}, elapsed)
-                self._echoes.call(peers)
+                probes.check(peers := {flow.peer for flow, _ in left.values()})
+                self._pings.call(peers)
             if (now := time.monotonic()) - turn > _TURN:
                 turn = now
-                self._echoes.take_turn()
+                self._pings.take_turn()
             if (quiet := now - news) < _EAGER_FOR:
                 os.sched_yield()
             else:
@@ -145,17 +204,19 @@ class MpiTransport:
     def _take_turn(self) -> None:
         with self._lock:
             if not self._stranded:
-                self._echoes.take_turn()
+                self._pings.take_turn()
 
 
-def _parts(flat: np.ndarray) -> list[np.ndarray]:
-    data = flat.view(np.uint8)
-    return [data[start : start + _LONGEST] for start in range(0, len(data), _LONGEST)]
+def _by_peer(messages: Sequence[Message]) -> dict[int, list[np.ndarray]]:
+    found: dict[int, list[np.ndarray]] = {}
+    for peer, data in messages:
+        found.setdefault(peer, []).append(data)
+    return found
 
 
-def _verify(tag: Tag, posted: _Posted, status: Any) -> None:
+def _verify(tag: Tag, peer: int, posted: _Posted, status: Any) -> None:
     if posted.expected and posted.expected != (status.tag, status.count):
         raise MeshError(
-            f"rank {posted.peer} is out of step: what it sent, {status.count} bytes, is not the "
+            f"rank {peer} is out of step: what it sent, {status.count} bytes, is not the "
             f"{posted.expected[1]} that were expected for {tag}"
         )

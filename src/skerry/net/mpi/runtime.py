@@ -21,7 +21,8 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from skerry.errors import MeshError, misuse
-from skerry.net.auth import listen
+from skerry.net.connections import listen
+from skerry.net.watchdog import Watchdog
 
 _SIOCGIFADDR = 0x8915
 _AGENT = 'to="${0%/*}/$1"; shift; printf %s "$*" >"$to.part" && mv "$to.part" "$to.command"'
@@ -114,22 +115,19 @@ class Runtime:
         commands = self._run(launcher, [f"{name}.command" for name in names], on_wait)
         return [command.decode().replace("--daemonize", "") for command in commands]
 
-    def join(
-        self, command: str, ranks: Sequence[int], on_wait: Callable[[], None]
-    ) -> list[dict[str, str]]:
-        """Start this machine's daemon. Returns the environment that it gives each of `ranks`."""
-        found = self._run(command, [f"{rank}.env" for rank in ranks], on_wait)
-        return [dict(x.split("=", 1) for x in os.fsdecode(own).split("\0") if x) for own in found]
+    def join(self, command: str, ranks: Sequence[int], on_wait: Callable[[], None]) -> list[bytes]:
+        """Start this machine's daemon. Returns what `env -0` prints for each of `ranks`."""
+        return self._run(command, [f"{rank}.env" for rank in ranks], on_wait)
 
     def _run(self, command: str, names: Sequence[str], on_wait: Callable[[], None]) -> list[bytes]:
         """Start a command, and return the files that it is expected to write."""
-        ended, give_up = self.folder / "ended", time.monotonic() + self._patience
+        ended, watchdog = self.folder / "ended", Watchdog(self._patience)
         for attempt in range(_TRIES):
             ended.unlink(missing_ok=True)
             with _on_one_core() if attempt else contextlib.nullcontext():
                 self._start(_GUARD, command, self._environment | os.environ | self._own_settings())
             left = [self.folder / name for name in names]
-            while not ended.exists() and time.monotonic() < give_up:
+            while not ended.exists() and not watchdog.expired():
                 if not (left := [path for path in left if not path.exists()]):
                     return [(self.folder / name).read_bytes() for name in names]
                 on_wait()

@@ -13,13 +13,14 @@ import subprocess
 import time
 
 from skerry.booting import python_command
-from skerry.cluster.channel import frame
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
 from skerry.cluster.remote.protocol import ANYONE, NODE, NodeStatus
 from skerry.linux import adopt_orphans
-from skerry.net import watchdog
-from skerry.net.auth import Acceptor
+from skerry.net import tls, watchdog
+from skerry.net.channel import Channel
+from skerry.net.connections import acceptor
+from skerry.net.wire import frame
 from skerry.tools.node import processes
 from skerry.tools.node.config import Config, Port
 from skerry.tools.node.membership import Membership
@@ -49,7 +50,7 @@ class Node:
         """Until an exception, such as `KeyboardInterrupt`, ends it."""
         config = self._config
         listener = socket.create_server(config.place(Port.NODE), backlog=1024)
-        Acceptor([listener], self._key, NODE).attend(self._answer)
+        acceptor([listener], tls.issue(self._key, str(NODE))).attend(self._answer)
         adopt_orphans()
         ticker, disk = watchdog.Ticker(), self._serve_disk()
         try:
@@ -140,7 +141,8 @@ class Node:
         if membership:
             membership.clean_up()
 
-    def _answer(self, identity: int, sock: socket.socket) -> None:
+    def _answer(self, channel: Channel) -> None:
+        identity = int(channel.peer)
         now, membership = time.monotonic(), self._membership
         if identity != ANYONE:
             self._followers[identity] = now
@@ -151,8 +153,8 @@ class Node:
         if membership and membership.head is None:
             broker = self._config.place(Port.BROKER) if membership.ready else None
             status = status._replace(term=membership.term, broker=broker)
-        with sock, contextlib.suppress(OSError):
-            sock.send(frame(status))
+        with channel.sock, contextlib.suppress(OSError):
+            channel.send(frame(status))
 
     def _say(self, news: str) -> None:
         if news != self._said:

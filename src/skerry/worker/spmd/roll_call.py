@@ -6,8 +6,6 @@ otherwise wait for one another in a ring, with no two of them ever comparing not
 
 import contextlib
 import math
-import pickle
-import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
@@ -15,8 +13,8 @@ import numpy as np
 
 from skerry.errors import misuse
 from skerry.layout.folding import relatives
-from skerry.net import texts
-from skerry.net.watchdog import TICK
+from skerry.net.transport import receive_messages, send_messages
+from skerry.net.watchdog import Watchdog
 from skerry.worker.context import Worker
 
 _FAN_IN = 32
@@ -42,6 +40,10 @@ class Call(NamedTuple):
 Calls = dict[Call, list[int]]  # and the ranks that made each
 
 
+class _Tally(NamedTuple):
+    calls: list[tuple[Call, list[int]]]
+
+
 class RollCall:
     def __init__(self, worker: Worker) -> None:
         parent, levels = relatives([math.prod(worker.mesh)], worker.rank, _FAN_IN)
@@ -49,13 +51,10 @@ class RollCall:
         self._children = [child for level in levels for child in level]
 
     def take(self, own: Call, timeout: float = math.inf) -> Calls:
-        worker, waited, last, greeted = self._worker, 0.0, time.monotonic(), False
+        worker, watchdog, greeted = self._worker, Watchdog(timeout), False
 
         def on_wait(peer: int) -> None:
-            nonlocal waited, last
-            now = time.monotonic()
-            waited, last = waited + min(now - last, 2 * TICK), now  # our own pause does not count
-            if waited >= timeout + _SLACK * greeted:
+            if watchdog.expired():
                 who = "some rank" if greeted else f"rank {peer}"
                 raise misuse(
                     f"local_map timed out: rank {worker.rank} {own}, and after {timeout:g} s "
@@ -69,6 +68,7 @@ class RollCall:
             greetings = [(peer, np.zeros(1)) for peer in (*self._parent, *self._children)]
             worker.transfer(greetings, [(peer, np.empty(1)) for peer, _ in greetings])
             greeted, calls = True, {own: [worker.rank]}
+            watchdog.slack = _SLACK
             for below in self._receive(self._children):
                 for call, ranks in below.items():
                     calls.setdefault(call, []).extend(ranks)
@@ -78,10 +78,10 @@ class RollCall:
             return calls
 
     def _send(self, peers: Sequence[int], calls: Calls) -> None:
-        texts.send(self._worker.transfer, peers, [pickle.dumps(calls)] * len(peers))
+        send_messages(self._worker.transfer, peers, [_Tally(list(calls.items()))] * len(peers))
 
     def _receive(self, peers: Sequence[int]) -> list[Calls]:
-        return [pickle.loads(text) for text in texts.receive(self._worker.transfer, peers)]
+        return [dict(own.calls) for own in receive_messages(self._worker.transfer, peers, _Tally)]
 
 
 def require_same(calls: Calls, key: Callable[[Call], object], what: str) -> None:

@@ -13,12 +13,14 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from skerry.errors import MeshError, misuse
+from skerry.net import values
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.spmd.comm import Comm, numeric
 from skerry.worker.spmd.roll_call import Call, RollCall
 
 
+@values.record
 class Outcome(NamedTuple):
     """One rank's shard of one result."""
 

@@ -14,7 +14,6 @@ _T = TypeVar("_T")
 
 STUCK_AFTER = 15.0  # seconds, which leaves a save time to end within the 30 that are promised
 HUNG_AFTER = 20  # seconds in which one call gets nowhere, though others may
-LONGEST_CALL = 24 * 3600  # the limits that matter are those on progress
 
 _current = threading.local()
 

@@ -12,7 +12,7 @@ from typing import Any
 OnTurn = Callable[[int, int], None]
 
 
-class Echoes:
+class Pings:
     """`comm` is for this alone, as a transfer receives any tag. The caller holds MPI's lock."""
 
     def __init__(self, comm: Any, places: Sequence[int], on_turn: OnTurn) -> None:

@@ -1,0 +1,161 @@
+"""An agent's view of its workers: who is getting on, who is lost, and who takes too much memory.
+
+A worker sends no heartbeats, since one long NumPy call would silence it and a thread could send
+them for a stuck one. The agent reads the worker's board, and asks the kernel if it is being run.
+"""
+
+import contextlib
+import mmap
+import os
+import time
+from collections import defaultdict
+from collections.abc import Collection
+from functools import cached_property
+from pathlib import Path
+
+from skerry.cluster.messages import Failed, Heartbeat, Reading
+from skerry.linux import stat_of
+from skerry.net import watchdog
+from skerry.net.watchdog import TICK, Watchdog
+from skerry.units import GiB, MiB, format_bytes
+from skerry.worker.context import Slot, State
+
+_FASTEST = 8 * GiB  # a second: more than one core can fill
+_SOONEST = 0.02  # seconds between looks at memory
+_SLACK, _EACH = 1.05, 64 * MiB  # a job at its `memory_limit` also has buffers, and Python's own
+
+
+class ProcessTree:
+    """The machine's processes at one tick. They are listed only if somebody asks."""
+
+    def descendants(self, pid: int) -> list[int]:
+        found = self._children.pop(pid, [])  # taken out, since a reused pid could make a loop
+        return found + [below for child in found for below in self.descendants(child)]
+
+    @cached_property
+    def _children(self) -> dict[int, list[int]]:
+        children = defaultdict[int, list[int]](list)
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with contextlib.suppress(OSError, IndexError):
+                children[int(stat_of(pid)[1])].append(pid)
+        return children
+
+
+class WorkerMonitor:
+    def __init__(self, rank: int, machine: str, deadline: float) -> None:
+        self.rank, self.pid = rank, 0
+        self.name = f"rank {rank} on {machine}"
+        self.board = memoryview(mmap.mmap(-1, 8 * len(Slot))).cast("q")
+        self.board[Slot.SINCE] = time.monotonic_ns()
+        self._seen = (0, 0, 0)
+        self._delegated: int | None = None  # the work of its subprocesses, while it does none
+        self._watchdog = Watchdog(deadline, slack=TICK)
+        self._before, self._lately = (time.monotonic(), 0.0, 0.0, 0), 0.0
+
+    def look(self, processes: ProcessTree) -> Heartbeat | Failed:
+        board = self.board
+        run_state, work, memory = _from_kernel(self.pid)
+        seen = board[Slot.BEATS], board[Slot.PROGRESS], work
+        beat, advanced, worked = (a != b for a, b in zip(seen, self._seen, strict=True))
+        self._seen, state, stopped = seen, board[Slot.STATE], run_state in "Tt"
+        running = worked or run_state == "R"  # on a crowded core, runnable is as good as running
+        if running or stopped or advanced or state != State.WORKING:
+            self._delegated = None
+        else:
+            running = self._subprocesses_run(processes)
+        alive = not stopped and (state == State.IDLE or beat or advanced or running)
+        if self._watchdog.expired(alive):
+            how = "has been stopped" if stopped else "has neither computed nor done I/O"
+            return Failed(f"{self.name} {how} for {self._watchdog.limit:g} s", board[Slot.SITE])
+        waits = [(self.rank, board[Slot.PEER], board[Slot.SITE])] if state >= State.WAITING else []
+        busy = state < State.WAITING or (state == State.WAITING and run_state == "R")
+        return Heartbeat(advanced or (running and busy), waits, (self._reading(stopped, memory),))
+
+    def _subprocesses_run(self, processes: ProcessTree) -> bool:
+        """A user's function may start a model as a program of its own, and wait for it."""
+        found = [_from_kernel(pid) for pid in processes.descendants(self.pid)]
+        before, self._delegated = self._delegated, sum(work for _, work, _ in found)
+        return before not in (None, self._delegated) or any(own[0] == "R" for own in found)
+
+    def _reading(self, stopped: bool, memory: int) -> Reading:
+        board, now = self.board.tolist(), time.monotonic()
+        state = min(board[Slot.STATE], int(State.WAITING))
+        batch, received = board[Slot.BATCH], board[Slot.RECEIVED]
+        spent = [count / 1e9 for count in board[Slot.IDLED : Slot.WAITED + 1]]
+        spent[state] += now - board[Slot.SINCE] / 1e9
+        totals = now, spent[State.WORKING], spent[State.WAITING], received
+        elapsed, *more = (max(0, a - b) for a, b in zip(totals, self._before, strict=True))
+        busy, waiting, receiving = (amount / elapsed for amount in more)
+        self._before, self._lately = totals, (2 * self._lately + min(busy, 1)) / 3
+        left = min(1, (board[Slot.LEFT] + (state != State.IDLE)) / max(board[Slot.LENGTH], 1))
+        return Reading(
+            *(self.rank, state, stopped, board[Slot.SITE], board[Slot.PEER]),
+            *(batch - left, batch, board[Slot.FILED], memory),
+            *totals[1:],
+            *(min(busy, 1), min(waiting, 1), self._lately, receiving),
+            *(board[Slot.TURNS], board[Slot.CALLEE], board[Slot.CALL]),
+        )
+
+
+class MemoryMonitor:
+    """Holds a mesh to its share of a machine's memory, when other meshes have the rest.
+
+    `memory_limit` cannot see what a user's function allocates. Control groups are seldom ours to
+    make, and a limit on address space would count pages that have been given back. So the agent
+    measures, and its next look comes before the workers could have used up what is left.
+    """
+
+    def __init__(self, share: int, workers: Collection[WorkerMonitor]) -> None:
+        self._share, self._workers = share, workers
+        self._most = _SLACK * share + _EACH * len(workers)
+        self._inherited = _private_bytes(os.getpid())  # shared with the agent since the fork
+        self._rate = _FASTEST * min(len(workers), os.cpu_count() or 1)
+        self._due = 0.0
+
+    def remaining(self) -> float:
+        return max(0.0, self._due - watchdog.now())
+
+    def look(self) -> Failed | None:
+        if self.remaining():
+            return None
+        used = {w: max(0, _private_bytes(w.pid) - self._inherited) for w in self._workers}
+        left = self._most - sum(used.values())
+        self._due = watchdog.now() + max(_SOONEST, left / self._rate)
+        if left >= 0:
+            return None
+        greediest = max(used, key=used.__getitem__)
+        return Failed(
+            f"{greediest.name} took {format_bytes(used[greediest])} of memory, and the mesh was "
+            f"stopped: its share of that machine is {format_bytes(self._share)}, and it had "
+            f"{format_bytes(sum(used.values()))}. A share goes with cores, so use more workers "
+            f"or a lower workers_per_core, or allocate less in your own functions",
+            greediest.board[Slot.SITE],
+            lasting=True,
+        )
+
+
+def is_stopped(pid: int) -> bool:
+    """A stopped process cannot end by itself, so waiting for it would only delay a recovery."""
+    return _from_kernel(pid)[0] in "Tt"
+
+
+def _from_kernel(pid: int) -> tuple[str, int, int]:
+    """A process's run state, a number that rises as it computes or does I/O, and its memory."""
+    try:
+        fields = stat_of(pid)
+    except OSError:
+        return "X", 0, 0
+    work = sum(map(int, fields[11:15]))  # processor time, with that of children that have ended
+    if fields[0] == "D":
+        with contextlib.suppress(OSError):
+            work += sum(map(int, Path(f"/proc/{pid}/io").read_text().split()[1::2]))
+    return fields[0], work, int(fields[21]) * mmap.PAGESIZE
+
+
+def _private_bytes(pid: int) -> int:
+    """Resident, without the pages of files, which the kernel can take back."""
+    try:
+        resident, of_files = Path(f"/proc/{pid}/statm").read_text().split()[1:3]
+    except OSError:
+        return 0
+    return (int(resident) - int(of_files)) * mmap.PAGESIZE

@@ -1,0 +1,138 @@
+"""Typed messages over a socket: under TLS, or bare between processes of one machine."""
+
+import os
+import select
+import socket
+import weakref
+from collections import deque
+from typing import Any
+
+from skerry.net import wire
+from skerry.net.tls import Tls
+from skerry.net.watchdog import Watchdog
+from skerry.net.wire import Bytes, Garbled
+from skerry.units import KiB
+
+_SHORT_READ = 64 * KiB  # a longer one costs more to allocate than a short message does to read
+_PIECE = 256 * KiB  # of a long message, to be encrypted or decrypted while it is in the cache
+
+
+class Channel:
+    """Raises `OSError` once the other end is gone or garbled.
+
+    A loop that polls many sockets uses `send`, `flush` and `receive`, which block only if the
+    socket does. A thread that has one uses `put` and `take`, which wait for a limited silence.
+    """
+
+    def __init__(self, sock: socket.socket, tls: Tls | None = None) -> None:
+        self.sock, self._tls = sock, tls
+        self.peer = tls.peer if tls else ""  # the name that the other end has proved
+        self._queued: deque[memoryview] = deque()
+        self._leaving = memoryview(b"")  # ready for the socket
+        self._unread, self._read_size = bytearray(), _SHORT_READ
+        self._garbled = ""
+        _open.add(self)
+
+    @property
+    def unsent(self) -> bool:
+        return bool(self._leaving or self._queued)
+
+    def send(self, framed: Bytes) -> None:
+        """It takes a `wire.frame`, so that a message for many is encoded once."""
+        self._queued.append(memoryview(framed))
+        self.flush()
+
+    def flush(self) -> None:
+        while self._leaving or self._queued:
+            if not self._leaving:
+                self._leaving = self._next_piece()
+            try:
+                self._leaving = self._leaving[self.sock.send(self._leaving) :]
+            except BlockingIOError:
+                return
+        self._leaving = memoryview(b"")  # an empty view would keep its message alive
+
+    def receive(self, expected: Any) -> list[Any]:
+        """Read once, and return the messages that are now whole. Each has an `expected` type."""
+        self._read()
+        messages = []
+        while (message := self._next_message(expected)) is not None:
+            messages.append(message)
+        return messages
+
+    def put(self, message: object, silence: float, attachment: Bytes = b"") -> None:
+        """Send a message, and then raw bytes, whose length the message must give."""
+        self._queued.append(memoryview(wire.frame(message)))
+        if len(attachment):
+            self._queued.append(memoryview(attachment))
+        self.flush()
+        watchdog = Watchdog(silence)
+        while self.unsent:
+            watchdog.wait(self.sock, select.POLLOUT)
+            self.flush()
+
+    def take(self, expected: Any, silence: float) -> Any:
+        watchdog = Watchdog(silence)
+        while (message := self._next_message(expected)) is None:
+            watchdog.wait(self.sock)
+            self._read()
+        return message
+
+    def take_attachment(self, into: Bytes, silence: float) -> None:
+        watchdog, rest = Watchdog(silence), memoryview(into)
+        while rest:
+            if not self._unread:
+                watchdog.wait(self.sock)
+                self._read()
+            count = min(len(rest), len(self._unread))
+            rest[:count] = memoryview(self._unread)[:count]
+            del self._unread[:count]
+            rest = rest[count:]
+
+    def close(self) -> None:
+        self.sock.close()
+
+    def _next_piece(self) -> memoryview:
+        data = self._queued.popleft()
+        if self._tls is None:
+            return data
+        if len(data) > _PIECE:
+            self._queued.appendleft(data[_PIECE:])
+        return memoryview(self._tls.encrypt(data[:_PIECE]))
+
+    def _read(self) -> None:
+        if self._garbled:
+            raise Garbled(self._garbled)
+        try:
+            data = self.sock.recv(self._read_size)
+        except BlockingIOError:
+            return
+        if not data:
+            raise ConnectionResetError("it closed the connection")
+        self._read_size = _SHORT_READ if len(data) < _SHORT_READ else _PIECE
+        if self._tls:
+            self._tls.decrypt(data, self._unread)
+        else:
+            self._unread += data
+
+    def _next_message(self, expected: Any) -> Any:
+        unread = self._unread
+        try:
+            if len(unread) < wire.HEADER or len(unread) < (end := wire.length_of(unread)):
+                return None
+            message = wire.parse(memoryview(unread)[:end], expected)
+        except Garbled as error:
+            self._garbled = str(error)
+            raise
+        del unread[:end]
+        return message
+
+
+def _close_copies() -> None:
+    """A link closes when its process dies, and a forked child must not keep it open."""
+    for channel in list(_open):
+        channel.close()
+
+
+_open: weakref.WeakSet[Channel] = weakref.WeakSet()
+os.register_at_fork(after_in_child=_close_copies)

@@ -1,0 +1,166 @@
+"""Credentials, and TLS 1.3 from the standard library, with a certificate at both ends.
+
+A secret stands for a certificate authority, whose key is derived from it. So those who share a
+secret need exchange nothing else, and each can issue itself a certificate in any name. Someone who
+is given only `Credentials` can prove one name, and no other.
+"""
+
+import datetime
+import functools
+import hmac
+import os
+import socket
+import ssl
+import threading
+from collections.abc import Generator
+from typing import NamedTuple
+from urllib.parse import quote, unquote
+
+from skerry.net.wire import Bytes, Garbled
+
+_GREETING = b"skerry/2"  # it also tells a caller, who polls only for input, that it is connected
+_WELCOME = b"+"
+_RECORD_HEADER, _RECORD, _LONGEST_RECORD = 5, 2**14, 2**14 + 256
+_SCHEME = "skerry:"
+
+
+class Credentials(NamedTuple):
+    authority: bytes  # the certificate that every peer's must be signed by, as PEM
+    identity: bytes  # our own private key and certificate, as PEM
+
+    def __repr__(self) -> str:
+        return "Credentials(...)"
+
+
+@functools.lru_cache(maxsize=16)
+def issue(secret: bytes, name: str) -> Credentials:
+    """Credentials that prove `name` to all who trust this secret.
+
+    They never expire, so that a wrong clock cannot stop a job. To revoke them, change the secret.
+    """
+    # These take as long to import as a small mesh takes to run, and many processes never need them.
+    from cryptography import x509
+    from cryptography.hazmat.primitives import serialization as pem
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+    def subject(text: str) -> x509.Name:
+        return x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, text)])
+
+    def certificate(key: Ed25519PrivateKey) -> bytes:
+        is_root = key is root
+        address = x509.UniformResourceIdentifier(_SCHEME + ("" if is_root else quote(name)))
+        builder = x509.CertificateBuilder(
+            issuer_name=subject("Skerry authority"),
+            subject_name=subject("Skerry authority" if is_root else "Skerry member"),
+            public_key=key.public_key(),
+            serial_number=1 if is_root else x509.random_serial_number(),
+            not_valid_before=datetime.datetime(1970, 1, 1),
+            not_valid_after=datetime.datetime(9999, 12, 31),
+        )
+        builder = builder.add_extension(x509.BasicConstraints(is_root, None), critical=True)
+        builder = builder.add_extension(x509.SubjectAlternativeName([address]), critical=False)
+        return builder.sign(root, None).public_bytes(pem.Encoding.PEM)
+
+    root = Ed25519PrivateKey.from_private_bytes(hmac.digest(secret, b"authority", "sha256"))
+    own = Ed25519PrivateKey.generate()
+    private = own.private_bytes(pem.Encoding.PEM, pem.PrivateFormat.PKCS8, pem.NoEncryption())
+    return Credentials(certificate(root), private + certificate(own))
+
+
+@functools.lru_cache(maxsize=16)
+def _context(credentials: Credentials, is_server: bool) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED  # names are not hosts'
+    context.load_verify_locations(cadata=credentials.authority.decode())
+    if is_server:
+        context.num_tickets = 0
+    # The library reads a key only from a file, and this one is never on a disk.
+    with open(os.memfd_create("skerry-key"), "wb", buffering=0) as file:
+        file.write(credentials.identity)
+        context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+    return context
+
+
+class Tls:
+    """One link's TLS. It touches no socket, so a poll of the socket tells the whole truth."""
+
+    def __init__(self, credentials: Credentials, is_server: bool) -> None:
+        self._in, self._out = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._ssl = _context(credentials, is_server).wrap_bio(self._in, self._out, is_server)
+        self._lock = threading.Lock()  # OpenSSL may crash if two threads use one link at once
+        self.peer = ""  # the name that the other end has proved
+
+    def encrypt(self, data: Bytes) -> bytes:
+        with self._lock:
+            rest = memoryview(data)
+            while rest:
+                rest = rest[self._ssl.write(rest) :]
+            return self._out.read()
+
+    def decrypt(self, data: Bytes, onto: bytearray) -> None:
+        with self._lock:
+            self._in.write(data)
+            try:
+                while self._in.pending:
+                    if not (plain := self._ssl.read(_RECORD)):
+                        raise ConnectionResetError("it closed the connection")
+                    onto += plain
+            except ssl.SSLWantReadError:
+                pass
+            except ssl.SSLError as error:
+                raise Garbled(f"a message was damaged on its way ({error.reason})") from None
+
+    def negotiate(self, sock: socket.socket, record: bytes) -> Generator[int, bytes, None]:
+        while not self._advance(sock, record):
+            record = yield from _record()
+        certificate = self._ssl.getpeercert() or {}
+        match certificate.get("subjectAltName"):
+            case (("URI", str(address)),):
+                self.peer = unquote(address.removeprefix(_SCHEME))
+
+    def _advance(self, sock: socket.socket, record: bytes) -> bool:
+        self._in.write(record)
+        try:
+            self._ssl.do_handshake()
+        except ssl.SSLWantReadError:
+            return False
+        except ssl.SSLCertVerificationError:
+            raise PermissionError("the other end holds another secret") from None
+        except ssl.SSLError as error:
+            raise Garbled(f"the TLS handshake failed ({error.reason})") from None
+        finally:
+            if self._out.pending:  # it is short and the socket is new, so this cannot block
+                sock.sendall(self._out.read())
+        return True
+
+
+def accept(credentials: Credentials, sock: socket.socket) -> Generator[int, bytes, Tls]:
+    """The listener's side, as a `connections.Handshake`."""
+    sock.sendall(_GREETING)
+    record = yield from _record()  # a caller that says less than this is given no memory
+    tls = Tls(credentials, is_server=True)
+    yield from tls.negotiate(sock, record)
+    sock.sendall(tls.encrypt(_WELCOME))  # TLS 1.3 does not tell a caller that it was accepted
+    return tls
+
+
+def call(credentials: Credentials, name: str, sock: socket.socket) -> Generator[int, bytes, Tls]:
+    """The caller's side. The listener must prove that it is `name`."""
+    if (yield len(_GREETING)) != _GREETING:
+        raise Garbled("what listens there is not Skerry, or is another release")
+    tls, welcome = Tls(credentials, is_server=False), bytearray()
+    yield from tls.negotiate(sock, b"")
+    if tls.peer != name:
+        raise PermissionError(f"the listener is {tls.peer!r}, and not {name!r}")
+    while not welcome:
+        tls.decrypt((yield from _record()), welcome)
+    return tls
+
+
+def _record() -> Generator[int, bytes, bytes]:
+    """Exactly one record, so that whatever follows the handshake stays in the socket."""
+    header = yield _RECORD_HEADER
+    if header[1] != 3 or not 0 < (length := int.from_bytes(header[3:])) <= _LONGEST_RECORD:
+        raise Garbled("the other end does not speak TLS")
+    return header + (yield length)

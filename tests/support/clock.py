@@ -1,0 +1,15 @@
+"""A clock that moves only when it is told to, for every deadline in this process."""
+
+from skerry.net import watchdog
+
+
+class FakeClock:
+    def __init__(self, monkeypatch):
+        self._time = 0.0
+        monkeypatch.setattr(watchdog, "clock", self)
+
+    def now(self):
+        return self._time
+
+    def advance(self, seconds):
+        self._time += seconds
