@@ -81,6 +81,11 @@ def constant(positions: Positions, fill: np.ndarray) -> np.ndarray:
     return fill
 
 
+def own_positions(positions: Positions, *_: object) -> np.ndarray:
+    """For a plan that makes its own index. The call's arguments are for its kernels."""
+    return grid(positions)[0]
+
+
 def progression(positions: Positions, head: np.ndarray) -> Any:
     """As NumPy's arange does it: the first two elements are given, and set the step."""
     (index,) = grid(positions)

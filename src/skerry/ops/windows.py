@@ -11,7 +11,7 @@ import numpy as np
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.defaults import spread
 from skerry.layout.tiles import TILE, Box, tiles
-from skerry.ops.creation import grid
+from skerry.ops.creation import own_positions
 from skerry.ops.views import arrangement
 from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
@@ -126,12 +126,8 @@ def stencil(operands: Operands, policy: Policy, kernel: "Overlapped", dtype: np.
     slots = [_with_neighbours(plan, slot, layout) for slot in range(len(operands))]
     for dim in layout.dims:
         index = Spec(Layout(layout.mesh, [dim]), np.dtype(np.intp))
-        slots.append(plan.add(Generate(_own_positions, (index,))))
+        slots.append(plan.add(Generate(own_positions, (index,))))
     return plan.returning(plan.compute(kernel, slots, Spec(layout, dtype)))
-
-
-def _own_positions(positions: Sequence[range | np.ndarray], *_: object) -> np.ndarray:
-    return grid(positions)[0]
 
 
 @dataclass(frozen=True)

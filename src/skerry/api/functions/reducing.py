@@ -7,10 +7,11 @@ from numbers import Integral
 from typing import Any
 
 import numpy as np
-from numpy.lib.array_utils import normalize_axis_tuple
+from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
+from skerry.api.calls import operation, value_of
 from skerry.api.functions import elementwise
 from skerry.api.functions.keys import Selection
 from skerry.api.functions.manipulation import expand_dims
@@ -18,12 +19,14 @@ from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.layout import MONOIDS
 from skerry.ops import reductions, views
+from skerry.ops.grouping import group_reduction
 from skerry.ops.windows import Rolled, Rolling, window_reduction
 from skerry.plan.kernel import Kernel
 
 Axis = int | Sequence[int] | None
 Term = Callable[[Array], Array]
 _DType = DTypeLike | None
+_MOST_STARTS = 2**16  # of groups, that a cached plan may keep
 
 
 def reduce(
@@ -89,6 +92,36 @@ def reduced_once(x: Any) -> Array:
     """For an array that will be read several times, as its partial should be reduced only once."""
     x = as_array(x)
     return x if x._windows else Array(operations.resolve(x._get()))
+
+
+@operation
+def reduce_by_group(
+    monoid: str, x: Array, codes: Any, count: int, axis: int | None = None, dtype: _DType = None
+) -> Array:
+    """Combine the elements of each of `count` groups, in `dtype` or else in that of `x`.
+
+    `codes` is ours or NumPy's. It has the shape of some dimensions of `x`, from `axis` on or else
+    the last, and numbers each element's group, or is negative for none. The groups take those
+    dimensions' place. An empty one gets the monoid's identity.
+    """
+    x, starts = as_array(x), None
+    codes = codes if isinstance(codes, Array) else np.asarray(codes)
+    axis = x.ndim - codes.ndim if axis is None else normalize_axis_index(axis, x.ndim)
+    if (
+        not codes.ndim
+        or codes.dtype.kind not in "iu"
+        or x.shape[axis:][: codes.ndim] != codes.shape
+    ):
+        raise ValueError(f"the groups must be integers for dimensions {axis} on, of {x.shape}")
+    if isinstance(codes, np.ndarray) and codes.ndim == 1 and count <= _MOST_STARTS:
+        (places,) = np.nonzero(codes >= 0)
+        if places.size and (codes[places[1:]] >= codes[places[:-1]]).all():
+            firsts = codes[places].searchsorted(np.arange(count))
+            starts = tuple(np.append(places, codes.size)[firsts].tolist())
+    monoid, terms, final = prepared(monoid, x._get(), x.dtype if dtype is None else dtype)
+    params = monoid, axis, count, widened(final), starts
+    (found,) = operations.apply(group_reduction, [terms, value_of(codes)], *params)
+    return Array(operations.cast(operations.resolve(found), final))
 
 
 def squared(x: Array) -> Array:

@@ -1,0 +1,41 @@
+"""The rule checker's arrays are too small for blocks and wide rows, so these are larger."""
+
+import math
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.api.functions.reducing import reduce_by_group
+from skerry.ops.grouping import GroupReduce
+from skerry.plan.kernel import Wanted
+
+
+def test_wide_and_narrow_rows_give_the_same_bits():
+    rng = np.random.default_rng(0)
+    data, codes = rng.normal(size=(9000, 600)), rng.integers(-1, 7, 9000)
+    kernel = GroupReduce("sum", 0, 1, 7)
+    (wide,), (narrow,) = (
+        kernel([x, codes], [Wanted((7, x.shape[1]), x.dtype)]) for x in (data, data[:, :3])
+    )
+    np.testing.assert_array_equal(wide[:, :3], narrow)
+    np.testing.assert_allclose(wide, [data[codes == k].sum(0) for k in range(7)], atol=1e-11)
+
+
+def test_a_large_group_is_not_summed_term_by_term(mesh):
+    count = 6_000_000
+    x = sk.full(count, 0.1)
+    total = reduce_by_group("sum", x, sk.zeros_like(x, dtype="i1"), 1).item()
+    assert total == pytest.approx(math.fsum([0.1]) * count, rel=1e-13, abs=0)
+
+
+def test_a_group_out_of_bounds_is_an_error(mesh):
+    with pytest.raises(IndexError, match="group 5 is out of bounds for 5 groups"):
+        reduce_by_group("sum", sk.ones(6), sk.arange(6), 5).to_numpy()
+
+
+def test_resampling_along_a_split_axis_moves_only_slivers():
+    with sk.Mesh((4, 4), dry_run=True) as mesh:
+        x = sk.zeros((7300, 360, 720), "f4", placements=[sk.Shard(0)] * 2)
+        found = reduce_by_group("sum", x, np.arange(7300) * 240 // 7300, 240, 0)
+        assert found.placements == x.placements and mesh.stats().bytes_moved < x.nbytes / 50

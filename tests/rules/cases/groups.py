@@ -1,0 +1,32 @@
+"""Reductions by group."""
+
+import numpy as np
+
+from skerry.api.functions.reducing import reduce_by_group
+from skerry.layout import MONOIDS
+from tests.support.checker import Case
+
+MONTHS = np.array([-1, 0, 0, 0, 1, 1, -1, 1, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 6, 7, 7, 7, 8, -1])
+
+
+def grouped(xp, monoid, x, codes, count, axis):
+    if xp is not np:
+        return reduce_by_group(monoid, x, codes, count, axis)
+    combine, identity, _ = MONOIDS[monoid]
+    x = np.moveaxis(x, range(axis, axis + codes.ndim), range(codes.ndim))
+    start = identity(x.dtype) if combine.identity is None else combine.identity
+    groups = [combine.reduce(x[codes == k], 0, x.dtype, initial=start) for k in range(count)]
+    return np.stack(groups, axis)
+
+
+CASES = [
+    Case("resample", lambda xp, x: grouped(xp, "sum", x, MONTHS, 10, 0), [(24, 2)]),
+    Case("climatology", lambda xp, x: grouped(xp, "max", x, MONTHS % 3, 3, 1), [(2, 24)]),
+    Case(
+        "groups on the mesh",
+        lambda xp, x, y: grouped(xp, "sum", x, y % 6 - 1, 5, 1),
+        [(2, 4, 3), (4, 3)],
+        ["i1"],
+        edges=False,
+    ),
+]
