@@ -9,12 +9,15 @@ from typing import TYPE_CHECKING
 __version__ = "0.1.0"
 
 if TYPE_CHECKING:
+    from skerry import testing as testing
     from skerry.api import *
     from skerry.api import Array, Mesh, MeshError, Partial, PlanError, Replicate, Shard, StoreError
     from skerry.tools.public import *
 else:
 
     def __getattr__(name):
+        if name == "testing":
+            return import_module("skerry.testing")
         public = _public()
         if "__all__" not in globals():
             import_module("skerry.api.adapters").install()

@@ -4,8 +4,8 @@ import zlib
 import pytest
 
 from skerry.plan.operation import RULES
+from skerry.tools.checking.checker import Checker
 from tests.rules.cases import CASES
-from tests.support.checker import Checker
 
 # How many settings, of dtype and input placements, each case gets on each mesh in `make rules`.
 THOROUGH = {(1,): math.inf, (3,): math.inf, (2, 3): 400, (1, 4): 100, (2, 2, 2): 40}

@@ -8,8 +8,8 @@ import pytest
 from skerry.ops import reductions, scans, views
 from skerry.ops.reductions import Reduce
 from skerry.plan.partials import PASSES, Passage
+from skerry.tools.checking.checker import Checker
 from tests.rules.cases import CASES
-from tests.support.checker import Checker
 
 NAMED = {case.name: case for case in CASES}
 

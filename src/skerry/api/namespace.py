@@ -26,6 +26,7 @@ from skerry.api.functions.padding import *
 from skerry.api.functions.polynomials import *
 from skerry.api.functions.products import *
 from skerry.api.functions.quantiles import *
+from skerry.api.functions.registering import *
 from skerry.api.functions.sorting import *
 from skerry.api.functions.statistics import *
 from skerry.api.functions.subscripts import *

@@ -1,14 +1,15 @@
 """The signature rules. Each family of operations shares one."""
 
+import itertools
 import math
 from collections.abc import Callable, Hashable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 
-from skerry.layout import Spec
-from skerry.layout.tiles import TILE, Box, tiles
+from skerry.layout import MONOIDS, Spec
+from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.plan.kernel import Kernel, Wanted
 from skerry.plan.operation import Labels, Operands, Operation, broadcast_labels, common_shape, rule
 from skerry.plan.policy import Policy
@@ -16,6 +17,7 @@ from skerry.worker import memory
 from skerry.worker.lazy import Local, read_contiguous
 
 _BLOCK = 4 * TILE  # elements that a function is given at once, unless one line has more
+_TERMS = TILE // 8  # elements of each reduction that it is given at once
 _LINES_PER_SHARD = 8  # with fewer, whole lines could not be shared out evenly
 
 
@@ -68,6 +70,21 @@ def lines(
     return Operation(f"{name}()", inputs, outputs, (result,), kernel)
 
 
+@rule
+def labelled(
+    operands: Operands,
+    policy: Policy,
+    name: str,
+    inputs: tuple[Labels, ...],
+    outputs: tuple[Labels, ...],
+    results: tuple[Wanted, ...],
+    monoid: str | None,
+) -> Operation:
+    """register_rule: a user's own labels. Their function comes with each call."""
+    kernel = replace(_blockwise(None, inputs, outputs, (*operands, *results)), monoid=monoid)
+    return Operation(f"{name}()", inputs, outputs, results, kernel, monoid)
+
+
 def _blockwise(
     function: Callable[..., Any] | None,
     inputs: tuple[Labels, ...],
@@ -110,12 +127,16 @@ class WithOptions:
 
 @dataclass(frozen=True)
 class Blockwise(Kernel):
-    """Calls `function` on a few of the batch at a time. Dimensions labelled None are whole."""
+    """Calls `function` on a few of the batch at a time. Dimensions labelled None are whole.
+
+    Labels that the results lack are cut too, and `monoid` combines the pieces' results in order.
+    """
 
     function: Callable[..., Any] | None  # None: it is the instruction's argument
     inputs: tuple[Labels, ...]
     outputs: tuple[Labels, ...]
     scratch: int = 0
+    monoid: str | None = None
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         function: Any = self.function or shards.pop()
@@ -127,14 +148,26 @@ class Blockwise(Kernel):
             batch.update({label: size for label, size in sizes if label is not None})
             if any(label is not None for label in labels):  # a shared table is not cut up
                 core = max(core, math.prod(size for label, size in sizes if label is None))
-        for box in tiles(list(batch.values()), max(1, _BLOCK // core)):
-            sides = dict(zip(batch, box, strict=True))
+        # The terms are cut first, so that their order does not depend on the size of the batch.
+        terms = {label: batch.pop(label) for label in list(batch) if label not in self.outputs[0]}
+        pieces = list(tiles(list(terms.values()), max(1, _TERMS // core)))
+        core *= math.prod(extent(pieces[-1])) if pieces else 1
+        if not pieces:
+            for out in outs:
+                combine, identity, _ = MONOIDS[str(self.monoid)]
+                out[...] = identity(out.dtype) if combine.identity is None else combine.identity
+        for box, piece in itertools.product(
+            tiles(list(batch.values()), max(1, _BLOCK // core)), pieces
+        ):
+            sides = dict(zip((*batch, *terms), box + piece, strict=True))
             boxes = [_select(sides, labels, array.shape) for labels, array in arrays]
             results = function(*map(read_contiguous, shards, boxes))
             results = results if isinstance(results, tuple) else (results,)
             for out, place, result in zip(outs, boxes[len(shards) :], results, strict=True):
                 if (got := getattr(result, "shape", ())) != out[place].shape:
                     raise ValueError(f"the function returned shape {got}, not {out[place].shape}")
+                if piece is not pieces[0]:
+                    result = MONOIDS[str(self.monoid)].combine(out[place], result)
                 out[place] = result
         return outs
 

@@ -3,7 +3,7 @@
 import importlib
 import pkgutil
 
-from tests.support.checker import Case
+from skerry.tools.checking.checker import Case
 
 CASES: list[Case] = [
     case

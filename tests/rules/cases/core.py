@@ -1,6 +1,6 @@
 import numpy as np
 
-from tests.support.checker import Case
+from skerry.tools.checking.checker import Case
 
 M, V, T = (4, 6), (6,), (2, 6, 4)
 NUMBERS = ("f8", "i1")

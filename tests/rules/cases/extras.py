@@ -6,7 +6,7 @@ from functools import partial
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from tests.support import checker
+from skerry.tools.checking import checker
 
 Case = partial(checker.Case, costly=True)
 M, V, T, L = (4, 6), (6,), (2, 6, 4), (24,)

@@ -1,10 +1,11 @@
-"""Reductions by group."""
+"""Reductions by group, and a rule of a user's."""
 
 import numpy as np
 
+from skerry import register_rule
 from skerry.api.functions.reducing import reduce_by_group
 from skerry.layout import MONOIDS
-from tests.support.checker import Case
+from skerry.tools.checking.checker import Case
 
 MONTHS = np.array([-1, 0, 0, 0, 1, 1, -1, 1, 3, 3, 3, 4, 4, 5, 5, 5, 5, 6, 6, 7, 7, 7, 8, -1])
 
@@ -19,7 +20,17 @@ def grouped(xp, monoid, x, codes, count, axis):
     return np.stack(groups, axis)
 
 
+@register_rule("ik,jk->ij", reduce="sum")
+def cityblock(x, y):
+    return abs(x[:, None] - y).sum(axis=-1)
+
+
+def distances(xp, x, y):
+    return (cityblock.kernel if xp is np else cityblock)(x, y)
+
+
 CASES = [
+    Case("cityblock", distances, [(4, 6), (5, 6)], ["f8"]),
     Case("resample", lambda xp, x: grouped(xp, "sum", x, MONTHS, 10, 0), [(24, 2)]),
     Case("climatology", lambda xp, x: grouped(xp, "max", x, MONTHS % 3, 3, 1), [(2, 24)]),
     Case(

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.support.checker import Case
+from skerry.tools.checking.checker import Case
 
 M, V, T = (4, 6), (12,), (3, 6, 4)
 SOME = ("f8", "i1")

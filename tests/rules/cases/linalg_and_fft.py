@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.support.checker import Case
+from skerry.tools.checking.checker import Case
 
 
 def finite(name, function, shapes, dtypes=("f8", "c16")):

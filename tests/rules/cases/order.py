@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from tests.support import checker
+from skerry.tools.checking import checker
 
 Case = partial(checker.Case, costly=True)
 

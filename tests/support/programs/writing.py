@@ -10,8 +10,8 @@ import numpy as np
 
 from skerry.layout.tiles import TILE
 from skerry.plan.policy import Policy
+from skerry.tools.checking.checker import POLICIES
 from tests.support.arrays import DTYPES, sample
-from tests.support.checker import POLICIES
 
 NUMPY_ERRORS = (TypeError, ValueError, OverflowError, IndexError)
 _LARGEST = 40 * TILE

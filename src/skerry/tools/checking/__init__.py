@@ -1,0 +1,1 @@
+"""The rule checker. Users reach it as `sk.testing`."""
