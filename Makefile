@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-EXTRAS := dev,bench,s3,examples,ray,mpi
+EXTRAS := dev,bench,s3,examples,ray,mpi,packages
 # Every test starts several worker processes of its own.
 JOBS ?= $(shell n=$$(nproc); echo $$(( n < 6 ? 3 : n < 24 ? n / 2 : 12 )))
 # The tests start thousands of processes. None should compile the source again, or start a BLAS

@@ -14,11 +14,11 @@ from skerry.api import chunks as labels
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.chunks import Lengths
-from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import arange
 from skerry.api.functions.manipulation import concat, permute_dims, reshape
 from skerry.api.functions.padding import pad
 from skerry.api.functions.taking import take
+from skerry.api.times import WithConstants, apply_gufunc
 
 Names = tuple[Hashable, ...]
 Grid = Mapping[Hashable, Lengths]
@@ -40,7 +40,6 @@ def rechunk(x: Array, /, chunks: Any = "auto", **ignored: Any) -> Array:
     return labels.set_labels(Array(x._get())._as_scalar(x._is_scalar), found)
 
 
-@operation
 def map_blocks(
     func: Callable[..., Any],
     /,
@@ -96,7 +95,9 @@ def map_blocks(
             for own, old in zip(chunks, lengths, strict=True)
         ]
     constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
-    call = _WithConstants(func, constants, kwargs, dims if _takes_block_id(func) else None)
+    call = _Positioned(
+        WithConstants(func, constants), kwargs, dims if _takes_block_id(func) else None
+    )
     if dtype is None and meta is not None:
         dtype = meta.dtype
     elif dtype is None:
@@ -115,19 +116,16 @@ def _takes_block_id(func: Callable[..., Any]) -> bool:
 
 
 @dataclass
-class _WithConstants:
+class _Positioned:
     func: Callable[..., Any]
-    constants: dict[int, Any]
     kwargs: dict[str, Any]
     id_dims: Sequence[Hashable] | None
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> tuple[Any]:
-        args, kwargs = list(blocks), dict(self.kwargs)
-        for place, constant in self.constants.items():
-            args.insert(place, constant)
+        kwargs = dict(self.kwargs)
         if self.id_dims is not None:
             kwargs["block_id"] = tuple(position.get(d, 0) for d in self.id_dims)
-        return (self.func(*args, **kwargs),)
+        return (self.func(*blocks, **kwargs),)
 
 
 class Result(NamedTuple):
@@ -139,12 +137,11 @@ def shared_chunks(operands: Sequence[tuple[Any, Names]]) -> dict[Any, Lengths]:
     """For each named dimension, the chunks that suit all the arrays which have it."""
     sides: dict[Hashable, list[Lengths]] = {}
     for x, dims in operands:
-        for name, own in zip(dims, labels.chunks_of(x), strict=True):
+        for name, own in zip(dims, x.chunks, strict=True):
             sides.setdefault(name, []).append(own)
     return {name: labels.common(own) or (0,) for name, own in sides.items()}
 
 
-@operation
 def per_block(
     function: Callable[..., Sequence[Any]],
     operands: Sequence[tuple[Array, Names]],
@@ -170,7 +167,7 @@ def per_block(
         spans,
     )
     return [
-        labels.set_labels(Array(x._get()), (result_grid[name] for name in result.dims))
+        rechunk(x, [result_grid[name] for name in result.dims])
         for x, result in zip(found, results, strict=True)
     ]
 
@@ -228,7 +225,12 @@ def _over(call: _Blocks, arrays: Sequence[Array], spans: dict[Hashable, range]) 
         for x, dims in zip(arrays, call.dims, strict=True)
     ]
     for k, span in enumerate(spans.values()):
-        args.append(reshape(arange(span.start, span.stop), (-1, *[1] * (len(cut) - k - 1))))
+        args.append(
+            reshape(
+                arange(span.start, span.stop, device=arrays[0].mesh),
+                (-1, *[1] * (len(cut) - k - 1)),
+            )
+        )
     outputs = [{name: lengths(call.result_grid, name) for name in own.dims} for own in call.results]
     padded = [tuple(map(max, own.values())) for own in outputs]
     cores = [x.shape[len(cut) :] for x in args[: len(arrays)]] + [()] * len(cut)

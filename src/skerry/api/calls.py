@@ -44,7 +44,7 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
         if _running.program is not None:
             return function(*args, **kwargs)
         searched = kwargs or not _all_plain(map(type, args))
-        if searched and (other := wrappers.handler(function, args, kwargs)):
+        if searched and (other := wrappers.handler(bracketed, args, kwargs)):
             return other(*args, **kwargs)
         if hook := _hook():
             return hook(bracketed, args, kwargs)

@@ -18,7 +18,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.handle import Handle
-from skerry.units import MiB
+from skerry.units import MiB, parse_bytes
 
 Lengths = tuple[int, ...]
 Chunks = tuple[Lengths, ...]
@@ -82,7 +82,7 @@ def normalized(
     free = sorted((d for d, own in enumerate(asked) if isinstance(own, str)), key=shape.__getitem__)
     budget = next((asked[d] for d in free if asked[d] != "auto"), limit or AUTO_BYTES)
     fixed = (max(own or (shape[d],)) for d, own in enumerate(found) if d not in free)
-    room = _bytes(budget) / itemsize / max(1, math.prod(fixed))
+    room = parse_bytes(budget) / itemsize / max(1, math.prod(fixed))
     for done, d in enumerate(free):
         # Multiples of the old chunks, so that none of a file's chunks is shared by two blocks.
         length, old = int(room ** (1 / (len(free) - done))), _lengths(previous[d], shape[d])
@@ -104,14 +104,6 @@ def _lengths(asked: Any, size: int) -> Lengths | None:
     if sum(lengths) != size or min(lengths, default=-1) < 0:
         raise ValueError(f"chunks {lengths} do not add up to the dimension's length, {size}")
     return lengths
-
-
-def _bytes(size: Any) -> float:
-    if not isinstance(size, str):
-        return float(size)
-    if not (found := re.fullmatch(r"([\d.e]+) ?(?:([kmgt])(i?))?b", size.lower())):
-        raise ValueError(f"{size!r} is neither 'auto' nor a size such as '100 MiB'")
-    return float(found[1]) * (1024 if found[3] else 1000) ** " kmgt".index(found[2] or " ")
 
 
 def common(labels: Iterable[Lengths | None]) -> Lengths | None:

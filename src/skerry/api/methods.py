@@ -25,12 +25,19 @@ from skerry.api.functions.subscripts import get_item, set_item, write_result
 from skerry.api.placing import redistribute
 from skerry.api.protocols import array_function
 from skerry.api.ufuncs import array_ufunc
-from skerry.api.wrappers import is_wrapper
+from skerry.api.wrappers import is_sparse, is_wrapper
 from skerry.driver.mesh import Mesh
 from skerry.layout import Placement
 
 OPERANDS = (Array, float, int, complex, np.generic, np.ndarray, list, tuple, range)
 _Operator = Callable[[Array, Any], Array]
+
+
+def _is_operand(x: Any) -> bool:
+    """Sparse matrices take part in products. Dask's arrays appear where a package has chunked some
+    small array of its own, and are put on the mesh."""
+    kind = type(x)
+    return isinstance(x, OPERANDS) or is_sparse(kind) or kind.__module__ == "dask.array.core"
 
 
 def _operators(function: Callable[..., Any]) -> tuple[_Operator, _Operator, _Operator]:
@@ -43,6 +50,7 @@ def _operators(function: Callable[..., Any]) -> tuple[_Operator, _Operator, _Ope
                 "write @ for a matrix product"
             )
         known = isinstance(a, OPERANDS) and isinstance(b, OPERANDS)
+        known = known or (_is_operand(a) and _is_operand(b))
         return function(a, b) if known else NotImplemented
 
     @operation
@@ -102,14 +110,14 @@ class Methods:
 
     def __array_ufunc__(self: Array, ufunc: np.ufunc, how: str, *inputs: Any, **kwargs: Any) -> Any:
         operands = inputs[::2] if how == "at" else inputs  # the key may be a slice
-        if not all(isinstance(x, OPERANDS) and not is_wrapper(type(x)) for x in operands):
+        if not all(_is_operand(x) and not is_wrapper(type(x)) for x in operands):
             return NotImplemented
         return array_ufunc(ufunc, how, inputs, kwargs)
 
     def __array_function__(
         self: Array, func: Any, types: Sequence[type], args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Any:
-        if not all(issubclass(own, (Array, np.ndarray)) and not is_wrapper(own) for own in types):
+        if any(map(is_wrapper, types)):
             return NotImplemented
         return array_function(func, args, kwargs)
 
@@ -170,6 +178,10 @@ class Methods:
         return sk.compress(condition, self, axis)
 
     conjugate = conj
+
+    def map_overlap(self: Array, func: Any, depth: Any, boundary: Any = None, **kw: Any) -> Array:
+        """The same as `sk.map_overlap(func, self, ...)`."""
+        return sk.map_overlap(func, self, depth=depth, boundary=boundary, **kw)
 
     def map_blocks(self: Array, func: Any, *args: Any, **kwargs: Any) -> Array:
         """The same as `sk.map_blocks(func, self, ...)`."""

@@ -5,7 +5,7 @@
 
 import numpy as _np
 
-from skerry.api import fft, lib, linalg, protocols, random
+from skerry.api import fft, lib, linalg, protocols, random, sparse, times
 from skerry.api.array import Array
 from skerry.api.blocks import *
 from skerry.api.files import *

@@ -10,14 +10,18 @@ from typing import Any
 
 import numpy as np
 
+from skerry.api.handle import Handle
+
 # We know what these libraries' arrays hold: numbers, which the caller means to put on the mesh.
-_KNOWN = ("skerry", "numpy", "pandas", "xarray", "dask")
+_KNOWN = ("skerry", "numpy", "pandas", "xarray", "dask", "sparse")
 _PROTOCOLS = ("__array_function__", "__array_ufunc__")
 # These give a wrapper to the user's own function untouched, or refuse it themselves.
 _PASSING_ON = ("apply_gufunc", "apply_along_axis", "local_map", "map_blocks", "map_overlap")
 
 # Types that neither are wrappers nor hold any. Most calls have only these, and are not searched.
-PLAIN: set[type] = {bool, int, float, complex, str, slice, type(None), type(...), np.ufunc}
+PLAIN: set[type] = {bool, int, float, complex, slice, type(None), type(...), np.ufunc}
+# Each is shown our function and a call's other arguments, and may offer to take the call.
+TAKERS: list[Callable[[Callable[..., Any], list[Any]], Callable[..., Any] | None]] = []
 # NumPy hands a call straight back if the wrapper is an argument that it does not dispatch on.
 _deferred: set[tuple[int, ...]] = set()
 
@@ -29,6 +33,10 @@ def _is_wrapper(kind: type) -> bool:
 
 
 is_wrapper: Callable[[type], bool] = functools.lru_cache(maxsize=256)(_is_wrapper)
+
+
+def is_sparse(kind: type) -> bool:
+    return kind.__module__.startswith(("sparse.", "scipy.sparse.")) or kind.__module__ == "sparse"
 
 
 def unusual(items: Iterable[Any]) -> Iterator[Any]:
@@ -44,6 +52,12 @@ def unusual(items: Iterable[Any]) -> Iterator[Any]:
             yield x
 
 
+def _holds_ours(x: Any) -> bool:
+    """Whether this is one of xarray's arrays, around one of ours."""
+    held = getattr(getattr(x, "variable", x), "_data", None) if hasattr(type(x), "dims") else None
+    return isinstance(held, Handle)
+
+
 def refuse(items: Iterable[Any]) -> None:
     for x in unusual(items):
         if is_wrapper(type(x)):
@@ -54,12 +68,16 @@ def refuse(items: Iterable[Any]) -> None:
 
 
 def handler(function: Callable[..., Any], args: Any, kwargs: Any) -> Callable[..., Any] | None:
-    """What must take this call in place of our own `function`, if anything."""
-    found = [x for x in unusual((*args, *kwargs.values())) if is_wrapper(type(x))]
-    if not found:
-        return None
-    section = getattr(np, function.__module__.removeprefix("skerry.api.").partition(".")[0], np)
+    """What must take this call in place of `function`, which is an operation, if anything."""
     name = function.__name__.removesuffix("_operator")
+    if name not in _PASSING_ON and any(map(_holds_ours, args)):
+        # Converting it would gather it, only to put it back.
+        return lambda *args, **kw: function(*(x.data if _holds_ours(x) else x for x in args), **kw)
+    if not (others := list(unusual((*args, *kwargs.values())))):
+        return None
+    if not (found := [x for x in others if is_wrapper(type(x))]):
+        return next(filter(None, (taker(function, others) for taker in TAKERS)), None)
+    section = getattr(np, function.__module__.removeprefix("skerry.api.").partition(".")[0], np)
     namesake: Any = getattr(section if section in (np.fft, np.linalg) else np, name, None)
     if name in _PASSING_ON:
         return None

@@ -9,6 +9,16 @@ from typing import Any
 # Each library, and the modules here that adapt it.
 _ADAPTERS = {
     "xarray": ("xarray_adjustments", "xarray_blocks"),
+    "dask.array": ("for_dask",),
+    "flox": ("for_flox",),
+    "scipy.linalg": ("for_scipy_linalg",),
+    "scipy.sparse": ("for_scipy_sparse",),
+    "sparse": ("for_sparse",),
+    "xarray_regrid": ("for_regrid",),
+    "xclim": ("for_xclim",),
+    "xeofs": ("for_xeofs",),
+    "xgcm": ("for_xgcm",),
+    "xskillscore": ("for_xskillscore",),
     "xrft": ("for_xrft",),
 }
 

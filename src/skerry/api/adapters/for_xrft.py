@@ -1,4 +1,4 @@
-"""xrft takes any array that has chunks for Dask's."""
+"""xrft takes any array that has chunks for Dask's. Its transforms reach us through `for_dask`."""
 
 from typing import Any
 
@@ -6,11 +6,6 @@ import numpy as np
 import xarray as xr
 
 from skerry.api.adapters.wrapping import Function, wraps
-
-
-@wraps("xrft.xrft:_fft_module")
-def _transforms(original: Function, da: Any) -> Any:
-    return np.fft
 
 
 @wraps("xrft.xrft:_apply_window")

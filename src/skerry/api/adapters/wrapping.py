@@ -10,6 +10,7 @@ import pkgutil
 import sys
 import warnings
 from collections.abc import Callable, Iterator, Mapping
+from contextvars import ContextVar
 from typing import Any
 
 import skerry
@@ -41,6 +42,19 @@ def arrays_in(x: Any) -> Iterator[Array]:
 def mesh_of(*things: Any) -> Any:
     """The mesh of the first of our arrays in `things`, or None if there are none."""
     return next((x.mesh for x in arrays_in(things)), None)
+
+
+def setting(variable: ContextVar[bool]) -> Function:
+    """A wrapper that makes the call as it is, with `variable` set."""
+
+    def wrapper(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+        token = variable.set(True)
+        try:
+            return original(*args, **kwargs)
+        finally:
+            variable.reset(token)
+
+    return wrapper
 
 
 def wraps(*places: str, always: bool = False) -> Callable[[Function], Function]:
@@ -85,7 +99,7 @@ def _install(wrapper: Function, place: str, always: bool) -> None:
     if not classes and getattr(original, "__module__", "").partition(".")[0] == package:
         # The package's own modules have imported the function by name.
         for key, other in list(sys.modules.items()):
-            if key.partition(".")[0] == package and vars(other or sys).get(name) is original:
+            if key.startswith(package) and getattr(other, "__dict__", {}).get(name) is original:
                 setattr(other, name, wrapped)
 
 

@@ -4,15 +4,22 @@ Importing this module wraps them. It is imported once both libraries have been.
 """
 
 import copy
-import importlib
+import functools
+from collections.abc import Mapping
+from contextvars import ContextVar
 from typing import Any
 
 import numpy as np
+import xarray
 
-from skerry.api.adapters.wrapping import Function, mesh_of, sk, wraps
+from skerry.api import times
+from skerry.api.adapters.wrapping import Function, arrays_in, mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.chunks import labels_of
 from skerry.api.files import chunks_to_write
+
+# Set while a package applies, with dask="allowed", a function that cannot take our arrays.
+needs_numpy = ContextVar("needs_numpy", default=False)
 
 
 def _on(mesh: Any) -> dict[str, Any]:
@@ -23,6 +30,13 @@ def _on(mesh: Any) -> dict[str, Any]:
 def _suits_flox(original: Function, obj: Any) -> bool:
     """flox would take our arrays for NumPy's, and flatten and gather them."""
     return False
+
+
+@wraps("xarray.namedarray.parallelcompat:get_chunked_array_type")
+def _manager(original: Function, *args: Any) -> Any:
+    """Arrays of numbers, of dates and with units are of different types, but all are ours."""
+    ours = next(arrays_in(args))
+    return original(*(ours if mesh_of(x) else x for x in args))
 
 
 @wraps("xarray:Dataset.chunk")
@@ -56,11 +70,21 @@ def _keep_chunks(original: Function, self: Any, *args: Any, **kwargs: Any) -> An
 
 @wraps("xarray.computation.apply_ufunc:apply_variable_ufunc")
 def _any_chunks(original: Function, func: Any, *args: Any, **kwargs: Any) -> Any:
-    """A function gets its core dimensions whole, however they are chunked."""
+    """A function gets its core dimensions whole, however they are chunked. And an array that a
+    package has chunked for itself, and so made Dask's, joins ours."""
+    args = tuple(_from_dask(x, mesh_of(args)) for x in args)
+    if needs_numpy.get():
+        kwargs["dask"] = "parallelized"
     if kwargs.get("dask") == "parallelized":
         given = kwargs.get("dask_gufunc_kwargs") or {}
         kwargs["dask_gufunc_kwargs"] = {**given, "allow_rechunk": True}
     return original(func, *args, **kwargs)
+
+
+def _from_dask(x: Any, mesh: Any) -> Any:
+    if mesh is None or type(getattr(x, "_data", None)).__module__ != "dask.array.core":
+        return x
+    return x.compute().chunk(x.chunks, **_on(mesh))
 
 
 @wraps("xarray.core.groupby:GroupBy._binary_op")
@@ -113,7 +137,7 @@ def _assign_outer(original: Function, self: Any, indexer: Any, value: Any) -> No
         original(self, indexer, value)
         return
     span = slice(chosen[0], chosen[-1] + 1)  # slices outside it need not become indices
-    crossed = importlib.import_module("xarray.core.indexing")._outer_to_numpy_indexer
+    crossed = xarray.core.indexing._outer_to_numpy_indexer
     inner = crossed(type(indexer)(key[span]), self.array.shape[span])
     self.array[(*key[: span.start], *inner, *key[span.stop :])] = value
 
@@ -144,18 +168,66 @@ def _without_out(original: Function, x: Any, /, *args: Any, **kwargs: Any) -> An
 
 @wraps("xarray.core.indexing:apply_indexer")
 def _index_labels(original: Function, indexable: Any, indexer: Any) -> Any:
-    """Labels are on the driver, so an index into them, as from `argmax`, must come there too."""
-    ours = [isinstance(side, Array) for side in indexer.tuple]
-    if any(ours) and not isinstance(getattr(indexable, "array", None), Array):
-        sides = zip(indexer.tuple, ours, strict=True)
-        indexer = type(indexer)(tuple(np.asarray(side)[()] if own else side for side, own in sides))
-    return original(indexable, indexer)
+    """An index on the mesh, as from `argmax`, into something on the driver: one of them must move.
+
+    Names cannot go to the mesh, and a result of one dimension may have to become a pandas index.
+    """
+    ours = [side for side in indexer.tuple if isinstance(side, Array)]
+    if not ours or mesh_of(indexable):
+        return original(indexable, indexer)
+    if getattr(indexable.dtype, "kind", "O") in "biufcmM" and max(x.ndim for x in ours) > 1:
+        table = sk.asarray(np.asarray(indexable), device=ours[0].mesh)
+        return original(xarray.core.indexing.as_indexable(table), indexer)
+    sides = (np.asarray(side)[()] if isinstance(side, Array) else side for side in indexer.tuple)
+    return original(indexable, type(indexer)(tuple(sides)))
 
 
-@wraps("xarray.namedarray.pycompat:is_0d_dask_array")
-def _is_one_index(original: Function, x: Any) -> bool:
-    """An index with no dimensions, as from `argmax`, removes its dimension."""
-    return isinstance(x, Array) and not x.ndim
+@wraps("xarray.core.duck_array_ops:einsum")
+def _einsum(original: Function, *args: Any, **kwargs: Any) -> Any:
+    """xarray would refuse sparse weights beside our array, or hand both to opt_einsum."""
+    return sk.einsum(*args, **kwargs)
+
+
+@wraps("xarray.core.accessor_dt:_get_date_field")
+def _date_field(original: Function, values: Any, name: str, dtype: Any) -> Any:
+    """`.dt.dayofyear` and its like would gather the dates for pandas."""
+    if np.dtype(dtype).kind not in "biuf" or name == "isocalendar":
+        return original(np.asarray(values), name, dtype)
+    # With a date missing, pandas gives floats. A dtype cannot depend on the block, so ask first.
+    dtype = float if np.dtype(dtype).kind != "b" and np.isnat(values).any() else dtype
+    field = functools.partial(xarray.core.accessor_dt._access_through_series, name=name)
+    return times.apply_gufunc(field, "()->()", values, output_dtypes=dtype)
+
+
+@wraps("xarray.core.accessor_dt:_round_field")
+def _round_dates(original: Function, values: Any, name: str, freq: str) -> Any:
+    rounded = xarray.core.accessor_dt._round_through_series_or_index
+    call = functools.partial(rounded, name=name, freq=freq)
+    return times.apply_gufunc(call, "()->()", values, output_dtypes=values.dtype)
+
+
+@wraps("xarray.core.duck_array_ops:_datetime_nanreduce")
+def _extreme_date(original: Function, array: Any, func: Any) -> Any:
+    return getattr(np, f"nan{func.__name__}")(array).to_numpy()
+
+
+@wraps("xarray:Variable._broadcast_indexes")
+def _one_index(original: Function, self: Any, key: Any) -> Any:
+    """An index with no dimensions, as from `argmax`, removes its dimension. It is read."""
+
+    def read(side: Any) -> Any:
+        data = getattr(side, "data", side) if hasattr(side, "dims") else side
+        return data.item() if isinstance(data, Array) and not data.ndim else side
+
+    if isinstance(key, Mapping):
+        return original(self, {name: read(side) for name, side in key.items()})
+    return original(self, tuple(map(read, key)) if isinstance(key, tuple) else read(key))
+
+
+@wraps("xarray.core.common:AbstractArray.__bool__")
+def _truth(original: Function, self: Any) -> bool:
+    """xarray would gather a whole array, only for NumPy to say that its truth is ambiguous."""
+    return bool(self.data)
 
 
 @wraps("xarray.core.common:get_chunksizes", always=True)
@@ -174,7 +246,7 @@ def _chunk_sizes(original: Function, variables: Any) -> Any:
 @wraps("xarray.core.duck_array_ops:where")
 def _mask_labels(original: Function, condition: Any, x: Any, y: Any) -> Any:
     """And so must a mask for them, as in `idxmax` over time."""
-    if isinstance(condition, Array) and np.result_type(getattr(x, "dtype", 0)).kind not in "biufc":
+    if isinstance(condition, Array) and getattr(getattr(x, "dtype", None), "kind", "f") in "OSUT":
         condition = np.asarray(condition)
     return original(condition, x, y)
 
@@ -184,7 +256,7 @@ def _fit(original: Function, design: Any, x: Any, /, **options: Any) -> Any:
     """`polyfit` would gather the array. Each place's fit needs only its own line."""
     if not isinstance(x, Array):
         return original(design, x, **options)
-    solve = importlib.import_module("xarray.core.nputils").least_squares
+    solve: Any = xarray.core.nputils.least_squares
 
     def fit(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         batch = lines.shape[:-1]

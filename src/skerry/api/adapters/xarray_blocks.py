@@ -1,6 +1,7 @@
 """`xarray.map_blocks`, which knows only Dask, and would call the function once on the whole."""
 
 from collections.abc import Callable, Hashable, Mapping, Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,10 +11,11 @@ import xarray as xr
 from skerry.api.adapters.wrapping import mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.blocks import Grid, Result, per_block, shared_chunks
-from skerry.api.chunks import bounds
+from skerry.api.chunks import AUTO_BYTES, bounds
 
 _LABELLED = (xr.DataArray, xr.Dataset)
 _UNNAMED = "<the array>"
+as_one_block = ContextVar("as_one_block", default=False)
 
 
 @wraps("xarray.core.parallel:map_blocks")
@@ -26,7 +28,7 @@ def _map_blocks(
         raise TypeError("kwargs must be a mapping (for example, a dict)")
     if template is not None and not isinstance(template, _LABELLED):
         raise TypeError(f"template must be a DataArray or Dataset, not {type(template).__name__}")
-    if mesh_of(obj) is None:
+    if mesh_of(obj) is None or as_one_block.get():
         return original(func, obj, args, kwargs, template)
     if mesh_of(dict(kwargs)) is not None:
         raise TypeError("Cannot pass arrays on a mesh in kwargs. Pass them in args, or load them.")
@@ -43,6 +45,12 @@ def _map_blocks(
         for name, own in zip(dims, x.chunks, strict=True):
             if len(own) > 1 and own != grid[name]:
                 raise ValueError(f"Chunk sizes along dimension {name!r} are not equal.")
+
+    if (
+        all(len(own) == 1 for own in grid.values())
+        and sum(x.nbytes for x, _ in operands) > AUTO_BYTES
+    ):
+        return func(*given, **kwargs)  # no worker should hold it, so its one block is our array
 
     if template is None:
         model = _Parts(_inferred(func, given, kwargs))
@@ -63,8 +71,9 @@ def _map_blocks(
         if name not in model.coords or (template is None and _is_blank(variable, sizes))
     ]
     results = [Result(model.variables[n].dims, model.variables[n].dtype) for n in names]
+    wanted = {name: model.variables[name].dims for name in names}
     expected = {name: model.variables[name] for name in model.indexes}
-    call = _OneBlock(func, parts, dict(kwargs), grid, sizes, names, set(model.variables), expected)
+    call = _OneBlock(func, parts, dict(kwargs), grid, sizes, wanted, set(model.variables), expected)
     for name, x in zip(names, per_block(call, operands, grid, results, sizes) if names else ()):
         old = model.variables[name]
         model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
@@ -114,7 +123,7 @@ class _Parts:
         """Remove our arrays, so that the rest can be pickled."""
         found = []
         for name, v in self.variables.items():
-            small = name in self.coords or v.dtype.kind not in "biufc" or v.size < 2**16
+            small = name in self.coords or v.dtype.kind not in "biufcmM" or v.size < 2**16
             if isinstance(v._data, Array) or not small:
                 found.append((sk.asarray(v.data), v.dims))
                 self.variables[name] = (v.dims, v.attrs)
@@ -156,7 +165,7 @@ class _OneBlock:
     kwargs: dict[str, Any]
     grid: Grid
     result_grid: Grid
-    names: Sequence[Hashable]  # of the variables to return
+    names: Mapping[Hashable, tuple[Hashable, ...]]  # the variables to return, and their dimensions
     expected: set[Hashable]  # all the result's variables
     indexes: Mapping[Hashable, Any]
 
@@ -172,7 +181,7 @@ class _OneBlock:
                 raise ValueError(
                     f"Expected index {name!r} to be {own!r}. Received {found.variables[name]!r}."
                 )
-        return [found.variables[name].values for name in self.names]
+        return [found.variables[name].transpose(*dims).values for name, dims in self.names.items()]
 
 
 def _box(grid: Grid, position: Mapping[Hashable, int]) -> dict[Hashable, slice]:

@@ -23,7 +23,8 @@ class Wrapped(File):
 
     def __init__(self, array: Any, grain: tuple[int, ...], origin: File | None, path: Any) -> None:
         self.array, self.grain, self.origin, self.path = array, grain, origin, path
-        self.shape, self.dtype = tuple(array.shape), np.dtype(array.dtype)
+        self.shape, self.times = tuple(array.shape), array.dtype.kind in "mM"
+        self.dtype = np.dtype(np.int64 if self.times else array.dtype)
         self.name = origin.name if origin else str(path or type(array).__name__)
 
     @property
@@ -35,7 +36,8 @@ class Wrapped(File):
             self.origin.check()
 
     def read(self, key: Key) -> np.ndarray:
-        return np.array(self.array[key])
+        found = np.array(self.array[key], self.array.dtype)
+        return found.view(np.int64) if self.times else found
 
     def stamp(self, part: tuple[int, ...]) -> int:
         if self.origin:
@@ -61,7 +63,7 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
             known = [] if type(layer.key).__name__ == "BasicIndexer" else None
         else:
             known = _decoders(layer)
-        if known is None or file is None:
+        if known is None or file is None or data.dtype.kind in "mM":
             break
         decoders += known
     else:

@@ -6,6 +6,7 @@ every operation moves what it needs.
 
 import functools
 import importlib
+import math
 from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any
@@ -13,8 +14,8 @@ from typing import Any
 import numpy as np
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
-from skerry.api import adapters
-from skerry.api.adapters import xarray_files
+from skerry.api import adapters, times
+from skerry.api.adapters import xarray_files, xarray_ufuncs
 from skerry.api.adapters.wrapping import sk
 from skerry.api.array import Array
 from skerry.api.blocks import shared_chunks
@@ -22,10 +23,15 @@ from skerry.api.chunks import AUTO_BYTES, normalized
 from skerry.api.files import from_file, write_into
 from skerry.api.wrappers import is_wrapper
 
+_MOST_TIMES = 2**20
+
 
 class SkerryManager(ChunkManagerEntrypoint[Any]):
     def __init__(self) -> None:
         self.array_cls = Array
+
+    def is_chunked_array(self, data: Any) -> bool:
+        return isinstance(getattr(data, "_magnitude", data), Array)
 
     def chunks(self, data: Array) -> Any:
         return data.chunks
@@ -45,8 +51,11 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         """`from_array_kwargs` may give `mesh` and `placements`."""
         adapters.install()
         lazy = type(data).__name__ == "ImplicitToExplicitIndexingAdapter"
-        if getattr(data.dtype, "kind", "O") not in "biufc":
-            return data.array if lazy else data  # times and names stay on the driver
+        kind = getattr(data.dtype, "kind", "O")
+        # Names stay on the driver, and so does a time axis or its bounds.
+        small = data.ndim < 2 or (lazy and math.prod(data.shape) < _MOST_TIMES)
+        if kind not in "biufcmM" or (kind in "mM" and small):
+            return data.array if lazy else data
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
         if isinstance(xarray_files.innermost(data), np.ndarray):
             return sk.asarray(np.asarray(data), device=mesh, placements=placements).rechunk(chunks)
@@ -55,25 +64,26 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         asked = self.normalize_chunks(chunks, data.shape, dtype=data.dtype)
         file, key = xarray_files.file_behind(data, tuple(max(1, *own) for own in asked))
         found = from_file(file, placements, mesh)[key]
+        found = found.view(data.dtype) if kind in "mM" else found
         # One chunk is what xarray asks for when a file has none, and says nothing about writing.
         return found.rechunk(asked) if any(len(own) > 1 for own in asked) else found
 
     def rechunk(self, data: Array, chunks: Any, **kwargs: Any) -> Array:
-        return data.rechunk(chunks)
+        return _inside(data, lambda x: x.rechunk(chunks))
 
     def unify_chunks(self, *args: Any, **kwargs: Any) -> Any:
         pairs = list(zip(args[::2], args[1::2], strict=True))
         shared = shared_chunks(pairs)
         return shared, [
-            x.rechunk([None if own == shared[d] else shared[d] for d, own in zip(dims, x.chunks)])
+            self.rechunk(x, [None if n == shared[d] else shared[d] for d, n in zip(dims, x.chunks)])
             for x, dims in pairs
         ]
 
     def compute(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
-        return tuple(x.to_numpy() if isinstance(x, Array) else x for x in data)
+        return tuple(_inside(x, lambda own: own.to_numpy()) for x in data)
 
     def persist(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
-        return tuple(x.persist() if isinstance(x, Array) else x for x in data)
+        return tuple(_inside(x, lambda own: own.persist()) for x in data)
 
     @property
     def array_api(self) -> Any:
@@ -84,21 +94,20 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if kwargs.get("output_dtypes") is None and meta is not None:
             kwargs["output_dtypes"] = [x.dtype for x in (meta if type(meta) is tuple else [meta])]
         kwargs.pop("allow_rechunk", None)
-        times = {k: x.dtype for k, x in enumerate(args) if _is_time(x)}
-        if times:  # they travel as integers
-            args = tuple(x.view(np.int64) if k in times else x for k, x in enumerate(args))
-            func = _with_times(func, times)
-        return sk.apply_gufunc(func, signature, *args, **kwargs)
+        return xarray_ufuncs.apply_gufunc(func, signature, *args, **kwargs)
 
     def map_blocks(self, func: Any, *args: Any, dtype: Any = None, **kwargs: Any) -> Any:
         """xarray uses it to decode, element by element."""
         reshaping = {name: kwargs.pop(name, None) for name in ("chunks", "drop_axis", "new_axis")}
         if any(own is not None for own in reshaping.values()):
             return sk.map_blocks(func, *args, dtype=dtype, **reshaping, **kwargs)
-        if dtype is not None and np.dtype(dtype).kind not in "biufc":
+        if dtype is not None and np.dtype(dtype).kind not in "biufcmM":
             return func(*(np.asarray(x) if isinstance(x, Array) else x for x in args), **kwargs)
-        signature = ",".join(["()"] * len(args)) + "->()"
-        return sk.apply_gufunc(func, signature, *args, output_dtypes=dtype, **kwargs)
+        arrays = [x for x in args if isinstance(x, Array)]
+        constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
+        call = times.WithConstants(functools.partial(func, **kwargs), constants)
+        signature = ",".join(["()"] * len(arrays)) + "->()"
+        return times.apply_gufunc(call, signature, *arrays, output_dtypes=dtype)
 
     def reduction(
         self,
@@ -120,7 +129,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
 
         signature = f"({','.join(f'd{k}' for k in range(len(axes)))})->()"
         options = {"axes": [axes], "keepdims": keepdims, "output_dtypes": dtype}
-        found = sk.apply_gufunc(both, signature, arr, **options | {"keepdims": False})
+        found = times.apply_gufunc(both, signature, arr, **options | {"keepdims": False})
         return sk.expand_dims(found, axes) if keepdims else found
 
     def shuffle(self, x: Array, indexer: list[list[int]], axis: int, chunks: Any) -> Array:
@@ -145,16 +154,12 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         return AUTO_BYTES
 
 
-def _is_time(x: Any) -> bool:
-    return isinstance(x, np.ndarray) and x.dtype.kind in "mM"
-
-
-def _with_times(function: Callable[..., Any], dtypes: dict[int, np.dtype]) -> Callable[..., Any]:
-    def restored(*blocks: Any, **options: Any) -> Any:
-        own = (x.view(dtypes[k]) if k in dtypes else x for k, x in enumerate(blocks))
-        return function(*own, **options)
-
-    return restored
+def _inside(x: Any, function: Callable[[Array], Any]) -> Any:
+    """Apply `function` if `x` is one of our arrays, or one of Pint's quantities that holds one."""
+    if isinstance(x, Array):
+        return function(x)
+    held = getattr(x, "_magnitude", None)
+    return type(x)(function(held), x.units) if isinstance(held, Array) else x
 
 
 @functools.cache

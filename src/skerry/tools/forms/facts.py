@@ -75,6 +75,7 @@ def state(program: Program) -> str:
 
 
 def remark(x: Handle) -> str:
+    x = getattr(x, "ticks", x)  # which hold an array of dates
     if x._value is None and x._family is None:
         return "donated"
     return state(x._program)

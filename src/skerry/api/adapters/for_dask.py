@@ -1,0 +1,120 @@
+"""`dask.array`'s functions, which packages call on any array that has chunks.
+
+Dask would wrap our array, and read it to the driver a chunk at a time. So a call that is given one
+of ours goes to our function of the same name.
+"""
+
+import functools
+import inspect
+from typing import Any
+
+import dask
+import dask.array as da
+import numpy as np
+
+from skerry.api.adapters.wrapping import Function, sk, wraps
+from skerry.api.array import Array
+from skerry.api.chunks import labels_of
+from skerry.api.files import write_into
+from skerry.api.linalg.truncated import randomized_svd, thin_svd
+
+# These say how Dask should build its graph.
+_IGNORED = ("split_every", "name", "token", "meta", "allow_rechunk", "allow_unknown_chunksizes")
+
+
+def _by_name(ours: Function, original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    chunks = kwargs.pop("chunks", None)
+    found = ours(*args, **{key: x for key, x in kwargs.items() if key not in _IGNORED})
+    return found if chunks is None else found.rechunk(chunks)
+
+
+def _from_array(x: Array, chunks: Any = None, *args: Any, **kwargs: Any) -> Array:
+    return x.rechunk(chunks)
+
+
+def _map_overlap(
+    func: Any, *arrays: Any, depth: Any = None, boundary: Any = None, **kw: Any
+) -> Any:
+    if not callable(func):  # the older order: map_overlap(x, func, depth, boundary)
+        func, arrays, more = arrays[0], (func,), arrays[1:]
+        depth, boundary = (*more, *(depth, boundary)[len(more) :])
+    meta, trim = kw.pop("meta", None), kw.pop("trim", True)
+    if not trim or any(kw.pop(key, None) is not None for key in ("drop_axis", "new_axis")):
+        raise NotImplementedError("on a mesh, map_overlap's function must keep its blocks' shape")
+    kw = {key: x for key, x in kw.items() if key not in (*_IGNORED, "align_arrays", "chunks")}
+    kw.setdefault("dtype", getattr(meta, "dtype", None))
+    if isinstance(depth, list):  # one for each array
+        depth = max(depth) if np.isscalar(depth[0]) else depth[0]
+    boundary = boundary[0] if isinstance(boundary, list) else boundary
+    return sk.map_overlap(func, *arrays, depth=depth or 0, boundary=_mode(boundary), **kw)
+
+
+def _mode(boundary: Any) -> Any:
+    if isinstance(boundary, dict):
+        return {axis: _mode(own) for axis, own in boundary.items()}
+    if isinstance(boundary, tuple):
+        return tuple(map(_mode, boundary))
+    return {"none": None, "periodic": "wrap", "nearest": "edge"}.get(boundary, boundary)
+
+
+def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **kwargs: Any) -> Any:
+    """With `compute=False`, the caller wants a delayed call of Dask's that will write."""
+    if isinstance(sources, Array):
+        sources, targets = [sources], [targets]
+    if not isinstance(regions, list):
+        regions = [regions] * len(sources)
+    sources = [x.rechunk(labels_of(x)) for x in sources]  # later writes to `x` must not show
+
+    def write() -> None:
+        for x, target, region in zip(sources, targets, regions, strict=True):
+            write_into(x, target, (*(region or ()), *[slice(None)] * x.ndim)[: x.ndim])
+
+    return write() if kwargs.get("compute", True) else dask.delayed(write)()
+
+
+def _to_zarr(arr: Array, url: Any, component: Any = None, region: Any = None, **kw: Any) -> Any:
+    if hasattr(url, "store_path") and hasattr(url, "shape"):
+        return store(arr, url, regions=region, **kw)
+    return sk.to_zarr(arr, url, component, **kw)
+
+
+def _svd_compressed(
+    a: Array,
+    k: int,
+    iterator: Any = None,
+    n_power_iter: int = 0,
+    n_oversamples: int = 10,
+    **kw: Any,
+) -> Any:
+    return randomized_svd(a, k, n_oversamples, n_power_iter, kw.get("seed"))
+
+
+def _tsqr(data: Array, compute_svd: bool = False, **ignored: Any) -> Any:
+    return thin_svd(data) if compute_svd else sk.linalg.qr(data)
+
+
+def _whole(original: Function, /, *args: Any, ours: Function, **kwargs: Any) -> Any:
+    return ours(*args, **kwargs)
+
+
+_UNLIKE: dict[str, Function] = {
+    "dask.array:from_array": _from_array,
+    "dask.array:map_blocks": sk.map_blocks,
+    "dask.array:map_overlap": _map_overlap,
+    "dask.array:rechunk": sk.rechunk,
+    "dask.array:store": store,
+    "dask.array:to_zarr": _to_zarr,
+    "dask.array.linalg:cholesky": lambda a, lower=False: sk.linalg.cholesky(a, upper=not lower),
+    "dask.array.linalg:svd": lambda a, **ignored: thin_svd(a),
+    "dask.array.linalg:svd_compressed": _svd_compressed,
+    "dask.array.linalg:tsqr": _tsqr,
+}
+
+for _place, _function in _UNLIKE.items():
+    wraps(_place)(functools.partial(_whole, ours=_function))
+for _theirs, _ours in [(da, sk), (da.fft, sk.fft), (da.linalg, sk.linalg)]:
+    for _name in _ours.__all__:
+        _place = f"{_theirs.__name__}:{_name}"
+        # Dask's ufuncs are not functions, and already hand our arrays to NumPy's.
+        if inspect.isfunction(getattr(_theirs, _name, None)) and _place not in _UNLIKE:
+            wraps(_place)(functools.partial(_by_name, getattr(_ours, _name)))

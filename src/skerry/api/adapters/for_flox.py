@@ -1,0 +1,217 @@
+"""flox's functions, which would take our arrays for NumPy's, and flatten and gather them.
+
+Statistics that can be built from sums and extremes use our own group-by. For the rest, each worker
+runs flox itself on lines that have the grouped dimensions whole. `method`, `engine` and `reindex`
+choose between flox's own algorithms, and are accepted and ignored.
+"""
+
+import functools
+import math
+import warnings
+from typing import Any
+
+import flox
+import numpy as np
+import pandas as pd
+from numpy.lib.array_utils import normalize_axis_tuple
+
+from skerry.api import times
+from skerry.api.adapters.wrapping import Function, mesh_of, sk, wraps
+from skerry.api.array import Array
+from skerry.api.grouping import STATISTICS, reduce_groups
+
+
+@wraps("flox.core:groupby_reduce")
+def _reduce(
+    original: Function,
+    array: Any,
+    *by: Any,
+    func: Any,
+    expected_groups: Any = None,
+    sort: bool = True,
+    isbin: Any = False,
+    axis: Any = None,
+    method: Any = None,
+    engine: Any = None,
+    reindex: Any = None,
+    **options: Any,
+) -> tuple[Any, ...]:
+    if getattr(getattr(array, "dtype", None), "kind", "f") not in "biufcmM":
+        by = tuple(map(np.asarray, by))  # names and cftime's dates are on the driver
+        given = {"expected_groups": expected_groups, "sort": sort, "isbin": isbin, "axis": axis}
+        return original(array, *by, func=func, **given, **options)
+    x = sk.asarray(array, device=mesh_of(array, by))
+    codes, groups = _factorized(by, expected_groups, isbin, sort)
+    if any(n not in (1, m) for n, m in zip(codes.shape, x.shape[-codes.ndim :], strict=True)):
+        raise ValueError(f"`array` and `by` must be 'aligned'; got {x.shape} and {codes.shape}")
+    codes = np.broadcast_to(codes, x.shape[-codes.ndim :])
+    shape, first = tuple(map(len, groups)), x.ndim - codes.ndim
+    axes = range(first, x.ndim) if axis is None else normalize_axis_tuple(axis, x.ndim)
+    if len(axes) < codes.ndim:
+        x = sk.moveaxis(x, axes, range(-len(axes), 0))
+        codes = np.moveaxis(codes, [d - first for d in axes], range(-len(axes), 0))
+    if options.get("min_count") is None:  # flox's default, which depends on what it was given
+        filling = options.get("fill_value") is not None and expected_groups is not None
+        options["min_count"] = int(filling or len(axes) < codes.ndim)
+    ours = isinstance(func, str) and func.removeprefix("nan") in STATISTICS
+    way = _by_our_rule if ours and x.dtype.kind in "biuf" else _by_lines
+    found = way(x, codes, len(axes), math.prod(shape), func, options)
+    labels = (own if isinstance(own, pd.RangeIndex) else own.to_numpy() for own in groups)
+    return (found.reshape(*found.shape[:-1], *shape), *labels)
+
+
+def _factorized(by: Any, expected: Any, isbin: Any, sort: bool) -> tuple[Any, list[Any]]:
+    """One code for each combination of labels, and each variable's groups."""
+    if expected is None:
+        expected = (None,) * len(by)
+    elif not isinstance(expected, tuple):
+        expected = (expected,)
+    if len(expected) != len(by):
+        raise ValueError("expected_groups must be a tuple with an entry for each variable in `by`")
+    codes, groups = None, []
+    for labels, own, binned in zip(by, expected, np.broadcast_to(isbin, len(by)), strict=True):
+        labels = labels if isinstance(labels, Array) else np.asarray(labels)
+        if own is None:
+            own = pd.Index(_present(labels, sort))
+        elif binned and not isinstance(own, pd.IntervalIndex):
+            own = pd.IntervalIndex.from_breaks(own)
+        else:
+            own = own if isinstance(own, pd.Index) else pd.Index(np.asarray(own))
+            own = own.sort_values() if sort else own
+        more = _codes(labels, own)
+        codes = (
+            more
+            if codes is None
+            else np.where(np.minimum(codes, more) < 0, -1, codes * len(own) + more)
+        )
+        groups.append(own)
+    return codes, groups
+
+
+def _present(labels: Any, sort: bool) -> Any:
+    if not isinstance(labels, Array):
+        return pd.factorize(labels.ravel(), sort=sort)[1]
+    found = (
+        sk.unique_all(labels.view("i8") if times.time_dtype(labels) else labels)
+        if not sort
+        else None
+    )
+    values = (
+        found.values
+        if found
+        else sk.unique(labels.view("i8") if times.time_dtype(labels) else labels)
+    )
+    values = values.to_numpy().view(labels.dtype)
+    values = values[np.argsort(found.indices.to_numpy())] if found else values
+    return values[values == values]
+
+
+def _codes(labels: Any, groups: Any) -> Any:
+    if isinstance(labels, Array):
+        lookup = functools.partial(_codes, groups=groups)
+        return times.apply_gufunc(lookup, "()->()", labels, output_dtypes=np.intp)
+    if isinstance(groups, pd.RangeIndex) and labels.dtype.kind in "iu" and not groups.start:
+        return np.where((labels >= 0) & (labels < len(groups)), labels.astype(np.intp), -1)
+    flat = (
+        labels.ravel().astype(np.intp) if labels.dtype == bool != groups.dtype else labels.ravel()
+    )
+    return np.where(pd.isnull(flat), -1, groups.get_indexer(flat)).reshape(labels.shape)
+
+
+@wraps("flox.core:_get_expected_groups")
+def _groups_present(original: Function, by: Any, sort: bool) -> Any:
+    return pd.Index(_present(by, sort))
+
+
+def _by_our_rule(x: Array, codes: Any, reduced: int, count: int, func: str, options: Any) -> Array:
+    kept = codes.shape[: codes.ndim - reduced]
+    if kept:  # each place along these dimensions has groups of its own
+        offsets = count * np.arange(math.prod(kept)).reshape(kept + (1,) * reduced)
+        codes = np.where(codes < 0, -1, codes + offsets)
+    total = count * math.prod(kept)
+    dtype, empty, all_nan = _special_results(x.dtype, func, options)
+    more = options.get("finalize_kwargs") or {}
+    found = reduce_groups(x, codes, total, func, more.get("ddof", 0), options.get("dtype"))
+    found = found.astype(dtype, copy=False)
+
+    least = options["min_count"]
+    needs_valid = least > 1 or (all_nan is not None and not _comes_naturally(func, all_nan))
+    if needs_valid:
+        valid = reduce_groups(x, codes, total, "count")
+        found = found if all_nan is None else sk.where(valid == 0, all_nan, found)
+    sizes = _sizes(codes, total)
+    short = (sizes == 0) | (valid < least) if needs_valid else sizes == 0
+    if empty is None and short.any():
+        raise ValueError("Filling is required but fill_value is None.")
+    if empty is not None and (isinstance(short, Array) or short.any()):
+        found = sk.where(short, empty, found)
+    return found.reshape(*found.shape[:-1], *kept, count)
+
+
+def _sizes(codes: Any, count: int) -> Any:
+    if isinstance(codes, Array):
+        return reduce_groups(codes, codes, count, "count")
+    return np.bincount(codes.ravel() + 1, minlength=count + 1)[1:]
+
+
+def _comes_naturally(func: str, result: Any) -> bool:
+    """Whether `reduce_groups` already gives this result for a group of NaNs."""
+    natural = {"nansum": 0, "nanprod": 1, "count": 0, "nanmin": np.inf, "nanmax": -np.inf}
+    return np.array_equal(result, natural.get(func, np.nan), equal_nan=True)
+
+
+def _special_results(dtype: np.dtype, func: str, options: Any) -> tuple[np.dtype, Any, Any]:
+    """flox's own dtype, and results for an empty group and one of NaNs. None if it has none."""
+
+    def tried(last: Any, groups: int) -> Any:
+        sample = np.array([1] * max(3, options["min_count"]) + [last], dtype)
+        labels = np.array([0] * (len(sample) - 1) + [int(last != last)])
+        try:
+            with warnings.catch_warnings(action="ignore"):
+                given = options | {"expected_groups": np.arange(groups), "engine": "numpy"}
+                return flox.groupby_reduce(sample, labels, func=func, **given)[0][-1]
+        except ValueError:
+            if groups == 1:
+                raise
+            return None
+
+    usual, empty = tried(1, 1), tried(1, 2)
+    all_nan = tried(np.nan, 2) if dtype.kind == "f" else None
+    return (usual if empty is None else empty).dtype, empty, all_nan
+
+
+def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options: Any) -> Array:
+    quantiles = np.shape((options.get("finalize_kwargs") or {}).get("q", 0))
+    engine = "flox" if quantiles else None
+    given = options | {"func": func, "expected_groups": pd.RangeIndex(count), "engine": engine}
+    call = functools.partial(_reduce_lines, reduced=reduced, options=given)
+    with warnings.catch_warnings(action="ignore"):
+        few = (1,) * (codes.ndim - 1) + (max(2, options["min_count"]),)
+        one = given | {
+            "expected_groups": pd.RangeIndex(1 + (options.get("fill_value") is not None))
+        }
+        dtype = call(np.ones(few, x.dtype), np.zeros(few, np.intp), options=one).dtype
+    inputs = [f"n{d}" for d in range(codes.ndim)]
+    outputs = [*inputs[: codes.ndim - reduced], "groups", *["q"] * len(quantiles)]
+    signature = "({0}),({0})->({1})".format(",".join(inputs), ",".join(outputs))
+    sizes = {"groups": count, **dict(zip("q", quantiles))}
+    found = times.apply_gufunc(call, signature, x, codes, output_dtypes=dtype, output_sizes=sizes)
+    return sk.moveaxis(found, -1, 0) if quantiles else found
+
+
+def _reduce_lines(x: np.ndarray, codes: np.ndarray, reduced: int, options: Any) -> Any:
+    found = flox.groupby_reduce(x, codes, axis=tuple(range(-reduced, 0)), **options)[0]
+    return np.moveaxis(found, 0, -1) if found.ndim > x.ndim - reduced + 1 else found
+
+
+@wraps("flox.scan:groupby_scan")
+def _scan(original: Function, array: Any, *by: Any, axis: Any = -1, **options: Any) -> Any:
+    x = sk.asarray(array, device=mesh_of(array, by))
+    codes, _ = _factorized(by, options.pop("expected_groups", None), False, sort=False)
+    (axis,) = normalize_axis_tuple(tuple(np.ravel(axis)), x.ndim)
+    options = {key: own for key, own in options.items() if key not in ("method", "engine")}
+    call: Any = functools.partial(flox.groupby_scan, axis=axis - x.ndim, **options)
+    dtype = call(np.ones((2,) * x.ndim, x.dtype), np.zeros((2,) * codes.ndim, np.intp)).dtype
+    whole = max(codes.ndim, x.ndim - axis)
+    ours, theirs = (",".join(f"n{d}" for d in range(n, 0, -1)) for n in (whole, codes.ndim))
+    return times.apply_gufunc(call, f"({ours}),({theirs})->({ours})", x, codes, output_dtypes=dtype)

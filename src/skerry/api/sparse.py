@@ -1,0 +1,152 @@
+"""Products with a sparse matrix, of SciPy's or of the `sparse` package, as in regridding.
+
+The matrix is a constant that every worker gets. Each worker multiplies its own part of the array,
+which has the contracted dimensions whole.
+"""
+
+import math
+import string
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+
+from skerry.api import wrappers
+from skerry.api.array import Array
+from skerry.api.functions.applying import apply_gufunc
+from skerry.api.functions.creation import asarray
+from skerry.api.functions.manipulation import moveaxis
+from skerry.api.functions.products import einsum
+
+_LARGEST_DENSE = 2**23  # elements
+
+
+def _taker(function: Callable[..., Any], found: Sequence[Any]) -> Callable[..., Any] | None:
+    if not any(wrappers.is_sparse(type(x)) for x in found):
+        return None
+    return _PRODUCTS.get(function.__name__)
+
+
+def _einsum(subscripts: Any, *operands: Any, **options: Any) -> Array:
+    if not isinstance(subscripts, str):
+        raise TypeError("with a sparse operand, einsum needs its subscripts as a string")
+    terms, output = _spelled_out(subscripts, [x.ndim for x in operands])
+    pairs = list(zip(terms, operands, strict=True))
+    matrices = [pair for pair in pairs if wrappers.is_sparse(type(pair[1]))]
+    dense = [pair for pair in pairs if not wrappers.is_sparse(type(pair[1]))]
+    # The largest operand takes each matrix in turn. Anything else is left to the dense einsum.
+    dense.sort(key=lambda pair: -pair[1].size)
+    while matrices:
+        (theirs, matrix), *matrices = matrices
+        ours, x = dense[0]
+        later = output + "".join(term for term, _ in dense[1:] + matrices)
+        shared = [letter for letter in ours if letter in theirs]
+        repeats = len(set(ours)) < len(ours) or len(set(theirs)) < len(theirs)
+        if repeats or not shared or set(shared) & set(later):
+            dense.append((theirs, _densified(matrix)))
+        else:
+            axes = [ours.index(k) for k in shared], [theirs.index(k) for k in shared]
+            term = "".join(letter for letter in ours + theirs if letter not in shared)
+            dense[0] = term, _contracted(x, matrix, *axes)
+    spelled = f"{','.join(term for term, _ in dense)}->{output}"
+    return einsum(spelled, *(x for _, x in dense), **options)
+
+
+def _spelled_out(subscripts: str, ndims: Sequence[int]) -> tuple[list[str], str]:
+    """The operands' terms and the result's, with letters in place of any ellipsis."""
+    inputs, arrow, output = subscripts.replace(" ", "").partition("->")
+    terms = inputs.split(",")
+    counts = [
+        n - len(term) + 3 if "..." in term else 0 for term, n in zip(terms, ndims, strict=True)
+    ]
+    spare = "".join(k for k in string.ascii_letters if k not in subscripts)[: max(counts)]
+    if not arrow:
+        output = "..." + "".join(sorted(k for k in inputs if k.isalpha() and inputs.count(k) == 1))
+    terms = [term.replace("...", spare[len(spare) - n :]) for term, n in zip(terms, counts)]
+    return terms, output.replace("...", spare)
+
+
+def _densified(matrix: Any) -> np.ndarray:
+    if math.prod(matrix.shape) > _LARGEST_DENSE:
+        raise TypeError(
+            "a large sparse operand must be contracted with one array, over every dimension that "
+            "the two share"
+        )
+    return np.asarray(matrix.todense())
+
+
+@dataclass
+class _Product:
+    matrix: Any  # compressed rows, one for each element of the result
+    contracted: int  # how many of a block's last dimensions are
+    shape: tuple[int, ...]
+    __name__ = "sparse product"
+
+    def __call__(self, block: np.ndarray) -> np.ndarray:
+        batch = block.shape[: block.ndim - self.contracted]
+        lines = block.reshape(math.prod(batch), -1)
+        return (self.matrix @ lines.T).T.reshape(batch + self.shape)
+
+
+def _contracted(x: Any, matrix: Any, ours: Sequence[int], theirs: Sequence[int]) -> Array:
+    """As `tensordot(x, matrix, (ours, theirs))`."""
+    import scipy.sparse
+
+    if getattr(matrix, "fill_value", 0) != 0:
+        raise ValueError("a sparse operand's fill_value must be zero")
+    inner = tuple(matrix.shape[d] for d in theirs)
+    if inner != tuple(x.shape[d] for d in ours):
+        raise ValueError(f"shapes {x.shape} and {matrix.shape} do not match where they are summed")
+    kept = [d for d in range(matrix.ndim) if d not in theirs]
+    outer, entries = tuple(matrix.shape[d] for d in kept), matrix.asformat("coo")
+
+    def flat(dims: Sequence[int], shape: tuple[int, ...]) -> Any:
+        places = [entries.coords[d] for d in dims]
+        return np.ravel_multi_index(places, shape) if dims else np.zeros(entries.nnz, int)
+
+    dtype = np.result_type(x.dtype, matrix.dtype)
+    rows = scipy.sparse.csr_array(
+        (entries.data.astype(dtype), (flat(kept, outer), flat(theirs, inner))),
+        (math.prod(outer), math.prod(inner)),
+    )
+    sizes = {f"n{k}": n for k, n in enumerate(outer)}
+    signature = f"({','.join(f'k{d}' for d in ours)})->({','.join(sizes)})"
+    x = moveaxis(asarray(x), ours, range(-len(ours), 0))
+    product = _Product(rows, len(ours), outer)
+    return apply_gufunc(product, signature, x, output_dtypes=dtype, output_sizes=sizes)
+
+
+def _tensordot(a: Any, b: Any, /, axes: Any = 2) -> Array:
+    left, right = axes if np.iterable(axes) else (range(-axes, 0), range(axes))
+    left, right = normalize_axis_tuple(left, a.ndim), normalize_axis_tuple(right, b.ndim)
+    if wrappers.is_sparse(type(b)):
+        return _contracted(a, b, left, right)
+    kept = a.ndim - len(left)
+    return moveaxis(_contracted(b, a, right, left), range(-kept, 0), range(kept))
+
+
+def _dot(a: Any, b: Any, /) -> Array:
+    return _tensordot(a, b, (-1, max(0, b.ndim - 2)))
+
+
+def _matmul(a: Any, b: Any, /) -> Array:
+    rows, columns = "i" * (a.ndim > 1), "k" * (b.ndim > 1)
+    return _einsum(f"...{rows}j,...j{columns}->...{rows}{columns}", a, b)
+
+
+def _ufunc(ufunc: np.ufunc, method: str, inputs: Any, options: Any) -> Array:
+    if ufunc is not np.matmul or method != "__call__" or options:
+        raise TypeError(f"{ufunc.__name__} does not take a sparse operand on a mesh")
+    return _matmul(*inputs)
+
+
+_PRODUCTS: dict[str, Callable[..., Array]] = {
+    "einsum": _einsum,
+    "tensordot": _tensordot,
+    "dot": _dot,
+    "matmul": _matmul,
+    "array_ufunc": _ufunc,
+}
+wrappers.TAKERS.append(_taker)

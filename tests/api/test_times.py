@@ -1,0 +1,83 @@
+"""Arrays of dates and durations, against NumPy and against xarray on NumPy."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import skerry as sk
+from tests.data.conftest import downloads  # noqa: F401
+
+RNG = np.random.default_rng(0)
+DATES = np.datetime64("2001-01-01", "h") + RNG.permutation(20_000)[:35].reshape(5, 7)
+DATES[1, 2] = np.datetime64("NaT")
+DAY, EPOCH = np.timedelta64(1, "D"), np.datetime64("2000-06-01")
+
+EXPRESSIONS = """
+t - EPOCH; t + DAY; EPOCH + d; d / DAY; d * 1.5; -abs(d); d // DAY; t - DATES[0]; t > EPOCH; t == t
+np.isnat(t); np.maximum(t, t[0]); np.where(n > 9, t, np.datetime64('NaT'))
+np.where(n > 9, DATES, EPOCH); np.clip(t, EPOCH, t[0, 0]); np.searchsorted(np.sort(t[0]), t)
+t.astype('M8[D]'); t.astype('M8[ns]').astype('i8'); n.astype('m8[s]'); n.view('M8[D]'); t.view('i8')
+t.T[::-2, 1]; t[2, 3]; t[n % 2 == 0]; t[[3, 0]]; t.reshape(-1); t.copy(); np.roll(t, 2, 1)
+np.concatenate([t, t.astype('M8[s]')]); np.stack([t, DATES]); np.broadcast_to(t, (2, 5, 7))
+np.take(t, n % 5, axis=0); np.pad(d, 1); np.full_like(t, EPOCH); np.zeros_like(d)
+np.ones_like(t, bool); t.min(0); t.max(0); np.nanmin(t, 0); np.nanmax(t); t.argmax(0); t.argmin(1)
+np.sort(t); np.argsort(t); d.sum(0); d.mean(1); d.cumsum(1); np.diff(t)
+"""
+
+
+@pytest.mark.parametrize(
+    "text", [own.strip() for own in EXPRESSIONS.strip().replace("\n", ";").split(";")]
+)
+def test_an_expression_is_numpys(mesh, downloads, text):  # noqa: F811
+    given = {"t": DATES, "d": DATES - EPOCH, "n": np.arange(35).reshape(5, 7)}
+    found = eval(text, globals(), {name: sk.asarray(x) for name, x in given.items()})
+    assert isinstance(found, sk.Array) and max(downloads, default=0) <= 1
+    np.testing.assert_array_equal(found.to_numpy(), eval(text, globals(), given), strict=True)
+
+
+def test_writes_show_through_views(mesh):
+    found, expected = sk.asarray(DATES), DATES.copy()
+    for t in (found, expected):
+        row = t[0]
+        row += DAY
+        t[2, :3] = "1999-12-31"
+        t[t > EPOCH + 900 * DAY] = np.datetime64("NaT")
+    np.testing.assert_array_equal(np.asarray(found), expected, strict=True)
+    assert "datetime64[h]" in repr(found) and str(found) == str(expected)
+
+
+@pytest.mark.parametrize(
+    "text", ["t + t", "np.sin(t)", "t.sum()", "t @ t.T", "np.std(t)", "np.add.reduce(t)"]
+)
+def test_what_makes_no_sense_or_is_not_done_raises(mesh, text):
+    with pytest.raises(TypeError):
+        eval(text, globals(), {"t": sk.asarray(DATES)})
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+def test_onset_dates_through_xarray(mesh, downloads, tmp_path):  # noqa: F811
+    time = pd.date_range("2001", periods=40, freq="9D")
+    sst = xr.DataArray(RNG.normal(size=(40, 5, 7)), {"time": time}, ("time", "y", "x"))
+    sst[:, 1, 1] = np.nan
+
+    def analysed(x):
+        peak = x.idxmax("time")
+        return xr.Dataset(
+            {
+                "peak": peak,
+                "onset": x.time.where(x > 1).min("time"),
+                "day": peak.dt.dayofyear,
+                "floored": peak.dt.floor("30D"),
+                "lag": peak - x.idxmin("time"),
+                "typical": peak.mean("y"),
+                "filled": peak.shift(x=1).fillna(time[0].to_numpy()),
+            }
+        )
+
+    found = analysed(sst.chunk(time=10, chunked_array_type="skerry"))
+    assert all(isinstance(own.data, sk.Array) for own in found.values())
+    found.to_zarr(tmp_path / "out")
+    assert max(downloads, default=0) <= 1
+    xr.testing.assert_equal(found.compute(), analysed(sst))
+    xr.testing.assert_equal(xr.open_zarr(tmp_path / "out").compute(), analysed(sst))

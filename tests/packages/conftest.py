@@ -1,0 +1,1 @@
+from tests.data.conftest import downloads  # noqa: F401
