@@ -174,4 +174,5 @@ def _namespace() -> SimpleNamespace:
 
     names = {name: getattr(sk, name) for name in dir(sk)}
     creating = ("arange", "empty", "full", "ones", "zeros")
+    names["from_array"] = lambda x, chunks="auto", **ignored: sk.asarray(x).rechunk(chunks)
     return SimpleNamespace(**names | {name: lenient(names[name]) for name in creating})
