@@ -47,16 +47,12 @@ site: .venv/.extra-docs
 	$(BIN)/sphinx-build --quiet --fail-on-warning -c docs/tools -d build/doctrees . build/site
 	$(PYTEST) -n $(JOBS) docs/tools
 
-# The batch script under a real Slurm, which needs root. It gets a network of loopback alone, with a
-# second address because Slurm resolves no name on a machine that has only 127.0.0.1.
-SLURM := slurmctld slurmd slurm-client munge systemd iproute2
+# What can be checked of the files in deploy/ without running them.
 .PHONY: deploy
 deploy: .venv/.extra-deploy
-	@[ "$$(id -u)" = 0 ] || { echo "Slurm's daemons need root: run this in a container"; exit 1; }
-	@dpkg -s $(SLURM) >/dev/null 2>&1 || { apt-get update -qq && \
-		DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(SLURM) >/dev/null; }
-	unshare --net sh -c 'ip link set lo up && ip address add 127.0.0.2/8 dev lo && \
-		exec $(PYTEST) deploy/tests'
+	@command -v systemd-analyze >/dev/null || { apt-get update -qq && \
+		DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends systemd >/dev/null; }
+	$(PYTEST) deploy/tests
 
 test:
 	@$(MAKE) --no-print-directory -j3 lint tools newest
@@ -91,10 +87,12 @@ thorough: setup tools
 	$(PYTEST) -n $(JOBS) --thorough --timeout 3600
 	$(MAKE) programs
 
-# The tests open pages in Chromium, and cut networks with `ip`.
+# The tests open pages in Chromium, and cut networks with `ip`. As root, they also run Slurm.
+SLURM := slurmctld slurmd slurm-client munge
 MISSING = $(strip \
 	$(if $(shell command -v chromium || command -v chromium-browser || command -v google-chrome),,chromium) \
-	$(if $(shell command -v ip || true),,iproute2))
+	$(if $(shell command -v ip || true),,iproute2) \
+	$(shell [ "$$(id -u)" != 0 ] || dpkg -s $(SLURM) >/dev/null 2>&1 || echo $(SLURM)))
 .PHONY: tools
 tools:
 	@[ -z "$(MISSING)" ] || { [ "$$(id -u)" = 0 ] && apt-get update -qq && \

@@ -3,7 +3,7 @@
     python benchmarks/faults.py --cluster alpha,beta --mesh 4x6 --machines 8 --seconds 600
 
 Each line of output is JSON with a Unix time, to set against the time of each fault. After an error
-it shows that a small mesh opens at once, then waits for a whole one. Every run of the job must give
+it recovers, runs the job again, and then waits for a whole new mesh. Every run of the job must give
 the same bits, and the first is checked against NumPy.
 """
 
@@ -35,6 +35,7 @@ def main(argv: list[str]) -> None:
     parser.add_argument("--cluster", required=True, help="its address")
     parser.add_argument("--mesh", default="4x6", help="RxC")
     parser.add_argument("--machines", type=int, default=1, help="the fewest to spread over")
+    parser.add_argument("--spares", type=int, default=0, help="machines in reserve")
     parser.add_argument("--size", default="small", help="a name, or MxDxYxX")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seconds", type=float, default=600)
@@ -42,22 +43,30 @@ def main(argv: list[str]) -> None:
     options = parser.parse_args(argv)
     expected = reanalysis.run(np, **reanalysis.inputs(np, shape_of(options.size), options.seed))
     settings = {key: getattr(options, key) for key in ("cluster", "machines", "on_failure")}
-    end, digests, failed = time.monotonic() + options.seconds, set(), False
-    while time.monotonic() < end:
+    settings |= {"spares": options.spares} if options.spares else {}
+    end, digests = time.monotonic() + options.seconds, set()
+
+    def job(mesh: sk.Mesh) -> None:
+        digests.add(digest := run_job(options, expected))
+        log("job", bits=digest[:12], machines=len({w.machine for w in mesh.workers}))
+        if len(digests) > 1:
+            raise SystemExit("WRONG: two runs gave different bits")
+
+    while (began := time.monotonic()) < end:
         try:
-            if failed:
-                with sk.Mesh((2, 2), cluster=options.cluster):
-                    log("small mesh", answer=float(sk.ones(7).sum()))
             with sk.Mesh(shape_of(options.mesh), queue_timeout=120, **settings) as mesh:
-                log("opened", instruction_set=mesh.instruction_set)
-                while time.monotonic() < end:
-                    digests.add(digest := run_job(options, expected))
-                    log("job", bits=digest[:12], machines=len({w.machine for w in mesh.workers}))
-                    if len(digests) > 1:
-                        raise SystemExit("WRONG: two runs gave different bits")
+                log("opened", after=time.monotonic() - began, instruction_set=mesh.instruction_set)
+                try:
+                    while time.monotonic() < end:
+                        job(mesh)
+                except sk.MeshError as error:
+                    log("error", message=str(error))
+                    began = time.monotonic()
+                    mesh.recover()
+                    log("recovered", after=time.monotonic() - began)
+                    job(mesh)
         except sk.MeshError as error:
-            log("error", message=str(error))
-            failed = True
+            log("not started", after=time.monotonic() - began, message=str(error))
     log("finished", different_results=len(digests))
 
 

@@ -1,6 +1,7 @@
 """Many people on one cluster, asking for far more than it has. Every answer is checked.
 
     python benchmarks/forty_drivers.py ADDRESS --seconds 150
+    sudo python benchmarks/forty_drivers.py slurm --store STORE --users person
 
 Each driver is a process that opens a mesh, runs a job, closes it, pauses and starts again. Three
 ask for a half to three quarters of the cluster, and the rest for one or two cores. Four of those
@@ -13,6 +14,7 @@ import contextlib
 import json
 import logging
 import os
+import pwd
 import random
 import signal
 import subprocess
@@ -20,7 +22,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from scale_common import log
@@ -28,13 +30,40 @@ from scale_common import log
 import skerry as sk
 from skerry.cluster.remote.finding import Finder
 from skerry.driver.recovery.janitor import CHECKPOINTS
-from skerry.io.store.cluster import ClusterStore
+from skerry.io.store.cluster import choose_store
 
 PRIME = 1_000_003
 LARGE = (0.75, 0.5, 0.5)  # shares of the cluster
 LEASE = 5.0
 PATIENCE = 300.0  # seconds for anything that should happen, after which the run has failed
 Event = dict[str, Any]
+
+
+class Claim(NamedTuple):
+    """A mesh that is running or waiting, as the engine lists it."""
+
+    owner: str  # it ends with the driver's pid
+    asked: int
+    held: int
+
+
+def slurm(*command: str) -> list[list[str]]:
+    said = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    return [line.split("|") for line in said.splitlines()]
+
+
+def claims(cluster: str) -> list[Claim]:
+    if cluster == "slurm":
+        jobs = slurm("squeue", "-h", "-o%j|%C|%T")
+        return [Claim(name, int(n), int(n) * (state == "RUNNING")) for name, n, state in jobs]
+    meshes = Finder(cluster).status(60).meshes
+    return [Claim(mesh.owner, mesh.workers, sum(mesh.cores.values())) for mesh in meshes]
+
+
+def cores_of(cluster: str) -> int:
+    if cluster == "slurm":
+        return sum(map(int, dict(slurm("sinfo", "-hN", "-o%N|%c")).values()))
+    return sum(m.cores for m in Finder(cluster).settled_status().machines if not m.silent)
 
 
 class Job:
@@ -70,11 +99,14 @@ def noting_failure(kind: str) -> Iterator[None]:
 class Driver:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.draw = options, random.Random(options.seed)
+        self.where: dict[str, Any] = {"cluster": options.cluster, "store": options.store}
+        if options.cluster == "slurm":  # backfilling needs a time
+            self.where["job"] = {"job-name": f"driver {os.getpid()}", "time": 2}
 
     @contextlib.contextmanager
     def mesh(self, kind: str, cores: int, **more: Any) -> Iterator[tuple[sk.Mesh, Job]]:
         asked, more = time.time(), {"on_failure": "recover", "queue_timeout": PATIENCE} | more
-        with sk.Mesh(cores, cluster=self.options.cluster, **more) as mesh:
+        with sk.Mesh(cores, **self.where, **more) as mesh:
             wait, job = time.time() - asked, Job(cores, self.draw)
             yield mesh, job
             outcome = {"wait": wait, "right": job.is_right(), "recoveries": mesh.recoveries}
@@ -109,7 +141,7 @@ class Driver:
             while True:
                 kept.append(np.ones(2**23))
 
-        with sk.Mesh(1, cluster=self.options.cluster, on_failure="recover"):
+        with sk.Mesh(1, **self.where, on_failure="recover"):
             began, x = time.time(), sk.zeros(8, placements=(sk.Shard(0),))
             try:
                 sk.local_map(hoard, x, placements=(sk.Shard(0),), timeout=PATIENCE).to_numpy()
@@ -143,23 +175,45 @@ def follow(
     for line in process.stdout:
         events.append(event := json.loads(line))
         if event["event"] == "suspending":
-            finder, held = Finder(options.cluster), True
+            held = True
             while held and time.time() < event["time"] + PATIENCE / 4:
                 time.sleep(1)
-                held = any(m.owner.endswith(f" {process.pid}") for m in finder.status(60).meshes)
+                held = any(m.owner.endswith(f" {process.pid}") for m in claims(options.cluster))
             outcome = {"kind": "suspended", "contained": not held}
             events.append({"event": "misdeed", "after": time.time() - event["time"]} | outcome)
             process.send_signal(signal.SIGCONT)
 
 
-def checkpoints(cluster: str) -> set[str]:
-    with ClusterStore(cluster).catalog() as catalog:
-        return {v.name for v in catalog.versions() if v.name.startswith(CHECKPOINTS)}
+def start(options: argparse.Namespace, number: int, *words: str) -> subprocess.Popen[str]:
+    """One driver's process, as its own user if there are several."""
+    identity: dict[str, Any] = {}
+    if options.users:
+        user = pwd.getpwnam(f"{options.users}{number}")
+        own = os.environ | {"HOME": user.pw_dir, "USER": user.pw_name, "LOGNAME": user.pw_name}
+        identity = {"user": user.pw_uid, "group": user.pw_gid, "extra_groups": []}
+        identity |= {"env": own, "cwd": user.pw_dir}
+    command = [sys.executable, os.path.abspath(__file__), *sys.argv[1:], *words]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, text=True, **identity)
+
+
+def list_checkpoints(options: argparse.Namespace) -> None:
+    store = choose_store(options.store, options.cluster, 1, False)
+    with store.catalog() as catalog:
+        print(*(v.name for v in catalog.versions() if CHECKPOINTS in v.name))
+
+
+def checkpoints(options: argparse.Namespace) -> set[str]:
+    """Each person may see only their own."""
+    people = range(options.drivers if options.users else 1)
+    lists = [start(options, number, "--role=list") for number in people]
+    names = {name for process in lists for name in process.communicate()[0].split()}
+    if any(process.returncode for process in lists):
+        sys.exit("the store could not be listed")
+    return names
 
 
 def conduct(options: argparse.Namespace) -> bool:
-    finder, before = Finder(options.cluster), checkpoints(options.cluster)
-    capacity = sum(m.cores for m in finder.settled_status().machines if not m.silent)
+    capacity, before = cores_of(options.cluster), checkpoints(options)
     roles = [("large", int(share * capacity)) for share in LARGE]
     roles += [(misdeed, 0) for misdeed in ("crash", "runaway", "notebook", "suspended")]
     roles += [("small", 0)] * (options.drivers - len(roles))
@@ -168,26 +222,24 @@ def conduct(options: argparse.Namespace) -> bool:
     with contextlib.ExitStack() as stack:
         threads = []
         for k, (role, cores) in enumerate(roles):
-            words = [sys.executable, *sys.argv, f"--role={role}", f"--cores={cores}"]
+            words = [f"--role={role}", f"--cores={cores}"]
             words += [f"--seed={options.seed + k}", f"--until={began + options.seconds}"]
-            process = stack.enter_context(
-                subprocess.Popen(words, stdout=subprocess.PIPE, text=True)
-            )
+            process = stack.enter_context(start(options, k, *words))
             stack.callback(process.kill)
             threads.append(threading.Thread(target=follow, args=(process, options, events)))
             threads[-1].start()
         while time.time() < began + options.seconds:
             time.sleep(1)
             with contextlib.suppress(sk.MeshError, OSError):
-                meshes = finder.status().meshes
-                held = sum(sum(mesh.cores.values()) for mesh in meshes)
-                samples.append((sum(mesh.workers for mesh in meshes) / capacity, held / capacity))
+                meshes = claims(options.cluster)
+                asked, held = sum(m.asked for m in meshes), sum(m.held for m in meshes)
+                samples.append((asked / capacity, held / capacity))
         for thread in threads:
             thread.join(max(0, began + options.seconds + PATIENCE - time.time()))
         stuck = sum(thread.is_alive() for thread in threads)
     asked, held = np.mean(samples, axis=0).round(2)
     log("load", asked_for=asked, held=held, drained_after=round(time.time() - began), stuck=stuck)
-    left = len(checkpoints(options.cluster) - before)
+    left = len(checkpoints(options) - before)
     log("checkpoints", left=left)
     return report(events, began, options.seconds) and not stuck and not left
 
@@ -216,6 +268,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("cluster", help="its address, as sk.Mesh takes it")
+    add("--store", help="for checkpoints; by default, the disks of `skerry node`")
+    add("--users", metavar="PREFIX", help="as root: run driver k as the user PREFIXk")
     add("--drivers", type=int, default=40)
     add("--seconds", type=float, default=150, help="for which new jobs are started")
     add("--steps", type=int, default=100, help="in an average job")
@@ -226,7 +280,9 @@ def main() -> None:
     options = parser.parse_args()
     logging.basicConfig(format="%(created).1f %(process)d %(message)s")
     logging.getLogger("skerry").addFilter(lambda line: not line.msg.startswith("waiting for"))
-    if options.role:
+    if options.role == "list":
+        list_checkpoints(options)
+    elif options.role:
         Driver(options).work()
     elif not conduct(options):
         sys.exit("a job was harmed, or a misdeed was not contained")

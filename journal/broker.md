@@ -1,5 +1,7 @@
 # One broker holds the Ray connection
 
+*The broker has since gone: see [Slurm and Ray own the cluster](engines.md).*
+
 **Problem.** Ray ends a driver's process when its head dies (after 61 s, in the earlier
 measurements), so the connection cannot live in the analyst's. And forty drivers need one queue.
 

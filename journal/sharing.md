@@ -1,8 +1,10 @@
 # Forty people on one cluster
 
+*The queue has since gone: see [Slurm and Ray own the cluster](engines.md).*
+
 **The problem.** The queue had met only a simulated clock, and three things could hurt a bystander:
 memory that `memory_limit` cannot see, a suspended driver, and a dead driver's checkpoints.
-`benchmarks/forty_drivers.py` does each with real processes; docs/clusters.md has its figures.
+`benchmarks/forty_drivers.py` does each with real processes.
 
 ## The queue
 

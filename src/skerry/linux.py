@@ -8,6 +8,7 @@ import signal
 import socket
 import time
 from pathlib import Path
+from typing import IO, Any
 
 _prctl = ctypes.CDLL(None).prctl  # looked up now, since it is called just after a fork
 _clock_nanosleep = ctypes.CDLL(None).clock_nanosleep
@@ -68,7 +69,7 @@ def stat_of(pid: int) -> list[str]:
     return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
 
 
-def is_readable(sock: socket.socket, within: float) -> bool:
+def is_readable(sock: socket.socket | IO[Any], within: float) -> bool:
     """Unlike `select.select`, this takes descriptors above 1023, which a large mesh has."""
     poller = select.poll()
     poller.register(sock, select.POLLIN)

@@ -132,7 +132,7 @@ def cut_drivers(at: Target) -> Iterator[Effect]:
 
 
 def kill_daemon(at: Target) -> Iterator[Effect]:
-    """One of Ray's processes, the broker or a disk's server. The node must put it right."""
+    """One of Ray's processes, the gateway or a disk's server. The node must put it right."""
     _, *own = at.world.processes(at.machine)
     daemons = [p for p in own if any(runs(p, x) for x in ("gcs_server", "raylet", "node.run_"))]
     signal_all(victims := at.rng.sample(daemons, 1), signal.SIGKILL)

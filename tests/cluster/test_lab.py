@@ -148,3 +148,17 @@ def eavesdropping(options, outcomes):
 
 def test_arrays_are_in_the_clear_only_between_workers_who_were_told_so():
     run_in_lab(eavesdropping, ["", "encrypt=False"], [False, True])
+
+
+def listening_for_secrets():
+    lab, packets = Lab(), []
+    lab.tap = lambda packet: packets.append(packet) or packet
+    assert lab.has_thesis()
+    (token,) = {file.read_bytes() for file in Path("..").glob("*/RAY_AUTH_TOKEN_PATH")}
+    # Ray's calls would also show the names of their services, if they were in the clear.
+    for private in lab.secret.encode(), token, b"ray.rpc":
+        assert not any(private in packet for packet in packets), private
+
+
+def test_neither_the_secret_nor_rays_token_is_on_the_wire():
+    run_in_lab(listening_for_secrets)

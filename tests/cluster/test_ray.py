@@ -21,6 +21,7 @@ from skerry.cluster import numerics
 from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.launcher import RemoteLauncher
 from skerry.tools import cli
+from skerry.tools.node import ray_keys
 from tests.support import faults, network
 from tests.support.clusters import command, family, free_ports, has, wait_for
 from tests.support.faults import signal_all, strike
@@ -62,12 +63,12 @@ with sk.Mesh(1, cluster={address!r}) as mesh:
     time.sleep(100)
 """
             with script(tmp_path, text) as driver:
-                wait_for(
-                    address, lambda status: len(status.meshes) == 2 and status.meshes[1].reason
-                )
+                wait_for(address, lambda status: f"pid {driver.pid}" in status.meshes[-1].owner)
                 assert cli.main(["status", address]) == 0
                 assert re.search(
-                    r"local-1 .* 2 of 2 .*Queue .* free", capsys.readouterr().out, re.S
+                    rf"local-1 .* 2 of 2 .*Queue .* pid {driver.pid} ",
+                    capsys.readouterr().out,
+                    re.S,
                 )
 
                 key, ours = secret.read(secret.location()).decode(), family(up)
@@ -97,11 +98,17 @@ with sk.Mesh(1, cluster={address!r}) as mesh:
         secret.read_or_create(secret.location())
         with pytest.raises(sk.MeshError, match="refused the secret"):
             sk.Mesh(1, cluster=address)
-        stranger = (
-            f"import ray._raylet as r; r.GcsClient({address.split(',')[0]!r}).get_all_job_info()"
-        )
-        tried = subprocess.run([sys.executable, "-c", stranger], capture_output=True, text=True)
-        assert "authentication" in tried.stderr.lower()
+
+        def call_ray(key, **changes):
+            head = address.split(",")[0]
+            code = f"import ray._raylet as r; r.GcsClient({head!r}).get_all_job_info(timeout=5)"
+            env = os.environ | ray_keys.write(key, "127.0.0.1", tmp_path) | changes
+            env["RAY_py_gcs_connect_timeout_s"] = env["RAY_gcs_rpc_server_connect_timeout_s"] = "1"
+            return subprocess.run([sys.executable, "-c", code], capture_output=True, env=env)
+
+        assert not call_ray(key.encode()).returncode
+        assert b"authentication" in call_ray(key.encode(), RAY_AUTH_MODE="disabled").stderr.lower()
+        assert call_ray(key.encode(), RAY_USE_TLS="0").returncode
 
 
 def test_unlike_machines_agree_and_outlive_their_head(tmp_path):
@@ -171,6 +178,28 @@ def test_every_recovery_makes_do_with_the_machines_that_are_left(tmp_path):
             assert np.array_equal(kept.to_numpy(), np.sqrt(np.arange(1e5)))
 
 
+def test_a_worker_may_have_its_whole_machine_and_a_spare_take_its_place(tmp_path):
+    first = free_ports(300)
+    head = f"127.0.0.1:{first}"
+    with contextlib.ExitStack() as stack:
+        nodes = {}
+        for k, name in enumerate("abc"):
+            words = f"--data={tmp_path / name}", f"--ports={first + 100 * k}-{first + 100 * k + 99}"
+            words = "node", f"--head={head}", f"--name={name}", "--cores=3", "--memory=900M", *words
+            nodes[name] = stack.enter_context(command(*words))
+        wait_for(head, has(*"abc"))
+        with sk.Mesh(2, cluster=head, memory_limit=800 * 2**20, spares=1) as mesh:
+            assert [w.machine for w in mesh.workers] == [*"ab"]
+            x = sk.arange(2**27, placements=(sk.Shard(0),))  # 512 MiB each; a core brings 300
+            mesh.wait()
+            with pytest.raises(sk.MeshError, match="0 of 9 are free"):
+                sk.Mesh(1, cluster=head, queue_timeout=2)
+            signal_all(family(nodes["b"]), signal.SIGKILL)
+            mesh.recover()
+            assert [w.machine for w in mesh.workers] == [*"ac"]
+            assert int(x[-1]) == 2**27 - 1
+
+
 def test_a_ray_cluster_that_the_user_already_has(options, thorough):
     port = free_ports(100)
     ray = Path(sys.executable).with_name("ray")
@@ -215,7 +244,7 @@ def test_nothing_at_the_address(capsys):
 
 @pytest.mark.long
 def test_a_machine_paused_at_start_up_is_named_and_its_disk_made_good(tmp_path, monkeypatch):
-    first, real = free_ports(400), RemoteLauncher._hear
+    first, real = free_ports(400), RemoteLauncher._call
     head = f"127.0.0.1:{first}"
     with contextlib.ExitStack() as stack:
         nodes = {}
@@ -228,14 +257,13 @@ def test_a_machine_paused_at_start_up_is_named_and_its_disk_made_good(tmp_path, 
             want = bits(program())
             sk.save(program(), "kept")
 
-        def hear(launcher, elapsed):
-            if launcher.shares:  # it has just been given its machines
-                signal_all(family(nodes["c"]), signal.SIGSTOP)
-            return real(launcher, elapsed)
+        def call(launcher, *more):  # it has just been given its machines
+            signal_all(family(nodes["c"]), signal.SIGSTOP)
+            return real(launcher, *more)
 
         began = time.monotonic()
         with monkeypatch.context() as patch, pytest.raises(sk.MeshError, match="machine c "):
-            patch.setattr(RemoteLauncher, "_hear", hear)
+            patch.setattr(RemoteLauncher, "_call", call)
             sk.Mesh((2, 4), cluster=head)
         assert time.monotonic() - began < faults.PROMISE
         while cli.main(["store", "verify", "--cluster", head]):

@@ -137,7 +137,7 @@ def test_a_queueing_mesh_follows_the_cluster_to_its_next_head(tmp_path):
         wait_for(heads, has(*"ab"))
         with sk.Mesh(2, cluster=heads):
             queued = pool.submit(sk.Mesh, 1, cluster=heads, on_failure="recover", queue_timeout=90)
-            wait_for(heads, lambda status: any(mesh.reason for mesh in status.meshes))
+            wait_for(heads, lambda status: any(not mesh.cores for mesh in status.meshes))
             signal_all(family(nodes[0]), signal.SIGKILL)
             with queued.result() as mesh:
                 assert mesh.workers[0].machine == "b"

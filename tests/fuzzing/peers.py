@@ -4,7 +4,6 @@ import contextlib
 import queue
 import socket
 
-from skerry.cluster import numerics
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.remote.protocol import Machine
 from skerry.net import tls
@@ -14,7 +13,7 @@ from skerry.net.wire import frame
 from tests.fuzzing.harm import PYTHON, altered, damaged
 
 KEY = b"a secret of some length"
-MACHINE = Machine("id", "a", "127.0.0.1", 4, 2**30, numerics.versions(), ("v3",), "/data", 7403)
+MACHINE = Machine("a", "127.0.0.1", 4, 2**30, "v3", "/data", 7403)
 
 
 def host_at(address):

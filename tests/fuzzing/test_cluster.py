@@ -1,4 +1,4 @@
-"""What drivers, nodes and the broker say to one another, spoilt; and a node's own files."""
+"""What drivers, nodes and holders say to one another, spoilt; and a node's own files."""
 
 import contextlib
 import os
@@ -8,13 +8,16 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 import skerry as sk
+from skerry.cluster import numerics
 from skerry.cluster.remote import protocol as says
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder, ask_nodes, best_head
-from skerry.cluster.remote.launcher import RemoteLauncher
-from skerry.cluster.remote.queue import Ticket, schedule
+from skerry.cluster.remote.launcher import Engine, RemoteLauncher
+from skerry.cluster.remote.pilot import link_secret
+from skerry.cluster.remote.placement import RayNode, shape_for
 from skerry.net.channel import Channel
 from skerry.net.wire import frame
 from skerry.tools.node import config, daemon
@@ -23,7 +26,9 @@ from tests.fuzzing.harm import damaged
 from tests.fuzzing.peers import KEY, MACHINE, Peer, host_at, spoilt, wrong
 from tests.support.clusters import command, family, free_ports, has, wait_for
 
-REQUEST = says.Request("me", 2, 2, MACHINE.versions, least=1, former=("id",), secret=KEY)
+OWN = X25519PrivateKey.generate()
+PUBLIC = OWN.public_key().public_bytes_raw()
+REQUEST = says.Request("me", 2, 2, PUBLIC, numerics.versions(), fewest=1, avoid=("id",))
 
 
 @pytest.fixture(autouse=True)
@@ -35,14 +40,14 @@ def secret_file(tmp_path, monkeypatch):
 
 
 def test_a_node_or_a_driver_that_hears_nonsense_from_a_head(trials, secret_file, monkeypatch):
-    head, broker = Peer(says.NODE), Peer(says.BROKER)
+    head, gateway = Peer(says.NODE), Peer(says.GATEWAY)
     place = head.place[0], head.place[1] - 1
-    sound = says.NodeStatus((place,), "term", 3, broker.place)
-    broker.says = frame(says.Status("a", (MACHINE,), ()))
+    sound = says.NodeStatus((place,), "term", 3, gateway.place, (MACHINE,))
+    gateway.says = frame(says.Meshes(()))
     stay = SimpleNamespace(head=place, term="term", ready=True, trouble=lambda *_: None)
     monkeypatch.setattr(daemon, "Membership", lambda *_: stay)  # which would start Ray
     monkeypatch.setattr(Finder, "_is_plain_ray", lambda *_: False)
-    settings = (place,), "b", "127.0.0.1", range(60), None, 1, 1, secret_file, 15.0, 1.0
+    settings = (place,), "b", "127.0.0.1", range(60), "/data", 1, 1, secret_file, 15.0, 1.0
 
     @trials(150, 30_000)
     def check(rng):
@@ -52,51 +57,50 @@ def test_a_node_or_a_driver_that_hears_nonsense_from_a_head(trials, secret_file,
         node._trouble(stay, 1.0)
         assert node._next_call < time.monotonic() + 60
         with contextlib.suppress(sk.MeshError):
-            assert Finder("{}:{}".format(*place)).status(patience=0).head == "a"
+            assert Finder("{}:{}".format(*place)).status(patience=0).meshes == ()
 
 
-def test_a_driver_that_hears_nonsense_from_the_broker(trials):
-    broker = Peer(says.BROKER)
-    granted = says.Granted((says.Share(MACHINE, 1, range(1)),), "v3")
-    status = says.Status("a", (MACHINE,), (says.MeshStatus("me", 2, 1.0, {"id": 2}, ""),))
-    endings = says.Started((host_at(broker.place),)), says.Refused("no", (0,))
+def test_a_driver_that_hears_nonsense_from_its_holder_or_a_pilot(trials):
+    holder, request = Peer(says.GATEWAY), says.Request("me", 1, 1, b"", numerics.versions())
+    engine = Engine("here", "it", lambda: says.connect(holder.place, KEY, says.GATEWAY, 5), 0, True)
 
     @trials(200, 50_000)
     def check(rng):
-        launcher = RemoteLauncher("127.0.0.1", 1)
-        launcher._finder._broker = broker.place, KEY
-        with contextlib.suppress(sk.MeshError):
-            if rng.random() < 0.3:
-                broker.says = spoilt([status], rng)
-                found = launcher._finder.status()
-                assert all(machine.cores + machine.silent is not None for machine in found.machines)
-            else:
-                sound = says.Waiting("why"), granted, says.Alive(False), rng.choice(endings)
-                broker.says = spoilt(sound, rng)
-                hosts = launcher.start(KEY, 2.0)
-                assert [(host.machine, *host.workers) for host in hosts] == [(0, 0)]
-        launcher.stop()
+        launcher = RemoteLauncher(engine, request)
+        pilot = Peer(says.PILOT, link_secret(OWN, launcher._request.key))
+        offer = says.Offer("id", "a", pilot.place, PUBLIC, 4, GiB, request.versions, ("v3",))
+        endings = says.Granted((offer,)), says.Granted((offer,)), says.Ended("no", False, ("id",))
+        news = says.Waiting("why"), says.Renewed(1), rng.choice(endings)
+        answer = rng.choice([host_at(pilot.place), says.Refused("no")])
+        if rng.random() < 0.5:
+            holder.says, pilot.says = spoilt(news, rng), frame(answer)
+        else:
+            holder.says, pilot.says = b"".join(map(frame, news)), spoilt([answer], rng)
+        with contextlib.suppress(sk.MeshError), contextlib.closing(pilot):
+            agents = launcher.start(KEY, 2.0)
+            assert [(agent.machine, *agent.workers) for agent in agents] == [(0, 0)]
+        launcher.close()
 
 
-def test_no_request_upsets_the_queue(trials):
-    machines = [MACHINE, MACHINE._replace(id="other", cores=3)]
+def test_every_request_is_refused_or_given_a_shape(trials):
+    nodes = [RayNode("id", 4, GiB), RayNode("other", 3, GiB)]
 
     @trials(500, 300_000)
     def check(rng):
         near, far = socket.socketpair()
         with near, far, contextlib.suppress(ConnectionError):
             near.send(wrong(REQUEST, rng))
-            request = says.read_request(Channel(far), 1.0)
-            tickets = [Ticket(request, 0.0), Ticket(REQUEST, 0.0)]
-            for now in (rng.choice([0.0, 7.0, 99.0]), 200.0):
-                schedule(tickets, machines, now)
-            if isinstance(grant := tickets[0].answer, says.Granted):
-                ranks = [share.ranks for share in grant.shares]
-                assert all(ranks) and sum(map(len, ranks)) == request.workers
+            request = Channel(far).take(says.Request, 1.0)
+            try:
+                shape = shape_for(request, nodes, rng.choice([0.0, 7.0, 99.0]))
+            except ValueError as error:
+                assert "makes no sense" in str(error)
+            else:
+                assert min(shape.bundles) >= 1 and (shape.shortage or sum(shape.bundles) <= 7)
 
 
 @pytest.mark.long
-def test_a_real_broker_outlives_any_request(trials, tmp_path):
+def test_a_real_gateway_outlives_any_request(trials, tmp_path):
     # Ray's head does not start under the others' limit, which counts its many threads' stacks.
     resource.setrlimit(resource.RLIMIT_DATA, (4 * GiB, resource.getrlimit(resource.RLIMIT_DATA)[1]))
     first = free_ports(200)
@@ -111,8 +115,8 @@ def test_a_real_broker_outlives_any_request(trials, tmp_path):
             @trials(0, 3_000)
             def check(rng):
                 with (channel := finder.connect(0)).sock as sock:
-                    channel.send(spoilt([rng.choice([REQUEST] * 5 + [says.AskStatus()])], rng))
-                    sock.settimeout(0.15)  # long enough for the queue to look at it
+                    channel.send(spoilt([rng.choice([REQUEST] * 5 + [says.AskMeshes()])], rng))
+                    sock.settimeout(0.15)  # long enough for Ray to look at it
                     with contextlib.suppress(OSError):
                         sock.recv(1)
                 assert float(x.sum()) == 36

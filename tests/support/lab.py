@@ -135,9 +135,13 @@ class Lab:
                 if packet[0] >> 4 == 4 and packet[19] in self._wires:
                     os.write(self._wires[packet[19]], self.tap(packet))
 
+    def inside(self, machine):
+        """The words that run a command on that machine."""
+        return ["nsenter", "-n", "-u", f"-t{self._machines[machine].pid}"]
+
     def _popen(self, k, user, arguments, **options):
         home = os.path.abspath(str(user))
-        command = ["nsenter", "-n", "-u", f"-t{self._machines[k].pid}", "setpriv", "--clear-groups"]
+        command = [*self.inside(k), "setpriv", "--clear-groups"]
         command += [f"--reuid={user}", f"--regid={user}", sys.executable, *arguments]
         return subprocess.Popen(command, env=os.environ | {"HOME": home}, cwd=home, **options)
 

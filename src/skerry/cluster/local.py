@@ -107,6 +107,12 @@ class LocalLauncher:
     def trouble(self, elapsed: float) -> str | None:
         return None
 
+    def diagnose(self) -> None:
+        return None
+
+    def close(self) -> None:
+        """Nothing is kept for a recovery."""
+
     def note_failure(self, suspect: int | None) -> None:
         """A stand-in machine is only a process, and the next start makes a new one."""
 

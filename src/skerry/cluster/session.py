@@ -40,7 +40,7 @@ class FalseStart(MeshError):
 
 
 class Launcher(Protocol):
-    lease: float  # see `Request`
+    lease: float  # seconds for which a suspended driver may keep machines that are wanted
     memory_needed: int  # by each worker so far, which a recovery should not go below
     preload: tuple[str, ...]  # see `AgentSettings`
     memory_per_worker: int  # known once started
@@ -58,11 +58,17 @@ class Launcher(Protocol):
     def trouble(self, elapsed: float) -> str | None:
         """Asked every tick: why the mesh cannot go on, if whatever supervises it has been lost."""
 
+    def diagnose(self) -> Failed | None:
+        """Asked once, as the mesh fails: whether its engine ended it, as at a time limit."""
+
     def note_failure(self, suspect: int | None) -> None:
         """The next start is a recovery, which should do without the machine that is suspected."""
 
     def stop(self) -> None:
         """End every agent that is left. It must not hang, and may be called twice."""
+
+    def close(self) -> None:
+        """There will be no recovery, so give back any machines that were kept for one."""
 
 
 class Onlooker(Protocol):
@@ -281,8 +287,6 @@ class Session:
     def _report(self, report: Failed) -> None:
         if not self._reports:
             self._first_report = watchdog.now()
-        if report.secondhand and (reason := self._launcher.trouble(0)):
-            report = Failed(reason)  # agents end when Ray's head does
         self._reports.append(report)
 
     def _judge(self) -> None:
@@ -298,6 +302,9 @@ class Session:
             quiet = [agent for agent, own in self._relay.agents.items() if own.silence > long]
             if cause.secondhand and quiet:
                 cause = quiet[0].lost(f"is silent: it is paused, cut off or lost ({cause.reason})")
+            if ended := self._launcher.diagnose():
+                sign = f"\n  first noticed as: {cause.reason}" * (cause.reason != ended.reason)
+                cause = cause._replace(reason=ended.reason + sign, lasting=ended.lasting)
             where = f"\n  while running {self._describe_site(site)}" if site else ""
             if not cause.site and not self.busy and self.failure is None:
                 where, self._failed_idle = "\n  while the mesh was idle", True

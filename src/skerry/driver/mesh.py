@@ -9,7 +9,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from importlib import import_module
@@ -17,7 +17,7 @@ from typing import Literal, NamedTuple, Self
 
 import numpy as np
 
-from skerry.cluster.launchers import choose_launcher
+from skerry.cluster.launchers import choose_launcher, default_lease
 from skerry.cluster.session import Session
 from skerry.driver import current, hooks, progress, sites
 from skerry.driver.cells import cells
@@ -59,24 +59,27 @@ class Mesh:
     opened before, as it opens the next.
 
     Args:
-        cluster: `HOST[:PORT]` of a Ray cluster's head, or the list given to `skerry node --head`.
-            By default the workers are local processes.
+        cluster: "slurm"; or `HOST[:PORT]` of a Ray cluster's head, or the list given to
+            `skerry node --head`. By default the workers are local processes.
+        job: Options for Slurm, by their long names, such as `{"time": "2:00:00"}`.
+        spares: Machines of a cluster to hold in reserve, for `recover()` to use.
         machines: How many stand-in machines to spread the workers over, with TCP between them.
             On a cluster, the fewest real ones to use.
         store: Where `save` and `load` keep arrays: a folder, or a `file://` or `s3://` URL.
             With several stand-in machines, each has its own disk at `<store>/machine-<k>`.
-            On a cluster, the default is the machines' own disks.
+            Under `skerry node`, the default is the machines' own disks.
         workers_per_core: Above 1, the mesh takes fewer of a cluster's cores than it has workers.
         queue_timeout: Seconds to wait for a cluster's cores before raising. By default, no limit.
         instruction_set: Pins the loops that NumPy and BLAS use, as "x86-64-v3" does, for the same
             bits on other processors. By default, the best that all the cluster's machines have.
         memory_limit: Bytes per worker, or text such as "4 GiB". An operation that needs more is
-            refused. By default, a worker's share of its machine. A dry run has no default.
+            refused. A cluster is asked for this much. By default, a worker's share of its machine.
+            A dry run has no default.
         deadline: Seconds of silence after which a worker counts as lost.
         shard_above: Arrays of more bytes than this are sharded by default.
         on_failure: "raise", or "recover" to call `recover()` by itself and carry on.
-        lease: Seconds for which the mesh may be idle while others queue for its cluster. After
-            that it calls `release()`. None means for ever.
+        lease: Seconds for which the mesh may be idle before it calls `release()`, which on Ray it
+            does only while others queue. None means for ever, and "auto" 900, or None on Slurm.
         fuse: Whether workers may run several operations in one pass. It never changes a bit.
         encrypt: Whether array traffic between machines is encrypted. It is always checked for
             damage and forgery, and all other links are always encrypted; see docs/security.md.
@@ -89,6 +92,8 @@ class Mesh:
         shape: int | Sequence[int],
         *,
         cluster: str | None = None,
+        job: Mapping[str, object] | None = None,
+        spares: int = 0,
         machines: int = 1,
         store: str | os.PathLike[str] | None = None,
         workers_per_core: int = 1,
@@ -98,7 +103,7 @@ class Mesh:
         deadline: float = 15.0,
         shard_above: float = Policy().shard_above,
         on_failure: Literal["raise", "recover"] = "raise",
-        lease: float | None = 900.0,
+        lease: float | Literal["auto"] | None = "auto",
         fuse: bool = True,
         encrypt: bool = True,
         transport: Literal["tcp", "mpi"] = "tcp",
@@ -123,6 +128,7 @@ class Mesh:
             raise ValueError(f'on_failure must be "raise" or "recover"; got {on_failure!r}')
         dry_run = dry_run or hooks.only_dry.get()
         self.cluster = cluster
+        lease = default_lease(cluster) if lease == "auto" else lease
         self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
         self._supervisor: Supervisor | None = None
         ledger = Ledger(memory_limit)
@@ -134,10 +140,15 @@ class Mesh:
         if not dry_run:
             cells.make_way()
             self._launcher = choose_launcher(
-                self.size, cluster, machines, workers_per_core, queue_timeout, instruction_set
+                *(self.size, cluster, machines, workers_per_core, queue_timeout, instruction_set),
+                *(ledger.limit, job, spares),
             )
             start = partial(self._new_session, deadline, transport, bool(encrypt), memory_limit)
-            self._open(start, recovers=on_failure == "recover")
+            try:
+                self._open(start, recovers=on_failure == "recover")
+            except BaseException:
+                self._launcher.close()
+                raise
 
     def _open(self, start: Callable[[], Session], recovers: bool) -> None:
         program, launcher, store = self._program, self._launcher, self._store
@@ -244,6 +255,7 @@ class Mesh:
         cells.forget(self)
         if self._program.session:
             self._program.session.close()
+            self._launcher.close()  # a failed mesh may have kept its machines
         if self._program.keeper:
             self._program.keeper.close()
         self._janitor.dismiss()

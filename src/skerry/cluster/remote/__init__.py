@@ -1,6 +1,12 @@
-"""Launching hosts on a Ray cluster.
+"""Launching agents on machines that Slurm or Ray hands out.
 
-One *broker* runs beside Ray's head. It holds the Ray connection, queues the meshes of every driver,
-and starts one actor for each machine and mesh. A driver's `RemoteLauncher` talks to it over an
-authenticated link of our own, so the analyst's process never imports Ray, and outlives its head.
+The engine owns the queue, the placement and the limits. It gives a mesh an *allocation*, which is
+a Slurm job or a Ray placement group, and starts one *pilot* on each machine of it. A pilot starts
+that machine's agent whenever the driver asks, so a recovery need not go back to the engine.
+
+A *holder* keeps the allocation for as long as the driver's link to it is open. It is outside the
+analyst's process, which therefore never imports Ray, and outlives Ray's head.
+
+    launcher ── holder ── Slurm or Ray ── pilots
+       └──────────────────────────────────┘ └── agents ── workers
 """

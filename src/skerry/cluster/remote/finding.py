@@ -1,48 +1,53 @@
-"""From the address that the user gave to an open link with the cluster's broker."""
+"""From the address of a Ray cluster that the user gave to a link with a holder there."""
 
-import contextlib
 import importlib.util
 import secrets
 import socket
-import subprocess
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
-from skerry.booting import python_command
-from skerry.cluster.remote import probes, secret
+from skerry.cluster.remote import holder, probes, secret
 from skerry.cluster.remote.protocol import (
-    ANYONE,
-    BROKER,
+    GATEWAY,
     NODE,
-    AskStatus,
+    AskMeshes,
+    Machine,
+    Meshes,
+    MeshStatus,
+    NodeCall,
     NodeStatus,
     Place,
-    Status,
     connect,
-    first_message,
     parse_places,
 )
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
-from skerry.net.wire import frame, parse
 
 AUTO = "auto"  # as Ray has it: whichever cluster this machine is in
 _ANSWER = 2.0  # seconds for one node
 _NOBODY = 10.0  # seconds to keep calling an address where nothing answers
 _NO_HEAD = 60.0  # seconds to let nodes that do answer choose a head
 _JOINING = 15.0
-_ATTACH = 25.0
+_HELLO, _MACHINES = NodeCall(), NodeCall(ask_machines=True)
+
+
+class Status(NamedTuple):
+    head: str
+    machines: tuple[Machine, ...]
+    meshes: tuple[MeshStatus, ...] = ()
 
 
 def ask_nodes(
-    places: Sequence[Place], key: bytes, identity: int = ANYONE
+    places: Sequence[Place], key: bytes, call: NodeCall = _HELLO
 ) -> dict[Place, NodeStatus | OSError]:
     def ask(place: Place) -> NodeStatus | OSError:
         try:
-            channel = connect((place[0], place[1] + 1), key, identity, NODE, _ANSWER)
+            channel = connect((place[0], place[1] + 1), key, NODE, _ANSWER)
             with channel.sock:
-                return first_message(channel, NodeStatus, _ANSWER)
+                channel.put(call, _ANSWER)
+                return channel.take(NodeStatus, _ANSWER)
         except OSError as error:
             return error
 
@@ -56,27 +61,69 @@ def best_head(answers: dict[Place, NodeStatus | OSError]) -> tuple[Place, NodeSt
     return max(heads, key=lambda head: head[1].followers, default=None)
 
 
-def _this_machine() -> str:
-    return f"127.0.0.1,{socket.gethostname()}"
-
-
 class Finder:
     """It remembers the heads that nodes list, so it can follow a cluster that has re-formed."""
 
     def __init__(self, address: str) -> None:
         self.address = address
-        self._places = parse_places(address if address != AUTO else _this_machine())
-        self._broker: tuple[Place, bytes] | None = None
-        self._expected = 0  # machines, counting those that are still joining
+        this_machine = f"127.0.0.1,{socket.gethostname()}"
+        self._places = parse_places(address if address != AUTO else this_machine)
+        self._last: Place | None = None  # the head that was last found
+        self._key = b""
 
     def connect(self, patience: float = _NO_HEAD) -> Channel:
-        with contextlib.suppress(OSError):
-            if self._broker:  # asking every head is slow if one of them is down
-                return connect(*self._broker, ANYONE, BROKER, _ANSWER)
+        """A link to a new holder."""
+        give_up = time.monotonic() + patience
+        while head := self._find(patience, _HELLO):
+            try:
+                assert head.gateway
+                return connect(head.gateway, self._key, GATEWAY, 2 * _ANSWER)
+            except OSError as error:
+                if time.monotonic() > give_up:
+                    raise MeshError(f"the head at {self.address} is silent: {error}") from None
+                time.sleep(0.25)
+        if not importlib.util.find_spec("ray"):
+            raise MeshError('joining a Ray cluster needs Ray here too: pip install "skerry[ray]"')
+        address = AUTO if self.address == AUTO else "{}:{}".format(*self._places[0])
+        return holder.start_process("skerry.cluster.remote.ray_group", address)
+
+    def status(self, patience: float = _NOBODY) -> Status:
+        if not (head := self._find(patience, _MACHINES)):
+            raise MeshError(
+                f"no cluster of `skerry node` answers at {self.address}. For one that Ray started, "
+                f"use `ray status`"
+            )
+        try:
+            assert head.gateway
+            channel = connect(head.gateway, self._key, GATEWAY, 2 * _ANSWER)
+            with channel.sock:
+                channel.put(AskMeshes(), _NOBODY)
+                return Status(head.gateway[0], head.machines, channel.take(Meshes, _NOBODY).meshes)
+        except OSError as error:
+            raise MeshError(f"the head at {self.address} gave no status: {error}") from None
+
+    def settled_status(self) -> Status:
+        """The machines, once those that were joining have. Ray's own clusters list none."""
+        give_up = time.monotonic() + _JOINING
+        while head := self._find(_NOBODY, _MACHINES):
+            if (
+                sum(not m.silent for m in head.machines) > head.followers
+                or time.monotonic() > give_up
+            ):
+                return Status(self.address, head.machines)
+            time.sleep(0.2)
+        return Status(self.address, ())
+
+    def _find(self, patience: float, call: NodeCall) -> NodeStatus | None:
+        """A head that is ready, or None for a cluster that `skerry node` did not start."""
+        if self._last:  # asking every head is slow if one of them is down
+            head = best_head(ask_nodes([self._last], self._key, call))
+            if head and head[1].gateway:
+                return head[1]
         began, path = time.monotonic(), secret.location()
-        key = secret.read(path) if path.exists() else secrets.token_bytes(32)
+        self._key = secret.read(path) if path.exists() else secrets.token_bytes(32)
         while True:
-            answers = ask_nodes(self._places, key)
+            answers = ask_nodes(self._places, self._key, call)
             nodes = [status for status in answers.values() if isinstance(status, NodeStatus)]
             if any(isinstance(answer, PermissionError) for answer in answers.values()) > len(nodes):
                 raise MeshError(
@@ -87,61 +134,22 @@ class Finder:
             if nodes and not set(nodes[0].heads) <= set(self._places):
                 self._places = tuple(dict.fromkeys((*self._places, *nodes[0].heads)))
                 continue
-            head = best_head(answers)
-            found = (head[1].broker, key) if head and head[1].broker else None
-            self._expected = 1 + head[1].followers if head else 0
-            if not nodes and self._is_plain_ray(answers):
-                found = self._attach()
-            with contextlib.suppress(OSError):
-                if found:
-                    self._broker = found
-                    return connect(*found, ANYONE, BROKER, 2 * _ANSWER)
+            if (head := best_head(answers)) and head[1].gateway:
+                self._last = head[0]
+                return head[1]
+            if not nodes and not self._last and self._is_plain_ray(answers):
+                return None
             if time.monotonic() - began > min(patience, _NO_HEAD if nodes else _NOBODY):
                 why = "its nodes have no head yet" if nodes else answers[self._places[0]]
                 raise MeshError(f"no cluster answers at {self.address}: {why}")
             time.sleep(0.25)
-
-    def status(self, patience: float = _NOBODY) -> Status:
-        channel = self.connect(patience)
-        try:
-            with channel.sock:
-                channel.send(frame(AskStatus()))
-                return first_message(channel, Status, _NOBODY)
-        except OSError as error:
-            raise MeshError(f"the head at {self.address} gave no status: {error}") from None
-
-    def settled_status(self) -> Status:
-        """The status, once the machines that were in the middle of joining have done so."""
-        status, give_up = self.status(), time.monotonic() + _JOINING
-        while len(status.machines) < self._expected and time.monotonic() < give_up:
-            time.sleep(0.2)
-            status = self.status()
-        self._expected = 0
-        return status
 
     def _is_plain_ray(self, answers: dict[Place, NodeStatus | OSError]) -> bool:
         if self.address == AUTO or len(self._places) > 1:
             return self.address == AUTO
         # A node of ours that was only slow to answer is asked once more.
         again = [place for place, answer in answers.items() if isinstance(answer, TimeoutError)]
+        stranger = secrets.token_bytes(32)
         return probes.all_answer(self._places, _ANSWER) and not (
-            again and isinstance(ask_nodes(again, b"")[again[0]], PermissionError)
-        )
-
-    def _attach(self) -> tuple[Place, bytes]:
-        if not importlib.util.find_spec("ray"):
-            raise MeshError('joining a Ray cluster needs Ray here too: pip install "skerry[ray]"')
-        address = AUTO if self.address == AUTO else "{}:{}".format(*self._places[0])
-        command = python_command("skerry.cluster.remote.attach", address)
-        try:
-            done = subprocess.run(command, capture_output=True, timeout=_ATTACH)
-        except subprocess.TimeoutExpired:
-            cause = f"no answer for {_ATTACH:g} s"
-        else:
-            if done.stdout:
-                return parse(done.stdout, tuple[Place, bytes] | None)
-            cause = done.stderr.decode(errors="replace").strip().rpartition("\n")[2]
-        raise MeshError(
-            f"could not join the Ray cluster at {self.address}. This machine must be one of its "
-            f"nodes, and all must have Skerry installed. Ray said:\n  {cause}"
+            again and isinstance(ask_nodes(again, stranger)[again[0]], PermissionError)
         )

@@ -1,208 +1,443 @@
-"""The driver's end of its link with the broker."""
+"""The driver's side: getting an allocation, seating the ranks on its machines, and keeping it."""
 
 import contextlib
 import logging
 import math
 import os
 import pwd
-import select
 import socket
 import sys
+import threading
 import time
-from collections.abc import Sequence
-from typing import Any
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from typing import NamedTuple, TypeVar
+
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from skerry.cluster import numerics
-from skerry.cluster.messages import AgentInfo
-from skerry.cluster.remote.finding import Finder
+from skerry.cluster.local import allow_many_files
+from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
+from skerry.cluster.remote.pilot import link_secret
 from skerry.cluster.remote.protocol import (
-    FROM_THE_BROKER,
-    Alive,
-    Awake,
-    Evicted,
+    FROM_A_HOLDER,
+    PILOT,
+    Ended,
     Granted,
+    Offer,
     Refused,
+    Renew,
+    Renewed,
     Request,
-    Share,
-    Started,
     Waiting,
+    connect,
 )
 from skerry.cluster.session import FalseStart
-from skerry.errors import MeshError
-from skerry.net import watchdog
+from skerry.errors import MeshError, misuse
+from skerry.linux import is_readable
+from skerry.net import watchdog, wire
 from skerry.net.channel import Channel
-from skerry.net.wire import Garbled, frame
 
 _log = logging.getLogger("skerry")
+_T = TypeVar("_T")
 
-_LEAST_SILENCE = 10.0  # seconds; the head serves everyone, so a short deadline is not held to it
-_SAY_AFTER, _SAY_AGAIN = 1.5, 10.0
+_LEAST_SILENCE = 10.0  # seconds; a head serves everyone, so a short deadline is not held to it
+_START = 20.0  # seconds for a machine to start, however short the mesh's deadline
+_ANSWER = 4.0  # seconds for a holder or a pilot that is already running to answer
+_SAY_AFTER, _SAY_AGAIN = 1.5, 10.0  # seconds before a wait is logged, and logged again
+_AT_ONCE = 256  # pilots that are called together
+
+
+class Engine(NamedTuple):
+    """How Slurm and Ray differ, as far as the driver is concerned."""
+
+    name: str  # as in "a mesh of 4 workers ..."
+    holder: str  # what has been lost, if the holder falls silent
+    connect: Callable[[], Channel]  # to a new holder
+    keep_failed: float  # seconds for which a failed mesh keeps its machines, for `recover`
+    is_quick: bool  # it is better to ask for new machines than to crowd those that are left
+
+
+class _Allocation:
+    """The link to one holder, and the latest that it has said."""
+
+    def __init__(self, engine: Engine, request: Request, patience: float) -> None:
+        self._engine, self._channel = engine, engine.connect()
+        self._silence = watchdog.Watchdog(patience)
+        self._sent = self._answered = 0
+        self.state: Waiting | Granted | Ended = Waiting("it has just been asked for")
+        self.wanted = False
+        self._send(request)
+
+    def hear(self, within: float = 0.0) -> None:
+        try:
+            if not isinstance(self.state, Ended) and is_readable(self._channel.sock, within):
+                for message in self._channel.receive(FROM_A_HOLDER):
+                    self._silence.feed()
+                    if isinstance(message, Renewed):
+                        self._answered, self.wanted = message
+                    else:
+                        self.state = message
+            if self._silence.expired(alive=self._answered == self._sent):
+                raise self._silence.error()
+        except OSError as error:
+            self._lose(error)
+
+    def renew(self, lease: float, ask_queue: bool = False, diagnose: bool = False) -> None:
+        self._sent += 1
+        self._send(Renew(self._sent, lease, ask_queue, diagnose))
+
+    def confirm(self, lease: float, diagnose: bool = False) -> bool:
+        """Whether the holder answers now, and still has the machines."""
+        self.hear()
+        self.renew(lease, diagnose=diagnose)
+        deadline = watchdog.Watchdog(_ANSWER)
+        while isinstance(self.state, Granted) and self._answered < self._sent:
+            if deadline.expired():
+                return False
+            self.hear(within=0.1)
+        return isinstance(self.state, Granted)
+
+    def close(self) -> None:
+        _hang_up(self._channel)
+
+    def _send(self, message: Request | Renew) -> None:
+        if not isinstance(self.state, Ended):
+            with contextlib.suppress(OSError):  # it is reported when the link is next read
+                self._channel.send(wire.frame(message))
+
+    def _lose(self, error: OSError) -> None:
+        if not isinstance(self.state, Ended):
+            self.state = Ended(f"{self._engine.holder} was lost: {error}")
 
 
 class RemoteLauncher:
-    """It can be started again after a failure. It then keeps its turn and its numerics, avoids the
-    machines that were blamed, and makes do with fewer cores if there are none to spare.
+    """After a failure it starts the workers again in the same allocation, if enough of it is left.
+
+    Spares take the places of machines that are lost or blamed. Failing that it asks the engine
+    again, or lets the machines that are left share the ranks.
     """
 
     preload: tuple[str, ...] = ()
     lease, memory_needed = math.inf, 0
 
     def __init__(
-        self,
-        address: str,
-        ranks: int,
-        machines: int = 1,
-        workers_per_core: int = 1,
-        queue_timeout: float | None = None,
-        instruction_set: str | None = None,
+        self, engine: Engine, request: Request, queue_timeout: float | None = None
     ) -> None:
-        cores = max(machines, -(-ranks // workers_per_core))
-        self._request = Request(_owner(), ranks, cores, numerics.versions(), machines)
-        self._finder, self._timeout = Finder(address), queue_timeout
-        self._born = time.monotonic()
-        self._channel: Channel | None = None
+        allow_many_files()  # it holds a link to every pilot
+        self._engine, self._timeout = engine, queue_timeout
+        self._key = X25519PrivateKey.generate()
+        self._request = request._replace(key=self._key.public_key().public_bytes_raw())
+        self._allocation: _Allocation | None = None
+        self._lock = threading.RLock()  # the session's thread and the analyst's both stop it
+        self._links: list[Channel] = []
+        self._seats: list[Offer] = []  # the machines that should have workers, in order of rank
+        self._working: list[Offer] = []  # those that last did
+        self._blamed: set[str] = set()
         self._sample: dict[str, str] | None = None
-        self._least: int | None = None  # cores, without the largest of its machines
-        self._silent = self._patience = 0.0
-        self._queueing = self._evicted = False
-        self.instruction_set = instruction_set
-        self.shares: tuple[Share, ...] = ()
+        self._deadline = self._asked_queue = 0.0
+        self._failed = self._closed = False
+        self.instruction_set = request.instruction_set
         self.memory_per_worker = 0
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
-        began = time.monotonic()
-        self._channel = channel = self._finder.connect()
-        self._silent, self._patience = 0.0, max(deadline, _LEAST_SILENCE) + 2 * 2 * watchdog.TICK
-        self._evicted = False
-        request = self._request._replace(
-            lease=self.lease,
-            least=self._fewest_cores(),
-            instruction_set=self.instruction_set,
-            age=0.0 if self._request.least is None else began - self._born,
-            secret=secret,
-            deadline=deadline,
-            preload=self.preload,
-            path=tuple(map(os.path.abspath, sys.path)),
-        )
+        self._deadline = deadline
         try:
-            channel.sock.setblocking(True)
-            channel.send(frame(request))
-            channel.sock.setblocking(False)
-            grant, hosts = self._await_hosts(channel, began)
-            _check_agreement(request, grant.shares, hosts)
-        except OSError as error:
-            raise FalseStart(self._lost(error)) from None
-        self._check_numerics(hosts, grant.instruction_set)
-        self.instruction_set, cores = grant.instruction_set, [s.cores for s in grant.shares]
-        former = tuple(share.machine.id for share in grant.shares)
-        self._request = self._request._replace(least=None, former=former)
-        self._least = sum(cores) - max(cores)
-        self.memory_per_worker = min(
-            share.memory // len(host.workers) for share, host in zip(grant.shares, hosts)
-        )
-        return hosts
+            links = self._reuse() or self._allocate()
+            agents = self._start_agents(links, secret)
+        except BaseException as error:
+            # Only a recovery that lost another machine has any use for the allocation.
+            self._failed = self._sample is not None and self._failed
+            if not (self._failed and isinstance(error, FalseStart)):
+                self._give_back()
+            self.stop()
+            raise
+        self._failed = False
+        return agents
 
     def trouble(self, elapsed: float) -> str | None:
-        try:
-            self._hear(elapsed)
-        except OSError as error:
-            return self._lost(error)
-        return "the driver slept past its lease" if self._evicted else None
+        with self._lock:
+            if not (allocation := self._allocation):
+                return None
+            allocation.hear()
+            if elapsed and not self._failed:
+                allocation.renew(self._term, time.monotonic() < self._asked_queue + _ANSWER)
+            return allocation.state.reason if isinstance(allocation.state, Ended) else None
+
+    def diagnose(self) -> Failed | None:
+        with self._lock:
+            if allocation := self._allocation:
+                allocation.confirm(self._term, diagnose=True)
+                if isinstance(allocation.state, Ended):
+                    return Failed(allocation.state.reason, lasting=allocation.state.lasting)
+            return None
 
     def was_evicted(self) -> bool:
         self.trouble(0)
-        return self._evicted
+        state = self._allocation and self._allocation.state
+        return isinstance(state, Ended) and state.expired
 
     def others_are_queueing(self) -> bool:
-        return self._queueing
+        """The holder is asked with the next renewal, so the answer is a tick or two late."""
+        was_asked = time.monotonic() < self._asked_queue + _ANSWER
+        self._asked_queue, allocation = time.monotonic(), self._allocation
+        return was_asked and allocation is not None and allocation.wanted
 
     def note_failure(self, suspect: int | None) -> None:
-        request = self._request
-        blamed = {share.machine.id for k, share in enumerate(self.shares) if k == suspect}
-        self._request = request._replace(avoid=request.avoid | blamed, least=self._least)
+        self._failed = True
+        self._blamed |= {offer.id for k, offer in enumerate(self._working) if k == suspect}
 
     def stop(self) -> None:
-        channel, self._channel, self._queueing = self._channel, None, False
-        if channel:
-            with channel.sock, contextlib.suppress(OSError):
-                channel.sock.shutdown(socket.SHUT_RDWR)
+        with self._lock:
+            while self._links:
+                _hang_up(self._links.pop())
+            if self._allocation and self._failed:
+                self._allocation.renew(self._engine.keep_failed)
+            else:
+                self._give_back()
 
-    def _fewest_cores(self) -> int | None:
-        """Memory goes with cores, so on a busy cluster it waits rather than take too few."""
+    def close(self) -> None:
+        self._closed, self._failed = True, False
+        self.stop()
+
+    @property
+    def _term(self) -> float:
+        """A driver that is awake gives way by itself, sooner, and with a checkpoint."""
+        return self.lease + self._deadline
+
+    def _give_back(self) -> None:
+        with self._lock:
+            allocation, self._allocation = self._allocation, None
+            if allocation:
+                allocation.close()
+
+    def _reuse(self) -> list[tuple[Offer, Channel]]:
+        """Links to the machines for a recovery, or none if a new allocation is needed."""
+        allocation = self._allocation
+        if not allocation or not allocation.confirm(self._term):
+            return []
+        assert isinstance(allocation.state, Granted)
+        offers = allocation.state.offers
+        links = self._call([offer for offer in offers if offer.id not in self._blamed], _ANSWER)
+        seated = self._seat(links)
+        if len(seated) < len(self._seats):
+            if self._engine.is_quick:
+                return []
+            if not self._has_memory(seated):  # a machine that was blamed may be sound again
+                blamed = [offer for offer in offers if offer.id in self._blamed]
+                seated = self._seat(links | self._call(blamed, _ANSWER))
+            if not self._has_memory(seated):
+                return []
+            if len(seated) < len(self._seats):
+                _log.warning("skerry: no spare is left, so %d machines go on alone", len(seated))
+        return seated
+
+    def _has_memory(self, seated: Sequence[tuple[Offer, Channel]]) -> bool:
         request = self._request
-        if request.least is None:
-            return None
-        each = min(share.memory // share.cores for share in self.shares)
-        enough = -(-request.workers * self.memory_needed // each)
-        return max(request.least, min(enough, request.cores))
+        needed = max(self.memory_needed, request.memory * request.slots // request.workers)
+        shares = list(_shares(request.workers, [offer for offer, _ in seated]))
+        return bool(shares) and all(o.memory >= needed * len(ranks) for o, ranks in shares)
 
-    def _await_hosts(self, channel: Channel, began: float) -> tuple[Granted, Sequence[AgentInfo]]:
-        ticker, poller, grant = watchdog.Ticker(), select.poll(), None
-        reason, said, say_at = "the head is looking at its machines", "", began + _SAY_AFTER
-        what = f"a mesh of {self._request.workers} workers at {self._finder.address}"
-        poller.register(channel.sock, select.POLLIN)
-        while True:
-            poller.poll(100)
-            for message in self._hear(ticker.tick()):
-                if isinstance(message, Waiting):
-                    reason = message.reason
-                elif isinstance(message, Granted):
-                    grant, self.shares = message, message.shares
-                elif isinstance(message, Refused):
-                    for machine in message.suspects:
-                        self.note_failure(machine)
-                    kind = FalseStart if message.suspects else MeshError
-                    raise kind(f"{what} could not start: {message.reason}")
-                elif isinstance(message, Started) and grant:
-                    return grant, message.hosts
+    def _allocate(self) -> list[tuple[Offer, Channel]]:
+        self._give_back()
+        request = self._request._replace(
+            instruction_set=self.instruction_set,
+            fewest=self._fewest_slots() if self._failed and self._sample else None,
+            avoid=tuple(sorted(self._blamed)),
+            patience=max(_START, self._deadline),
+        )
+        silence = max(self._deadline, _LEAST_SILENCE) + 4 * watchdog.TICK
+        self._allocation = allocation = _Allocation(self._engine, request, silence)
+        allocation.renew(self._term)
+        grant = self._await_grant(allocation)
+        self._agree(grant)
+        self._seats = list(grant.offers[: len(grant.offers) - grant.spares][: request.workers])
+        self._blamed -= {offer.id for offer in grant.offers}
+        seated = self._seat(self._call(grant.offers, request.patience))
+        if len(seated) < len(self._seats):
+            silent = next(offer for offer in self._seats if offer.id in self._blamed)
+            raise self._false_start(f"{_name(silent)} did not answer: paused, cut off or lost")
+        return seated
+
+    def _fewest_slots(self) -> int:
+        """All but one machine's, or more if their memory would be too little."""
+        request, cores = self._request, [offer.cores for offer in self._working]
+        left = request.slots * (sum(cores) - max(cores)) // sum(cores)
+        each = sum(offer.memory for offer in self._working) // request.slots
+        enough = -(-request.workers * self.memory_needed // max(1, each))
+        return min(request.slots, max(1, left, enough))
+
+    def _await_grant(self, allocation: _Allocation) -> Granted:
+        ticker, began = watchdog.Ticker(), time.monotonic()
+        said, say_at = "", began + _SAY_AFTER
+        while isinstance(state := allocation.state, Waiting):
+            if self._closed:
+                raise misuse("the mesh was closed while it waited for machines")
             now = time.monotonic()
-            if not grant and self._timeout is not None and now - began > self._timeout:
-                raise MeshError(f"gave up waiting for {what} after {self._timeout:g} s: {reason}")
-            if not grant and reason != said and now >= say_at:
-                _log.warning("waiting for %s: %s", what, reason)
-                said, say_at = reason, now + _SAY_AGAIN
-
-    def _hear(self, elapsed: float) -> list[Any]:
-        messages = self._channel.receive(FROM_THE_BROKER) if self._channel else []
-        if self._channel and elapsed:
-            self._channel.send(frame(Awake()))
-        self._evicted |= any(isinstance(message, Evicted) for message in messages)
-        if messages and isinstance(messages[-1], Alive):
-            self._queueing = messages[-1].queueing
-        self._silent = 0.0 if messages else self._silent + elapsed
-        if self._silent >= self._patience:
-            raise TimeoutError(f"it has been silent for {self._patience:g} s")
-        return messages
-
-    def _lost(self, error: OSError) -> str:
-        return f"the head of the Ray cluster at {self._finder.address} was lost: {error}"
-
-    def _check_numerics(self, hosts: Sequence[AgentInfo], instruction_set: str) -> None:
-        """Every host must give the bits that the first one did, in this or an earlier start."""
-        sample = self._sample or hosts[0].sample
-        for host in hosts:
-            if names := numerics.difference(sample, host.sample):
-                other = "the mesh did before" if self._sample else f"machine {hosts[0].name}"
-                self.note_failure(host.machine)
+            if not state.placed and self._timeout is not None and now - began > self._timeout:
                 raise MeshError(
-                    f"machine {host.name} gives other bits than {other} for {', '.join(names)}, "
-                    f"though both use {instruction_set}. Install the same NumPy and C library on "
-                    f"both, or pin an older instruction_set"
+                    f"gave up waiting for {self._what} after {self._timeout:g} s: {state.reason}"
+                )
+            if not state.placed and state.reason != said and now >= say_at:
+                _log.warning("waiting for %s: %s", self._what, state.reason)
+                said, say_at = state.reason, now + min(_SAY_AGAIN, (now - began) / 2)
+            if ticker.tick():
+                allocation.renew(self._term)
+            allocation.hear(within=0.1)
+        if isinstance(state, Ended):
+            self._blamed.update(state.suspects)
+            if state.lasting:
+                raise misuse(f"{self._what} could not start: {state.reason}")
+            raise self._false_start(state.reason)
+        if not 0 <= state.spares < len(state.offers) or min(o.cores for o in state.offers) < 1:
+            raise self._false_start("it was granted no machines")
+        return state
+
+    def _agree(self, grant: Granted) -> None:
+        """Every machine must have the driver's software, and run one instruction set."""
+        ours = self._request.versions
+        for offer in grant.offers:
+            for name in numerics.difference(ours, offer.versions):
+                raise misuse(
+                    f"{_name(offer)} has {name} {offer.versions.get(name)}, and the driver has "
+                    f"{ours[name]}. Install the same on both"
+                )
+        # Each machine lists its sets from the best down, and of equals `max` takes the first.
+        support = Counter(name for offer in grant.offers for name in offer.instruction_sets)
+        allowed = [name for name in support if name in grant.instruction_sets] or list(support)
+        chosen = self.instruction_set or max(allowed, key=support.__getitem__, default="")
+        for offer in grant.offers:
+            if chosen not in offer.instruction_sets:
+                raise misuse(
+                    f"{_name(offer)} cannot run {chosen}, only {', '.join(offer.instruction_sets)}."
+                    f" Open the mesh with an instruction_set that every machine has"
+                )
+        self.instruction_set = chosen
+
+    def _call(self, offers: Sequence[Offer], patience: float) -> dict[str, Channel]:
+        """Links to the pilots that answer, by id. The others are blamed."""
+
+        def call(offer: Offer) -> Channel:
+            link = connect(offer.place, link_secret(self._key, offer.key), PILOT, patience)
+            self._links.append(link)
+            return link
+
+        links = {}
+        for offer, result in self._each(offers, call):
+            try:
+                links[offer.id] = result.result()
+            except (OSError, ValueError):
+                self._blamed.add(offer.id)
+        return links
+
+    def _seat(self, links: dict[str, Channel]) -> list[tuple[Offer, Channel]]:
+        """A spare takes the lost machine's place, so the others find their chunks at home."""
+        assert self._allocation
+        offers = (
+            self._allocation.state.offers if isinstance(self._allocation.state, Granted) else ()
+        )
+        taken = {seat.id for seat in self._seats}
+        spares = (offer for offer in offers if offer.id in links and offer.id not in taken)
+        self._seats = [seat if seat.id in links else next(spares, seat) for seat in self._seats]
+        return [(seat, links[seat.id]) for seat in self._seats if seat.id in links]
+
+    def _start_agents(self, seated: list[tuple[Offer, Channel]], secret: bytes) -> list[AgentInfo]:
+        links, patience = {offer.id: link for offer, link in seated}, max(_START, self._deadline)
+        shares = list(_shares(self._request.workers, [offer for offer, _ in seated]))
+        self._working = [offer for offer, _ in shares]
+        path = tuple(map(os.path.abspath, sys.path))
+        settings = {
+            offer.id: AgentSettings(
+                *(number, tuple(ranks), offer.place[0], secret, self._deadline, path),
+                preload=self.preload,
+                name=offer.name,
+                data=offer.data,
+                ports=offer.ports,
+                instruction_set=self.instruction_set,
+                memory=offer.memory,
+            )
+            for number, (offer, ranks) in enumerate(shares)
+        }
+
+        def start(offer: Offer) -> AgentInfo:
+            own = settings[offer.id]
+            links[offer.id].put(own, patience)
+            answer = links[offer.id].take(AgentInfo | Refused, patience)
+            if isinstance(answer, Refused):
+                raise OSError(answer.reason)
+            if (answer.machine, tuple(answer.workers)) != (own.machine, own.ranks):
+                raise OSError("it started other workers than were asked for")
+            return answer
+
+        agents = []
+        for offer, result in self._each(self._working, start):
+            try:
+                agents.append(result.result())
+            except OSError as error:
+                self._blamed.add(offer.id)
+                raise self._false_start(f"{_name(offer)} failed to start: {error}") from None
+        agents.sort(key=lambda agent: agent.machine)
+        self._check_numerics(agents)
+        self.memory_per_worker = min(offer.memory // len(ranks) for offer, ranks in shares)
+        return agents
+
+    def _each(
+        self, offers: Sequence[Offer], work: Callable[[Offer], _T]
+    ) -> Iterator[tuple[Offer, Future[_T]]]:
+        """Work on many pilots at once, renewing the lease meanwhile."""
+        pool, ticker = ThreadPoolExecutor(_AT_ONCE, "skerry-pilots"), watchdog.Ticker()
+        try:
+            pending = {pool.submit(work, offer): offer for offer in offers}
+            while pending:
+                for done in wait(pending, ticker.remaining(), FIRST_COMPLETED).done:
+                    yield pending.pop(done), done
+                if ticker.tick() and self._allocation:
+                    self._allocation.renew(self._term)
+        finally:
+            pool.shutdown(wait=False, cancel_futures=True)
+
+    def _check_numerics(self, agents: Sequence[AgentInfo]) -> None:
+        """Every agent must give the bits that the first one did, in this or an earlier start."""
+        sample = self._sample or agents[0].sample
+        for agent in agents:
+            if names := numerics.difference(sample, agent.sample):
+                other = "the mesh did before" if self._sample else f"machine {agents[0].name}"
+                self._blamed.add(self._working[agent.machine].id)
+                raise MeshError(
+                    f"machine {agent.name} gives other bits than {other} for {', '.join(names)}, "
+                    f"though both use {self.instruction_set}. Install the same NumPy and C library "
+                    f"on both, or pin an older instruction_set"
                 )
         self._sample = sample
 
+    @property
+    def _what(self) -> str:
+        return f"a mesh of {self._request.workers} workers {self._engine.name}"
 
-def _check_agreement(request: Request, shares: Sequence[Share], hosts: Sequence[AgentInfo]) -> None:
-    """Every rank must be on one host, and the hosts must be those that were granted."""
-    if (
-        [rank for host in hosts for rank in host.workers] != list(range(request.workers))
-        or [host.machine for host in hosts] != list(range(len(shares)))
-        or not all(0 < share.cores <= share.machine.cores for share in shares)
-    ):
-        raise Garbled("it started other workers than were asked for")
+    def _false_start(self, reason: str) -> FalseStart:
+        return FalseStart(f"{self._what} could not start: {reason}")
 
 
-def _owner() -> str:
+def _shares(workers: int, offers: Sequence[Offer]) -> Iterator[tuple[Offer, range]]:
+    """Consecutive ranks share a machine, so the mesh's last axis is its cheapest."""
+    before, total = 0, sum(offer.cores for offer in offers)
+    for offer in offers:
+        if ranks := range(before * workers // total, (before + offer.cores) * workers // total):
+            yield offer, ranks
+        before += offer.cores
+
+
+def _name(offer: Offer) -> str:
+    return f"machine {offer.name} ({offer.place[0]})"
+
+
+def _hang_up(channel: Channel) -> None:
+    with channel.sock, contextlib.suppress(OSError):
+        channel.sock.shutdown(socket.SHUT_RDWR)
+
+
+def owner() -> str:
     try:
         user = pwd.getpwuid(os.getuid()).pw_name
     except KeyError:

@@ -1,109 +1,124 @@
-"""What drivers, nodes and the broker say to one another."""
+"""What a launcher, its holder, its pilots and the nodes of `skerry node` say to one another."""
 
-import math
 import socket
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from skerry.cluster.messages import AgentInfo
 from skerry.net import connections, tls
 from skerry.net.channel import Channel
-from skerry.net.wire import Garbled
 
 Place = tuple[str, int]  # a host and a port
 
 DEFAULT_PORT = 7400  # Ray's, and the first of a node's range. The node itself answers on the next
-NODE, BROKER, ANYONE = -2, -3, 0  # identities on a link
+NODE, GATEWAY, PILOT, CLIENT = "node", "gateway", "pilot", "client"  # the names in certificates
 NODE_VARIABLE = "SKERRY_NODE"  # how a node tells the processes that Ray starts about their machine
 
 
-class NodeStatus(NamedTuple):
-    """What `skerry node` tells anyone who holds the secret."""
+class Request(NamedTuple):
+    """A launcher asks for an allocation. A slot is one core, and holds one worker or more."""
 
-    heads: tuple[Place, ...]
-    term: str  # new each time that it becomes the head; empty if it is not
-    followers: int
-    broker: Place | None  # set once it is the head, and ready
+    owner: str
+    workers: int
+    slots: int
+    key: bytes  # the public half; see `pilot.link_secret`
+    versions: dict[str, str]
+    machines: int = 1  # the fewest to spread over
+    spares: int = 0  # machines beyond those
+    memory: int = 0  # bytes that each slot must have
+    instruction_set: str | None = None
+    fewest: int | None = None  # slots that will do, for a mesh that is recovering
+    avoid: tuple[str, ...] = ()  # ids of machines that have failed this mesh
+    patience: float = 20.0  # seconds for the next pilot to start, once the machines are granted
+    job: tuple[tuple[str, str | None], ...] = ()  # Slurm's options; a flag has no value
 
 
-class Machine(NamedTuple):
-    id: str  # Ray's, which is new each time that the machine joins
+class Offer(NamedTuple):
+    """A pilot's description of its part of the allocation."""
+
+    id: str  # the engine's name for the machine
     name: str
-    address: str
+    place: Place
+    key: bytes  # the public half
     cores: int
     memory: int
     versions: dict[str, str]
     instruction_sets: tuple[str, ...]
-    data: str | None = None  # its own disk, if `skerry node` runs it
-    disk_port: int = 0
-    ports: range | None = None  # for hosts and workers to listen on
-    busy: int = 0  # cores that Ray has handed out, to us or to anyone
-    silent: float = 0.0  # seconds for which it has not answered
-
-
-class Request(NamedTuple):
-    """A driver asks for a mesh. The mesh lasts as long as the connection does."""
-
-    owner: str
-    workers: int
-    cores: int
-    versions: dict[str, str]
-    machines: int = 1  # the fewest to spread over
-    instruction_set: str | None = None
-    least: int | None = None  # cores that will do, for a mesh that is recovering
-    avoid: frozenset[str] = frozenset()  # machines' ids
-    former: tuple[str, ...] = ()  # the machines that it last had, in order of rank
-    age: float = 0.0  # seconds since the mesh first asked, so that it keeps its turn
-    secret: bytes = b""
-    deadline: float = 15.0
-    path: tuple[str, ...] = ()
-    preload: tuple[str, ...] = ()
-    lease: float = math.inf  # seconds for which a suspended driver keeps cores that others want
-
-
-class Share(NamedTuple):
-    machine: Machine
-    cores: int
-    ranks: range
-
-    @property
-    def memory(self) -> int:
-        return self.machine.memory * self.cores // self.machine.cores
+    data: str | None = None  # the machine's own disk, if `skerry node` runs it
+    ports: range | None = None  # for agents and workers to listen on
 
 
 class Waiting(NamedTuple):
     reason: str
-    for_others: bool = False  # rather than for more machines
+    placed: bool = False  # the machines have been granted, and their pilots are starting
 
 
 class Granted(NamedTuple):
-    shares: tuple[Share, ...]
-    instruction_set: str
+    offers: tuple[Offer, ...]
+    spares: int = 0  # how many of them are to be held in reserve
+    instruction_sets: tuple[str, ...] = ()  # if any, those that the whole cluster can run
 
 
-class Started(NamedTuple):
-    hosts: tuple[AgentInfo, ...]
+class Ended(NamedTuple):
+    """There is no allocation, or none any longer."""
+
+    reason: str
+    lasting: bool = False  # to ask again would not help
+    suspects: tuple[str, ...] = ()  # ids of machines whose pilots did not start
+    expired: bool = False  # its lease was not renewed
+
+
+class Renew(NamedTuple):
+    """Sent every tick by a driver that is not suspended."""
+
+    number: int
+    lease: float  # seconds from now, after which the allocation may be given back
+    ask_queue: bool = False
+    diagnose: bool = False  # the mesh has just failed, perhaps because the engine ended it
+
+
+class Renewed(NamedTuple):
+    number: int
+    wanted: bool = False  # if asked: whether an idle mesh should give its machines back
 
 
 class Refused(NamedTuple):
+    """A pilot could not start its agent."""
+
     reason: str
-    suspects: tuple[int, ...] = ()  # shares whose hosts did not start
 
 
-class Alive(NamedTuple):
-    """Sent every tick for as long as Ray's head answers."""
-
-    queueing: bool  # some mesh is waiting for cores that others hold
+FROM_A_HOLDER = Waiting | Granted | Ended | Renewed
 
 
-class Awake(NamedTuple):
-    """Sent every tick by a driver that is not suspended."""
+class Machine(NamedTuple):
+    """A machine that `skerry node` runs."""
+
+    name: str
+    address: str
+    cores: int
+    memory: int
+    instruction_set: str
+    data: str
+    disk_port: int
+    silent: float = 0.0  # seconds for which the head has missed it
 
 
-class Evicted(NamedTuple):
-    """The driver slept past its lease while others queued, so its workers have been ended."""
+class NodeCall(NamedTuple):
+    """A question to a node. A follower's call to the head is also its heartbeat."""
+
+    follower: Machine | None = None
+    joined: bool = False
+    ask_machines: bool = False
 
 
-class AskStatus(NamedTuple):
+class NodeStatus(NamedTuple):
+    heads: tuple[Place, ...]
+    term: str  # new each time that it becomes the head; empty if it is not
+    followers: int  # including those that are still joining
+    gateway: Place | None  # set once it is the head, and ready
+    machines: tuple[Machine, ...] = ()
+
+
+class AskMeshes(NamedTuple):
     pass
 
 
@@ -111,17 +126,11 @@ class MeshStatus(NamedTuple):
     owner: str
     workers: int
     seconds: float
-    cores: dict[str, int]  # by machine's id; empty while it waits
-    reason: str
+    cores: dict[str, int]  # by machine's name; empty while it waits
 
 
-class Status(NamedTuple):
-    head: str
-    machines: tuple[Machine, ...]
+class Meshes(NamedTuple):
     meshes: tuple[MeshStatus, ...]
-
-
-FROM_THE_BROKER = Waiting | Granted | Started | Refused | Alive | Evicted
 
 
 def parse_places(text: str, port: int = DEFAULT_PORT) -> tuple[Place, ...]:
@@ -131,34 +140,18 @@ def parse_places(text: str, port: int = DEFAULT_PORT) -> tuple[Place, ...]:
         host, colon, number = entry.strip().partition(":")
         if not host or (colon and not (number.isdigit() and 0 < int(number) < 2**16 - 1)):
             raise ValueError(
-                f"{entry!r} is not an address: give HOST or HOST:PORT of the cluster's head, "
-                f"or several with commas between"
+                f'{entry!r} is not an address: give "slurm", or HOST or HOST:PORT of a Ray '
+                f"cluster's head, or several with commas between"
             )
         places.append((host, int(number) if colon else port))
     return tuple(places)
 
 
-def connect(place: Place, secret: bytes, identity: int, listener: int, patience: float) -> Channel:
+def connect(place: Place, secret: bytes, listener: str, patience: float) -> Channel:
     if not (place[0].isprintable() and 0 < place[1] < 2**16):
         raise OSError(f"{place} is not an address")
     try:
         address = socket.gethostbyname(place[0]), place[1]
     except UnicodeError as error:
         raise OSError(f"{place[0]!r} is not a host's name: {error}") from None
-    return connections.connect(address, tls.issue(secret, str(identity)), str(listener), patience)
-
-
-def first_message(channel: Channel, expected: Any, patience: float) -> Any:
-    return channel.take(expected, patience)
-
-
-def read_request(channel: Channel, patience: float) -> Request | AskStatus:
-    """One queue serves everyone, so nothing may enter it that it could not schedule."""
-    found = first_message(channel, Request | AskStatus, patience)
-    if isinstance(found, Request) and not (
-        1 <= found.machines <= found.cores <= found.workers < 2**63
-        and found.deadline > 0
-        and math.isfinite(found.age)
-    ):
-        raise Garbled("the request makes no sense")
-    return found
+    return connections.connect(address, tls.issue(secret, CLIENT), listener, patience)

@@ -17,7 +17,16 @@ from skerry.tools.cli import _options, _scripts
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     _scripts.add_arguments(parser)
-    parser.add_argument("--cluster", metavar="ADDRESS", help="by default, local processes")
+    parser.add_argument(
+        "--cluster", metavar="ADDRESS", help='or "slurm"; by default, local processes'
+    )
+    parser.add_argument(
+        "--job",
+        action="append",
+        metavar="OPTION[=VALUE]",
+        help="for Slurm, as in --job time=2:00:00; it may be repeated",
+    )
+    parser.add_argument("--spares", type=int, default=0, metavar="N", help="machines in reserve")
     parser.add_argument(
         "--machines",
         type=_options.positive,
@@ -56,9 +65,12 @@ def run(arguments: argparse.Namespace) -> int:
 
     _scripts.check(arguments.script)
     sys.path.insert(0, str(arguments.script.resolve().parent))  # workers copy it as they start
+    options = [option.partition("=") for option in arguments.job or ()]
     with sk.Mesh(
         arguments.mesh,
         cluster=arguments.cluster,
+        job={key: value or True for key, _, value in options} or None,
+        spares=arguments.spares,
         machines=arguments.machines,
         workers_per_core=arguments.workers_per_core,
         queue_timeout=arguments.queue_timeout,

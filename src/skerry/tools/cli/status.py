@@ -1,4 +1,4 @@
-"""Show a cluster's machines, its meshes and its queue."""
+"""Show the machines and the meshes of a cluster that `skerry node` runs."""
 
 import argparse
 import os
@@ -41,9 +41,9 @@ def run(arguments: argparse.Namespace) -> int:
             (
                 m.name,
                 m.address,
-                f"{sum(mesh.cores.get(m.id, 0) for mesh in running)} of {m.cores}",
+                f"{sum(mesh.cores.get(m.name, 0) for mesh in running)} of {m.cores}",
                 format_bytes(m.memory),
-                next(iter(m.instruction_sets[1:] or m.instruction_sets), "unknown"),
+                m.instruction_set,
                 f"silent for {m.silent:.0f} s" if m.silent else "up",
             )
             for m in status.machines
@@ -54,8 +54,8 @@ def run(arguments: argparse.Namespace) -> int:
         [(m.owner, m.workers, len(m.cores), f"{m.seconds:.0f} s") for m in running],
     )
     _table(
-        ("Queue", "workers", "waited", "because"),
-        [(m.owner, m.workers, f"{m.seconds:.0f} s", m.reason) for m in waiting],
+        ("Queue", "workers", "waited"),
+        [(m.owner, m.workers, f"{m.seconds:.0f} s") for m in waiting],
     )
     return 0
 

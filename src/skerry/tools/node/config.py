@@ -10,12 +10,12 @@ from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
 
+from skerry.cluster.remote.pilot import address_of, addresses_facing
 from skerry.cluster.remote.protocol import DEFAULT_PORT, Place
 
 _log = logging.getLogger(__name__)
 
 FEWEST_PORTS = 60
-_SIOCGIFADDR = 0x8915
 
 
 class Port(IntEnum):
@@ -23,7 +23,7 @@ class Port(IntEnum):
 
     RAY_HEAD = 0
     NODE = 1
-    BROKER = 2
+    GATEWAY = 2
     DISK = 3
     RAYLET = 4
     OBJECTS = 5
@@ -113,8 +113,7 @@ def own_address(interface: str | None, heads: tuple[Place, ...]) -> str:
     """The interface's address. By default, a head's if it is ours, or the one facing the heads."""
     with socket.socket(type=socket.SOCK_DGRAM) as sock:
         if interface in [name for _, name in socket.if_nameindex()]:
-            request = str(interface).encode().ljust(64, b"\0")
-            return socket.inet_ntoa(fcntl.ioctl(sock, _SIOCGIFADDR, request)[20:24])
+            return address_of(str(interface))
         for host in [interface] if interface else [host for host, _ in heads]:
             with contextlib.suppress(OSError):
                 sock.bind((host, 0))
@@ -122,14 +121,12 @@ def own_address(interface: str | None, heads: tuple[Place, ...]) -> str:
                 if address.startswith("127.") and host not in (address, "localhost"):
                     _log.warning(
                         "%s is %s here, which no other machine can reach. For a cluster of "
-                        "several, give --head its address, or mend /etc/hosts",
+                        "several, give --head its address, or fix /etc/hosts",
                         *(host, address),
                     )
                 return address
-        for head in () if interface else heads:
-            with contextlib.suppress(OSError):
-                sock.connect(head)  # this only looks up the route
-                return str(sock.getsockname()[0])
     if interface:
         raise ValueError(f"this machine has no interface or address called {interface}")
+    for address in addresses_facing(host for host, _ in heads):
+        return address
     raise ValueError("no host given to --head can be found from here")

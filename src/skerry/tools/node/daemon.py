@@ -7,20 +7,19 @@ the store keeps its own majority. When the cut heals, the head with fewer follow
 import contextlib
 import logging
 import os
-import secrets
 import socket
 import subprocess
+import threading
 import time
 
 from skerry.booting import python_command
+from skerry.cluster import numerics
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
-from skerry.cluster.remote.protocol import ANYONE, NODE, NodeStatus
+from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus
 from skerry.linux import adopt_orphans
-from skerry.net import tls, watchdog
+from skerry.net import connections, tls, watchdog
 from skerry.net.channel import Channel
-from skerry.net.connections import acceptor
-from skerry.net.wire import frame
 from skerry.tools.node import processes
 from skerry.tools.node.config import Config, Port
 from skerry.tools.node.membership import Membership
@@ -28,12 +27,49 @@ from skerry.tools.node.membership import Membership
 _log = logging.getLogger(__name__)
 
 _HEAD_START = 5.0  # seconds given to the hosts listed earlier, when all start together
-_FOLLOWING = 5  # intervals between a follower's calls, for which one call counts
+_MISSED = 2  # calls that a follower may miss, before it counts as silent
+_FORGOTTEN = 60.0  # seconds of silence, after which a follower is no longer listed
 _CALLS_A_SECOND = 200  # that the head gets from all its followers together
 _SELDOM = 30.0  # seconds between calls, however many the followers
 _AFTER_FAILURE = 3.0  # seconds before Ray is tried again, if it never started
 _WORTH_SAYING = 5.0  # seconds of silence from the head
+_ANSWER = 2.0  # seconds for a caller to speak, or to listen
 _STARTING = 0.2  # seconds between looks until the machine has joined
+
+
+def _interval(followers: int) -> float:
+    return min(followers / _CALLS_A_SECOND, _SELDOM)
+
+
+class Followers:
+    """The machines that call the head. The store finds its disks by this list."""
+
+    def __init__(self) -> None:
+        self._calls: dict[tuple[str, int], tuple[Machine, bool, float]] = {}
+        self._count, self._counted = 0, -watchdog.TICK
+
+    def note(self, machine: Machine, joined: bool) -> None:
+        key = machine.address, machine.disk_port
+        self._count += key not in self._calls
+        self._calls[key] = machine, joined, time.monotonic()
+
+    def count(self) -> int:
+        """Those that are still calling, whether or not they have joined. Every call asks this."""
+        if time.monotonic() - self._counted >= watchdog.TICK:
+            self._counted = time.monotonic()
+            self._count = sum(not machine.silent for machine, _ in self._listed())
+        return self._count
+
+    def joined(self) -> list[Machine]:
+        return [machine for machine, joined in self._listed() if joined]
+
+    def _listed(self) -> list[tuple[Machine, bool]]:
+        due = time.monotonic() - (_MISSED + 1) * (watchdog.TICK + _interval(len(self._calls)))
+        return [
+            (machine._replace(silent=max(0.0, due - when)), joined)
+            for machine, joined, when in list(self._calls.values())
+            if due - when < _FORGOTTEN
+        ]
 
 
 class Node:
@@ -41,16 +77,22 @@ class Node:
         self._config, self._own = config, config.own_entry()
         self._heads = ",".join(f"{host}:{port}" for host, port in config.heads)
         self._key = secret.read_or_create(config.secret_file)
-        self._identity, self._born = 1 + secrets.randbits(62), time.monotonic()
+        self._born, sets = time.monotonic(), numerics.instruction_sets()
+        self._machine = Machine(
+            *(config.name, config.address, config.cores, config.memory),
+            *((sets[1:] or sets)[0], str(config.data), config.ports[Port.DISK]),
+        )
         self._membership: Membership | None = None
-        self._followers: dict[int, float] = {}
+        self._followers = Followers()
         self._head_silent, self._next_call, self._said = 0.0, 0.0, ""
 
     def run(self) -> None:
         """Until an exception, such as `KeyboardInterrupt`, ends it."""
         config = self._config
         listener = socket.create_server(config.place(Port.NODE), backlog=1024)
-        acceptor([listener], tls.issue(self._key, str(NODE))).attend(self._answer)
+        connections.acceptor([listener], tls.issue(self._key, NODE)).attend(
+            lambda link: threading.Thread(target=self._answer, args=(link,), daemon=True).start()
+        )
         adopt_orphans()
         ticker, disk = watchdog.Ticker(), self._serve_disk()
         try:
@@ -94,9 +136,9 @@ class Node:
         ]
         if head := best_head(answers):
             place, status = head
-            ask_nodes([place], self._key, self._identity)  # so that it knows to expect us
-            if status.broker:
-                self._membership = Membership(config, place, status.term)
+            ask_nodes([place], self._key, NodeCall(self._machine))  # so that it knows to expect us
+            if status.gateway:
+                self._membership = Membership(config, self._key, place, status.term)
             else:  # a thousand callers must not keep it from starting
                 time.sleep(status.followers / _CALLS_A_SECOND)
         elif refused and not (alive and alive[0] == self._own == config.heads[0]):
@@ -106,27 +148,31 @@ class Node:
             )
         elif alive and alive[0] == self._own:
             if self._own == config.heads[0] or time.monotonic() - self._born > _HEAD_START:
-                self._membership = Membership(config, None)
+                self._followers = Followers()
+                self._membership = Membership(config, self._key, None)
         elif not alive:
             self._say(f"waiting for a head at {self._heads}")
         self._head_silent = 0.0
 
     def _trouble(self, membership: Membership, elapsed: float) -> str | None:
-        if reason := membership.trouble(elapsed, self._key):
+        if reason := membership.trouble(elapsed):
             return reason
         config = self._config
-        if membership.ready:
-            head = "{}:{}".format(*membership.head or config.place(Port.RAY_HEAD))
-            self._say(f"{config.name} has joined {head}" + " as its head" * (not membership.head))
         if membership.head is None:
+            if membership.ready:
+                head = "{}:{}".format(*config.place(Port.RAY_HEAD))
+                self._say(f"{config.name} has joined {head} as its head")
             best = best_head(ask_nodes(config.heads, self._key))
             return f"{best[0][0]} is the head now" if best and best[0] != self._own else None
         if time.monotonic() < self._next_call:
             return None
-        (answer,) = ask_nodes([membership.head], self._key, self._identity).values()
+        call = NodeCall(self._machine, membership.ready)
+        (answer,) = ask_nodes([membership.head], self._key, call).values()
         if isinstance(answer, NodeStatus):
+            if membership.ready and answer.term == membership.term:
+                self._say("{} has joined {}:{}".format(config.name, *membership.head))
             self._head_silent = 0.0
-            self._next_call = time.monotonic() + min(answer.followers / _CALLS_A_SECOND, _SELDOM)
+            self._next_call = time.monotonic() + _interval(answer.followers)
             return None if answer.term == membership.term else "the head has started again"
         self._head_silent += elapsed
         if self._head_silent >= _WORTH_SAYING:
@@ -141,20 +187,19 @@ class Node:
         if membership:
             membership.clean_up()
 
-    def _answer(self, channel: Channel) -> None:
-        identity = int(channel.peer)
-        now, membership = time.monotonic(), self._membership
-        if identity != ANYONE:
-            self._followers[identity] = now
-        else:  # followers call far more often, and do not need the count
-            since = now - _FOLLOWING * max(watchdog.TICK, len(self._followers) / _CALLS_A_SECOND)
-            self._followers = {k: t for k, t in self._followers.items() if t > since}
-        status = NodeStatus(self._config.heads, "", len(self._followers), None)
-        if membership and membership.head is None:
-            broker = self._config.place(Port.BROKER) if membership.ready else None
-            status = status._replace(term=membership.term, broker=broker)
-        with channel.sock, contextlib.suppress(OSError):
-            channel.send(frame(status))
+    def _answer(self, caller: Channel) -> None:
+        with caller.sock, contextlib.suppress(OSError):
+            call, membership = caller.take(NodeCall, _ANSWER), self._membership
+            if call.follower:
+                self._followers.note(call.follower, call.joined)
+            status = NodeStatus(self._config.heads, "", self._followers.count(), None)
+            if membership and membership.head is None:
+                gateway = self._config.place(Port.GATEWAY) if membership.ready else None
+                status = status._replace(term=membership.term, gateway=gateway)
+                if call.ask_machines:
+                    machines = sorted([self._machine, *self._followers.joined()])
+                    status = status._replace(machines=tuple(machines))
+            caller.put(status, _ANSWER)
 
     def _say(self, news: str) -> None:
         if news != self._said:

@@ -1,28 +1,33 @@
-"""One stay in one Ray cluster: this machine's Ray daemons and, on the head, the broker."""
+"""One stay in one Ray cluster: this machine's Ray daemons and, on the head, the gateway."""
 
 import json
 import os
 import secrets
 import shutil
+import socket
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
 
 import skerry
 from skerry.booting import python_command
+from skerry.cluster import numerics
 from skerry.cluster.remote import probes, secret
-from skerry.cluster.remote.protocol import ANYONE, BROKER, NODE_VARIABLE, Place, connect
+from skerry.cluster.remote.placement import software_label
+from skerry.cluster.remote.protocol import GATEWAY, NODE_VARIABLE, Place, connect
 from skerry.linux import end_with_parent
+from skerry.tools.node import ray_keys
 from skerry.tools.node.config import Config, Port
 from skerry.units import MiB
 
 _FIRST_ANSWER = 90.0  # seconds for Ray to start
 _RAY_SETTINGS = {
-    "RAY_AUTH_MODE": "token",
     "RAY_USAGE_STATS_ENABLED": "0",
     # Near a full machine Ray would kill any mesh's actor. The kernel picks the greedy worker.
     "RAY_memory_monitor_refresh_ms": "0",
+    "RAY_health_check_period_ms": "1000",
     "RAY_enable_worker_prestart": "0",
     "RAY_prestart_worker_first_driver": "0",
     "RAY_enable_metrics_collection": "0",
@@ -33,26 +38,34 @@ _RAY_SETTINGS = {
     # It would also ask each for its load every second, for an autoscaler that we do not run.
     "RAY_gcs_pull_resource_loads_period_milliseconds": "60000",
 }
+# Given 127.0.0.1, Ray would listen where other machines can reach it. A head can be told not to,
+# but a follower cannot. It takes the address that faces its head, and does not recognise this name.
+_LOOPBACK, _LOOPBACK_ALIAS = "127.0.0.1", "LOCALHOST"
+_LOOPBACK_HEAD = {"RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0"}
+_LOOPBACK_FOLLOWER = {"GRPC_DNS_RESOLVER": "native"}
 
 
 class Membership:
     """`head` is None on the head itself."""
 
-    def __init__(self, config: Config, head: Place | None, term: str = "") -> None:
+    def __init__(self, config: Config, key: bytes, head: Place | None, term: str = "") -> None:
         self.head, self.term, self.ready = head, term or secrets.token_hex(8), False
-        self._config, self._silent = config, 0.0
+        self._config, self._key, self._silent = config, key, 0.0
         self._folder = Path(tempfile.mkdtemp(prefix="skerry-", dir=_short_temporary()))
         self._log = self._folder / "start.log"
-        self._processes = [self._run("run_ray", *self._ray_arguments())]
+        self._keys = ray_keys.write(key, config.address, self._folder)
+        ray = [sys.executable, "-P", "-m", "ray.scripts.scripts"]
+        self._processes = [self._run([*ray, *self._ray_arguments()])]
         if head is None:
-            ports = (str(config.ports[p]) for p in (Port.RAY_HEAD, Port.RAYLET, Port.BROKER))
-            self._processes.append(self._run("run_broker", config.address, *ports))
+            ports = (str(config.ports[p]) for p in (Port.RAY_HEAD, Port.RAYLET, Port.GATEWAY))
+            gateway = python_command("skerry.tools.node.run_gateway", config.address, *ports)
+            self._processes.append(self._run(gateway))
 
-    def trouble(self, elapsed: float, key: bytes) -> str | None:
+    def trouble(self, elapsed: float) -> str | None:
         if any(process.poll() is not None for process in self._processes):
             last = self._log.read_text(errors="replace").strip().splitlines()[-6:]
             return "Ray has ended here, saying:\n  " + "\n  ".join(last)
-        if self._answers(key):
+        if self._answers():
             self.ready, self._silent = True, 0.0
         else:
             self._silent += elapsed
@@ -65,20 +78,20 @@ class Membership:
             process.poll()
         shutil.rmtree(self._folder, ignore_errors=True)
 
-    def _answers(self, key: bytes) -> bool:
+    def _answers(self) -> bool:
         place = self._config.place
         if self.head is not None:
             return probes.all_answer([place(Port.RAYLET)], 1.0)
         try:
-            connect(place(Port.BROKER), key, ANYONE, BROKER, 1.0).sock.close()
+            connect(place(Port.GATEWAY), self._key, GATEWAY, 1.0).sock.close()
         except OSError:
             return False
         return probes.all_answer([place(Port.RAYLET), place(Port.RAY_HEAD)], 1.0)
 
-    def _run(self, module: str, *arguments: str) -> subprocess.Popen[bytes]:
+    def _run(self, command: list[str]) -> subprocess.Popen[bytes]:
         with self._log.open("ab") as log:
             return subprocess.Popen(
-                python_command(f"skerry.tools.node.{module}", *arguments),
+                command,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -89,29 +102,40 @@ class Membership:
     def _environment(self) -> dict[str, str]:
         config, ports = self._config, self._config.mesh_ports
         own = {"name": config.name, "memory": config.memory, "data": str(config.data)}
-        own |= {"disk_port": config.ports[Port.DISK], "ports": [ports.start, ports.stop]}
+        own |= {"ports": [ports.start, ports.stop]}
         paths = [str(Path(skerry.__file__).parents[1]), os.environ.get("PYTHONPATH")]
         environment = _RAY_SETTINGS | dict(os.environ)
         for name in ("RAY_AUTH_TOKEN", "RAY_ADDRESS"):  # they would be another cluster's
             environment.pop(name, None)
-        return environment | {
-            "RAY_AUTH_MODE": "token",
-            "RAY_AUTH_TOKEN_PATH": str(config.secret_file),
-            "RAY_TMPDIR": str(self._folder),
-            "PYTHONPATH": os.pathsep.join(filter(None, paths)),
-            secret.VARIABLE: str(config.secret_file),
-            NODE_VARIABLE: json.dumps(own),
-        }
+        if config.address == _LOOPBACK:
+            environment |= _LOOPBACK_FOLLOWER if self.head else _LOOPBACK_HEAD
+        return (
+            environment
+            | self._keys
+            | {
+                # Ray gives a machine up after five such waits. Until then it may stall new meshes.
+                "RAY_health_check_timeout_ms": str(int(200 * config.patience)),
+                "RAY_TMPDIR": str(self._folder),
+                "PYTHONPATH": os.pathsep.join(filter(None, paths)),
+                secret.VARIABLE: str(config.secret_file),
+                NODE_VARIABLE: json.dumps(own),
+            }
+        )
 
     def _ray_arguments(self) -> list[str]:
         config, ports = self._config, self._config.ports
+        labels = {"joined": str(time.time_ns()), "software": software_label(numerics.versions())}
+        for k, name in enumerate(numerics.instruction_sets()):
+            labels[f"runs-{k}"] = name.replace(" ", ".")
         options = {
             "node-ip-address": config.address,
+            "node-name": config.name,
+            "memory": config.memory,
             "num-cpus": config.cores,
             "num-gpus": 0,
             "object-store-memory": 80 * MiB,  # the least allowed: no array goes through it
             "temp-dir": self._folder / "r",  # Ray opens this one to all, so it is inside ours
-            "labels": f"skerry-joined={time.time_ns()}",
+            "labels": ",".join(f"skerry-{key}={value}" for key, value in labels.items()),
             "include-log-monitor": "false",
             "node-manager-port": ports[Port.RAYLET],
             "object-manager-port": ports[Port.OBJECTS],
@@ -122,8 +146,11 @@ class Membership:
             "min-worker-port": config.ray_ports[0],
             "max-worker-port": config.ray_ports[-1],
         }
-        if self.head:
-            role = ["--address={}:{}".format(*self.head)]
+        if self.head and config.address == _LOOPBACK:
+            del options["node-ip-address"]
+            role = [f"--address={_LOOPBACK_ALIAS}:{self.head[1]}"]
+        elif self.head:  # its certificate has its address, and not its name
+            role = [f"--address={socket.gethostbyname(self.head[0])}:{self.head[1]}"]
         else:
             role = ["--head", f"--port={ports[0]}", "--include-dashboard=false", "--no-monitor"]
         return ["start", "--block", *role, *(f"--{key}={value}" for key, value in options.items())]

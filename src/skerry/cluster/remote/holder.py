@@ -1,0 +1,99 @@
+"""Keeping an allocation for a driver, and giving it back when the driver dies or lets go."""
+
+import contextlib
+import math
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from typing import Protocol
+
+from skerry.booting import python_command
+from skerry.cluster.remote.protocol import Ended, Granted, Renew, Renewed, Request, Waiting
+from skerry.linux import is_readable
+from skerry.net import watchdog
+from skerry.net.channel import Channel
+from skerry.net.watchdog import Watchdog
+
+PATIENCE = 20.0  # seconds for a message to be read or written
+_CUT_OFF = 120.0  # seconds for which a driver's machine may be out of reach
+_ASK_QUEUE = 2.0  # seconds between looks at the queue, once a lease has run out
+_SOON = 0.03  # seconds between looks at an allocation that has not started
+
+
+class Allocation(Protocol):
+    def poll(self) -> Waiting | Granted | Ended:
+        """Its state now. This is called often, and must not wait for long."""
+
+    def confirm(self, diagnose: bool) -> None:
+        """Called before each renewal is answered. To `diagnose`, learn if the engine ended it."""
+
+    def is_wanted(self) -> bool:
+        """Whether an idle mesh should give it back."""
+
+    def release(self) -> None: ...
+
+
+def hold(driver: Channel, request: Request, allocate: Callable[[Request], Allocation]) -> None:
+    """Serve one driver until it closes its link."""
+    with driver.sock, contextlib.suppress(OSError):
+        driver.sock.setblocking(False)
+        with contextlib.ExitStack() as stack:
+            try:
+                allocation = allocate(request)
+                stack.callback(allocation.release)
+                ended = _follow(driver, allocation)
+            except ValueError as error:
+                ended = Ended(str(error), lasting=True)
+            driver.put(ended, PATIENCE)
+        # The driver may be suspended. If we hung up first, it could lose these last words.
+        reach = Watchdog(_CUT_OFF)
+        while not reach.expired(alive=not watchdog.is_unanswered(driver.sock)):
+            if is_readable(driver.sock, reach.remaining()):
+                driver.receive(Renew)
+
+
+def _follow(driver: Channel, allocation: Allocation) -> Ended:
+    """A holder speaks only of changes and in reply, so a suspended driver's buffers never fill."""
+    told: Waiting | Granted | None = None
+    lease, reach = Watchdog(math.inf), Watchdog(_CUT_OFF)
+    watchdog.keep_alive(driver.sock, on=True)
+    while True:
+        renewals = driver.receive(Renew)
+        if renewals:
+            lease = Watchdog(renewals[-1].lease)
+            allocation.confirm(any(renewal.diagnose for renewal in renewals))
+        if isinstance(state := allocation.poll(), Ended):
+            return state
+        if state != told:
+            driver.put(told := state, PATIENCE)
+        if renewals:
+            wanted = renewals[-1].ask_queue and allocation.is_wanted()
+            driver.put(Renewed(renewals[-1].number, wanted), PATIENCE)
+        if reach.expired(alive=not watchdog.is_unanswered(driver.sock)):
+            raise reach.error()
+        if lease.expired() and isinstance(state, Granted):
+            if allocation.is_wanted():
+                return Ended("its machines were given back, as its lease ran out", expired=True)
+            lease = Watchdog(_ASK_QUEUE)
+        is_readable(driver.sock, lease.remaining() if isinstance(state, Granted) else _SOON)
+
+
+def start_process(module: str, *arguments: str) -> Channel:
+    """Run a holder beside the driver. Its own session keeps Ctrl-C and Ctrl-Z from it."""
+    ours, theirs = socket.socketpair()
+    with theirs:
+        command = python_command(module, *arguments)
+        process = subprocess.Popen(command, stdin=theirs.fileno(), stdout=2, start_new_session=True)
+    threading.Thread(target=process.wait, name="skerry-holder", daemon=True).start()
+    ours.setblocking(False)
+    return Channel(ours)
+
+
+def serve_process(allocate: Callable[[Request], Allocation]) -> None:
+    """The life of a process that `start_process` began."""
+    driver = Channel(socket.socket(fileno=sys.stdin.fileno()))
+    driver.sock.setblocking(False)
+    with contextlib.suppress(OSError):
+        hold(driver, driver.take(Request, PATIENCE), allocate)

@@ -1,0 +1,101 @@
+"""The placement group that a request calls for. Pure: it is given the machines and the time."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from skerry.cluster.remote.protocol import Request
+
+# Seconds that a recovering mesh waits: for all its cores if the cluster has them, for machines
+# that may be rejoining a new head, and before it will take a machine that has failed it.
+_BUSY, _REJOINING, _FORGIVE = 6.0, 15.0, 30.0
+_MOST = 2**15
+
+
+class RayNode(NamedTuple):
+    id: str
+    cores: int
+    memory: int
+    answers: bool = True
+    software: str | None = None  # only `skerry node` tells these two; see `software_label`
+    instruction_sets: tuple[str, ...] = ()
+
+
+class Shape(NamedTuple):
+    bundles: tuple[int, ...]  # the cores of each
+    strategy: str
+    excluded: tuple[str, ...]  # machines' ids
+    spares: int
+    instruction_sets: tuple[str, ...]
+    shortage: str  # why the cluster could not hold it even when idle, if so
+
+
+def software_label(versions: dict[str, str]) -> str:
+    return "_".join(versions.values()).replace("+", "-")[:63]
+
+
+def shape_for(request: Request, nodes: Sequence[RayNode], waited: float) -> Shape:
+    if not (  # one head serves everyone, so no request may be able to overwhelm it
+        1 <= request.machines <= request.slots <= request.workers <= _MOST
+        and 0 <= request.spares <= _MOST
+        and (request.fewest is None or request.fewest >= 1)
+    ):
+        raise ValueError("the request makes no sense")
+    suited = [node for node in nodes if node.answers and node.cores]
+    suited = [node for node in suited if _suits(request, node)] or suited  # or a pilot says why not
+    avoid = request.avoid if waited < _FORGIVE else ()
+    usable = [node for node in suited if node.id not in avoid] or suited
+    width = _cores_per_slot(request, usable)
+    room = sorted((node.cores // width for node in usable if node.cores >= width), reverse=True)
+    slots, machines, spares = request.slots, request.machines, request.spares
+    if request.fewest is not None:
+        spares = 0
+        if sum(room) >= request.fewest or (room and waited > _REJOINING):
+            slots = min(slots if waited < _BUSY else request.fewest, sum(room))
+            machines = min(machines if waited < _BUSY else 1, len(room), slots)
+    bundles, strategy = _bundles(slots, machines, spares, room)
+    shortage, spread = "", len(bundles) if strategy == "STRICT_SPREAD" else machines
+    if sum(room) < sum(bundles) or len(room) < spread:
+        shortage = (
+            f"it needs {sum(bundles) * width} cores"
+            + f" on {spread} machines" * (spread > 1)
+            + f" ({width} to a worker, for its memory_limit)" * (width > 1)
+            + f", and the cluster has only {sum(node.cores for node in usable)} on {len(usable)} "
+            f"usable machines; start more, or give the mesh a higher workers_per_core"
+        )
+    # The best set that the whole cluster has is used, so that bits do not depend on the placement.
+    support = Counter(name for node in suited for name in node.instruction_sets)
+    common = tuple(name for name, count in support.items() if count == len(suited))
+    excluded = sorted({node.id for node in nodes} - {node.id for node in usable})
+    cores = tuple(size * width for size in bundles)
+    return Shape(cores, strategy, tuple(excluded), spares, common, shortage)
+
+
+def _suits(request: Request, node: RayNode) -> bool:
+    return node.software is None or (
+        node.software == software_label(request.versions)
+        and request.instruction_set in (None, *node.instruction_sets)
+    )
+
+
+def _cores_per_slot(request: Request, nodes: Sequence[RayNode]) -> int:
+    """Memory goes with cores, so a worker that needs more takes more, up to a whole machine."""
+    needs = [min(n.cores, math.ceil(request.memory * n.cores / n.memory)) for n in nodes]
+    largest = max(nodes, key=lambda node: node.memory, default=None)
+    able = [need for need, n in zip(needs, nodes) if n.memory >= request.memory or n is largest]
+    return max([1, *able])
+
+
+def _bundles(slots: int, machines: int, spares: int, room: list[int]) -> tuple[list[int], str]:
+    """A bundle for each slot lets Ray use any free core. To spread, each machine gets one."""
+    if machines + spares == 1:
+        return [1] * slots, "PACK"
+    for count in range(machines, len(room) - spares + 1):
+        sizes = [-(-slots // count)] * spares + [(slots + k) // count for k in range(count)][::-1]
+        if all(0 < size <= free for size, free in zip(sizes, room)):
+            return sizes[spares:] + sizes[:spares], "STRICT_SPREAD"
+    if not spares and len(room) >= machines:  # the machines are too unequal for even parts
+        return [1] * slots, "SPREAD"
+    count = min(slots, max(machines, -(-slots // max(room, default=slots))))
+    return [-(-slots // count)] * (count + spares), "STRICT_SPREAD"

@@ -1,0 +1,247 @@
+"""An allocation that is a Ray placement group. This is the only module that talks to Ray.
+
+Only a process on one of Ray's machines can do that. On a cluster that the user started, it is a
+holder beside the driver. On `skerry node`'s, the head runs the holders, so a driver needs no Ray.
+"""
+
+import json
+import logging
+import os
+import re
+import secrets
+import sys
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import ray
+from ray.util import placement_group, placement_group_table, remove_placement_group
+from ray.util.scheduling_strategies import PlacementGroupSchedulingStrategy
+
+from skerry.cluster.local import machine_memory
+from skerry.cluster.remote import holder, probes
+from skerry.cluster.remote.pilot import Pilot
+from skerry.cluster.remote.placement import RayNode, Shape, shape_for
+from skerry.cluster.remote.protocol import (
+    NODE_VARIABLE,
+    Ended,
+    Granted,
+    MeshStatus,
+    Offer,
+    Request,
+    Waiting,
+)
+
+_T = TypeVar("_T")
+_PROBE = 2.0  # seconds for a machine to answer
+_FRESH = 0.5  # seconds for which one look at the cluster serves every holder in this process
+_FREEING = 1.0  # seconds for workers to free their memory, before their cores go to the next mesh
+
+
+class PilotActor:
+    def __init__(self, driver_key: bytes, node: dict[str, Any], cores: int) -> None:
+        own = json.loads(os.environ.get(NODE_VARIABLE, "{}"))
+        memory = own.get("memory") or min(node["memory"], 0.9 * machine_memory())
+        self._pilot = Pilot(
+            driver_key,
+            node["id"],
+            node["name"],
+            node["address"],
+            cores,
+            int(memory * cores // node["cores"]),
+            own.get("data"),
+            range(*own["ports"]) if own else None,
+        )
+
+    def offer(self) -> Offer:
+        return self._pilot.offer
+
+    def stop(self) -> None:
+        self._pilot.stop()
+
+
+_Actor: Any = ray.remote(PilotActor)
+
+
+def _shared(look: Callable[[], _T]) -> Callable[[], _T]:
+    lock, when, found = threading.Lock(), 0.0, list[_T]()
+
+    def recent() -> _T:
+        nonlocal when
+        with lock:
+            if not found or time.monotonic() - when > _FRESH:
+                found[:], when = [look()], time.monotonic()
+            return found[0]
+
+    return recent
+
+
+@_shared
+def _nodes() -> list[RayNode]:
+    """Ray goes on choosing a machine that is paused or cut off, so each is called first."""
+    alive = [node for node in ray.nodes() if node["Alive"]]
+    # A machine that has rejoined is listed twice, until Ray gives up on its former self.
+    newest = {
+        (node["NodeManagerAddress"], node["NodeManagerPort"]): node["NodeID"]
+        for node in sorted(alive, key=lambda node: node["Labels"].get("skerry-joined", ""))
+    }
+    answering = {newest[place] for place in probes.answering(newest, _PROBE)}
+    return [
+        RayNode(
+            node["NodeID"],
+            int(node["Resources"].get("CPU", 0)),
+            int(node["Resources"].get("memory", 2**62)),
+            node["NodeID"] in answering,
+            node["Labels"].get("skerry-software"),
+            tuple(
+                name.replace(".", " ")
+                for key, name in sorted(node["Labels"].items())
+                if key.startswith("skerry-runs-")
+            ),
+        )
+        for node in alive
+    ]
+
+
+@_shared
+def _groups() -> list[dict[str, Any]]:
+    return [group for group in placement_group_table().values() if group["state"] != "REMOVED"]
+
+
+def meshes() -> tuple[MeshStatus, ...]:
+    names, found = {node["NodeID"]: _name_of(node) for node in ray.nodes()}, []
+    for group in _groups():
+        if title := re.fullmatch(r"skerry: (.*), (\d+) workers, since (\d+) #\w+", group["name"]):
+            cores = {names.get(key, key): n for key, n in _cores_by_node(group).items()}
+            found.append(MeshStatus(title[1], int(title[2]), time.time() - int(title[3]), cores))
+    return tuple(sorted(found, key=lambda mesh: -mesh.seconds))
+
+
+def _name_of(node: dict[str, Any]) -> str:
+    """Unless it was given a name, Ray calls a machine by its address."""
+    name: str = node["NodeName"]
+    is_given = name != node["NodeManagerAddress"] or "skerry-joined" in node["Labels"]
+    return name if is_given else node["NodeManagerHostname"]
+
+
+def _cores_by_node(group: dict[str, Any]) -> Counter[str]:
+    cores: Counter[str] = Counter()
+    for index, node in group["bundles_to_node_id"].items():
+        if node and group["state"] != "PENDING":
+            cores[node] += int(group["bundles"][index]["CPU"])
+    return cores
+
+
+class RayGroup:
+    def __init__(self, request: Request) -> None:
+        self._request, self._began = request, time.monotonic()
+        self._title = f"skerry: {request.owner}, {request.workers} workers, since {time.time():.0f}"
+        self._group: Any = None
+        self._shape: Shape | None = None
+        self._actors: list[Any] = []
+        self._starting: dict[Any, dict[str, Any]] = {}  # the machine that owes each offer
+        self._offers: list[Offer] = []
+        self._state: Waiting | Granted | Ended = Waiting("")
+        self._heard = self._looked = 0.0
+
+    def poll(self) -> Waiting | Granted | Ended:
+        if isinstance(self._state, Waiting):
+            self._state = self._start() if self._actors else self._place(self._state)
+        return self._state
+
+    def confirm(self, diagnose: bool) -> None:
+        """Any call to the head will do: while it is silent, the driver's renewals go unanswered."""
+        ray.util.list_named_actors()
+
+    def is_wanted(self) -> bool:
+        free = sum(node.cores for node in _nodes() if node.answers)
+        waiting = (group for group in _groups() if group["state"] == "PENDING")
+        return any(sum(b.get("CPU", 0) for b in g["bundles"].values()) <= free for g in waiting)
+
+    def release(self) -> None:
+        stopping = [actor.stop.remote() for actor in self._actors]
+        if stopping:
+            ray.wait(stopping, num_returns=len(stopping), timeout=_FREEING)
+        if self._group:
+            remove_placement_group(self._group)
+
+    def _place(self, state: Waiting) -> Waiting:
+        now = time.monotonic()
+        if now - self._looked < min((now - self._began) / 20, _FRESH):
+            return state
+        self._looked = now
+        if self._group and (table := placement_group_table(self._group))["state"] == "CREATED":
+            self._launch(table)
+            return Waiting("its machines are starting", placed=True)
+        shape = shape_for(self._request, _nodes(), now - self._began)
+        if self._shape is None or shape[:3] != self._shape[:3]:
+            self.release()
+            excluded = {"ray.io/node-id": f"!in({','.join(shape.excluded)})"}
+            self._group = placement_group(
+                [{"CPU": cores} for cores in shape.bundles],
+                shape.strategy,
+                name=f"{self._title} #{secrets.token_hex(4)}",
+                bundle_label_selector=[excluded] * len(shape.bundles) if shape.excluded else None,
+            )
+        self._shape = shape
+        if shape.shortage or now - self._began < _FRESH:
+            return Waiting(shape.shortage or "Ray is placing it")
+        capacity = sum(node.cores for node in _nodes() if node.answers)
+        free = max(0, capacity - sum(_cores_by_node(group).total() for group in _groups()))
+        return Waiting(f"it needs {sum(shape.bundles)} cores, and {free} of {capacity} are free")
+
+    def _launch(self, table: dict[str, Any]) -> None:
+        bundles = {node: index for index, node in table["bundles_to_node_id"].items()}
+        nodes = {node["NodeID"]: node for node in ray.nodes()}
+        for key, cores in _cores_by_node(table).items():
+            node, resources = nodes[key], nodes[key]["Resources"]
+            outline = {"id": key, "name": _name_of(node)}
+            outline |= {"address": node["NodeManagerAddress"], "cores": resources["CPU"]}
+            outline |= {"memory": resources.get("memory", 2**62)}
+            inside = PlacementGroupSchedulingStrategy(self._group, bundles[key])
+            actor = _Actor.options(num_cpus=0, scheduling_strategy=inside)
+            self._actors.append(actor.remote(self._request.key, outline, cores))
+            self._starting[self._actors[-1].offer.remote()] = outline
+        self._heard = time.monotonic()
+
+    def _start(self) -> Waiting | Granted | Ended:
+        assert self._shape
+        for task in ray.wait(list(self._starting), num_returns=len(self._starting), timeout=0)[0]:
+            node, self._heard = self._starting.pop(task), time.monotonic()
+            try:
+                self._offers.append(ray.get(task))
+            except ray.exceptions.RayError as error:
+                cause = str(error).strip().splitlines()[-1]
+                reason = f"machine {node['name']} ({node['address']}) failed to start: {cause}"
+                return Ended(reason, suspects=(node["id"],))
+        late, patience = list(self._starting.values()), self._request.patience
+        if late and time.monotonic() - self._heard < patience:
+            return self._state
+        if len(late) > self._shape.spares:
+            names = ", ".join(f"machine {node['name']} ({node['address']})" for node in late[:4])
+            reason = f"{names} did not start in {patience:g} s: paused, cut off or lost"
+            return Ended(reason, suspects=tuple(node["id"] for node in late))
+        offers = tuple(sorted(self._offers, key=_natural_order))
+        return Granted(offers, self._shape.spares - len(late), self._shape.instruction_sets)
+
+
+def _natural_order(offer: Offer) -> tuple[str, str]:
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(9), offer.name), offer.place[0]
+
+
+def _join_and_allocate(request: Request) -> RayGroup:
+    try:
+        ray.init(sys.argv[1], log_to_driver=False, logging_level=logging.ERROR)
+    except Exception as error:  # Ray raises many kinds
+        raise ValueError(
+            f"Ray could not be joined. This machine must be one of its nodes, and all must have "
+            f"Skerry installed. Ray said:\n  {error}"
+        ) from None
+    return RayGroup(request)
+
+
+def main() -> None:
+    """A holder beside the driver. It uses whatever Ray settings the user's environment has."""
+    holder.serve_process(_join_and_allocate)

@@ -1,0 +1,64 @@
+"""The placement groups that are asked of Ray."""
+
+import pytest
+
+from skerry.cluster.remote.placement import RayNode, shape_for, software_label
+from skerry.cluster.remote.protocol import Request
+from skerry.units import GiB
+
+VERSIONS = {"NumPy": "2.4"}
+
+
+def cluster(*cores, **more):
+    return [RayNode(f"n{k}", count, 3 * GiB * count, **more) for k, count in enumerate(cores)]
+
+
+def shape(slots, nodes, waited=0.0, **more):
+    return shape_for(Request("me", slots, slots, b"", VERSIONS, **more), nodes, waited)
+
+
+@pytest.mark.parametrize(
+    ("slots", "cores", "more", "bundles", "strategy"),
+    [
+        (6, (4, 4), {}, (1,) * 6, "PACK"),
+        (7, (4, 4, 4), {"machines": 3}, (3, 2, 2), "STRICT_SPREAD"),
+        (9, (4, 4, 4), {"machines": 2}, (3, 3, 3), "STRICT_SPREAD"),
+        (8, (4, 4, 4), {"spares": 1}, (4, 4, 4), "STRICT_SPREAD"),
+        (9, (8, 1), {"machines": 2}, (1,) * 9, "SPREAD"),
+        (2, (3, 3), {"memory": 8 * GiB}, (3, 3), "PACK"),
+        (2, (3, 3, 1), {"memory": 8 * GiB}, (3, 3), "PACK"),
+        (2, (3, 3), {"memory": 99 * GiB}, (3, 3), "PACK"),
+    ],
+)
+def test_bundles(slots, cores, more, bundles, strategy):
+    found = shape(slots, cluster(*cores), **more)
+    assert (found.bundles, found.strategy, found.shortage) == (bundles, strategy, "")
+
+
+def test_a_cluster_that_is_too_small_is_waited_for():
+    assert "needs 9 cores, and the cluster has only 8 on 2" in shape(9, cluster(4, 4)).shortage
+    assert "on 3 machines" in shape(8, cluster(4, 4), spares=1).shortage
+    assert shape(1, []).shortage and shape(2, [], machines=2).shortage
+
+
+def test_a_recovery_makes_do_with_less_the_longer_it_waits():
+    def cores(nodes, waited):
+        found = shape(12, nodes, waited, fewest=8, machines=3)
+        return None if found.shortage else sum(found.bundles)
+
+    assert [cores(cluster(4, 4, 4), waited) for waited in (0, 7)] == [12, 8]
+    assert cores(cluster(4, 4), 0) == 8
+    assert [cores(cluster(4), waited) for waited in (14, 16)] == [None, 4]
+
+
+def test_machines_that_are_silent_blamed_or_unlike_are_left_out():
+    nodes = cluster(4, 4, 4, 4, software=software_label(VERSIONS), instruction_sets=("v4", "v3"))
+    nodes[0] = nodes[0]._replace(answers=False)
+    nodes[1] = nodes[1]._replace(software="other")
+    nodes[2] = nodes[2]._replace(instruction_sets=("v3",))
+    assert shape(1, nodes).excluded == ("n0", "n1")
+    assert shape(1, nodes, instruction_set="v4").excluded == ("n0", "n1", "n2")
+    assert shape(1, nodes, avoid=("n2",)).excluded == ("n0", "n1", "n2")
+    assert shape(1, nodes, 31, avoid=("n2",)).excluded == ("n0", "n1")
+    assert shape(1, nodes, avoid=("n2", "n3")).excluded == ("n0", "n1")
+    assert shape(1, nodes, avoid=("n2",)).instruction_sets == ("v3",)  # wherever it lands

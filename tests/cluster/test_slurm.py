@@ -1,0 +1,254 @@
+"""Meshes on a real Slurm, as ordinary users. Starting one is costly, so each test is a story."""
+
+import re
+import signal
+import sys
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+import skerry as sk
+from skerry.cluster.remote import slurm as launching
+from skerry.cluster.remote.protocol import Request
+from skerry.units import GiB
+from tests.support.faults import PROMISE, signal_all
+from tests.support.lab import ALICE, BOB, run_in_lab
+from tests.support.slurm import Notebook, Slurm, until
+
+PROGRAM = """
+import hashlib, subprocess
+def program():
+    x = sk.reshape(sk.arange(300.0 * 201), (300, 201)) / 9999
+    return sk.exp(sk.sin(x)) @ x.T
+def bits(x):
+    return hashlib.sha256(x.to_numpy()).hexdigest()
+def machines():
+    print(*(worker.machine for worker in mesh.workers))
+with sk.Mesh((2, 2), shard_above=0):
+    want = bits(program())
+"""
+CHECK = "print(bits(x) == want)"
+
+
+def notebook(slurm, options="", user=ALICE):
+    """It has a mesh of four workers, an array `x` on it, and the bits that a local mesh gave."""
+    own = Notebook(slurm, user)
+    assert not own(PROGRAM)
+    own(f"mesh = sk.Mesh((2, 2), cluster='slurm', shard_above=0, {options}); x = program()")
+    assert own(CHECK) == "True"
+    return own
+
+
+def failure(own):
+    began = time.monotonic()
+    said = own("while True: bits(program())")
+    assert said.startswith("MeshError") and time.monotonic() - began < PROMISE
+    return said
+
+
+def two_people_share_the_nodes():
+    slurm = Slurm()
+    alice, bob = notebook(slurm, "job={'time': 5, 'job_name': 'hers'}"), Notebook(slurm, BOB)
+    assert slurm.ask("squeue", "-h", "-o%u %j %l %C") == "alice hers 5:00 4"
+    assert {process.uids().real for process in slurm.processes()} == {ALICE}
+    assert alice("print('ray' in sys.modules)") == "False"
+
+    said = bob("sk.Mesh(4, cluster='slurm', queue_timeout=3)")
+    assert re.search(r"MeshError: gave up .* job \d+ is pending \(Resources\)", said)
+    until(lambda: len(slurm.jobs()) == 1)
+    bob.begin("mesh = sk.Mesh(4, cluster='slurm'); print(int(sk.arange(5).sum()))")
+    assert re.match("waiting for a mesh of 4 workers on Slurm: .* are busy", bob.line())
+    alice("mesh.close()")
+    assert bob.finish().endswith("10")
+    until(lambda: [job[1] for job in slurm.jobs("COMPLETED")] == ["alice"])
+    bob("mesh.close()")
+
+    # Neither takes a whole node, and one's runaway spares the other.
+    for own in alice, bob:
+        own("mesh = sk.Mesh(1, cluster='slurm', job={'nodelist': 'n1'}); x = sk.arange(1000)")
+    assert len(slurm.jobs("RUNNING")) == 2
+    said = bob(
+        "def hoard(_, shard):\n"
+        "    kept = [np.ones(2**20) for _ in range(150)]\n"
+        "    time.sleep(20)\n"
+        "split = (sk.Shard(0),)\n"
+        "sk.local_map(hoard, sk.zeros(4, placements=split), placements=split).to_numpy()"
+    )
+    assert "its share of that machine is 425.0 MiB" in said
+    assert alice("print(int(x.sum()))") == "499500"
+    bob("mesh.close()")  # a failed mesh, too, ends its job
+    alice("mesh.close()")
+
+    alice("mesh = sk.Mesh(1, cluster='slurm', memory_limit='1400 MiB'); mesh.close()")
+    assert slurm.ask("squeue", "-h", "--states=all", "--sort=-i", "-o%m").split()[0] == "1948M"
+    for job, words in ({"partition": "none"}, "partition"), ({"time": 61}, "time limit"):
+        said = alice(f"sk.Mesh(1, cluster='slurm', job={job}, on_failure='recover')")
+        assert re.match(f"(?s)MeshError: .* Slurm rejected the job:.*{words}", said)
+    assert "--no-such" in alice("sk.Mesh(1, cluster='slurm', job={'no_such': 1})")
+    slurm.wait_until_idle()
+
+
+def a_job_ends_with_its_driver():
+    slurm = Slurm()
+    running, waiting = notebook(slurm), Notebook(slurm, BOB)
+    running("if not os.fork(): time.sleep(200); os._exit(0)")
+    waiting.begin("sk.Mesh(6, cluster='slurm')")
+    until(lambda: slurm.jobs("PENDING"))
+    waiting.process.kill()
+    until(lambda: not slurm.jobs("PENDING"))
+    running.process.kill()
+    slurm.wait_until_idle()
+
+    # A notebook server may kill every process below the kernel, and so srun with it.
+    kernel = psutil.Process(notebook(slurm).process.pid)
+    everything = [kernel, *kernel.children(recursive=True)]
+    signal_all(everything, signal.SIGSTOP)
+    signal_all(everything, signal.SIGKILL)
+    slurm.wait_until_idle()
+
+
+def a_spare_takes_over(lost):
+    slurm = Slurm()
+    own = notebook(slurm, "spares=1, deadline=2")
+    assert own("machines()") == "n1 n1 n2 n2"
+    (job,) = slurm.jobs()
+    slurm.controller.kill()
+    time.sleep(3)  # past the deadline
+    assert own("print(bits(program()) == want, mesh.recoveries)") == "True 0"
+
+    number = int(lost[1])
+    slurm.lab.tap = lambda packet: b"\x45" + bytes(19) if number in packet[15:20:4] else packet
+    assert f"machine {lost}" in failure(own)
+    own("mesh.recover()")  # which needs no controller
+    seats = "n1 n1 n2 n2".replace(lost, "n3")
+    assert own("machines()") == seats and own(CHECK) == "True"
+
+    slurm.start_controller()
+    until(slurm.jobs)
+    slurm.ask("scontrol", "update", f"nodename={lost}", "state=down", "reason=lost")
+    time.sleep(3)
+    assert own("print(bits(program()) == want, mesh.recoveries)") == "True 1"
+    signal_all(slurm.processes("n3"), signal.SIGKILL)  # with no spare left, one node does it all
+    assert "machine n3" in failure(own)
+    own("mesh.recover()")
+    assert own(CHECK) == "True" and slurm.jobs() == [job]
+    own("mesh.close()")
+    until(lambda: not slurm.jobs("RUNNING"))
+
+
+def a_node_is_paused_before_the_job_starts():
+    slurm = Slurm()
+    own = Notebook(slurm)
+    slurm.daemons["n1"].send_signal(signal.SIGSTOP)  # Slurm will not notice for minutes
+    began = time.monotonic()
+    own.begin("mesh = sk.Mesh(2, cluster='slurm', on_failure='recover', job={'nodes': 2})")
+    assert re.match("skerry: trying again, .* machine n1", own.line())
+    assert time.monotonic() - began < PROMISE
+    own.finish()
+    assert own("print(*(worker.machine for worker in mesh.workers))") == "n2 n3"
+
+
+def slurm_ends_the_job():
+    slurm = Slurm()
+    own = notebook(slurm)
+
+    def comes_back_after(words):
+        (job,) = (job[0] for job in slurm.jobs("RUNNING") if job[1] == "alice")
+        slurm.ask(*words.format(job).split())
+        until(lambda: job not in [job[0] for job in slurm.jobs("RUNNING")])
+        said = failure(own)
+        own("mesh.recover()")
+        assert own(CHECK) == "True"
+        return said.replace(job, "N", 1)
+
+    assert "Slurm job N was pre-empted" in comes_back_after("srun -p urgent -n 6 true")
+    assert "Slurm job N was cancelled" in comes_back_after("scancel {}")
+    assert "Slurm job N ran out of time" in comes_back_after("scontrol update job={} endtime=now+1")
+
+
+def an_idle_mesh_gives_its_nodes_back():
+    slurm = Slurm()
+    own = notebook(slurm, "store='saves', lease=2, deadline=2")
+    slurm.wait_until_idle()
+    assert own(CHECK).endswith("True")
+    own.process.send_signal(signal.SIGSTOP)  # now it cannot checkpoint
+    slurm.wait_until_idle()
+    own.process.send_signal(signal.SIGCONT)
+    assert own(CHECK).endswith("True") and own("print(mesh.recoveries)") == "0"
+    assert [job[2] for job in slurm.jobs("all")][:2] == ["COMPLETED"] * 2
+
+
+BATCH = f"""import skerry as sk
+{PROGRAM}
+for more in {{"workers_per_core": 2}}, {{"job": {{"job-name": "other"}}}}, {{}}:
+    with sk.Mesh((2, 2), cluster="slurm", shard_above=0, **more) as mesh:
+        machines()
+        print(bits(program()) == want, *sorted(subprocess.getoutput("squeue -h -o%j").split()))
+"""
+
+
+def a_batch_script_uses_its_own_nodes():
+    slurm = Slurm()
+    Path(f"{ALICE}/job.py").write_text(BATCH)
+    sbatch = (
+        f"sbatch --wait --nodes=2 --job-name=batch --output=log --wrap '{sys.executable} job.py'"
+    )
+    Notebook(slurm)(f"os.system({sbatch!r})")
+    print(said := Path(f"{ALICE}/log").read_text())
+    assert "n1 n1 n2 n2\nTrue batch\n" in said
+    assert "True batch other\n" in said  # this one did not fit, and had options for a job
+    assert re.search("MeshError: .* needs 4 cores .* which has 2 cores on 2 nodes", said)
+    slurm.wait_until_idle()
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        two_people_share_the_nodes,
+        a_job_ends_with_its_driver,
+        pytest.param(a_node_is_paused_before_the_job_starts, marks=pytest.mark.long),
+        slurm_ends_the_job,
+        an_idle_mesh_gives_its_nodes_back,
+        a_batch_script_uses_its_own_nodes,
+    ],
+)
+def test_on_slurm(story):
+    run_in_lab(story)
+
+
+@pytest.mark.parametrize("lost", ["n1", pytest.param("n2", marks=pytest.mark.long)])
+def test_a_job_outlives_its_controller_and_a_node(lost):
+    run_in_lab(a_spare_takes_over, lost)
+
+
+@pytest.mark.parametrize(
+    ("more", "job", "expected"),
+    [
+        ({}, {"exclusive": True, "qos": None}, "--exclusive --ntasks=512"),
+        ({"spares": 2}, {}, "--nodes=18 --ntasks-per-node=32"),
+        ({"machines": 64}, {}, "--nodes=64 --ntasks-per-node=8"),
+        ({"spares": 1}, {"nodes": 20}, "--nodes=21 --ntasks-per-node=26"),
+        ({}, {"ntasks_per_node": 1}, "--ntasks-per-node=1 --nodes=512"),
+        ({"memory": 17 * GiB}, {"cpus-per-task": 2}, "--cpus-per-task=2 --mem-per-cpu=10390M"),
+        ({"memory": GiB}, {"mem": "9G"}, "--mem=9G --ntasks=512"),
+        ({"avoid": ("n7",)}, {}, "--ntasks=512 --exclude=n7"),
+    ],
+)
+def test_the_job_that_is_asked_for(more, job, expected):
+    request = Request("me", 512, 512, b"", {}, job=launching.job_options(job), **more)
+    nodes = {f"n{k}": launching.Node(32, "") for k in range(600)}
+    assert " ".join(launching.new_job(request, nodes)[1:]).startswith(expected)
+
+
+def test_options_that_make_no_sense(monkeypatch):
+    with pytest.raises(ValueError, match='needs cluster="slurm"'):
+        sk.Mesh(1, job={})
+    with pytest.raises(ValueError, match="only a mesh on a cluster"):
+        sk.Mesh(1, spares=1)
+    with pytest.raises(ValueError, match="cannot set 'ntasks'"):
+        sk.Mesh(1, cluster="slurm", job={"ntasks": 2})
+    monkeypatch.setenv("PATH", "/nowhere")
+    with pytest.raises(sk.MeshError, match="no `srun` here"):
+        sk.Mesh(1, cluster="slurm")
