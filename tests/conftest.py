@@ -1,3 +1,4 @@
+import logging
 from collections.abc import Callable, Iterator
 
 import hypothesis
@@ -11,6 +12,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 
 def pytest_configure(config: pytest.Config) -> None:
+    logging.getLogger("skerry.tracebacks").setLevel(logging.DEBUG)  # a failure shows every frame
     count = 10_000 if config.getoption("--thorough") else 100
     checks = list(hypothesis.HealthCheck)  # they judge by the clock, and the machine may be busy
     hypothesis.settings.register_profile(

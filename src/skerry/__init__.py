@@ -11,7 +11,12 @@ __version__ = "0.1.0"
 if TYPE_CHECKING:
     from skerry import testing as testing
     from skerry.api import *
-    from skerry.api import Array, Mesh, MeshError, Partial, PlanError, Replicate, Shard, StoreError
+    from skerry.api import fft as fft
+    from skerry.api import lib as lib
+    from skerry.api import linalg as linalg
+    from skerry.api import random as random
+    from skerry.api.namespace import __array_api_version__ as __array_api_version__
+    from skerry.api.namespace import __array_namespace_info__ as __array_namespace_info__
     from skerry.tools.public import *
 else:
 

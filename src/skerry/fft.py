@@ -2,6 +2,7 @@
 
 import sys
 
-from skerry.api import fft
+from skerry.api import fft as _real
+from skerry.api.fft import *  # noqa: F403  For type checkers.
 
-sys.modules[__name__] = fft
+sys.modules[__name__] = _real

@@ -2,7 +2,8 @@
 
 import sys
 
-from skerry.api import lib
+from skerry.api import lib as _real
+from skerry.api.lib import *  # noqa: F403  For type checkers.
 
-sys.modules[__name__] = lib
-sys.modules[f"{__name__}.stride_tricks"] = lib.stride_tricks
+sys.modules[__name__] = _real
+sys.modules[f"{__name__}.stride_tricks"] = _real.stride_tricks

@@ -2,6 +2,7 @@
 
 import sys
 
-from skerry.api import linalg
+from skerry.api import linalg as _real
+from skerry.api.linalg import *  # noqa: F403  For type checkers.
 
-sys.modules[__name__] = linalg
+sys.modules[__name__] = _real

@@ -2,6 +2,7 @@
 
 import sys
 
-from skerry.api import random
+from skerry.api import random as _real
+from skerry.api.random import *  # noqa: F403  For type checkers.
 
-sys.modules[__name__] = random
+sys.modules[__name__] = _real

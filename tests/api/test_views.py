@@ -8,6 +8,10 @@ from skerry.plan.policy import Policy
 from tests.support.arrays import assert_matches
 
 SCRIPTS = [
+    *(
+        f"x = {result}; y = x.reshape(-1); y[3] = -1"
+        for result in ("xp.copy(x.T)", "xp.pad(x.T, 0)", "xp.full_like(x.T, x[:, 0])")
+    ),
     "x[1:3] += 100",
     "x[0][1] = 5",
     "x[1:] = x[:-1]; x[:, ::-1] = x",
@@ -55,7 +59,6 @@ SCRIPTS = [
 # Whether these reshapes are views depends on how NumPy happened to lay out a result.
 DOUBTFUL = [
     "y = xp.einsum('ab,z->bz', x, x[0]); z = y.reshape(-1); y[0] = -1",
-    "x = xp.copy(x.T); y = x.reshape(-1); y[3] = -1",
     "x = x.T + 1; np.einsum('ab->ab', x, out=x.copy()); y = x.reshape(-1); y[3] = -1",
     "x = xp.tril(x.T); y = x.reshape(-1); y[3] = -1",
     "x = xp.tile(x.T, 1); y = x.reshape(-1); y[3] = -1",
@@ -67,9 +70,7 @@ DOUBTFUL = [
     *(
         f"x = {result}; y = x.reshape(-1); y[3] = -1"
         for result in (
-            "xp.pad(x.T, 0)",
             "xp.ones_like(x.T, shape=(3, 5))",
-            "xp.full_like(x.T, x[:, 0])",
             "xp.vecdot(x.reshape(2, 3, 4).T, xp.ones(2))",
             "xp.linalg.matrix_power(x[:, :4].T, 0)",
             "x[0][x.T % 6]",

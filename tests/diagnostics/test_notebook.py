@@ -36,3 +36,22 @@ def test_running_a_cell_again_replaces_its_mesh_and_no_other(tmp_path):
         """,
         tmp_path,
     )
+
+
+def test_a_mistakes_traceback_ends_at_the_users_line(tmp_path):
+    shown = in_ipython(
+        """
+        import traceback
+        run("x = sk.ones((3, 4))")
+        mistakes = "x + x.T; x @ x; x[9]; np.sum(x, 5); x.reshape(5); bool(x); sk.zeros(-1); "
+        mistakes += "sk.linalg.inv(x); sk.Mesh(0); sk.random.normal(0, -1); x[x.sum(0).astype(int)]"
+        for mistake in (mistakes + ".to_numpy()").split("; "):
+            frames = traceback.extract_tb(run(mistake).error_in_exec.__traceback__)
+            assert frames[-1].line == mistake, frames
+        cell = "def mine(line): return 1 // 0\\nnp.apply_along_axis(mine, 0, x)"
+        frames = traceback.extract_tb(run(cell).error_in_exec.__traceback__)
+        assert [frame.name for frame in frames[-2:]] == ["<module>", "mine"], frames
+        """,
+        tmp_path,
+    )
+    assert shown.count("Traceback") == 12 and len(shown.splitlines()) < 12 * 10

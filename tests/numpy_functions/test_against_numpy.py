@@ -328,7 +328,7 @@ def test_functions_that_no_array_dispatches(mesh):
         "x.view('f4')",
         "np.linalg.tensorinv(x)",
         "np.emath.sqrt(x)",
-        "np.reshape(x, -1, order='A')",
+        "np.reshape(x.T + 1, -1, order='A')",
         "np.add.reduceat(x, [2, 0])",
         "np.sum(x, 0, out=np.ma.empty(5))",
     ],

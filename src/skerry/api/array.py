@@ -7,7 +7,7 @@ import operator
 import re
 import sys
 import warnings
-from collections.abc import Iterator
+from collections.abc import ItemsView, Iterator, KeysView, ValuesView
 from types import ModuleType
 from typing import TYPE_CHECKING, Any
 
@@ -161,7 +161,7 @@ class Array(Handle, Methods):
 
     def flatten(self, order: str = "C") -> Array:
         """A copy with one dimension."""
-        return self.reshape(-1, order=order, copy=True)
+        return self.ravel(order).copy()
 
     def __contains__(self, value: Any) -> bool:
         return bool((self == value).any())
@@ -261,6 +261,19 @@ class Array(Handle, Methods):
 
 Array.__name__ = TYPE_NAME
 PLAIN.add(Array)
+
+if TYPE_CHECKING:
+
+    class Loaded(Array):
+        """An array or a dict of them, as the file decides. A union would reject uses of either."""
+
+        def keys(self) -> KeysView[str]: ...
+        def values(self) -> ValuesView[Array]: ...
+        def items(self) -> ItemsView[str, Array]: ...
+        def __iter__(self) -> Iterator[Any]: ...
+
+else:
+    Loaded = Array | dict[str, Array]
 
 
 def as_array(x: Any) -> Array:

@@ -4,7 +4,7 @@ import os
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from skerry.api.array import Array, as_array
+from skerry.api.array import Array, Loaded, as_array
 from skerry.api.calls import operation, publish, running, value_of
 from skerry.api.chunks import labels_of, normalized
 from skerry.api.placing import Placements, layout_for
@@ -29,7 +29,7 @@ def open_zarr(
     storage_options: Mapping[str, Any] | None = None,
     placements: Placements = None,
     device: Mesh | None = None,
-) -> Any:
+) -> Loaded:
     """Open a Zarr array, or a group as a dict of its numeric arrays. No chunk is read yet.
 
     Args:
@@ -52,7 +52,7 @@ def open_netcdf(
     decode: bool = True,
     placements: Placements = None,
     device: Mesh | None = None,
-) -> Any:
+) -> Loaded:
     """Open a variable of a NetCDF file, or a dict of its numeric ones. See `open_zarr`."""
     return from_file(netcdf.open_netcdf(os.fspath(path), variable, decode), placements)
 

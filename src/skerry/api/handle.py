@@ -65,9 +65,9 @@ class Family:
         if survivor is not None and survivor._value is not None and survivor._family is self:
             if survivor._windows:
                 return  # their reductions start from the root, for as long as they live
-            doubtful = any(view.doubtful for view in survivor._chain)  # it cannot be mimicked
-            if doubtful or not survivor._mimic().flags.c_contiguous:
-                survivor._permuted = True
+            if survivor._chain:
+                in_c, in_fortran = map(survivor._is_contiguous, "CF")
+                survivor._permuted, survivor._fortran = not in_c, in_fortran and not in_c
             survivor._family, survivor._chain = None, ()
 
 
@@ -81,7 +81,9 @@ class Handle:
         "__weakref__",
         "_chain",
         "_family",
+        "_fortran",
         "_is_scalar",
+        "_locked",
         "_permuted",
         "_program",
         "_read_only",
@@ -96,7 +98,9 @@ class Handle:
         self._family: Family | None = None
         self._chain: tuple[View, ...] = ()
         self._read_only = False
+        self._locked = False  # by the user, through `flags`
         self._permuted: bool | None = None  # see `memory_order`
+        self._fortran = False  # the root is known to be permuted into exactly Fortran's order
         # Where NumPy gives a scalar, `s += 1` binds the name to a new one, unseen by aliases.
         self._is_scalar = not value.spec.layout.shape
 
@@ -145,6 +149,7 @@ class Handle:
         self._family.join(found)
         self._family.doubtful |= chain[-1].doubtful
         found._chain, found._permuted = chain, self._permuted
+        found._fortran, found._locked = self._fortran, self._locked
         found._read_only = self._read_only or chain[-1].put is None
         return found
 
@@ -171,7 +176,7 @@ class Handle:
 
     def _write(self, new: Value, through: View | None = None) -> None:
         """Replace this array's elements, or those of one more view of it."""
-        if self._read_only:
+        if self._read_only or self._locked:
             if any(view.doubtful for view in self._chain):
                 raise ValueError(_DOUBTFUL)  # NumPy's reshape may have made a writable copy
             raise ValueError("assignment destination is read-only; write to a copy() of it")
@@ -218,11 +223,24 @@ class Handle:
         members = self._family.members.values() if self._family else ()
         return [member for ref in members if (member := ref()) is not None]
 
-    def _mimic(self) -> np.ndarray:
-        """An array with the strides of NumPy's, given a root in C order. Never read it."""
+    @property
+    def _order_is_unknown(self) -> bool:
+        return (bool(self._permuted) and not self._fortran) or any(x.doubtful for x in self._chain)
+
+    def _is_contiguous(self, order: str) -> bool:
+        """Whether NumPy's array is known to be, in order "C" or "F"."""
+        if self._order_is_unknown:
+            return self._spec.layout.size < 2
+        flags = self._mimic().flags
+        return flags.c_contiguous if order == "C" else flags.f_contiguous
+
+    def _mimic(self, memory: np.ndarray | None = None) -> np.ndarray:
+        """An array with the strides of NumPy's, if the root's order is known. Never read it."""
         shape = self._family.root.shape if self._family else self._spec.shape
-        strides = np.cumprod([1, *shape[:0:-1]])[::-1][: len(shape)].tolist()
-        array = np.lib.stride_tricks.as_strided(np.empty(1, np.uint8), shape, strides)
+        way = slice(None, None, 1 if self._fortran else -1)
+        strides = np.cumprod([1, *shape[way]])[:-1][way].tolist()
+        memory = np.empty(1, np.uint8) if memory is None else memory
+        array = np.lib.stride_tricks.as_strided(memory, shape, strides)
         for view in self._chain:
             array = view.mimic(array)
         return array

@@ -22,9 +22,9 @@ _ELEMENTWISE = {"array_ufunc", "where", "clip"} | {
     name for name, x in vars(np).items() if isinstance(x, np.ufunc) and not x.signature
 }
 
-# Given a result and the call's arguments: False for C order, True for some other, None for the
-# operands' order.
-Convention = Callable[..., bool | None]
+# Given a result and the call's arguments: False for C order, "F" for Fortran's, True for some
+# other, None for the operands' order.
+Convention = Callable[..., bool | str | None]
 
 
 def _c_order(*_: Any, **__: Any) -> bool:
@@ -33,10 +33,6 @@ def _c_order(*_: Any, **__: Any) -> bool:
 
 def _other_order(*_: Any, **__: Any) -> bool:
     return True
-
-
-def _like_operands(*_: Any, **__: Any) -> None:
-    return None
 
 
 def _c_unless_batched(result: Handle, *_: Any, **__: Any) -> bool | None:
@@ -55,20 +51,43 @@ def _counts(
     return not density and len(result._spec.shape) > 1
 
 
+def _as_asked(position: int, default: str) -> Convention:
+    """For a function that takes NumPy's `order`. "A" and "K" follow its first argument."""
+
+    def convention(result: Handle, *args: Any, **kwargs: Any) -> str | None:
+        order = args[position] if len(args) > position else kwargs.get("order")
+        order = checked_order(order or default)
+        like: Any = args[0] if args else None
+        settled = isinstance(like, Handle) and like._permuted is not None
+        if order in "AK" and settled and like._spec.shape == result._spec.shape:
+            return next((own for own in "CF" if like._is_contiguous(own)), None)
+        return order if order in "CF" else None
+
+    return convention
+
+
+def checked_order(order: str) -> str:
+    if str(order).upper() not in ("C", "F", "A", "K"):
+        raise ValueError(f"order must be one of 'C', 'F', 'A', or 'K' (got {order!r})")
+    return order.upper()
+
+
 _CONVENTIONS: dict[str, Convention] = {
     **dict.fromkeys(("argsort", "ascontiguousarray", "repeat", "reshape", "take"), _c_order),
     **dict.fromkeys(("corrcoef", "cov"), _c_order),
     **dict.fromkeys(("matmul", "pinv", "tensordot"), _c_unless_batched),
     **dict.fromkeys(("nanpercentile", "nanquantile"), _line_by_line),
     "argwhere": _other_order,
-    "copy": lambda result, x, order="K": {"C": False, "F": True}.get(order),
+    "copy": _as_asked(1, "K"),
     "einsum": lambda result, *_, **__: len(result._spec.shape) > 1,
-    "full_like": _like_operands,
+    "eye": _as_asked(4, "C"),
+    "full": _as_asked(3, "C"),
+    "full_like": _as_asked(3, "K"),
     "histogramdd": _counts,
     "index_by_arrays": lambda result, x, key: key.place > 0 or None,
     "matrix_power": lambda result, x, n: result._permuted if n else None,
     "tile": lambda result, x, _: None if result._spec.shape == np.shape(x) else False,
-    "unravel_index": lambda result, indices, shape: np.size(shape) > 1 or None,
+    "unravel_index": lambda result, indices, shape, *_, **__: np.size(shape) > 1 or None,
 }
 
 
@@ -83,10 +102,16 @@ def with_convention(function: Callable[..., Any]) -> Callable[..., Any]:
         found = function(*args, **kwargs)
         for result in found if isinstance(found, tuple) else (found,):
             if isinstance(result, Handle) and not any(_shares(result, x) for x in args):
-                result._permuted = convention(result, *args, **kwargs)
+                set_order(result, convention(result, *args, **kwargs))
         return found
 
     return ordered
+
+
+def set_order(result: Handle, order: bool | str | None) -> None:
+    """Give a new array what a convention says."""
+    result._fortran = order == "F" and len(result._spec.shape) > 1
+    result._permuted = result._fortran if isinstance(order, str) else order
 
 
 def inherited(name: str, result: Handle, arguments: Iterable[Any]) -> bool:

@@ -19,8 +19,10 @@ from skerry.api import namespace as sk
 from skerry.api.array import Array
 from skerry.api.calls import operation
 from skerry.api.files import persist
+from skerry.api.functions.creation import in_order
 from skerry.api.functions.editing import Flat
 from skerry.api.functions.elementwise import compared_with_object, power_operator, reinterpreted
+from skerry.api.functions.sharing import Flags, base_of
 from skerry.api.functions.subscripts import get_item, set_item, write_result
 from skerry.api.placing import redistribute
 from skerry.api.protocols import array_function
@@ -64,6 +66,11 @@ def _operators(function: Callable[..., Any]) -> tuple[_Operator, _Operator, _Ope
     return apply, lambda self, other: apply(other, self), in_place
 
 
+def _unary(function: Callable[..., Array]) -> Callable[[Array], Array]:
+    """It tells a type checker that the function binds as a method does."""
+    return function
+
+
 def _unless_repeating(multiply: _Operator) -> _Operator:
     """NumPy's scalars leave `[0] * count` to Python, which repeats the list."""
 
@@ -93,6 +100,9 @@ def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
         return compared_with_object(ufunc, self, data)
 
     return apply
+
+
+_equal, _not_equal = _equality(sk.equal, np.equal), _equality(sk.not_equal, np.not_equal)
 
 
 class Methods:
@@ -164,9 +174,7 @@ class Methods:
     ) -> Array:
         """The same as `sk.astype(self, dtype)`, and `order` is as for `copy`."""
         found: Array = sk.astype(self, np.dtype(dtype), copy=copy, casting=casting)
-        if order == "F":
-            return sk.ascontiguousarray(found.T).T if found.ndim else found
-        return sk.ascontiguousarray(found) if order == "C" and found.ndim else found
+        return in_order(found, order)
 
     def conj(self: Array) -> Array:
         """The complex conjugate. As in NumPy, that of a real array is the array itself."""
@@ -191,14 +199,57 @@ class Methods:
         """Wait until the workers hold the elements, reading them from their file if need be."""
         return persist(self)
 
-    T = property(sk.transpose)
-    mT = property(sk.matrix_transpose)
-    real = property(sk.real, lambda self, new: self.real.fill(new))
-    imag = property(sk.imag, lambda self, new: self.imag.fill(new))
-    flat = property(
-        Flat,
-        lambda self, new: self.flat.__setitem__(..., new),
-    )
+    @property
+    def T(self: Any) -> Array:
+        """The same as `sk.transpose(self)`."""
+        return sk.transpose(self)
+
+    @property
+    def mT(self: Any) -> Array:
+        """The same as `sk.matrix_transpose(self)`."""
+        return sk.matrix_transpose(self)
+
+    @property
+    def real(self: Any) -> Array:
+        """The real parts, as a view."""
+        return sk.real(self)
+
+    @real.setter
+    def real(self: Any, new: Any) -> None:
+        self.real.fill(new)
+
+    @property
+    def imag(self: Any) -> Array:
+        """The imaginary parts, as a view."""
+        return sk.imag(self)
+
+    @imag.setter
+    def imag(self: Any, new: Any) -> None:
+        self.imag.fill(new)
+
+    @property
+    def flat(self: Any) -> Flat:
+        """The elements, numbered in C order."""
+        return Flat(self)
+
+    @flat.setter
+    def flat(self: Any, new: Any) -> None:
+        self.flat[...] = new
+
+    @property
+    def flags(self: Any) -> Flags:
+        """What NumPy's array would say of its memory. Only `writeable` may be set."""
+        return Flags(self)
+
+    def setflags(self: Array, write: bool | None = None) -> None:
+        """The same as setting `flags.writeable`."""
+        if write is not None:
+            self.flags.writeable = write
+
+    @property
+    def base(self: Any) -> Array | None:
+        """The array that this is a view of. A view that has outlived all its relatives has none."""
+        return base_of(self)
 
     all, any, sum, prod, min, max = sk.all, sk.any, sk.sum, sk.prod, sk.min, sk.max
     mean, var, std, argmin, argmax = sk.mean, sk.var, sk.std, sk.argmin, sk.argmax
@@ -210,8 +261,8 @@ class Methods:
     dot, swapaxes = sk.dot, sk.swapaxes
     diagonal, trace, choose = sk.diagonal, sk.trace, sk.choose
 
-    __neg__, __pos__ = sk.negative, sk.positive
-    __abs__, __invert__ = sk.abs, sk.bitwise_invert
+    __neg__, __pos__ = _unary(sk.negative), _unary(sk.positive)
+    __abs__, __invert__ = _unary(sk.abs), _unary(sk.bitwise_invert)
     __add__, __radd__, __iadd__ = _operators(sk.add)
     __sub__, __rsub__, __isub__ = _operators(sk.subtract)
     __mul__, __rmul__, __imul__ = map(_unless_repeating, _operators(sk.multiply))
@@ -228,9 +279,13 @@ class Methods:
     __rshift__, __rrshift__, __irshift__ = _operators(sk.bitwise_right_shift)
     __lt__, __gt__, _ = _operators(sk.less)
     __le__, __ge__, _ = _operators(sk.less_equal)
-    __eq__ = _equality(sk.equal, np.equal)  # type: ignore[assignment]
-    __ne__ = _equality(sk.not_equal, np.not_equal)  # type: ignore[assignment]
     del _
+
+    def __eq__(self: Any, other: object) -> Array:  # type: ignore[override]
+        return _equal(self, other)
+
+    def __ne__(self: Any, other: object) -> Array:  # type: ignore[override]
+        return _not_equal(self, other)
 
 
 for _name, _attribute in vars(Methods).items():

@@ -1,12 +1,17 @@
 """Every public function, gathered into what `sk` is: NumPy's namespace, and the Array API's."""
 
-# A type checker also sees what each section imports, and some of those names clash.
+# `import X as X` tells a type checker that X is exported. It also sees what each section imports,
+# and some of those names clash.
 # mypy: disable-error-code="assignment, no-redef"
 
 import numpy as _np
 
-from skerry.api import fft, lib, linalg, protocols, random, sparse, times
-from skerry.api.array import Array
+from skerry.api import fft as fft
+from skerry.api import lib as lib
+from skerry.api import linalg as linalg
+from skerry.api import protocols, sparse, times
+from skerry.api import random as random
+from skerry.api.array import Array as Array
 from skerry.api.blocks import *
 from skerry.api.files import *
 from skerry.api.functions.applying import *
@@ -27,15 +32,21 @@ from skerry.api.functions.polynomials import *
 from skerry.api.functions.products import *
 from skerry.api.functions.quantiles import *
 from skerry.api.functions.registering import *
+from skerry.api.functions.sharing import *
 from skerry.api.functions.sorting import *
 from skerry.api.functions.statistics import *
 from skerry.api.functions.subscripts import *
 from skerry.api.functions.taking import *
 from skerry.api.placing import *
 from skerry.api.storage import *
-from skerry.driver.mesh import Mesh
-from skerry.errors import MeshError, PlanError, StoreError, UpperBoundWarning
-from skerry.layout import Partial, Replicate, Shard
+from skerry.driver.mesh import Mesh as Mesh
+from skerry.errors import MeshError as MeshError
+from skerry.errors import PlanError as PlanError
+from skerry.errors import StoreError as StoreError
+from skerry.errors import UpperBoundWarning as UpperBoundWarning
+from skerry.layout import Partial as Partial
+from skerry.layout import Replicate as Replicate
+from skerry.layout import Shard as Shard
 
 __array_api_version__ = "2024.12"
 

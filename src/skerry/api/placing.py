@@ -42,7 +42,7 @@ def local_map(
     *arrays: Any,
     placements: Sequence[Placement] | Sequence[Sequence[Placement]],
     timeout: float = 25,
-) -> Any:
+) -> Array | Any:
     """Call `fn(comm, *shards)` on every rank, and make an array of what it returns.
 
     Shards are read-only NumPy arrays, evenly cut, with any partial reduced. An argument that is

@@ -1,11 +1,11 @@
 """Saving arrays in the mesh's store, and loading them again on any mesh."""
 
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
-from skerry.api.array import Array
+from skerry.api.array import Array, Loaded
 from skerry.api.calls import operation, publish, running, value_of
 from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
@@ -37,7 +37,7 @@ def load(
     *,
     placements: Placements | Mapping[str, Placements] = None,
     device: Mesh | None = None,
-) -> Any:
+) -> Loaded:
     """The array, or dict of arrays, that was last saved under `name`.
 
     Args:
@@ -51,7 +51,7 @@ def load(
     found = {label: Array(value) for label, value in saving.load(running(), name, choose).items()}
     if isinstance(placements, Mapping) and (unknown := placements.keys() - found.keys()):
         raise KeyError(f"{name!r} has no arrays called {sorted(unknown)}")
-    return found.get(None, found)
+    return cast(Loaded, found.get(None, found))
 
 
 publish(globals())

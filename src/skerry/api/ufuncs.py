@@ -17,6 +17,7 @@ from skerry.api.functions.nans import nanmax, nanmin
 from skerry.api.functions.reducing import prepared, reduce, widened
 from skerry.api.functions.sorting import searchsorted
 from skerry.api.functions.subscripts import write_result
+from skerry.api.memory_order import set_order
 from skerry.api.protocols import dtype_for
 from skerry.driver import operations
 from skerry.layout import MONOID_OF, MONOIDS
@@ -43,6 +44,7 @@ def array_ufunc(
         return subscripts.ufunc_at(ufunc, *inputs, wait=True)
     if method == "__call__" and not options and not ufunc.signature and ufunc.nout == 1:
         return Array(operations.elementwise(_portable(ufunc), operands_of(inputs)))
+    order = options.get("order")
     options = {key: x for key, x in options.items() if key not in ("order", "subok")}
     targets = options.pop("out", (None,) * ufunc.nout)
     mask = True if method == "reduce" else options.pop("where", True)
@@ -64,6 +66,8 @@ def array_ufunc(
         if mask is not True:
             others = np.zeros((), result.dtype) if out is None else out
             result = elementwise.where(mask, result, others)
+        if out is None and order in ("C", "F"):
+            set_order(result, order)
         results.append(result if out is None else write_result(out, result))
     return results[0] if ufunc.nout == 1 else tuple(results)
 

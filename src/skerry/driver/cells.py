@@ -29,7 +29,8 @@ class Cells:
             self._earlier.pop().close()
 
     def opened(self, mesh: "Mesh") -> None:
-        if (ipython := sys.modules.get("IPython")) is None or not (shell := ipython.get_ipython()):
+        shell: Any = (ipython := sys.modules.get("IPython")) and ipython.get_ipython()
+        if not hasattr(shell, "events"):
             return
         if shell is not self._shell:
             self._shell = shell

@@ -55,7 +55,7 @@ def apply_gufunc(
     output_sizes: Mapping[str, int] | None = None,
     vectorize: bool = False,
     **kwargs: Any,
-) -> Any:
+) -> Array | Any:
     """Apply `func` as a generalised ufunc, such as `"(time),(time)->()"`.
 
     It gets blocks whose last dimensions are the named ones, whole, and whose others broadcast;

@@ -25,7 +25,7 @@ def average(
     returned: bool = False,
     *,
     keepdims: bool = False,
-) -> Any:
+) -> Array | Any:
     x = as_array(x)
     if weights is None:
         found = x.mean(axis, keepdims=keepdims)

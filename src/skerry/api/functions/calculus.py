@@ -47,7 +47,7 @@ def ediff1d(ary: Array, /, to_end: Any = None, to_begin: Any = None) -> Array:
 
 
 @operation
-def gradient(f: Array, /, *varargs: Any, axis: Axis = None, edge_order: int = 1) -> Any:
+def gradient(f: Array, /, *varargs: Any, axis: Axis = None, edge_order: int = 1) -> Array | Any:
     f = as_array(f)
     axes = tuple(range(f.ndim)) if axis is None else normalize_axis_tuple(axis, f.ndim)
     spacings = list(varargs) or [1.0]

@@ -15,7 +15,7 @@ from skerry.ops.elementwise import Bound
 around = round
 
 
-def fix(x: Array, /) -> Any:
+def fix(x: Array, /) -> Array:
     return trunc(x)
 
 

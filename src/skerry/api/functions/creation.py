@@ -11,7 +11,8 @@ from numpy.typing import DTypeLike
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish, running, unmasked, value_of
 from skerry.api.functions.elementwise import floor, where
-from skerry.api.functions.manipulation import broadcast_to, stack
+from skerry.api.functions.manipulation import broadcast_to, perhaps_copied, stack
+from skerry.api.memory_order import checked_order, set_order
 from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
 from skerry.driver.data import transfers
@@ -30,6 +31,7 @@ def asarray(
     obj: Any,
     /,
     dtype: _DType = None,
+    order: str | None = None,
     *,
     device: _Device = None,
     copy: bool | None = None,
@@ -37,6 +39,13 @@ def asarray(
 ) -> Array:
     """Put data on the mesh. It is copied there, so later changes to `obj` do not show."""
     _check_device(device)
+    if order is not None:
+        found = asarray(obj, dtype, copy=copy, placements=placements)
+        if found is not obj and checked_order(order) in "CF":
+            set_order(found, checked_order(order))
+        elif found is obj and (found := in_order(found, order)) is not obj and copy is False:
+            raise ValueError("a new order needs a copy; leave out copy=False")
+        return found
     if isinstance(obj, (list, tuple)) and _holds_arrays(obj):
         obj = stack([asarray(item, dtype) for item in obj])
     if not isinstance(obj, Array):
@@ -53,6 +62,16 @@ def asarray(
     if copy is False and found is not obj:
         raise ValueError("a new dtype or new placements need a copy; leave out copy=False")
     return found
+
+
+@operation
+def in_order(x: Array, order: str | None) -> Array:
+    """`x` itself if NumPy's array would already lie in that order, and otherwise a copy."""
+    if (order := checked_order(order or "K")) in "AK" or x._is_contiguous(order):
+        return x
+    if x._order_is_unknown:
+        return perhaps_copied(x)
+    return copy(x, order)
 
 
 @operation
@@ -94,6 +113,7 @@ def full(
     shape: Shape,
     fill_value: Any,
     dtype: _DType = None,
+    order: str = "C",
     *,
     device: _Device = None,
     placements: Placements = None,
@@ -112,6 +132,7 @@ def full_like(
     /,
     fill_value: Any,
     dtype: _DType = None,
+    order: str = "K",
     *,
     shape: Shape | None = None,
     device: _Device = None,
@@ -134,20 +155,26 @@ def full_like(
 
 def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[..., Array]]:
     def new(
-        shape: Shape, dtype: _DType = None, *, device: _Device = None, placements: Placements = None
+        shape: Shape,
+        dtype: _DType = None,
+        order: str = "C",
+        *,
+        device: _Device = None,
+        placements: Placements = None,
     ) -> Array:
-        return full(shape, fill, np.dtype(dtype), device=device, placements=placements)
+        return full(shape, fill, np.dtype(dtype), order, device=device, placements=placements)
 
     def like(
         x: Array,
         /,
         dtype: _DType = None,
+        order: str = "K",
         *,
         shape: Shape | None = None,
         device: _Device = None,
         placements: Placements = None,
     ) -> Array:
-        return full_like(x, fill, dtype, shape=shape, device=device, placements=placements)
+        return full_like(x, fill, dtype, order, shape=shape, device=device, placements=placements)
 
     new.__name__ = new.__qualname__ = name
     like.__name__ = like.__qualname__ = f"{name}_like"
@@ -166,6 +193,7 @@ def eye(
     /,
     k: int = 0,
     dtype: _DType = None,
+    order: str = "C",
     *,
     device: _Device = None,
     placements: Placements = None,
@@ -352,4 +380,4 @@ def _between(start: Any, stop: Any, num: int, endpoint: bool) -> Array:
     return where(index == num - 1, stop, found) if endpoint and num > 1 else found
 
 
-publish(globals(), but=["checked_shape", "generated", "generated_like", "index_along"])
+publish(globals(), but=["checked_shape", "in_order", "generated", "generated_like", "index_along"])

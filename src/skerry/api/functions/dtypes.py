@@ -1,5 +1,6 @@
 """Data types and constants, which are NumPy's own, and what other libraries may ask of them."""
 
+import builtins
 from typing import Any
 
 import numpy as np
@@ -63,15 +64,15 @@ def _dtype_of(x: Any) -> Any:
     return x.dtype if isinstance(x, Array) else x
 
 
-def can_cast(from_: Any, to: Any, /, casting: Any = "safe") -> Any:
+def can_cast(from_: Any, to: Any, /, casting: Any = "safe") -> builtins.bool:
     return np.can_cast(_dtype_of(from_), to, casting)
 
 
-def finfo(type: Any, /) -> Any:
+def finfo(type: Any, /) -> np.finfo[Any]:
     return np.finfo(_dtype_of(type))
 
 
-def iinfo(type: Any, /) -> Any:
+def iinfo(type: Any, /) -> np.iinfo[Any]:
     return np.iinfo(_dtype_of(type))
 
 

@@ -2,7 +2,7 @@
 
 import operator
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Protocol, TypeVar, cast, overload
 
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
@@ -17,6 +17,7 @@ from skerry.ops.captured import Captured
 from skerry.ops.elementwise import Bits, Bound, Output, Unless, WithPart
 
 _UFUNC_METHODS = ("reduce", "accumulate", "reduceat", "outer", "at")
+_Result = TypeVar("_Result", covariant=True)
 
 
 @operation
@@ -32,7 +33,18 @@ def apply_ufunc(ufunc: np.ufunc, *operands: Any, out: Any = None) -> Any:
     return results[0] if ufunc.nout == 1 else tuple(results)
 
 
-def _function(ufunc: np.ufunc) -> Callable[..., Any]:
+class _Ufunc(Protocol[_Result]):
+    __name__: str
+    reduce: Callable[..., Array]
+    accumulate: Callable[..., Array]
+    reduceat: Callable[..., Array]
+    outer: Callable[..., Array]
+    at: Callable[..., None]
+
+    def __call__(self, *operands: Any, out: Any = None, **options: Any) -> _Result: ...
+
+
+def _function(ufunc: np.ufunc) -> _Ufunc[Array]:
     def general(*operands: Any, out: Any = None, **options: Any) -> Any:
         if options or len(operands) > ufunc.nin:  # NumPy sorts them out, and calls us back
             return ufunc(*operands, **options, **({} if out is None else {"out": out}))
@@ -45,7 +57,11 @@ def _function(ufunc: np.ufunc) -> Callable[..., Any]:
     general.__name__ = general.__qualname__ = ufunc.__name__
     general.__doc__ = f"`numpy.{ufunc.__name__}`, element by element."
     vars(general).update({name: getattr(ufunc, name) for name in _UFUNC_METHODS})
-    return operation(general)
+    return cast(_Ufunc[Array], operation(general))
+
+
+def _with_two_results(ufunc: np.ufunc) -> _Ufunc[tuple[Array, Array]]:
+    return cast(_Ufunc[tuple[Array, Array]], _function(ufunc))
 
 
 abs = absolute = _function(np.abs)
@@ -73,7 +89,7 @@ cosh = _function(np.cosh)
 deg2rad = _function(np.deg2rad)
 degrees = _function(np.degrees)
 divide = true_divide = _function(np.divide)
-divmod = _function(np.divmod)
+divmod = _with_two_results(np.divmod)
 equal = _function(np.equal)
 exp = _function(np.exp)
 exp2 = _function(np.exp2)
@@ -85,7 +101,7 @@ floor_divide = _function(np.floor_divide)
 fmax = _function(np.fmax)
 fmin = _function(np.fmin)
 fmod = _function(np.fmod)
-frexp = _function(np.frexp)
+frexp = _with_two_results(np.frexp)
 gcd = _function(np.gcd)
 greater = _function(np.greater)
 greater_equal = _function(np.greater_equal)
@@ -110,7 +126,7 @@ logical_or = _function(np.logical_or)
 logical_xor = _function(np.logical_xor)
 maximum = _function(np.maximum)
 minimum = _function(np.minimum)
-modf = _function(np.modf)
+modf = _with_two_results(np.modf)
 multiply = _function(np.multiply)
 negative = _function(np.negative)
 nextafter = _function(np.nextafter)
@@ -135,6 +151,10 @@ tanh = _function(np.tanh)
 trunc = _function(np.trunc)
 
 
+@overload
+def where(condition: Any, /) -> tuple[Array, ...]: ...
+@overload
+def where(condition: Any, x1: Any, x2: Any, /) -> Array: ...
 @operation
 def where(condition: Any, x1: Any = None, x2: Any = None, /) -> Any:
     """`where(condition, x1, x2)` chooses, and `where(condition)` is `nonzero`."""

@@ -12,7 +12,7 @@ from numpy.typing import DTypeLike
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.functions.creation import arange, asarray, generated, linspace, meshgrid
-from skerry.api.functions.manipulation import atleast_1d, concat, perhaps_copied, stack
+from skerry.api.functions.manipulation import atleast_1d, concat, stack
 from skerry.api.placing import Placements
 from skerry.driver.mesh import Mesh
 from skerry.ops import creation
@@ -31,8 +31,7 @@ def array(
     ndmin: int = 0,
     **place: Any,
 ) -> Array:
-    found = asarray(obj, dtype, copy=copy, **place)
-    found = found.astype(found.dtype, order, copy=False)
+    found = asarray(obj, dtype, order, copy=copy, **place)
     return found[(*[None] * (ndmin - found.ndim), ...)] if ndmin > found.ndim else found
 
 
@@ -41,14 +40,16 @@ asanyarray = asarray
 
 @operation
 def ascontiguousarray(a: Any, /, dtype: _DType = None) -> Array:
-    found = array(a, dtype, copy=None, ndmin=1)
-    if found._permuted:
-        return perhaps_copied(found)
-    return found if found._mimic().flags.c_contiguous else found.copy()
+    return array(a, dtype, copy=None, order="C", ndmin=1)
 
 
 @operation
-def indices(dimensions: Sequence[int], dtype: _DType = int, sparse: bool = False) -> Any:
+def asfortranarray(a: Any, /, dtype: _DType = None) -> Array:
+    return array(a, dtype, copy=None, order="F", ndmin=1)
+
+
+@operation
+def indices(dimensions: Sequence[int], dtype: _DType = int, sparse: bool = False) -> Array | Any:
     lines = [arange(size).astype(dtype, copy=False) for size in dimensions]
     grids = meshgrid(*lines, indexing="ij", sparse=sparse)
     return grids if sparse else stack(grids)
@@ -56,7 +57,7 @@ def indices(dimensions: Sequence[int], dtype: _DType = int, sparse: bool = False
 
 def fromfunction(
     function: Callable[..., Any], shape: Sequence[int], *, dtype: _DType = float, **kwargs: Any
-) -> Any:
+) -> Array | Any:
     return function(*meshgrid(*(arange(n).astype(dtype) for n in shape), indexing="ij"), **kwargs)
 
 
@@ -76,12 +77,12 @@ def tri(
 
 
 @operation
-def tril_indices(n: int, k: int = 0, m: int | None = None) -> Any:
+def tril_indices(n: int, k: int = 0, m: int | None = None) -> tuple[Array, ...]:
     return tuple(index.copy() for index in tri(n, m, k, bool).nonzero())
 
 
 @operation
-def triu_indices(n: int, k: int = 0, m: int | None = None) -> Any:
+def triu_indices(n: int, k: int = 0, m: int | None = None) -> tuple[Array, ...]:
     return tuple(index.copy() for index in (~tri(n, m, k - 1, bool)).nonzero())
 
 
@@ -91,13 +92,13 @@ def diag_indices(n: int, ndim: int = 2) -> tuple[Array, ...]:
 
 
 @operation
-def tril_indices_from(arr: Array, k: int = 0) -> Any:
+def tril_indices_from(arr: Array, k: int = 0) -> tuple[Array, ...]:
     rows, columns = arr.shape
     return tril_indices(rows, k, columns)
 
 
 @operation
-def triu_indices_from(arr: Array, k: int = 0) -> Any:
+def triu_indices_from(arr: Array, k: int = 0) -> tuple[Array, ...]:
     rows, columns = arr.shape
     return triu_indices(rows, k, columns)
 

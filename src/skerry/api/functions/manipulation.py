@@ -13,6 +13,7 @@ from numpy.typing import DTypeLike
 from skerry.api.array import Array, as_array
 from skerry.api.calls import is_weak, operation, publish, value_of
 from skerry.api.handle import View
+from skerry.api.memory_order import checked_order
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.ops import views
@@ -26,7 +27,7 @@ Sections = int | Sequence[int]
 def reshape(x: Array, /, shape: Axes, order: str = "C", *, copy: bool | None = None) -> Array:
     x = as_array(x)
     old, new = x.shape, _full_shape(shape, x.size)
-    if _is_fortran(order):
+    if _is_fortran(x, order):
         return transpose(reshape(transpose(x), new[::-1], copy=copy))
     view = View(
         ("reshape", new),
@@ -37,7 +38,7 @@ def reshape(x: Array, /, shape: Axes, order: str = "C", *, copy: bool | None = N
     only_ones = [n for n in old if n != 1] == [n for n in new if n != 1]
     if copy is None and x._read_only and x._family is None and not only_ones:
         copy = True  # a broadcast whose base has gone can never change, so a copy is safe
-    if not copy and (only_ones or x._permuted):
+    if not copy and (only_ones or x._order_is_unknown):
         return x._view(view._replace(doubtful=not only_ones))
     if not copy and _is_viewable(x, new):
         return x._view(view)
@@ -48,8 +49,12 @@ def reshape(x: Array, /, shape: Axes, order: str = "C", *, copy: bool | None = N
 
 @operation
 def ravel(x: Array, /, order: str = "C") -> Array:
-    x = transpose(x) if _is_fortran(order) else as_array(x)
-    if x._permuted:
+    x = as_array(x)
+    if checked_order(order or "C") == "K":
+        x = permute_dims(x, np.argsort([-abs(step) for step in _strides(x)], stable=True).tolist())
+    elif _is_fortran(x, order):
+        x = transpose(x)
+    if x._order_is_unknown:
         return reshape(perhaps_copied(x), -1)
     return reshape(x, -1, copy=None if x._mimic().flags.c_contiguous else True)
 
@@ -171,13 +176,18 @@ def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
 
 @operation
 def concat(
-    arrays: Sequence[Array], /, axis: int | None = 0, *, dtype: DTypeLike | None = None
+    arrays: Sequence[Array],
+    /,
+    axis: int | None = 0,
+    *,
+    dtype: DTypeLike | None = None,
+    casting: Any = "same_kind",
 ) -> Array:
     if axis is None and dtype is None and any(map(is_weak, arrays)):
         arrays = [x if is_weak(x) else as_array(x) for x in arrays]
         common = np.result_type(*arrays)
         arrays = [as_array(np.array(x).astype(common)) if is_weak(x) else x for x in arrays]
-    values = _all_as(arrays, dtype)
+    values = _all_as(arrays, dtype, casting)
     if not values:
         raise ValueError("need at least one array to concatenate")
     if axis is None:
@@ -203,8 +213,15 @@ concatenate = concat
 
 
 @operation
-def stack(arrays: Sequence[Array], /, axis: int = 0, *, dtype: DTypeLike | None = None) -> Array:
-    found = list(map(Array, _all_as(arrays, dtype)))
+def stack(
+    arrays: Sequence[Array],
+    /,
+    axis: int = 0,
+    *,
+    dtype: DTypeLike | None = None,
+    casting: Any = "same_kind",
+) -> Array:
+    found = list(map(Array, _all_as(arrays, dtype, casting)))
     if len(shapes := dict.fromkeys(x.shape for x in found)) != 1:
         raise ValueError(f"need one or more arrays of the same shape to stack; got {list(shapes)}")
     return concat([expand_dims(x, axis) for x in found], axis=axis)
@@ -217,18 +234,30 @@ def unstack(x: Array, /, *, axis: int = 0) -> tuple[Array, ...]:
     return tuple(moveaxis(x, axis, 0))
 
 
-def _is_fortran(order: str | None) -> bool:
-    if order not in (None, "C", "F"):
-        raise TypeError(f"arrays on a mesh have no order in memory; use 'C' or 'F', not {order!r}")
+def _is_fortran(x: Array, order: str | None) -> bool:
+    if (order := checked_order(order or "C")) == "K":
+        raise ValueError("order 'K' is not permitted for reshaping")
+    if order == "A":
+        _strides(x)  # for its error
+        return x._is_contiguous("F") and not x._is_contiguous("C")
     return order == "F"
 
 
-def _all_as(arrays: Sequence[Array], dtype: DTypeLike | None) -> list[Value]:
+def _strides(x: Array) -> tuple[int, ...]:
+    """Those of NumPy's array, in elements, for the orders that go by how it lies in memory."""
+    if sum(size > 1 for size in x.shape) < 2:
+        return (0,) * x.ndim
+    if x._order_is_unknown or 0 in (strides := x._mimic().strides):
+        raise TypeError("on a mesh, this array's order in memory cannot be told; use 'C' or 'F'")
+    return strides
+
+
+def _all_as(arrays: Sequence[Array], dtype: DTypeLike | None, casting: Any) -> list[Value]:
     values = [value_of(x) for x in arrays]
-    if dtype is None:
+    if dtype is None and casting == "same_kind":
         return values
-    np.concatenate([np.empty(0, x.dtype) for x in values], dtype=dtype)  # for NumPy's errors
-    return [operations.cast(x, operations.checked_dtype(np.dtype(dtype))) for x in values]
+    sample = np.concatenate([np.empty(0, x.dtype) for x in values], dtype=dtype, casting=casting)
+    return [operations.cast(x, operations.checked_dtype(sample.dtype)) for x in values]
 
 
 def _transposed(x: Value, order: tuple[int, ...]) -> Value:
@@ -240,7 +269,8 @@ def _transposed(x: Value, order: tuple[int, ...]) -> Value:
 
 def _is_viewable(x: Array, shape: tuple[int, ...]) -> bool:
     try:
-        return not x._chain or x._mimic().reshape(shape, copy=False) is not None
+        in_c_order = not x._chain and not x._fortran
+        return in_c_order or x._mimic().reshape(shape, copy=False) is not None
     except ValueError:
         return False
 
@@ -302,31 +332,35 @@ def stretch(x: Array, axis: int, start: int | None, stop: int | None, step: int 
 
 
 @operation
-def atleast_1d(*arrays: Any) -> Any:
+def atleast_1d(*arrays: Any) -> Array | Any:
     return _one_or_all([x if x.ndim else x[None] for x in map(as_array, arrays)])
 
 
 @operation
-def atleast_2d(*arrays: Any) -> Any:
+def atleast_2d(*arrays: Any) -> Array | Any:
     return _one_or_all([x if x.ndim > 1 else atleast_1d(x)[None] for x in map(as_array, arrays)])
 
 
 @operation
-def atleast_3d(*arrays: Any) -> Any:
+def atleast_3d(*arrays: Any) -> Array | Any:
     return _one_or_all(
         [x if x.ndim > 2 else atleast_2d(x)[..., None] for x in map(as_array, arrays)]
     )
 
 
 @operation
-def vstack(arrays: Sequence[Any], /) -> Array:
-    return concat([atleast_2d(x) for x in arrays], axis=0)
+def vstack(
+    arrays: Sequence[Any], /, *, dtype: DTypeLike | None = None, casting: Any = "same_kind"
+) -> Array:
+    return concat([atleast_2d(x) for x in arrays], axis=0, dtype=dtype, casting=casting)
 
 
 @operation
-def hstack(arrays: Sequence[Any], /) -> Array:
+def hstack(
+    arrays: Sequence[Any], /, *, dtype: DTypeLike | None = None, casting: Any = "same_kind"
+) -> Array:
     found = [atleast_1d(x) for x in arrays]
-    return concat(found, axis=int(bool(found) and found[0].ndim > 1))
+    return concat(found, axis=int(bool(found) and found[0].ndim > 1), dtype=dtype, casting=casting)
 
 
 @operation

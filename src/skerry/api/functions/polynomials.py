@@ -43,7 +43,7 @@ def polyfit(
     full: bool = False,
     w: Any = None,
     cov: bool | str = False,
-) -> Any:
+) -> Array | Any:
     """Many columns of `y` are fitted by one product, so `y` stays where it is."""
     x, y = as_array(x), as_array(y)
     if deg < 0:

@@ -86,13 +86,16 @@ class _Factor(NamedTuple):
 
 
 @operation
-def einsum(*operands: Any, dtype: DTypeLike | None = None, optimize: Any = False) -> Array:
+def einsum(
+    *operands: Any, dtype: DTypeLike | None = None, optimize: Any = False, casting: Any = "safe"
+) -> Array:
     """Contracts two operands at a time, smallest result first, whatever `optimize` says."""
     subscripts, arrays = _subscripts(operands)
     inputs, output = _parsed(subscripts, [x.ndim for x in arrays])
     dtype = np.dtype(np.result_type(*arrays) if dtype is None else dtype)
-    if not all(np.can_cast(x.dtype, dtype) for x in arrays):
-        raise TypeError(f"einsum cannot safely cast its operands to {dtype}")
+    if not all(np.can_cast(x.dtype, dtype, casting) for x in arrays):
+        raise TypeError(f"einsum cannot cast its operands to {dtype} by the rule {casting!r}")
+    arrays = [x if np.can_cast(x.dtype, dtype) else x.astype(dtype) for x in arrays]
     factors = [_without_repeats(x, labels) for x, labels in zip(arrays, inputs, strict=True)]
     sizes: dict[str, int] = {}
     for x, labels in factors:

@@ -205,7 +205,7 @@ def unique(
     *,
     equal_nan: bool = True,
     sorted: bool = True,
-) -> Any:
+) -> Array | Any:
     x = Array(operations.resolve(value_of(x)))
     if axis is not None and (normalize_axis_index(axis, x.ndim), x.ndim) != (0, 1):
         wanted = (True, return_index, return_inverse, return_counts)
@@ -252,7 +252,7 @@ def union1d(x1: Array, x2: Array, /) -> Array:
 @operation
 def intersect1d(
     x1: Array, x2: Array, /, assume_unique: bool = False, return_indices: bool = False
-) -> Any:
+) -> Array | Any:
     if return_indices:
         common, both = intersect1d(x1, x2), (unique(x, return_index=True) for x in (x1, x2))
         return common, *(firsts[searchsorted(own, common)] for own, firsts in both)
@@ -268,7 +268,7 @@ def setdiff1d(x1: Array, x2: Array, /, assume_unique: bool = False) -> Array:
 
 
 @operation
-def setxor1d(ar1: Any, ar2: Any, /) -> Any:
+def setxor1d(ar1: Any, ar2: Any, /) -> Array:
     return sort(concat([setdiff1d(ar1, ar2), setdiff1d(ar2, ar1)]))
 
 

@@ -49,7 +49,7 @@ def set_item(x: Array, key: Any, new: Any) -> None:
     selection = select(key, x.shape)
     related = isinstance(new, Array) and new._family is not None and new._family is x._family
     same = related and [v.key for v in new._chain] == [*(v.key for v in x._chain), selection]
-    if same and not x._read_only:
+    if same and not (x._read_only or x._locked):
         return  # the second half of `x[key] += y`
     x._write(fitted(new, x, selection.shape), selection.view())
 

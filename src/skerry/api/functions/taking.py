@@ -90,16 +90,29 @@ def delete(x: Array, obj: Any, /, axis: int | None = None) -> Array:
 
 
 @operation
-def unravel_index(indices: Array, /, shape: Sequence[int]) -> tuple[Array, ...]:
+def unravel_index(indices: Array, /, shape: Sequence[int], order: str = "C") -> tuple[Array, ...]:
+    if _is_fortran(order):
+        return unravel_index(indices, np.atleast_1d(shape).tolist()[::-1])[::-1]
     shape, flat = tuple(np.atleast_1d(shape).tolist()), operations.resolve(value_of(indices))
     digits = (Digit(shape, d) for d in range(len(shape)))
     return tuple(Array(operations.elementwise(digit, [flat])) for digit in digits)
 
 
 @operation
-def ravel_multi_index(multi_index: Any, /, dims: Sequence[int], mode: Any = "raise") -> Array:
+def ravel_multi_index(
+    multi_index: Any, /, dims: Sequence[int], mode: Any = "raise", order: str = "C"
+) -> Array:
+    if _is_fortran(order):
+        modes = mode if isinstance(mode, str) else mode[::-1]
+        return ravel_multi_index(list(multi_index)[::-1], dims[::-1], modes)
     function = Ravel(tuple(dims), mode if isinstance(mode, str) else tuple(mode))
     return Array(operations.elementwise(function, [value_of(index) for index in multi_index]))
+
+
+def _is_fortran(order: str) -> bool:
+    if order not in ("C", "F"):
+        raise ValueError("only 'C' or 'F' order is permitted")
+    return order == "F"
 
 
 def ix_(*indices: Any) -> tuple[Array, ...]:

@@ -1,3 +1,3 @@
 """What NumPy keeps in `numpy.lib`."""
 
-from skerry.api.lib import stride_tricks
+from skerry.api.lib import stride_tricks as stride_tricks

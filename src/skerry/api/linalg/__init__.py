@@ -2,7 +2,7 @@
 longer than it is wide, either way up, is factorised where it lies. A large square one is refused.
 """
 
-from numpy.linalg import LinAlgError
+from numpy.linalg import LinAlgError as LinAlgError
 
 from skerry.api.calls import publish
 from skerry.api.linalg import factorisations, norms, solving, tensors

@@ -1,7 +1,7 @@
 """Factorisations."""
 
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple, overload
 
 import numpy as np
 
@@ -83,6 +83,10 @@ def eigvals(x: Array, /) -> Array:
     return each(np.linalg.eigvals, [x], [(n,)], np.result_type(x.dtype, 1j))[0]
 
 
+@overload
+def qr(x: Array, /, mode: Literal["r"]) -> Array: ...
+@overload
+def qr(x: Array, /, mode: Literal["reduced", "complete"] = "reduced") -> QRResult: ...
 @operation
 def qr(x: Array, /, mode: str = "reduced") -> Any:
     if mode not in ("reduced", "complete", "r"):
@@ -96,6 +100,10 @@ def qr(x: Array, /, mode: str = "reduced") -> Any:
     return found[-1] if mode == "r" else QRResult(*found)
 
 
+@overload
+def svd(x: Array, /, full_matrices: bool = True, compute_uv: Literal[True] = True) -> SVDResult: ...
+@overload
+def svd(x: Array, /, full_matrices: bool = True, *, compute_uv: Literal[False]) -> Array: ...
 @operation
 def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any:
     if not compute_uv:
@@ -142,8 +150,8 @@ def _one_by_one(function: Callable[[Array], Sequence[Array]], x: Array) -> Seque
 def _long_qr(x: Array, with_q: bool) -> list[Array]:
     m, n = x.shape
     if m < n:
-        q = qr(x[:, :m]).Q
-        return [q, triu(adjoint(q) @ x)]
+        square = qr(x[:, :m]).Q
+        return [square, triu(adjoint(square) @ x)]
     tree = TallQR(x, with_q=with_q)
     q = [tree.q_times(eye(n, dtype=x.dtype))] if with_q else []
     return [*q, tree.r]

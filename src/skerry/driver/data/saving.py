@@ -58,7 +58,7 @@ def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
             "this store is one folder, so it has only one copy of each saved array and will not "
             "survive the loss of its disk. Use several machines or S3, or, if the folder is on "
             "a file system that keeps its own copies, pass store='file:///path'",
-            stacklevel=4,
+            stacklevel=5,
         )
 
     def attempt() -> list[Fetch]:
