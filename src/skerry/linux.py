@@ -1,19 +1,18 @@
 """What is asked of the kernel, where the standard library has no call for it."""
 
 import ctypes
-import errno
+import mmap
 import os
 import select
 import signal
 import socket
-import time
 from pathlib import Path
 from typing import IO, Any
 
 _prctl = ctypes.CDLL(None).prctl  # looked up now, since it is called just after a fork
-_clock_nanosleep = ctypes.CDLL(None).clock_nanosleep
 _process_vm_readv = ctypes.CDLL(None, use_errno=True).process_vm_readv
 _process_vm_readv.restype = ctypes.c_ssize_t
+_libc = ctypes.CDLL(None)
 _Vector = ctypes.c_size_t * 2
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
 
@@ -56,12 +55,27 @@ def can_read_memory() -> bool:
         os._exit(1)
 
 
-def sleep_until_worked(seconds: float) -> None:
-    """Sleep until this process's other threads have used so much more processor time."""
-    span = (ctypes.c_long * 2)(*divmod(int(seconds * 1e9), 10**9))
-    code = _clock_nanosleep(time.CLOCK_PROCESS_CPUTIME_ID, 0, span, None)
-    if code not in (0, errno.EINTR):
-        raise OSError(code, os.strerror(code))
+class Semaphore:
+    """A POSIX semaphore. It is shared with forked children, and code without the GIL can use it."""
+
+    def __init__(self, value: int) -> None:
+        self._memory = ctypes.c_char.from_buffer(mmap.mmap(-1, mmap.PAGESIZE))
+        self.address = ctypes.addressof(self._memory)
+        self._pointer = ctypes.c_void_p(self.address)
+        _libc.sem_init(self._pointer, 1, value)
+
+    def acquire(self) -> None:
+        while _libc.sem_wait(self._pointer):  # a signal interrupted it
+            pass
+
+    def release(self) -> None:
+        _libc.sem_post(self._pointer)
+
+    def __enter__(self) -> None:
+        self.acquire()
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
 
 
 def stat_of(pid: int) -> list[str]:

@@ -16,7 +16,7 @@ TRANSPOSE = """
 
 def damaged_packets():
     lab = Lab()
-    for options in ("encrypt=False", "encrypt=True"):
+    for options in [f"encrypt={e}, transport={t!r}" for e in (False, True) for t in ("tcp", "mpi")]:
         hits = lab.damage_once(lambda ends, port: ends == {2, 3} and port != DISK_PORT)
         said = lab.on_mesh(BOB, TRANSPOSE, options)
         assert hits and "MeshError" in said and "damaged" in said and "wrong:" not in said, said
@@ -147,7 +147,7 @@ def eavesdropping(options, outcomes):
 
 
 def test_arrays_are_in_the_clear_only_between_workers_who_were_told_so():
-    run_in_lab(eavesdropping, ["", "encrypt=False"], [False, True])
+    run_in_lab(eavesdropping, ["", "transport='mpi'", "encrypt=False"], [False, False, True])
 
 
 def listening_for_secrets():

@@ -4,6 +4,8 @@ import contextlib
 import os
 import resource
 import signal
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +23,11 @@ from tests.support import faults, network
 from tests.support.clusters import command, has, wait_for
 from tests.support.faults import strike
 from tests.support.processes import assert_all_end
+
+BRIEF_WORK = """import os, time
+parent = os.getppid()
+while os.getppid() == parent:
+    sum(range(300_000)), time.sleep(0.05)"""
 
 
 @pytest.fixture
@@ -112,6 +119,32 @@ def cut_mpi_of_a_rank_that_computes(options):
         assert (took := time.monotonic() - cut[0]) < faults.PROMISE, took
 
 
+def cut_mpi_of_a_rank_that_runs_no_python(options, how):
+    """Rank 3 is in one call that never ends, in which it holds the GIL or uses no processor."""
+
+    def stay(row):
+        if row[0] == 13 and how == "gil":
+            sum(range(2**62))
+        elif row[0] == 13:
+            subprocess.run([sys.executable, "-c", BRIEF_WORK])
+        return row
+
+    with sk.Mesh((2, 2), machines=2, **options) as mesh:
+        rows = sk.asarray(np.arange(1.0, 17).reshape(4, 4), placements=(sk.Shard(0), sk.Shard(0)))
+        cut = []
+        threading.Timer(3, lambda: (cut.append(time.monotonic()), cut_mpi_of(mesh))).start()
+        with pytest.raises(sk.MeshError, match=r"may be cut: .*no answer from rank 3"):
+            sk.apply_along_axis(stay, 1, rows).redistribute(
+                (sk.Shard(0), sk.Replicate())
+            ).to_numpy()
+        assert (took := time.monotonic() - cut[0]) < faults.PROMISE, took
+
+
+@pytest.mark.parametrize("how", ["gil", pytest.param("subprocess", marks=pytest.mark.long)])
+def test_a_cut_that_only_mpi_sees_from_a_rank_that_runs_no_python(options, how):
+    network.run_isolated(cut_mpi_of_a_rank_that_runs_no_python, options, how)
+
+
 def test_a_cut_that_only_mpi_sees(options):
     with ThreadPoolExecutor() as pool:
         cuts = cut_mpi_alone, cut_mpi_beside_a_long_computation, cut_mpi_of_a_rank_that_computes
@@ -120,7 +153,7 @@ def test_a_cut_that_only_mpi_sees(options):
 
 @pytest.mark.parametrize("calls", [1, 8, 400])
 def test_a_rank_that_holds_the_gil_is_not_taken_for_cut_off(calls):
-    """It gives no echo, or late ones, for longer than the driver's patience of 8 s."""
+    """It runs no Python, or seldom, for longer than the driver's patience of 8 s."""
 
     def slowly(row):
         began = time.thread_time()
@@ -136,8 +169,8 @@ def test_a_rank_that_holds_the_gil_is_not_taken_for_cut_off(calls):
         assert rows.to_numpy().sum() == 6
 
 
-def test_echoes_do_not_keep_a_stuck_rank_alive(options):
-    """The host counts any thread's processor time as work, so none may wake by the clock."""
+def test_pings_do_not_keep_a_stuck_rank_alive(options):
+    """The agent counts any thread's processor time as work, so none may wake by the clock."""
 
     def wakings(row):
         before = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw

@@ -86,7 +86,7 @@ class Agent:
                 ours.close()
                 os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
                 os.dup2(2, 1)
-                run_rank(rank, settings, agent_pid, theirs, listeners, monitor.board)
+                run_rank(rank, settings, agent_pid, theirs, listeners, monitor.board, monitor.bell)
                 sys.stdout.flush()
             finally:
                 os._exit(0)

@@ -19,8 +19,8 @@ class Deadlocks:
         self._unanswered: dict[tuple[int, int], float] = {}  # seconds, by rank and call
 
     def find_unanswered(self, readings: Sequence[Reading], elapsed: float) -> Reading | None:
-        """A rank whose call has long had no answer. Time counts only while both ends take turns,
-        and from the second look, so that a wait cycle that began with the call is found first."""
+        """A rank whose ping has long had no answer. Time counts only while both ends take turns,
+        and from the second look, so that a wait cycle that began with the ping is found first."""
         turned = {own.rank for own in readings if own.turns != self._turns.get(own.rank, 0)}
         self._turns = {own.rank: own.turns for own in readings}
         calls = {(own.rank, own.call): own for own in readings if own.call}

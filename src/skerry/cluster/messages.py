@@ -87,9 +87,9 @@ class Reading(NamedTuple):
     waiting_now: float
     busy_lately: float  # and of the last few
     receiving: float  # bytes a second
-    turns: int = 0  # under MPI, how often it has answered calls and looked for echoes
-    callee: int = 0  # who owes an echo to its oldest call
-    call: int = 0  # that call's number, if there is one
+    turns: int = 0  # under MPI, how often it has answered pings and looked for answers
+    callee: int = 0  # who owes an answer to its oldest ping
+    call: int = 0  # that ping's number, if there is one
 
 
 class Heartbeat(NamedTuple):

@@ -14,7 +14,7 @@ from functools import cached_property
 from pathlib import Path
 
 from skerry.cluster.messages import Failed, Heartbeat, Reading
-from skerry.linux import stat_of
+from skerry.linux import Semaphore, stat_of
 from skerry.net import watchdog
 from skerry.net.watchdog import TICK, Watchdog
 from skerry.units import GiB, MiB, format_bytes
@@ -47,6 +47,7 @@ class WorkerMonitor:
         self.name = f"rank {rank} on {machine}"
         self.board = memoryview(mmap.mmap(-1, 8 * len(Slot))).cast("q")
         self.board[Slot.SINCE] = time.monotonic_ns()
+        self.bell = Semaphore(0)  # under MPI, it gives a busy worker a turn to answer pings
         self._seen = (0, 0, 0)
         self._delegated: int | None = None  # the work of its subprocesses, while it does none
         self._watchdog = Watchdog(deadline, slack=TICK)
@@ -63,6 +64,8 @@ class WorkerMonitor:
             self._delegated = None
         else:
             running = self._subprocesses_run(processes)
+        if state == State.WORKING and (running or advanced):
+            self.bell.release()
         alive = not stopped and (state == State.IDLE or beat or advanced or running)
         if self._watchdog.expired(alive):
             how = "has been stopped" if stopped else "has neither computed nor done I/O"

@@ -1,6 +1,7 @@
 """The life of one worker process, from its fork to its end."""
 
 import contextlib
+import ctypes
 import os
 import pickle
 import signal
@@ -15,11 +16,12 @@ import numpy as np
 
 from skerry.cluster.messages import FROM_ABOVE, AgentSettings, Done, Failed, Start, Stop, Work
 from skerry.errors import MeshError
-from skerry.linux import allow_descendants_of, end_with_parent, is_readable
+from skerry.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
 from skerry.net import values
 from skerry.net.channel import Channel
 from skerry.net.mpi.joining import join
 from skerry.net.mpi.messages import MpiTransport
+from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
@@ -37,6 +39,7 @@ def run_rank(
     control: socket.socket,
     listeners: Sequence[socket.socket],
     board: memoryview,
+    bell: Semaphore,
 ) -> None:
     # An idle worker blocks for ever on its agent, so the kernel must end it if the agent dies.
     end_with_parent()
@@ -50,7 +53,7 @@ def run_rank(
     np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
     channel, name = Channel(control), f"rank {rank} on {settings.label}"
     try:
-        _serve(rank, settings, channel, listeners, board)
+        _serve(rank, settings, channel, listeners, board, bell)
     except MeshError as error:
         # Most such errors are only the effects of a failure elsewhere.
         secondhand = not (error.lasting or isinstance(error, LinkFault))
@@ -68,6 +71,7 @@ def _serve(
     channel: Channel,
     listeners: Sequence[socket.socket],
     board: memoryview,
+    bell: Semaphore,
 ) -> None:
     while True:
         enter(board, State.IDLE)
@@ -79,7 +83,7 @@ def _serve(
                 return
             if isinstance(message, Start):
                 worker = Worker(rank, message.mesh, board)
-                worker.transport = _transport(worker, message, settings, listeners)
+                worker.transport = _transport(worker, message, settings, listeners, bell)
                 executor = Executor(worker)
                 channel.send(frame(Done(0, {})))
             elif isinstance(message, Work):
@@ -96,7 +100,11 @@ def _serve(
 
 
 def _transport(
-    worker: Worker, start: Start, settings: AgentSettings, listeners: Sequence[socket.socket]
+    worker: Worker,
+    start: Start,
+    settings: AgentSettings,
+    listeners: Sequence[socket.socket],
+    bell: Semaphore,
 ) -> Transport:
     found = {rank: endpoint for agent in start.agents for rank, endpoint in agent.workers.items()}
     endpoints = [found[rank] for rank in range(len(found))]
@@ -104,9 +112,12 @@ def _transport(
     sockets = SocketTransport(peers, listeners, worker.note_wait)
     if start.transport == "tcp" or len(endpoints) == 1:
         return sockets
-    mpi = join(worker.rank, endpoints, sockets, settings.ports, worker.note_work)
+    mpi, code = join(worker.rank, endpoints, sockets, settings.ports, worker.note_work)
     on_wait = partial(worker.note_wait, state=State.POLLING)
-    return MpiTransport(mpi, peers, on_wait, worker.note_turn)
+    transport = MpiTransport(mpi, peers, on_wait, worker.note_turn)
+    turns = ctypes.c_int64.from_buffer(worker.board, Slot.TURNS * worker.board.itemsize)
+    transport.answer_pings(Responder(code, bell, ctypes.addressof(turns)))
+    return transport
 
 
 def _printable(text: str) -> str:

@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from skerry.errors import misuse
+from skerry.net.mpi.pings import compile_responder
 from skerry.net.mpi.runtime import Runtime, interface_of, is_loopback
 from skerry.net.transport import Endpoint, Tag, Transport, receive_messages, send_messages
 
@@ -35,8 +36,8 @@ def join(
     sockets: Transport,
     ports: range | None,
     on_work: Callable[[], None],
-) -> Any:
-    """Every rank calls this together. Returns mpi4py's `MPI` module, initialised."""
+) -> tuple[Any, bytes]:
+    """Every rank calls this together. Returns mpi4py's `MPI`, and the code that answers pings."""
     computers, patience = _computers(endpoints), 25 + len(endpoints) / 16
     near, address = next(ranks for ranks in computers if rank in ranks), endpoints[rank].tcp[0]
     leaders, commands, environments = [ranks[0] for ranks in computers], [], []
@@ -58,8 +59,9 @@ def join(
     stand_ins = len({endpoints[own].machine for own in near}) > 1
     for name, value in _settings(address, ports, stand_ins).items():
         os.environ.setdefault(name, value)  # a site's own settings come first
+    code = _deal(sockets, rank, near, [compile_responder()] * len(near) if rank in leaders else [])
     on_work()
-    return _initialised(patience)
+    return _initialised(patience), code
 
 
 def _deal(sockets: Transport, rank: int, group: Sequence[int], items: Sequence[Any]) -> Any:

@@ -1,6 +1,5 @@
 """Transfers as MPI messages. No call here blocks inside MPI, where it would spin for ever."""
 
-import contextlib
 import hmac
 import os
 import threading
@@ -11,9 +10,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.errors import MeshError
-from skerry.linux import sleep_until_worked
+from skerry.linux import Semaphore
 from skerry.net.mpi.joining import job_order
-from skerry.net.mpi.pings import OnTurn, Pings
+from skerry.net.mpi.pings import OnTurn, Pings, Responder
 from skerry.net.seal import RECORD, Seal, records
 from skerry.net.transport import Message, OnWait, Peers, Probes, Tag
 from skerry.net.watchdog import Ticker
@@ -27,7 +26,6 @@ _EAGER_FOR = 200e-6  # seconds without news, before a waiting worker starts to s
 _LONGEST_SLEEP = 0.01
 _LINGER = 2.0  # seconds after a transfer for which MPI may still have receipts to send
 _TURN = 0.1  # seconds between turns at the pings, at least
-_WORK_A_TURN = 0.005  # and seconds of processor time
 
 
 class _Posted(NamedTuple):
@@ -59,11 +57,14 @@ class MpiTransport:
         self._seals: dict[tuple[int, int], Seal] = {}  # by sender and receiver
         self._labels = self._world.Get_attr(mpi.TAG_UB)
         self._sent = [0] * len(peers.endpoints)
-        self._lock, self._used = threading.Lock(), threading.Event()
+        self._lock, self._used = Semaphore(1), threading.Event()
         self._stranded: list[Any] = []  # MPI may yet write to a failed transfer's buffers
         self._pings = Pings(self._second_world(), self._places, on_turn)
         threading.Thread(target=self._linger, name="skerry-mpi", daemon=True).start()
-        threading.Thread(target=self._answer, name="skerry-pings", daemon=True).start()
+
+    def answer_pings(self, responder: Responder) -> None:
+        """From now on, also while this rank is computing."""
+        self._pings.respond_from_a_thread(self._mpi, responder, self._lock)
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         flows = [_Flow(p, self._receiving(tag, p, own)) for p, own in _by_peer(receives).items()]
@@ -157,6 +158,7 @@ class MpiTransport:
         requests = [posted.request for _, posted in left.values()]
         probes, ticker, told, statuses = Probes(self._peers), Ticker(), -1, list[Any]()
         news = turn = time.monotonic()
+        awaited = set[int]()  # as of the last tick
         while left:
             if done := self._mpi.Request.Testsome(requests, statuses):
                 more = []
@@ -175,15 +177,17 @@ class MpiTransport:
             if elapsed or peer != told:
                 self._on_wait(told := peer)
             if elapsed:  # MPI waits on a cut link for ever, so we test the way there ourselves
-                probes.check(peers := {flow.peer for flow, _ in left.values()})
-                self._pings.call(peers)
+                probes.check(awaited := {flow.peer for flow, _ in left.values()})
+                self._pings.ping(awaited)
             if (now := time.monotonic()) - turn > _TURN:
                 turn = now
-                self._pings.take_turn()
+                self._pings.take_turn(awaited and {flow.peer for flow, _ in left.values()})
             if (quiet := now - news) < _EAGER_FOR:
                 os.sched_yield()
             else:
                 time.sleep(min(quiet / 16, _LONGEST_SLEEP))
+        if awaited:  # no ping must be left on record as unanswered while we compute
+            self._pings.take_turn()
 
     def _linger(self) -> None:
         """MPI moves only while it is called, and a peer may be waiting for our last receipt."""
@@ -191,20 +195,9 @@ class MpiTransport:
             self._used.clear()
             for _ in range(20):
                 time.sleep(_LINGER / 20)
-                self._take_turn()
-
-    def _answer(self) -> None:
-        """Woken by the clock, this thread would make a stuck worker seem to be computing."""
-        with contextlib.suppress(self._mpi.Exception, OSError):  # with no turns, none is blamed
-            while True:
-                time.sleep(_TURN)
-                sleep_until_worked(_WORK_A_TURN)
-                self._take_turn()
-
-    def _take_turn(self) -> None:
-        with self._lock:
-            if not self._stranded:
-                self._pings.take_turn()
+                with self._lock:
+                    if not self._stranded:
+                        self._pings.take_turn()
 
 
 def _by_peer(messages: Sequence[Message]) -> dict[int, list[np.ndarray]]:

@@ -10,6 +10,7 @@ import fcntl
 import importlib.util
 import ipaddress
 import os
+import re
 import shlex
 import shutil
 import socket
@@ -34,6 +35,8 @@ _PLACEHOLDER = (
 # a launcher that aborts may kill its guard, and may be writing to the folder until it is killed.
 _GUARD = '{ (eval "$1"); echo $? >"$0/ended"; } </dev/null & read _; kill -KILL 0'
 _SWEEPER = 'read _; for s in 0.05 0.2 1 5; do rm -rf "$0"; sleep $s; [ -e "$0" ] || exit; done'
+# A daemon must stay our child, and its machine's interface need not be named as the launcher's is.
+_UNWANTED = re.compile(r'--daemonize|--prtemca "?prte_if_include"? \S+')
 _TRIES = 4  # a launcher that fails may end before it has printed why
 _INSTALL = 'transport="mpi" needs mpi4py and an MPI on every machine: pip install "skerry[mpi]"'
 
@@ -113,7 +116,7 @@ class Runtime:
         hosts = ",".join(f"{name}:{count}" for name, count in zip(names, counts))
         launcher = shlex.join([*start, "--host", hosts, *ranks])
         commands = self._run(launcher, [f"{name}.command" for name in names], on_wait)
-        return [command.decode().replace("--daemonize", "") for command in commands]
+        return [_UNWANTED.sub("", command.decode()) for command in commands]
 
     def join(self, command: str, ranks: Sequence[int], on_wait: Callable[[], None]) -> list[bytes]:
         """Start this machine's daemon. Returns what `env -0` prints for each of `ranks`."""
