@@ -33,7 +33,7 @@ lint: setup
 
 .PHONY: docs
 docs: setup
-	$(BIN)/python docs/write_rules.py
+	$(BIN)/python -m docs.write_rules
 
 # An extra that only one target needs.
 .venv/.extra-%: .venv/.installed

@@ -1,12 +1,17 @@
 """Writes docs/rules.md from the code. Run it with `make docs`."""
 
+import contextlib
 import inspect
+import warnings
 from collections import defaultdict
 from pathlib import Path
 
-import skerry.api as sk  # unlike `skerry`, this loads every rule at once
+import skerry as sk
+from skerry.driver import hooks
 from skerry.plan.operation import RULES
 from skerry.plan.partials import PASSES
+from skerry.tools.checking.checker import POLICIES
+from tests.rules.calls import CALLED, WITHOUT_RULES
 
 PAGE = Path(__file__).with_name("rules.md")
 KINDS = {"b": "booleans", "i": "integers", "f": "floats", "c": "complex"}
@@ -20,12 +25,26 @@ TEMPLATE = """\
 
 <!-- Written by docs/write_rules.py. Do not edit: run `make docs`. -->
 
-[Placements](placements.md) explains how rules become plans. Operations that are not named here
-are built from those that are, or are algorithms of their own.
+[Placements](placements.md) explains how rules become plans, and [Adding an
+operation](adding-an-operation.md) how to write one. Every public function is one of these rules, or
+is built from them.
 
 | Rule | Defined in | Covers |
 |---|---|---|
 {rules}
+
+## The rules of each function
+
+These are the rules that were applied when each function was called on sharded arrays, with both
+ordinary and very low thresholds. Other arguments may add a cast (`elementwise`), an upload
+(`creation`) or the reduction of a partial (`resolution`). Methods and operators are the functions
+of the same name.
+
+| Rules | Functions |
+|---|---|
+{functions}
+
+These need none. They look only at shapes and dtypes, or are ways in and out: {without_rules}.
 
 ## Where a partial stays unreduced
 
@@ -51,6 +70,45 @@ def rules():
     for name, rule in sorted(RULES.items(), key=lambda item: (item[1].__module__, item[0])):
         summary = " ".join((inspect.getdoc(rule) or "").split("\n\n")[0].split())
         yield f"| `{name}` | `{rule.__module__.removeprefix('skerry.')}` | {summary} |"
+
+
+def functions():
+    used = defaultdict(set)
+    with sk.Mesh(3, shard_above=0) as mesh, warnings.catch_warnings(action="ignore"):
+        for case in CALLED:
+            used[case.name.partition(":")[0]] |= _rules_of(case, mesh)
+    alike = defaultdict(list)
+    for name, own in sorted(used.items()):
+        alike[tuple(sorted(own))].append(name)
+    for own, names in sorted(alike.items(), key=lambda item: (len(item[0]), item[0])):
+        assert own, f"{names} used no rule"
+        yield f"| {_listed(own)} | {_listed(names)} |"
+
+
+def _rules_of(case, mesh):
+    plans = []
+
+    def watched(function):
+        def call(*args, **kwargs):
+            with hooks.setting(hooks.on_plan, plans.append):
+                found = function(*args, **kwargs)
+                getattr(found, "placements", None)  # windows are not planned until they are needed
+            return watched(found) if callable(found) else found
+
+        return call
+
+    for mesh._program.policy in (POLICIES[0], POLICIES[-1]):
+        with contextlib.suppress(sk.PlanError):
+            case.function(sk, *map(sk.asarray, case.examples), wrap=watched)
+    return {decision.rule for plan in plans for decision in plan.decisions}
+
+
+def without_rules():
+    yield _listed(sorted(WITHOUT_RULES))
+
+
+def _listed(names):
+    return ", ".join(f"`{name}`" for name in names)
 
 
 def passes():
@@ -79,7 +137,8 @@ def examples():
 
 
 def page():
-    return TEMPLATE.format(**{f.__name__: "\n".join(f()) for f in (rules, passes, examples)})
+    parts = functions, without_rules, rules, passes, examples  # the first loads every rule
+    return TEMPLATE.format(**{part.__name__: "\n".join(part()) for part in parts})
 
 
 if __name__ == "__main__":

@@ -31,4 +31,6 @@ window's own mean; the mean of squares would cancel on temperatures in kelvin.
 **Still weak.** Along a split axis the view needs each shard and its halo in one buffer, which is a copy. A
 slice or transpose of the view forgets its source, and is reduced the slow way.
 
+[Later](every-operation-a-rule.md) the array came to know its source, so slices and transposes keep it.
+
 The speed has not been measured on a quiet machine. `benchmarks/analysis_functions.py` times it against NumPy.

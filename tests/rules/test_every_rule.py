@@ -5,6 +5,7 @@ import pytest
 
 from skerry.plan.operation import RULES
 from skerry.tools.checking.checker import Checker
+from tests.rules.calls import CALLED, WITHOUT_RULES, public_functions
 from tests.rules.cases import CASES
 
 # How many settings, of dtype and input placements, each case gets on each mesh in `make rules`.
@@ -44,10 +45,46 @@ def test_every_plan_matches_numpy(meshes, thorough, shape, case):
             checker.check(case, QUICK[shape], most_plans=math.inf if len(shape) == 1 else 2)
 
 
-def test_no_rule_is_registered_without_a_case(meshes):
+@pytest.mark.parametrize("call", CALLED, ids=lambda call: call.name)
+def test_every_public_function_matches_numpy(meshes, thorough, call):
+    for shape in [(3,), (2, 3)] if thorough else [((3,), (2, 3))[_seed(call) % 2]]:
+        with meshes(shape).as_default() as mesh:
+            Checker(mesh, _seed(call)).check(call, *((12, 8) if thorough else (1, 1)))
+
+
+def test_no_public_function_is_left_out():
+    called = {case.name.partition(":")[0] for case in CALLED}
+    assert called | {*WITHOUT_RULES} == {*public_functions()}
+
+
+# The kinds of candidate that each rule offers, where it has more than one. Every other has one.
+WAYS = {
+    "scan": {"carried scan", "labels"},
+    "sort": {"sort by buckets", "labels"},
+    "quantiles": {"quantiles by selection", "labels"},
+    "look_up": {"look up by asking", "labels"},
+    "gather": {"gather from a copy", "gather"},
+    "scatter": {"scatter into copies", "scatter"},
+    "group_reduction": {"groups between cuts", "labels"},
+}
+
+
+def test_every_rule_and_every_kind_of_candidate_is_forced(meshes):
+    wanted, forced = {(rule, way) for rule, own in WAYS.items() for way in own}, set()
+    cases = [*CASES, *(call for call in CALLED if call.name.startswith("take_along_axis"))]
     with meshes((3,)).as_default() as mesh:
-        checker = Checker(mesh, seed=0)
-        for case in sorted(CASES, key=lambda case: case.costly) * 6:
-            if checker.rules != set(RULES):
-                checker.check(case, most=1, most_plans=1)
-    assert checker.rules == set(RULES)
+        for seed in range(60):
+            used = []
+            for case in cases:
+                (checker := Checker(mesh, seed)).check(case, most=1, most_plans=1 + bool(seed))
+                used.append(checker.rules)
+                forced |= checker.ways
+            # Some ways need particular placements, so the cases of their rules are tried again.
+            missing = {rule for rule, _ in wanted - forced}
+            unused = set(RULES) - {rule for rule, _ in forced}
+            cases = [
+                case for case, own in zip(cases, used) if own & missing or (unused and seed < 5)
+            ]
+    assert not unused and not wanted - forced
+    single = [rule for rule, way in forced if rule not in WAYS and "panels" not in way]
+    assert len(single) == len(set(single)), "a rule has kinds of candidate that WAYS does not list"

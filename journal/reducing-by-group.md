@@ -1,0 +1,18 @@
+# Reducing by group
+
+**Problem.** Group-by and resample were a scatter with `ufunc.at`. That routes every row to its group's owner,
+or fills a private copy of the result only if it is small.
+
+**Options.**
+
+- A product with a matrix of ones. Not built: it does the work once for each group, one NaN spoils them all,
+  and there is no such product for `max`.
+- Labels: the grouped dimensions are reduced, and the groups are a new whole dimension. Built. The engine
+  then chooses between a partial and moving the array, as for any reduction, and the labels may be on the workers.
+- If the driver can see that the groups are consecutive, as for resampling, move each cut to the nearest start of
+  a group. Built, and preferred when no shard grows by more than a quarter. No partial is made. In a dry run of 7300
+  daily maps into 240 months on 16 workers, under 2% of the array moves.
+
+**Order.** Each group takes its terms in C order within blocks of at least 4,096, and the blocks are combined
+pairwise. Wide rows are added whole and narrow ones by `ufunc.at`, which gives the same bits. So the error
+grows with the length of a block, and then with the logarithm of their number. That is weaker than a plain sum's bound.
