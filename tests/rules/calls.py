@@ -63,7 +63,7 @@ CALLS = {
     "f(x, 2)": "array_split expand_dims hsplit pad repeat resize roll split tile vsplit",
     "f(x, 0, 1)": "insert moveaxis swapaxes",
     "f(x, 0.5)": "full_like nanpercentile nanquantile percentile quantile",
-    "f(x, 'f4')": "array asanyarray asarray ascontiguousarray",
+    "f(x, 'f4')": "array asanyarray asarray ascontiguousarray asfortranarray",
     "f(x[:, None])": "squeeze",
     "f(x[:, 1:])": "copy",
     "f(x[0, 0])": "atleast_1d",
@@ -154,7 +154,8 @@ RANDOM = {
 }
 # These only look at shapes and dtypes, or label an array, or are ways in and out.
 WITHOUT_RULES = """
-    can_cast finfo iinfo iscomplexobj isrealobj ndim rechunk result_type shape size
+    can_cast finfo iinfo iscomplexobj isrealobj may_share_memory ndim rechunk result_type
+    shape shares_memory size
     load local_map open_netcdf open_zarr save to_zarr explain movement_limit record_trace
     random.default_rng random.seed""".split()  # noqa: SIM905
 

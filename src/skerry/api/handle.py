@@ -7,7 +7,7 @@ goes back up the writer's chain, and the others go down theirs again when they a
 
 import weakref
 from collections.abc import Callable, Hashable
-from functools import partial
+from functools import lru_cache, partial
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -69,6 +69,14 @@ class Family:
                 in_c, in_fortran = map(survivor._is_contiguous, "CF")
                 survivor._permuted, survivor._fortran = not in_c, in_fortran and not in_c
             survivor._family, survivor._chain = None, ()
+
+
+@lru_cache(maxsize=1024)
+def _stand_in(shape: tuple[int, ...], fortran: bool) -> np.ndarray:
+    """An array of bytes with this shape and order, and no memory behind it."""
+    way = slice(None, None, 1 if fortran else -1)
+    strides = np.cumprod([1, *shape[way]])[:-1][way].tolist()
+    return np.lib.stride_tricks.as_strided(np.empty(1, np.uint8), shape, strides)
 
 
 def _leave(family: weakref.ref[Family], key: int) -> None:
@@ -237,10 +245,9 @@ class Handle:
     def _mimic(self, memory: np.ndarray | None = None) -> np.ndarray:
         """An array with the strides of NumPy's, if the root's order is known. Never read it."""
         shape = self._family.root.shape if self._family else self._spec.shape
-        way = slice(None, None, 1 if self._fortran else -1)
-        strides = np.cumprod([1, *shape[way]])[:-1][way].tolist()
-        memory = np.empty(1, np.uint8) if memory is None else memory
-        array = np.lib.stride_tricks.as_strided(memory, shape, strides)
+        array = _stand_in(shape, bool(self._fortran))
+        if memory is not None:
+            array = np.lib.stride_tricks.as_strided(memory, shape, array.strides)
         for view in self._chain:
             array = view.mimic(array)
         return array

@@ -143,7 +143,10 @@ class Methods:
 
     def reshape(self: Array, *shape: Any, order: str = "C", copy: bool | None = None) -> Array:
         """The same as `sk.reshape(self, shape)`."""
-        return sk.reshape(self, shape[0] if len(shape) == 1 else shape, order, copy=copy)
+        new = shape[0] if len(shape) == 1 else shape
+        if order == "C" and copy is None:  # a call with only plain arguments is quicker
+            return sk.reshape(self, new)
+        return sk.reshape(self, new, order, copy=copy)
 
     def transpose(self: Array, *axes: Any) -> Array:
         """The same as `sk.transpose(self, axes)`."""

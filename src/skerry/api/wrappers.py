@@ -19,7 +19,7 @@ _PROTOCOLS = ("__array_function__", "__array_ufunc__")
 _PASSING_ON = ("apply_gufunc", "apply_along_axis", "local_map", "map_blocks", "map_overlap")
 
 # Types that neither are wrappers nor hold any. Most calls have only these, and are not searched.
-PLAIN: set[type] = {bool, int, float, complex, slice, type(None), type(...), np.ufunc}
+PLAIN: set[type] = {bool, int, float, complex, range, slice, type(None), type(...), np.ufunc}
 # Each is shown our function and a call's other arguments, and may offer to take the call.
 TAKERS: list[Callable[[Callable[..., Any], list[Any]], Callable[..., Any] | None]] = []
 # NumPy hands a call straight back if the wrapper is an argument that it does not dispatch on.
@@ -52,6 +52,11 @@ def unusual(items: Iterable[Any]) -> Iterator[Any]:
             yield x
 
 
+def _is_plain(x: Any) -> bool:
+    """Keys and shapes are tuples, and too common to be searched."""
+    return type(x) in PLAIN or (type(x) is tuple and PLAIN.issuperset(map(type, x)))
+
+
 def _holds_ours(x: Any) -> bool:
     """Whether this is one of xarray's arrays, around one of ours."""
     held = getattr(getattr(x, "variable", x), "_data", None) if hasattr(type(x), "dims") else None
@@ -69,6 +74,8 @@ def refuse(items: Iterable[Any]) -> None:
 
 def handler(function: Callable[..., Any], args: Any, kwargs: Any) -> Callable[..., Any] | None:
     """What must take this call in place of `function`, which is an operation, if anything."""
+    if not kwargs and all(map(_is_plain, args)):
+        return None
     name = function.__name__.removesuffix("_operator")
     if name not in _PASSING_ON and any(map(_holds_ours, args)):
         # Converting it would gather it, only to put it back.

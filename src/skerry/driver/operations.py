@@ -34,8 +34,8 @@ def apply(
     to the plan's kernels and generators. A rule with no operands needs a `program`."""
     if program is None:
         program = program_of(operands)
-    else:  # now, on the user's line: a batch that cannot be sent loses the mesh
-        pickle.dumps(arguments)
+    elif not all(type(x) is np.ndarray and x.dtype.kind != "O" for x in arguments):
+        pickle.dumps(arguments)  # now, on the user's line: an unsendable batch loses the mesh
     plan = plan_for(rule, tuple([x.spec for x in operands]), program.policy, *params)
     if on_plan := _on_plan():
         on_plan(plan)

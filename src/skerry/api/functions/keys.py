@@ -1,6 +1,7 @@
 """Basic keys, of integers and slices, and values made ready to be assigned through a key."""
 
 import operator
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -11,6 +12,8 @@ from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.value import Value
 from skerry.ops import views
+
+_PLAIN = frozenset({int, type(None), type(Ellipsis)})
 
 
 class Selection(NamedTuple):
@@ -24,7 +27,7 @@ class Selection(NamedTuple):
         return tuple(1 if d is None else len(self.ranges[d]) for d in self.kept)
 
     def take(self, x: Value) -> Value:
-        if any(chosen != range(size) for chosen, size in zip(self.ranges, x.shape, strict=True)):
+        if self.ranges != tuple(map(range, x.shape)):
             unread = x.deferred and x.deferred.selected(self.ranges)
             x = unread or operations.apply(views.slicing, [x], self.ranges)[0]
         return rearranged(x, self.kept)
@@ -45,10 +48,34 @@ class Selection(NamedTuple):
         return array[(*ends, ...)].reshape(self.shape)
 
     def view(self) -> View:
-        return View(self, self.take, self.put, self.mimic, arranges=self)
+        return _view_of(self)
+
+
+@lru_cache(maxsize=4096)
+def _view_of(selection: Selection) -> View:
+    return View(selection, selection.take, selection.put, selection.mimic, arranges=selection)
 
 
 def select(key: Any, shape: tuple[int, ...]) -> Selection:
+    """Loops repeat their keys, so one of Python's own integers and slices is parsed only once."""
+    plain: list[Any] = []
+    for item in key if isinstance(key, tuple) else (key,):
+        if type(item) is slice:  # before Python 3.12, a slice cannot be hashed
+            item = item.start, item.stop, item.step
+            if not _PLAIN.issuperset(map(type, item)):
+                return _select(key, shape)
+        elif type(item) not in _PLAIN:
+            return _select(key, shape)
+        plain.append(item)
+    return _select_plain(tuple(plain), shape)
+
+
+@lru_cache(maxsize=4096)
+def _select_plain(items: tuple[Any, ...], shape: tuple[int, ...]) -> Selection:
+    return _select(tuple(slice(*x) if type(x) is tuple else x for x in items), shape)
+
+
+def _select(key: Any, shape: tuple[int, ...]) -> Selection:
     items = list(key) if isinstance(key, tuple) else [key]
     used = sum(item is not None and item is not Ellipsis for item in items)
     dots = [place for place, item in enumerate(items) if item is Ellipsis]
@@ -83,7 +110,10 @@ def fitted(new: Any, x: Array, shape: tuple[int, ...], dtype: np.dtype | None = 
         new = (
             np.asarray(new).astype(dtype) if isinstance(new, np.ndarray) else np.asarray(new, dtype)
         )
+        new = new if new.ndim else new.reshape((1,) * len(shape))  # to spare the workers a step
     value = value_of(new)
+    if value.shape == shape:
+        return operations.cast(value, dtype)
     own = (1,) * (len(shape) - len(value.shape)) + value.shape
     padded = (1,) * (len(own) - len(shape)) + shape
     if any(size not in (1, wanted) for size, wanted in zip(own, padded, strict=True)):

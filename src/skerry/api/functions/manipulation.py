@@ -4,6 +4,7 @@ import itertools
 import math
 import operator
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -72,17 +73,20 @@ def permute_dims(x: Array, /, axes: Sequence[int]) -> Array:
     x = as_array(x)
     if len(axes) != x.ndim:
         raise ValueError(f"axes {tuple(axes)} don't match an array of shape {x.shape}")
-    order = normalize_axis_tuple(axes, x.ndim)
-    inverse = tuple(order.index(d) for d in range(x.ndim))
-    return x._view(
-        View(
-            ("permute", order),
-            lambda whole: _transposed(whole, order),
-            lambda _, part: _transposed(part, inverse),
-            lambda array: array.transpose(order),
-            permutes=order != tuple(sorted(order)),
-            arranges=(tuple(map(range, x.shape)), order),
-        )
+    return x._view(_permutation(x.shape, tuple(map(operator.index, axes))))
+
+
+@lru_cache(maxsize=1024)
+def _permutation(shape: tuple[int, ...], axes: tuple[int, ...]) -> View:
+    order = normalize_axis_tuple(axes, len(shape))
+    inverse = tuple(map(order.index, range(len(shape))))
+    return View(
+        ("permute", order),
+        lambda whole: _transposed(whole, order),
+        lambda _, part: _transposed(part, inverse),
+        lambda array: array.transpose(order),
+        permutes=order != tuple(sorted(order)),
+        arranges=(tuple(map(range, shape)), order),
     )
 
 
