@@ -47,6 +47,13 @@ change its flag. The flag is now the array's. It is worked out once, from the ar
 handed to the user, and NumPy's exceptions are one table. Running NumPy's own function on a tiny stand-in
 would be exact, but was not built: most functions have arguments that cannot be shrunk with their operand.
 
+**Leaving results where they were computed.** A job that filters along time, then along space, then sorts along
+time moved 10.7 times its input, in a dry run of 1000x720x1440 on 4x4. In `x - smoothed(x)` the two layouts tied,
+the first operand won, and the next median moved the result again. Now a tie between large operands goes to the one
+that lies unlike a new array. Preferring the newer value was not tried, since then printing a view could change
+placements. An FFT over several axes also makes them all whole by one move. The job now moves 4.3 times its input.
+Its three changes of direction need 2.6; the rest moves an array again that an earlier operation moved in panels.
+
 **Still weak.** A few functions choose between compositions of rules in `api`, by a predicate in `ops`:
 `take_along_axis`, long FFTs and tall factorisations. The checker reaches both sides of those only by
 its low thresholds, and cannot force them.

@@ -151,3 +151,14 @@ def test_the_check_of_a_numbered_array_can_fail(mesh: sk.Mesh) -> None:
     x = numbered((5, 7), (S0, S1))
     np.testing.assert_array_equal(x.to_numpy().ravel(), np.arange(35))
     assert is_numbered(x) and not is_numbered(x[::-1])
+
+
+def test_results_stay_where_they_were_computed():
+    with sk.Mesh((4, 4), dry_run=True) as mesh:
+        x = sk.ones((1000, 720, 1440))
+        residual = x - sk.fft.irfft(sk.fft.rfft(x, axis=0), axis=0)
+        before = mesh.stats().bytes_moved
+        sk.median(residual, axis=0), sk.sort(residual, axis=0)
+        assert mesh.stats().bytes_moved == before
+        sk.fft.irfft2(sk.fft.rfft2(residual))
+        assert 0 < mesh.stats().bytes_moved - before < x.nbytes

@@ -1,17 +1,19 @@
 """Fourier transforms: of whole lines, and the pieces of the four-step method for a long one."""
 
 import math
+from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
 from skerry.layout import Dim, Spec
-from skerry.ops.blockwise import WithOptions, batched
+from skerry.ops.blockwise import WithOptions, batched, lines_fit
 from skerry.ops.creation import Positions, grid
 from skerry.plan.drafts import Draft
 from skerry.plan.kernel import Wanted
-from skerry.plan.operation import Operands, Operation, rule
-from skerry.plan.plans import Plan
+from skerry.plan.operation import Operands, rule
+from skerry.plan.plans import Offer, Plan
 from skerry.plan.policy import Policy
 
 _SHORTEST = 16  # a line that is worth splitting
@@ -20,12 +22,25 @@ _COMPLEX = 16  # bytes of the widest element
 
 @rule
 def transform(
-    operands: Operands, policy: Policy, name: str, n: int, norm: str | None, dtype: np.dtype
-) -> Operation:
-    """`numpy.fft`'s function of that name, on whole lines along the last axis."""
+    operands: Operands,
+    policy: Policy,
+    name: str,
+    n: int,
+    norm: str | None,
+    dtype: np.dtype,
+    others: tuple[int, ...] = (),
+) -> Iterator[Offer]:
+    """`numpy.fft`'s function of that name, on whole lines along the last axis.
+
+    The same call transforms the `others` too. If they fit, all are made whole by one move.
+    """
     function = WithOptions(getattr(np.fft, name), (("n", n), ("norm", norm)), _workspace(n))
     result = Wanted((n // 2 + 1 if name in ("rfft", "ihfft") else n,), dtype)
-    return batched(operands, policy, name, function, (1,), (result,))
+    lines = batched(operands, policy, name, function, (1,), (result,))
+    if others and lines_fit(operands[0], policy, (*others, -1)):
+        labels = (tuple(None if d in others else own for d, own in enumerate(lines.inputs[0])),)
+        yield replace(lines, inputs=labels, outputs=labels)
+    yield lines
 
 
 @rule

@@ -6,9 +6,10 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from skerry.layout import Dim, Layout, Shard, Spec
-from skerry.layout.defaults import spread
+from skerry.layout.defaults import default_layout, spread
 from skerry.plan.operation import Label, Labels, Operation
 from skerry.plan.partials import passages
+from skerry.plan.policy import Policy
 
 _MOST_ASSIGNMENTS = 1024  # beyond this, as on a mesh of many axes, only the likely ones are tried
 
@@ -33,10 +34,10 @@ def label_sizes(operation: Operation, operands: Sequence[Spec]) -> dict[Label, i
     return dict(zip(labels, itertools.chain(*shapes), strict=True))
 
 
-def choices(operation: Operation, operands: Sequence[Spec]) -> Iterator[Choice]:
+def choices(operation: Operation, operands: Sequence[Spec], policy: Policy) -> Iterator[Choice]:
     """Those that disturb the operands least come first. The order breaks ties, so it is fixed."""
     mesh, sizes = operands[0].layout.mesh, label_sizes(operation, operands)
-    largest_first = sorted(range(len(operands)), key=lambda i: -operands[i].layout.size)
+    largest_first = sorted(range(len(operands)), key=lambda i: _precedence(operands[i], policy))
     held = [
         (label, dim)
         for i in largest_first
@@ -56,6 +57,13 @@ def choices(operation: Operation, operands: Sequence[Spec]) -> Iterator[Choice]:
         for dims in itertools.product(*options.values()):
             if choice := _choice(operation, operands, jobs, dict(zip(options, dims, strict=True))):
                 yield choice
+
+
+def _precedence(x: Spec, policy: Policy) -> tuple[int, bool]:
+    """Larger operands lead. Of large equals, one that lies unlike a new array does. It was moved
+    there for some work, as in `x - smoothed(x)`, and the next operation probably wants it there."""
+    usual = default_layout(x.layout.mesh, x.shape, x.dtype.itemsize, 0)
+    return -x.layout.size, x.nbytes > policy.large and x.layout is usual
 
 
 def _assignments(

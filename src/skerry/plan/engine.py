@@ -213,7 +213,7 @@ class Prepared:
 def candidates(
     operation: Operation, operands: Sequence[Spec], policy: Policy
 ) -> Iterator[Candidate]:
-    return (Candidate(operation, operands, c, policy) for c in choices(operation, operands))
+    return (Candidate(operation, operands, c, policy) for c in choices(operation, operands, policy))
 
 
 @lru_cache(maxsize=16384)

@@ -28,6 +28,13 @@ def scaled(name, **options):
 
 
 CASES = [
+    Case(
+        "fft of planes",
+        lambda xp, x: xp.fft.rfft2(x, axes=(2, 0)),
+        [(2, 6, 4)],
+        ["f8"],
+        edges=False,
+    ),
     finite("tall qr", qr, [(23, 2)], ["f8", "c16", "i1"]),
     finite("wide qr", qr, [(2, 9)]),
     finite("tall svd", svd, [(19, 2)]),

@@ -52,7 +52,7 @@ def _several_axes(name: str, last: str, default: _Ints = None) -> Callable[..., 
             for k, (n, axis) in enumerate(zip(sizes, axes, strict=True))
         ]
         for own, n, axis in steps if last == "irfft" else steps[::-1]:
-            x = _along(own, x, n, axis, norm)
+            x = _along(own, x, n, axis, norm, axes)
         return x
 
     return _named(function, name)
@@ -64,13 +64,20 @@ def _named(function: Callable[..., Array], name: str) -> Callable[..., Array]:
     return operation(function)
 
 
-def _along(name: str, x: Array, n: int | None, axis: int, norm: str | None) -> Array:
+def _along(
+    name: str, x: Array, n: int | None, axis: int, norm: str | None, among: Sequence[int] = ()
+) -> Array:
+    """`among` has all the axes that the user's call transforms."""
     axis = normalize_axis_index(axis, x.ndim)
+    every = normalize_axis_tuple(among, x.ndim, allow_duplicate=True)
+    others = tuple(sorted({d - (d > axis) for d in every if d != axis}))
     if n is None:
         n = 2 * (x.shape[axis] - 1) if name in ("irfft", "hfft") else x.shape[axis]
     if n < 1:
         raise ValueError(f"Invalid number of FFT data points ({n}) specified.")
-    found = transform(name, x if axis == x.ndim - 1 else moveaxis(x, axis, -1), int(n), norm)
+    found = transform(
+        name, x if axis == x.ndim - 1 else moveaxis(x, axis, -1), int(n), norm, others
+    )
     return Array(moveaxis(found, -1, axis)._get())
 
 
@@ -113,11 +120,11 @@ def _shifted(x: Array, axes: Axes | None, sign: int) -> Array:
     return roll(x, [sign * (shape[d] // 2) for d in chosen], chosen)
 
 
-def transform(name: str, x: Array, n: int, norm: str | None) -> Array:
+def transform(name: str, x: Array, n: int, norm: str | None, others: tuple[int, ...]) -> Array:
     """`numpy.fft`'s function of that name."""
     dtype = getattr(np.fft, name)(np.ones(2, x.dtype), norm=norm).dtype
     if not fourier.is_long(x._spec, x._program.policy, n):
-        return _whole(name, x, n, norm, dtype)
+        return _whole(name, x, n, norm, dtype, others)
     x = _fitted(x, n // 2 + 1 if name in ("irfft", "hfft") else n)
     if name in ("irfft", "hfft"):
         x = _hermitian(x, n)
@@ -130,8 +137,10 @@ def transform(name: str, x: Array, n: int, norm: str | None) -> Array:
     return found / scale if scale != 1 else found.copy("K")
 
 
-def _whole(name: str, x: Array, n: int, norm: str | None, dtype: np.dtype) -> Array:
-    return Array(operations.apply(fourier.transform, [x._get()], name, n, norm, dtype)[0])
+def _whole(
+    name: str, x: Array, n: int, norm: str | None, dtype: np.dtype, others: tuple[int, ...] = ()
+) -> Array:
+    return Array(operations.apply(fourier.transform, [x._get()], name, n, norm, dtype, others)[0])
 
 
 def _long(x: Array, sign: int, dtype: np.dtype, half: bool = False) -> Array:
