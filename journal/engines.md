@@ -51,6 +51,9 @@ A mesh is a bundle for each core, or one for each machine if it must be spread. 
 
 A recovery with no spare removes its group and asks for another, with fewer cores if need be. Ray would move the lost bundles by itself, but only once it had given the machine up.
 
+**Ray can lose cores for good.** A group that is removed while a raylet is reserving its bundles keeps them (Ray's issue 64693). Fuzzing the head found it: two of four cores were gone
+after the first caller that hung up at once. A holder now waits until Ray is not placing its group. That narrows the race to the gap between two calls, and does not close it.
+
 **What was lost.** Our queue let a large mesh reserve cores. Ray starts whatever fits. That suits one team; people who must take turns have Slurm.
 
 **No private function is patched.** Ray swaps 127.0.0.1 for an outside address, and its switch against that forbids a second node. A follower takes the

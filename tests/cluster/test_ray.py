@@ -19,7 +19,9 @@ import pytest
 import skerry as sk
 from skerry.cluster import numerics
 from skerry.cluster.remote import probes, secret
+from skerry.cluster.remote.finding import Finder
 from skerry.cluster.remote.launcher import RemoteLauncher
+from skerry.cluster.remote.protocol import Request, Waiting
 from skerry.tools import cli
 from skerry.tools.node import ray_keys
 from tests.support import faults, network
@@ -198,6 +200,21 @@ def test_a_worker_may_have_its_whole_machine_and_a_spare_take_its_place(tmp_path
             mesh.recover()
             assert [w.machine for w in mesh.workers] == [*"ac"]
             assert int(x[-1]) == 2**27 - 1
+
+
+def test_drivers_that_hang_up_at_once_leave_no_core_reserved(tmp_path):
+    first = free_ports(100)
+    head, ports = f"127.0.0.1:{first}", f"--ports={first}-{first + 99}"
+    with command("node", f"--head={head}", "--name=a", f"--data={tmp_path}/a", ports, "--cores=2"):
+        wait_for(head, has("a"))
+        finder = Finder(head)
+        for _ in range(100):
+            with contextlib.closing(finder.connect()) as link:
+                link.put(Request("me", 2, 2, bytes(32), numerics.versions()), 10)
+                link.take(Waiting, 10)
+            time.sleep(0.03)  # so that the next finds the cores free, and Ray begins to place it
+        with sk.Mesh(2, cluster=head, queue_timeout=60):
+            pass
 
 
 def test_a_ray_cluster_that_the_user_already_has(options, thorough):

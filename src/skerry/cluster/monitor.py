@@ -130,8 +130,8 @@ class MemoryMonitor:
         return Failed(
             f"{greediest.name} took {format_bytes(used[greediest])} of memory, and the mesh was "
             f"stopped: its share of that machine is {format_bytes(self._share)}, and it had "
-            f"{format_bytes(sum(used.values()))}. A share goes with cores, so use more workers "
-            f"or a lower workers_per_core, or allocate less in your own functions",
+            f"{format_bytes(sum(used.values()))}. Open the mesh with a higher memory_limit or "
+            f"more workers, or allocate less in your own functions",
             greediest.board[Slot.SITE],
             lasting=True,
         )

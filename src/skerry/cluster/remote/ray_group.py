@@ -33,11 +33,15 @@ from skerry.cluster.remote.protocol import (
     Request,
     Waiting,
 )
+from skerry.net.watchdog import Watchdog
 
 _T = TypeVar("_T")
 _PROBE = 2.0  # seconds for a machine to answer
 _FRESH = 0.5  # seconds for which one look at the cluster serves every holder in this process
 _FREEING = 1.0  # seconds for workers to free their memory, before their cores go to the next mesh
+_PLACING = 90.0  # seconds that Ray may spend on placing a group, if a machine dies meanwhile
+_SETTLE = 0.02
+_removing = threading.Lock()
 
 
 class PilotActor:
@@ -164,8 +168,25 @@ class RayGroup:
         stopping = [actor.stop.remote() for actor in self._actors]
         if stopping:
             ray.wait(stopping, num_returns=len(stopping), timeout=_FREEING)
+        deadline = Watchdog(_PLACING)
+        while not self._remove(anyway=deadline.expired()):
+            time.sleep(_SETTLE)
+
+    def _remove(self, anyway: bool = False) -> bool:
+        """Ray loses the cores of a group that is removed as it is being placed (its issue 64693).
+
+        One removal can start the placing of another group, so they take turns.
+        """
         if self._group:
-            remove_placement_group(self._group)
+            with _removing:
+                group = placement_group_table(self._group)
+                is_placing = group["stats"]["scheduling_state"] in ("QUEUED", "SCHEDULING_STARTED")
+                if (is_placing or group["state"] == "PREPARED") and not anyway:
+                    return False
+                remove_placement_group(self._group)
+                time.sleep(_SETTLE)
+        self._group = None
+        return True
 
     def _place(self, state: Waiting) -> Waiting:
         now = time.monotonic()
@@ -177,7 +198,8 @@ class RayGroup:
             return Waiting("its machines are starting", placed=True)
         shape = shape_for(self._request, _nodes(), now - self._began)
         if self._shape is None or shape[:3] != self._shape[:3]:
-            self.release()
+            if not self._remove():
+                return state
             excluded = {"ray.io/node-id": f"!in({','.join(shape.excluded)})"}
             self._group = placement_group(
                 [{"CPU": cores} for cores in shape.bundles],
