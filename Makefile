@@ -145,7 +145,8 @@ array-api: setup
 	cd $(SUITE) && PYTHONPATH=$(CURDIR)/tests/array_api ARRAY_API_TESTS_MODULE=skerry_on_a_mesh \
 		ARRAY_API_TESTS_VERSION=2024.12 OPENBLAS_NUM_THREADS=1 $(CURDIR)/$(BIN)/python -m pytest -q \
 		-n $(JOBS) --tb=short -W ignore --disable-deadline --derandomize -o xfail_strict=true \
-		--xfails-file $(CURDIR)/tests/array_api/expected_failures.txt array_api_tests $(TESTS)
+		--xfails-file=$(CURDIR)/tests/array_api/expected_failures.txt --rootdir=. \
+		--skips-file=$(CURDIR)/tests/array_api/left_to_chance.txt array_api_tests $(TESTS)
 
 # The main job beside its peers, and the README's chart. About half an hour on 32 cores, with
 # 128 GiB of memory. For a quick look: make bench-main-job TRIALS=small

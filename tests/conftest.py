@@ -1,4 +1,5 @@
 import logging
+import os
 from collections.abc import Callable, Iterator
 
 import hypothesis
@@ -43,7 +44,22 @@ def meshes() -> Iterator[Callable[[tuple[int, ...]], sk.Mesh]]:
 
     yield get
     for mesh in started.values():
+        if "COVERAGE_PROCESS_CONFIG" in os.environ and not mesh._program.session.failure:
+            save_coverage(mesh)
         mesh.close()
+
+
+def save_coverage(mesh: sk.Mesh) -> None:
+    """Closing kills the workers, so `make coverage` counts only those that have saved first."""
+
+    def save(comm: object) -> float:
+        import coverage
+
+        coverage.Coverage.current().save()
+        return 0.0
+
+    with mesh.as_default():
+        sk.local_map(save, placements=(sk.Replicate(),) * mesh.ndim).to_numpy()
 
 
 @pytest.fixture
