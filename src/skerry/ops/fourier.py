@@ -37,7 +37,9 @@ def transform(
     function = WithOptions(getattr(np.fft, name), (("n", n), ("norm", norm)), _workspace(n))
     result = Wanted((n // 2 + 1 if name in ("rfft", "ihfft") else n,), dtype)
     lines = batched(operands, policy, name, function, (1,), (result,))
-    if others and lines_fit(operands[0], policy, (*others, -1)):
+    if 0 < len(others) < len(operands[0].shape) - 1 and lines_fit(
+        operands[0], policy, (*others, -1)
+    ):
         labels = (tuple(None if d in others else own for d, own in enumerate(lines.inputs[0])),)
         yield replace(lines, inputs=labels, outputs=labels)
     yield lines
