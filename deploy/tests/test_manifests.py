@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 import yaml
 from kubernetes_validate import validate
 
@@ -14,14 +15,15 @@ DEPLOY = Path(__file__).parents[1]
 KUBERNETES = "1.34"
 
 
-def test_systemd_accepts_the_unit(tmp_path):
-    text = (DEPLOY / "skerry-node.service").read_text()
-    unit = tmp_path / "skerry-node.service"
+@pytest.mark.parametrize("name", ["node", "store"])
+def test_systemd_accepts_the_unit(tmp_path, name):
+    text = (DEPLOY / f"skerry-{name}.service").read_text()
+    unit = tmp_path / f"skerry-{name}.service"
     unit.write_text(text.replace("/opt/skerry", sys.prefix))
     done = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert done.returncode == 0 and unit.name not in done.stderr, done.stderr
     (command,) = re.findall(r"ExecStart=\S+ (.*) \$SKERRY_OPTIONS", text)
-    assert cli._parser().parse_args(command.split()).command == "node"
+    assert cli._parser().parse_args(command.split()).command == name
 
 
 def test_the_manifest_fits_the_schemas_of_kubernetes():

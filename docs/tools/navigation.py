@@ -9,7 +9,7 @@ SECTIONS = {
     "Start here": "../README tutorial pictures from-dask from-dtensor ../examples/README",
     "Analysing": "data xarray numpy-functions indexing-and-sorting saving your-own-rule local-map",
     "Seeing what it does": "placements explain watching memory",
-    "Running it": "deployment clusters transports security recovery troubleshooting",
+    "Running it": "deployment clusters own-disks transports security recovery troubleshooting",
     "The promises": "reliability accuracy failures scaling",
     "Reference": "api api-numpy commands array-api rules ../CHANGELOG",
     "Contributing": "../CONTRIBUTING architecture adding-an-operation writing-docs journal",

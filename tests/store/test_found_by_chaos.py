@@ -308,18 +308,18 @@ def test_a_load_that_meets_one_hung_chunk_raises_in_time(tmp_path):
 
 
 def test_a_death_during_a_stuck_commit_is_reported_in_time(tmp_path, monkeypatch):
-    finish, killed = Draft.finish, []
+    commit, killed = Catalog._commit, []
 
-    def finish_and_harm(draft, *arguments):
-        finish(draft, *arguments)
+    def harm_and_commit(*arguments):
         hang(tmp_path / ".skerry" / "records" / key_of("x"))
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         killed.append(time.monotonic())
+        commit(*arguments)
 
     with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
         sk.save(sk.ones(3), "x")
         mesh._store.close()  # or its caretaker would hang too
-        monkeypatch.setattr(Draft, "finish", finish_and_harm)
+        monkeypatch.setattr(Catalog, "_commit", harm_and_commit)
         with pytest.raises(sk.MeshError, match=r"rank 0 .* was killed"):
             sk.save(sk.zeros(3), "x")
         assert time.monotonic() - killed[0] < 30

@@ -40,6 +40,20 @@ def meet_a_stranger():
     assert lab.has_thesis()
 
 
+def test_a_member_of_a_cluster_does_not_replace_anothers_save():
+    run_in_lab(happen_on_one_name)
+
+
+def happen_on_one_name():
+    lab = Lab()
+    code = (
+        "sk.save(sk.arange(4), 'thesis'); sk.share('thesis', '*'); print(sk.load('thesis').sum())"
+    )
+    assert lab.on_mesh(ALICE, code).endswith("6")
+    code = f"print(sk.load('thesis').sum(), sk.load('~{ALICE}/thesis').sum())"
+    assert lab.on_mesh(BOB, code).endswith(f"{600 * 600 * 1234.5} 6")
+
+
 def test_a_group_shares_a_folder_under_the_usual_umask():
     run_in_lab(share_a_folder)
 
@@ -60,10 +74,13 @@ def share_a_folder():
 
     assert on_mesh(ALICE, "sk.save(sk.arange(4), 'run/a')") == ""
     assert on_mesh(BOB, "sk.save(sk.load('run/a') + 1, 'run/b')") == ""
+    assert f"it belongs to {BOB}" in on_mesh(ALICE, "sk.save(sk.zeros(3), 'run/b')")
+    assert f"it belongs to {BOB}" in run(ALICE, *CLI, "store", "rm", f"{folder}/store", "run/b")
     assert on_mesh(ALICE, "print(int(sk.load('run/b').sum()))") == "10"
     assert sorted(os.listdir(folder / "store/run")) == ["a", "b"]
     assert run(ALICE, *CLI, "store", "rm", f"{folder}/store", "run/a") == ""
-    assert len(list(folder.glob("store/.skerry/versions/*"))) == 1
+    assert run(ALICE, *CLI, "store", "rm", "--force", f"{folder}/store", "run/b") == ""
+    assert not list(folder.glob("store/.skerry/versions/*"))
 
 
 def test_a_driver_that_is_suspended_in_its_commit_blocks_nobody(tmp_path):

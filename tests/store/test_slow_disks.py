@@ -14,7 +14,9 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.format.grids import grid_for
+from skerry.io.store.repair import repair
 from skerry.io.store.saving import Draft, Homes
 from skerry.layout import Layout, Spec
 from tests.store.support import chunk_files, field, is_whole, same_bits, version_folders
@@ -67,6 +69,34 @@ def test_a_disk_that_is_lost_after_its_writes_costs_no_second_save(tmp_path, mon
         sk.save(sk.asarray(field(0, LARGE)), "x")
         assert len(drafts) == 1 and is_whole(tmp_path)
         assert same_bits(sk.load("x"), field(0, LARGE))
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_background_repair_takes_few_chunks_at_once_while_a_job_runs(
+    tmp_path, monkeypatch, is_busy
+):
+    def calling(fleet, disk, method, *arguments, **more):
+        if method == "is_busy" and not is_busy:
+            return False  # other tests may be keeping this machine busy
+        if method == "fetch":
+            running.append(disk)
+            most.append(len(running))
+        try:
+            return call(fleet, disk, method, *arguments, **more)
+        finally:
+            if method == "fetch":
+                running.remove(disk)
+
+    call, running, most = Fleet.call, [], []
+    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+        mesh._store._caretaker.stop()
+        sk.save(sk.asarray(field(0, LARGE)), "x")
+        shutil.rmtree(tmp_path / "machine-1/versions")
+        monkeypatch.setattr(Fleet, "call", calling)
+        with mesh._store.catalog() as job, job.saving("other"), mesh._store.catalog() as catalog:
+            catalog.gives_way = True
+            repair(catalog, deep=False)
+        assert is_whole(tmp_path) and (max(most) == 1) == is_busy
 
 
 def small_disks(*megabytes):

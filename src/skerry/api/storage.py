@@ -1,6 +1,6 @@
 """Saving arrays in the mesh's store, and loading them again on any mesh."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, cast
 
 import numpy as np
@@ -40,6 +40,8 @@ def load(
 ) -> Loaded:
     """The array, or dict of arrays, that was last saved under `name`.
 
+    On machines' own disks, `"~ann/name"` is one that Ann has shared with you.
+
     Args:
         placements: For a dict, either those of every array, or a dict with some of its keys.
     """
@@ -52,6 +54,22 @@ def load(
     if isinstance(placements, Mapping) and (unknown := placements.keys() - found.keys()):
         raise KeyError(f"{name!r} has no arrays called {sorted(unknown)}")
     return cast(Loaded, found.get(None, found))
+
+
+@operation
+def share(name: str, readers: str | Iterable[str], *, device: Mesh | None = None) -> None:
+    """Let other people load one of your names, which they call `"~you/name"`.
+
+    It holds for later saves under that name too. Only machines' own disks need it: in a folder or a
+    bucket, the file permissions say who may read.
+
+    Args:
+        readers: A user's name or several, in place of any before. `"*"` is everyone, and an empty
+            list makes it private again.
+    """
+    program, names = running(), [readers] if isinstance(readers, str) else list(readers)
+    if not program.owner.dry_run:
+        saving.store_of(program).share(name, names)
 
 
 publish(globals())

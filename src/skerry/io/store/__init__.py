@@ -5,6 +5,7 @@
     format     manifests, chunk grids and Zarr
     places     `Store`, which is the way in, and its kinds
     catalog    names and versions; `saving` is a whole save, and `pins` holds what is being read
+    owners     whose a name is; `standalone` and `cluster` find the machines' own disks
     chunks     the workers' part
     repair     lost copies and abandoned saves
 

@@ -6,22 +6,22 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import (
     is_holder_alive,
-    key_of,
     pinned_version,
     split_version,
     version_folder,
 )
 from skerry.io.store.format.manifest import Saved
+from skerry.io.store.owners import VARIABLE, Name, Person
 from skerry.io.store.protocol import membership, records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
-from skerry.io.store.protocol.terms import Busy, Document, NoQuorum, Procedure, Roster
+from skerry.io.store.protocol.terms import Busy, Document, NoQuorum, Procedure, Roster, just_above
 
 _T = TypeVar("_T")
 _PATIENCE, _WHILE_BUSY = 0.5, 20.0  # seconds
@@ -42,19 +42,21 @@ class Version(NamedTuple):
     name: str
     folder: str
     arrays: dict[Label, Saved]
+    ticket: str = ""  # shows the disks that its owner has shared it with whoever found it
 
     @classmethod
-    def of(cls, record: Document) -> "Version":
-        folder = version_folder(key_of(record["name"]), record["version"])
-        return cls(record["name"], folder, {k: Saved.of(saved) for k, saved in record["arrays"]})
+    def of(cls, name: str, key: str, record: Document) -> "Version":
+        arrays = {label: Saved.of(saved) for label, saved in record["arrays"]}
+        return cls(name, version_folder(key, record["version"]), arrays, record.get("ticket", ""))
 
 
 class Catalog:
     """It lasts for one operation. `copies` is how many disks each chunk must be on."""
 
-    def __init__(self, fleet: Fleet, copies: int) -> None:
-        self.fleet, self.copies = fleet, copies
+    def __init__(self, fleet: Fleet, copies: int, person: Person) -> None:
+        self.fleet, self.copies, self.person = fleet, copies, person
         self.current: dict[str, str] = {}  # the folders that this operation's commits left current
+        self.gives_way = False  # to jobs, as nobody is waiting for this operation
         self._view: View | None = None
 
     def view(self) -> View:
@@ -95,42 +97,85 @@ class Catalog:
             if view.is_ready(members := view.wanted([*without, *dead])):
                 return view.roster
             self._view = None
+            if self.person.is_guest:
+                self.delegate("convene")
+                if not self.view().roster.epoch:
+                    raise Busy("a new store needs all its disks to answer once")
+                return self.view().roster
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
 
+    def delegate(self, method: str) -> Any:
+        """Have one of the servers do what a guest may not. None if that could not be done."""
+        disks = self.answering()
+        for disk in random.sample(disks, min(2, len(disks))):
+            for answer in self.fleet.ask([disk], method).values():
+                self._view = None
+                return answer
+        return None
+
     def find(self, name: str) -> Version:
-        key = key_of(name)
-        found = self._read(f"load {name!r}", lambda roster: records.look_up(roster, key))
-        if found is None or found.record["arrays"] is None:
-            raise NotSavedError(f"nothing is saved as {name!r} in this store")
-        return Version.of(found.record)
+        found, record = self._resolve(f"load {name!r}", name)
+        return Version.of(name, found.key, record)
 
     def versions(self) -> list[Version]:
+        """Everybody's, unless the disks show a guest only some."""
         entries, _ = self._read("list the store", records.look_up_all) or ({}, None)
-        found = (entry["record"] or records.NOTHING for entry in entries.values())
-        return sorted(Version.of(record) for record in found if record["arrays"] is not None)
+        found = {key: entry["record"] or records.NOTHING for key, entry in entries.items()}
+        return sorted(
+            Version.of(self.person.calls(key, record), key, record)
+            for key, record in found.items()
+            if record["arrays"] is not None
+        )
 
     def remove(self, name: str) -> None:
-        self.find(name)
         doing = f"remove {name!r}"
-        self._commit(doing, name, self._reserve(doing, name), None)
+        found, _ = self._resolve(doing, name)
+        self._claim(doing, found)
+        self._commit(doing, found, {"version": self._reserve(doing, found), "arrays": None})
+
+    def share(self, name: str, readers: Sequence[str]) -> None:
+        """Say who else may read a name, now and when it is saved over."""
+        doing, own = f"share {name!r}", self.person.parse(name)
+        if not own.space:
+            raise StoreError(f"cannot {doing}: all who can read this store can read it already")
+        self._claim(doing, own)
+
+        def attempt() -> None:
+            roster = self.ready()
+            found = self.fleet.run(records.look_up(roster, own.key))
+            if found.record["arrays"] is None:
+                raise NotSavedError(f"you have saved nothing as {name!r} in this store")
+            # Only a settled record may be amended, or an abandoned save might be brought back.
+            found = self.fleet.run(records.settle(roster, own.key, *found[:2]))
+            at, record = just_above(found.stamp, nonce()), found.record | {"readers": [*readers]}
+            if found.settled:
+                found = self.fleet.run(records.settle(roster, own.key, at, record))
+            if not (found.settled and found.stamp == at):
+                raise NoQuorum("too few disks took the change")
+
+        self.persist(doing, attempt)
 
     @contextlib.contextmanager
     def saving(self, name: str) -> Iterator[Version]:
         """A new version for the block to fill. It is committed if the block ends well."""
-        doing = f"save {name!r}"
-        stamp = self._reserve(doing, name)
-        folder = version_folder(key_of(name), stamp)
+        doing, own = f"save {name!r}", self.person.parse(name)
+        self.persist(doing, self.ready)
+        self._claim(doing, own)
+        stamp = self._reserve(doing, own)
+        folder = version_folder(own.key, stamp)
         version, disks = Version(name, folder, {}), self.answering()
         with self._leased(folder):
             try:
                 yield version
+                readers = self._claim(doing, own).get("readers", [])  # as they are by now
             except BaseException as error:
                 self._clear_up(disks, folder)  # never offered, so it cannot win
-                if isinstance(error, StoreError) and self._is_replaced(name, stamp):
+                if isinstance(error, StoreError) and self._is_replaced(own, stamp):
                     return
                 raise
-            self._commit(doing, name, stamp, list(version.arrays.items()))
+            arrays = list(version.arrays.items())
+            self._commit(doing, own, {"version": stamp, "arrays": arrays, "readers": readers})
 
     def collect(self, key: str, found: Found, held: dict[str, dict[str, float]]) -> None:
         """Remove those versions of one name that can never be current again, unless pinned."""
@@ -155,7 +200,7 @@ class Catalog:
         results = self.fleet.each([(disk, "unpin", names) for disk in roster.members])
         for key, stamp in {split_version(pinned_version(name)) for name in names}:
             found = self.fleet.run(records.look_up(roster, key))
-            if found.record["version"] != stamp:
+            if found.record["version"] != stamp:  # a guest cannot settle another's, and leaves it
                 found = self.fleet.run(records.settle(roster, key, *found[:2]))
                 self.collect(key, found, self.fleet.ask(list(seats), "versions"))
         return not any(isinstance(x, (TimeoutError, ConnectionError)) for x in results)
@@ -174,6 +219,34 @@ class Catalog:
             self.fleet.ask(list(replies), "unpin", sorted(lapsed))
         return set(map(pinned_version, live))
 
+    def _record(self, doing: str, name: Name) -> Document:
+        found = self._read(doing, lambda roster: records.look_up(roster, name.key))
+        return found.record if found else records.NOTHING
+
+    def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:
+        """A name that this person has never used may be one from before names had owners."""
+        name = self.person.parse(text)
+        record = self._record(doing, name)
+        if name == (text, self.person.name) and not record["version"]:
+            record = self._record(doing, name := Name(text, ""))
+        if record["arrays"] is None or not self.person.may_read(name, record):
+            unless = ", or it is not shared with you" * (name.space not in ("", self.person.name))
+            raise NotSavedError(f"nothing is saved as {text!r} in this store{unless}")
+        return name, record
+
+    def _claim(self, doing: str, name: Name) -> Document:
+        """The record that a change would replace, if this person may make one."""
+        person, record = self.person, self._record(doing, name)
+        owner = name.space or (record.get("owner") if record["arrays"] is not None else None)
+        if person.is_guest and owner != person.name:
+            raise StoreError(f"cannot {doing}: it is not yours")
+        if owner not in (None, person.name) and not person.overrules:
+            raise StoreError(
+                f"cannot {doing}: it belongs to {owner}, and you are {person.name}. Choose another "
+                f"name; or, if you are the same person, set {VARIABLE}={owner}"
+            )
+        return record
+
     def _read(self, doing: str, procedure: Callable[[Roster], Procedure[_T]]) -> _T | None:
         """None if the store is new."""
 
@@ -185,8 +258,8 @@ class Catalog:
 
         return self.persist(doing, attempt)
 
-    def _reserve(self, doing: str, name: str) -> str:
-        key = key_of(name)
+    def _reserve(self, doing: str, name: Name) -> str:
+        key = name.key
 
         def attempt() -> str:
             stamp = self.fleet.run(records.reserve(self.ready(), key, time.time_ns(), nonce()))
@@ -195,10 +268,13 @@ class Catalog:
 
         return self.persist(doing, attempt)
 
-    def _commit(self, doing: str, name: str, stamp: str, arrays: object) -> None:
+    def _commit(self, doing: str, name: Name, fields: Document) -> None:
         # The caller should learn the outcome, as its arrays may come from the version that goes.
         self.fleet.check = _after_a_while(self.fleet.check)
-        key, record = key_of(name), {"name": name, "version": stamp, "arrays": arrays}
+        key, record = (
+            name.key,
+            {"name": name.text, "owner": name.space or self.person.name} | fields,
+        )
         try:
             found = self.persist(
                 f"be sure to {doing}, so a load may give the old version or the new",
@@ -212,13 +288,13 @@ class Catalog:
         with contextlib.suppress(NoQuorum, MeshError):  # it is committed, and a repair can clear up
             self.collect(key, found, self.fleet.ask(list(self.view().seats), "versions"))
 
-    def _note_current(self, name: str, found: Found) -> None:
+    def _note_current(self, name: Name, found: Found) -> None:
         if found.record["arrays"] is not None:
-            self.current[name] = version_folder(key_of(name), found.record["version"])
+            self.current[name.text] = version_folder(name.key, found.record["version"])
 
-    def _is_replaced(self, name: str, stamp: str) -> bool:
+    def _is_replaced(self, name: Name, stamp: str) -> bool:
         """Whether a save that began later has committed, and so has removed this one's folder."""
-        key = key_of(name)
+        key = name.key
         with contextlib.suppress(NoQuorum):
             found = self.fleet.run(records.look_up(roster := self.view().roster, key))
             if found.record["version"] > stamp:

@@ -40,6 +40,7 @@ class Source(NamedTuple):
 
     saved: Saved
     disks: Disks
+    ticket: str = ""  # see `Version`
     chunks: Mapping[Index, bytes] | None = None  # those of a small array, which the driver has read
 
 
@@ -232,7 +233,7 @@ class _Reader:
 
     def _fetch(self, courier: Courier, index: Index) -> tuple[memoryview, Any, np.ndarray]:
         """Damaged copies that are met on the way are written again."""
-        saved, disks, _ = self._source
+        saved, disks, ticket, _ = self._source
         key = saved.key(index)
 
         def request(disk: str) -> tuple[memoryview, Any, np.ndarray]:
@@ -240,7 +241,8 @@ class _Reader:
                 room = self._rooms.pop()
             except IndexError:
                 room = np.empty(saved.file_size + 1, np.uint8).data
-            chunk = self._codec.decode(data := courier.links[disk].call("get", key, into=room))
+            data = courier.links[disk].call("get", key, ticket, into=room)
+            chunk = self._codec.decode(data)
             if not checksum_of(data).startswith(saved.mark(index)):
                 raise ValueError("it is another chunk")
             return room, data, chunk

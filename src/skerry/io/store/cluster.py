@@ -1,6 +1,5 @@
 """The store that is made of the disks of a cluster's machines."""
 
-import hmac
 import os
 from collections import Counter
 
@@ -8,15 +7,11 @@ from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
 from skerry.errors import MeshError, StoreError
-from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.disks.link import DiskAddress, disk_secret
 from skerry.io.store.places import Store, open_store
+from skerry.io.store.standalone import SCHEME, Standalone
 
 _GIVEN_UP = 8.0  # seconds of silence, after which a machine's disk is not even asked
-
-
-def disk_secret(key: bytes) -> bytes:
-    """Workers are given this one, so the cluster's own never crosses our links."""
-    return hmac.digest(key, b"disks", "sha256")
 
 
 class ClusterStore(Store):
@@ -26,6 +21,7 @@ class ClusterStore(Store):
         allow_many_files()  # a save links the driver to every disk
         self._finder = Finder(address)
         super().__init__(self._disks)
+        self.person = self.person._replace(has_namespace=True)
 
     def disk_of(self, machine: int | str) -> str:
         return str(machine)
@@ -52,11 +48,19 @@ class ClusterStore(Store):
         return [disks[name] for name in sorted(disks)]
 
 
+def store_at(
+    where: str | os.PathLike[str], machines: int = 1, *, local: bool = True, idle: bool = False
+) -> Store:
+    if os.fspath(where).startswith(SCHEME):
+        return Standalone(os.fspath(where))
+    return open_store(where, machines, local=local, idle=idle)
+
+
 def choose_store(
     where: str | os.PathLike[str] | None, cluster: str | None, machines: int, idle: bool
 ) -> Store | None:
     if where is not None:
-        return open_store(where, machines, local=cluster is None, idle=idle)
+        return store_at(where, machines, local=cluster is None, idle=idle)
     if cluster is None or cluster == "slurm":
         return None
     return ClusterStore(cluster)

@@ -22,6 +22,7 @@ from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.disks.server import ServerSettings
 from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.disks.volume import Folder
+from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
 from skerry.io.store.repair import Caretaker
 from skerry.net.wire import frame
@@ -49,7 +50,7 @@ class Store:
     has_one_disk = False  # so the analyst is warned
 
     def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
-        self.addresses = addresses
+        self.addresses, self.person = addresses, Person(current_user())
         self._known: dict[str, DiskAddress] = {}  # every disk so far, as one may be back later
         self._absent = frozenset[str]()
         self._holder = Holder(self)
@@ -64,7 +65,7 @@ class Store:
         addresses = attended(self.addresses, check, every=1)
         with contextlib.closing(Fleet(addresses, check=check)) as fleet:
             self._known = self._known | fleet.addresses
-            yield Catalog(fleet, self.copies)
+            yield Catalog(fleet, self.copies, self.person)
             self._absent = frozenset(self._known.keys() - fleet.addresses.keys() | fleet.silent)
 
     def find(self, name: str, check: Check = bool) -> Version:
@@ -84,7 +85,7 @@ class Store:
 
         addresses = tuple(self._known[name] for name in sorted(self._known))
         disks = chunks.Disks(addresses, self._own_disks(machines), nonce(), self._absent)
-        source = chunks.Source(version.arrays[label], disks)
+        source = chunks.Source(version.arrays[label], disks, version.ticket)
         small = sum(x.nbytes for x in version.arrays.values() if x.nbytes <= _SMALL)
         if len(machines) > _CROWD and source.saved.nbytes <= _SMALL and small <= _MOST_CARRIED:
             return chunks.carried(source, check)
@@ -112,6 +113,10 @@ class Store:
         with self.catalog(check) as catalog:
             catalog.remove(name)
         self.publish(name, None)
+
+    def share(self, name: str, readers: Sequence[str]) -> None:
+        with self.catalog() as catalog:
+            catalog.share(name, [x if x == EVERYONE else checked_user(x) for x in readers])
 
     def _own_disks(self, machines: Machines) -> dict[int, str]:
         return {rank: disk for rank, machine in machines.items() if (disk := self.disk_of(machine))}
@@ -268,7 +273,9 @@ def open_store(
     if found and scheme == "s3":
         return Shared(text.rstrip("/"), has_one_disk=False)
     if found and scheme != "file":
-        raise ValueError(f"store must be a folder, or a file:// or s3:// URL; got {text!r}")
+        raise ValueError(
+            f"store must be a folder, or a file://, s3:// or disks:// URL; got {text!r}"
+        )
     root = os.path.abspath(os.path.expanduser(rest if found else text))
     if found or not local:
         return Shared(root, has_one_disk=False)

@@ -8,7 +8,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
@@ -21,9 +21,11 @@ from skerry.io.store.protocol.terms import NoQuorum
 _log = logging.getLogger("skerry")
 
 ABANDONED_AFTER = 60 * RENEWAL  # seconds of silence. Being wrong fails that save, and no more
+PRESSING = 8 * RENEWAL  # the same, when another save needs the room
 _INTERVAL = 2.0  # seconds between looks, at least
 _DISKS_A_SECOND = 30  # a look asks every disk, so a large store is looked at less often
 _SCRUB_INTERVAL = 24 * 3600.0  # seconds between readings of every chunk
+_LONGEST_REST = 5.0  # seconds
 _LAST_WORDS = 10.0  # seconds that a closing mesh gives to a repair
 
 
@@ -78,6 +80,11 @@ def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
     return has_drafts
 
 
+def clear_drafts(catalog: Catalog) -> bool:
+    """Tidy up for a save that is short of room."""
+    return bool(catalog.delegate("tidy")) if catalog.person.is_guest else tidy(catalog, PRESSING)
+
+
 def repair(
     catalog: Catalog,
     *,
@@ -106,7 +113,8 @@ def _holders(catalog: Catalog, saved: Saved, deep: bool) -> dict[Index, list[str
         if name in indices and sizes[name] == size
     ]
     if deep:
-        sound = fleet.each([(d, "is_sound", saved.key(i), size, saved.mark(i)) for d, i in copies])
+        calls = [(disk, "is_sound", saved.key(i), size, saved.mark(i)) for disk, i in copies]
+        sound = _paced(catalog, lambda call: fleet.call(*call), calls)
         copies = [copy for copy, verdict in zip(copies, sound) if verdict is True]
     for disk, index in copies:
         holders[index].append(disk)
@@ -141,12 +149,26 @@ def copy(
                 return disk
         return None
 
-    takers = in_parallel(fetch, short, min(64, 4 * len(disks) + 1), fleet.check)
+    takers = _paced(catalog, fetch, short)
     synced = fleet.ask(list(disks), "finish", saved.folder)
     copies = [(index, disk) for index, disk in zip(short, takers) if disk in synced]
     for index, disk in copies:
         holders[index].append(disk)
     return len(copies)
+
+
+def _paced(catalog: Catalog, function: Callable[[Any], Any], items: Sequence[Any]) -> list[Any]:
+    """Work through chunks. In the background, and while jobs run, take few at once and rest."""
+    fleet, disks, results = catalog.fleet, catalog.answering(), list[Any]()
+    while len(results) < len(items):
+        is_busy = catalog.gives_way and any(fleet.ask(disks, "is_busy").values())
+        threads = min(64, max(1, len(disks) // 2) if is_busy else 4 * len(disks) + 1)
+        count = 8 * threads if catalog.gives_way else len(items)
+        began, some = time.monotonic(), items[len(results) : len(results) + count]
+        results += in_parallel(function, some, threads, fleet.check)
+        if is_busy:
+            time.sleep(min(time.monotonic() - began, _LONGEST_REST))
+    return results
 
 
 class Caretaker:
@@ -183,6 +205,7 @@ class Caretaker:
                     self._last_seen = {}
                 else:
                     with self._open_catalog() as catalog:
+                        catalog.gives_way = True
                         self._look(catalog)
                         pause += len(catalog.fleet.addresses) / _DISKS_A_SECOND
             except (OSError, NoQuorum) as error:

@@ -28,7 +28,6 @@ Write = Callable[[list[Label], Order], Iterable[Written]]
 ATTEMPTS = 3
 _BATCH = 8 * MiB  # on one worker
 _LASTING = {*FULL, errno.EFBIG, errno.EROFS, errno.EACCES}
-_SILENCE = 8.0  # seconds, after which another save is taken for abandoned if its room is needed
 
 
 def check_names(name: str, specs: Mapping[Label, Spec]) -> None:
@@ -86,7 +85,7 @@ class Draft:
         """Choose each block's homes and make their folders, leaving out the disks that refuse."""
         from skerry.io.store.format import zarr3
 
-        fleet, (name, folder, arrays) = self._catalog.fleet, self.version
+        fleet, (name, folder, arrays, _) = self._catalog.fleet, self.version
         causes: list[tuple[str, OSError]] = []
         while len(self.room) >= self._catalog.copies:
             homes = Homes(self.room, own, self._catalog.copies, zlib.crc32(folder.encode()))
@@ -204,11 +203,11 @@ def _make_room(catalog: Catalog, needed: int) -> dict[str, float]:
     def measure() -> dict[str, float]:
         return dict(catalog.fleet.ask(catalog.answering(), "room"))
 
-    room, give_up = measure(), time.monotonic() + _SILENCE + 2
+    room, give_up = measure(), time.monotonic() + repair.PRESSING + 2
     while room and min(room.values()) < needed / len(room):
         are_others_saving = False
         with contextlib.suppress(NoQuorum):
-            are_others_saving = repair.tidy(catalog, _SILENCE)
+            are_others_saving = repair.clear_drafts(catalog)
         room = measure()
         fits = sum(min(free, needed / catalog.copies) for free in room.values()) >= needed
         if fits or not are_others_saving or time.monotonic() > give_up:

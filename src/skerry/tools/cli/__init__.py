@@ -25,6 +25,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     arguments, rest = parser.parse_known_args(words[:cut])
     if "script" in arguments and not any(word.startswith("-") for word in rest):
         arguments.arguments += rest + words[cut + 1 :]  # argparse takes none after an option
+    elif "words" in arguments and not any(word.startswith("-") for word in rest):
+        arguments.words = [*arguments.words, *rest, *words[cut + 1 :]]
     elif "script" in arguments:
         parser.error(f"unrecognized arguments: {' '.join(rest)}. The script's own go after --")
     else:

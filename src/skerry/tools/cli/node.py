@@ -20,7 +20,14 @@ from skerry.tools.cli import _options
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--head", required=True, metavar="HOST[,HOST...]", help="who may be the head, in order")
-    add("--data", required=True, type=Path, metavar="DIR", help="for saved arrays, on a local disk")
+    add(
+        "--data",
+        required=True,
+        action="append",
+        type=Path,
+        metavar="DIR",
+        help="for saved arrays, on a local drive. Repeat it for more, with the same one first",
+    )
     add("--interface", help="its name or address (default: the one that faces the head)")
     add(
         "--ports",
@@ -55,14 +62,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     from skerry.cluster.local import allow_many_files, machine_memory
     from skerry.cluster.remote.protocol import parse_places
-    from skerry.tools.node.config import Config, claim, lasting_name, own_address, parse_ports
+    from skerry.tools.node.config import Config, claim_all, lasting_name, own_address, parse_ports
     from skerry.tools.node.daemon import Node
 
     _options.require_ray()
     ports = parse_ports(arguments.ports)
     heads = parse_places(arguments.head, ports[0])
-    address, data = own_address(arguments.interface, heads), arguments.data.absolute()
-    claim(data)
+    address, data = own_address(arguments.interface, heads), claim_all(arguments.data)
     config = Config(
         heads=heads,
         name=lasting_name(data, address, ports, arguments.name),

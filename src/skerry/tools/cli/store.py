@@ -1,4 +1,4 @@
-"""List, verify, repair and remove saved arrays.
+"""List, verify, repair, share and remove saved arrays, or serve a disk.
 
 The actions are:
 
@@ -6,9 +6,18 @@ The actions are:
     skerry store verify STORE        read every copy of every chunk; fails if any is bad or missing
     skerry store repair STORE        make lost copies again, and clear away abandoned saves
     skerry store rm STORE NAME...
+    skerry store share STORE NAME [USER...]     who else may read it: '*' is everyone
 
-STORE is a folder or a URL, as given to sk.Mesh, or --cluster ADDRESS for the machines' own disks.
-A cluster repairs those without being asked, and nothing here needs a mesh to stop.
+STORE is a folder or a URL, as given to sk.Mesh, or --cluster ADDRESS for a Ray cluster's disks.
+Machines repair their own disks without being asked, and nothing here needs a mesh to stop.
+
+For a two-copy store that needs no cluster, as under Slurm:
+
+    skerry store serve --disks n1,n2,n3 --data /scratch/skerry     on each, under one account
+    skerry store admit USER          under that account: prints one person's credentials
+    skerry store join                under the person's own: keeps them, from the standard input
+
+Then, in Python: sk.Mesh((4, 8), cluster="slurm", store="disks://n1,n2")
 """
 
 import argparse
@@ -16,6 +25,7 @@ import contextlib
 import os
 import sys
 import time
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from skerry.errors import NotSavedError
@@ -32,7 +42,8 @@ _SILENCE = 5.0  # seconds, after which `repair` takes a save for abandoned
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("action", choices=("ls", "verify", "repair", "rm"), help="as above")
+    actions = "ls", "verify", "repair", "rm", "share", "serve", "admit", "join"
+    add("action", choices=actions, help="as above")
     add("words", nargs="*", default=[], metavar="STORE [NAME]", help="by default, every name")
     add("--store", help="another way to give STORE")
     add("--cluster", metavar="ADDRESS", help="in place of STORE: the disks of this cluster")
@@ -44,14 +55,44 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="DISK",
         help="with repair: this disk is gone for good, so a majority need not include it",
     )
+    add("--force", action="store_true", help="with rm: though the name is another person's")
+    add = parser.add_argument_group("with serve").add_argument
+    add("--disks", metavar="HOST[:PORT],...", help="every machine of the store, the same on each")
+    add("--name", help="this machine's entry in --disks, if its address does not tell")
+    add(
+        "--data",
+        action="append",
+        type=Path,
+        metavar="DIR",
+        help="a folder on a local drive. Repeat it for more drives, always with the same one first",
+    )
+    add(
+        "--repair-after",
+        type=float,
+        default=60.0,
+        metavar="SECONDS",
+        help="how long a machine may be away before its chunks are copied anew (default: 60)",
+    )
 
 
 def run(arguments: argparse.Namespace) -> int:
+    from skerry.cluster.remote import secret
+
+    if arguments.secret_file != secret.location():
+        os.environ[secret.VARIABLE] = str(arguments.secret_file)
+    if arguments.action in ("serve", "admit", "join"):
+        return _administer(arguments)
     store, names = _open(arguments)
+    # Listing another's names is no accident that needs preventing, if the disks allow it.
+    is_change = arguments.action in ("rm", "share")
+    store.person = store.person._replace(overrules=arguments.force or not is_change)
     with contextlib.closing(store), store.catalog() as catalog:
+        if is_change and not names:
+            raise ValueError("say which name")
+        if arguments.action == "share":
+            store.share(names[0], names[1:])
+            return 0
         if arguments.action == "rm":
-            if not names:
-                raise ValueError("say which names to remove")
             for name in names:
                 store.remove(name)
             return 0
@@ -62,11 +103,45 @@ def run(arguments: argparse.Namespace) -> int:
             print("nothing is saved in this store", file=sys.stderr)
         short = False
         for version in versions:
+            if (
+                store.person.is_guest
+                and store.person.parse(version.name).space != store.person.name
+            ):
+                print(_line(version, None, None))  # only its owner may look at its copies
+                continue
             with contextlib.suppress(NotSavedError):  # it was removed meanwhile
                 version, health = _look_at(catalog, version, deep=arguments.action == "verify")
                 print(_line(version, health, store.location(version.folder)))
                 short |= health.short > 0
         return int(arguments.action != "ls" and short)
+
+
+def _administer(arguments: argparse.Namespace) -> int:
+    from skerry.cluster.remote import secret
+    from skerry.io.store import standalone
+    from skerry.io.store.disks.link import disk_secret
+    from skerry.tools.node.config import claim_all, lasting_name
+
+    if arguments.action == "join":
+        print(f"the store will know you as {standalone.install(sys.stdin.read())}")
+    elif arguments.action == "admit":
+        if len(arguments.words) != 1:
+            raise ValueError("say which one user to admit")
+        print(standalone.admit(arguments.words[0], disk_secret(secret.read(secret.location()))))
+    elif not (arguments.disks and arguments.data):
+        raise ValueError("serving needs --disks and --data")
+    else:
+        places = standalone.parse_places(arguments.disks)
+        own = standalone.own_place(places, arguments.name)
+        data = claim_all(arguments.data)
+        if (known_as := lasting_name(data, own.name, None, None)) != own.name:
+            raise ValueError(
+                f"the store knows {data} as {known_as}; "
+                f"list it as {known_as}={own.host}:{own.port} on every machine"
+            )
+        key = disk_secret(secret.read_or_create(secret.location()))
+        standalone.serve(places, own, data, key, arguments.repair_after)
+    return 0
 
 
 def _look_at(catalog: "Catalog", version: "Version", deep: bool) -> "tuple[Version, Health]":
@@ -81,24 +156,23 @@ def _look_at(catalog: "Catalog", version: "Version", deep: bool) -> "tuple[Versi
 
 
 def _open(arguments: argparse.Namespace) -> "tuple[Store, list[str]]":
-    from skerry.cluster.remote import secret
-    from skerry.io.store.cluster import ClusterStore
-    from skerry.io.store.places import open_store
+    from skerry.io.store.cluster import ClusterStore, store_at
 
     if arguments.cluster:
-        os.environ[secret.VARIABLE] = str(arguments.secret_file)
         return ClusterStore(arguments.cluster), arguments.words
     where, *names = [*filter(None, [arguments.store]), *arguments.words] or [None]
     if where is None:
         raise ValueError("say which store: a folder, a URL or --cluster")
     if "://" not in where and not os.path.isdir(where):
         raise FileNotFoundError(f"there is no store at {where}")
-    return open_store(where), names
+    return store_at(where), names
 
 
 def _repair(store: "Store", catalog: "Catalog", dead: list[str]) -> None:
     from skerry.io.store.repair import repair
 
+    if store.person.is_guest:
+        raise ValueError("the servers repair this store by themselves; only their account may ask")
     view = catalog.persist("repair the store", catalog.view)
     if alive := sorted(set(dead) & set(view.seats)):
         raise ValueError(f"{alive[0]} answers, so it cannot be forgotten")
@@ -111,12 +185,14 @@ def _repair(store: "Store", catalog: "Catalog", dead: list[str]) -> None:
     print(f"made {sum(health.copied for health in found.values())} copies")
 
 
-def _line(version: "Version", health: "Health", location: str | None) -> str:
+def _line(version: "Version", health: "Health | None", location: str | None) -> str:
     arrays = version.arrays
     what = f"{arrays[None].dtype}{list(arrays[None].shape)}" if None in arrays else None
     size = format_bytes(sum(saved.nbytes for saved in arrays.values()))
     state = "ok"
-    if health.lost:
+    if health is None:
+        state = "shared with you"
+    elif health.lost:
         state = f"LOST: {health.lost} of {health.chunks} chunks have no sound copy"
     elif health.short:
         state = f"AT RISK: {health.short} of {health.chunks} chunks have one sound copy"

@@ -6,6 +6,7 @@ import logging
 import os
 import socket
 import stat
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
@@ -79,12 +80,28 @@ def claim(data: Path) -> None:
         raise ValueError(f"another node is using {data}; each needs a folder of its own") from None
 
 
-def lasting_name(data: Path, address: str, ports: range, given: str | None) -> str:
-    """The store knows a disk by its machine's name, so the disk remembers it."""
+def claim_all(folders: Sequence[Path]) -> Path:
+    """Make one disk of several folders, and return the first, by which it is known."""
+    from skerry.io.store.disks.volume import Folders
+
+    first, *others = folders = list(dict.fromkeys(folder.absolute() for folder in folders))
+    for folder in folders:
+        claim(folder)
+        if folder != first and (folder / "records").exists():
+            raise ValueError(f"{folder} has a disk's records, so it must be the first --data")
+    Folders(first).add(others)
+    return first
+
+
+def lasting_name(data: Path, address: str, ports: range | None, given: str | None) -> str:
+    """The store knows a disk by its machine's name, so the disk remembers it.
+
+    Without `ports`, a new disk is called `address`.
+    """
     remembered = (data / ".node").read_text(errors="surrogateescape").strip()
     if not given and not remembered.isprintable():  # a guess would make it a new disk to the store
         raise ValueError(f"{data / '.node'} is damaged; give the name that it had, as --name")
-    name = given or remembered or _default_name(address, ports)
+    name = given or remembered or (_default_name(address, ports) if ports else address)
     if name != remembered:
         with (data / ".node").open("w") as file:
             print(name, file=file, flush=True)

@@ -6,7 +6,8 @@ import sys
 
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
-from skerry.io.store.cluster import ClusterStore, disk_secret
+from skerry.io.store.cluster import ClusterStore
+from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.disks.server import DiskServer
 from skerry.io.store.repair import Caretaker
 

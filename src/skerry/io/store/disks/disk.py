@@ -4,29 +4,33 @@ records/roster, records/<key>     the voter's documents
 versions/<key>-<stamp>/           a Zarr group, with this disk's share of its chunks
 leases/<key>-<stamp>              rewritten every second while that save is running
 pins/<key>-<stamp>.<holder>       empty; that version is being read
+folders                           more folders for versions, if there are any; see `Folders`
 writers/, ballast                 a folder's lock, and room put by for records; see `Folder`
 """
 
 import contextlib
 import errno
 import math
+import os
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from skerry.io.store.disks.documents import StoredDocuments
 from skerry.io.store.disks.keys import IN_VERSION, PIN, VERSION, checked
 from skerry.io.store.disks.stalls import advance, unless_hung
-from skerry.io.store.disks.volume import Bytes, Conflict, Folder, Volume
+from skerry.io.store.disks.volume import Bytes, Conflict, Folders, Volume
 from skerry.io.store.format.manifest import checksum_of
 from skerry.io.store.protocol.voter import Voter
 
 _MOST_CONFLICTS = 32
+_RUNNING = 5.0  # seconds since a lease was renewed
 
 
 class Disk:
     _METHODS = frozenset(
-        {"begin", "renew", "finish", "drop", "versions", "sizes"}
-        | {"put", "mend", "is_sound", "room", "pin", "unpin", "pins"}
+        {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "mend", "is_sound"}
+        | {"room", "is_busy", "pin", "unpin", "pins"}
     )
 
     def __init__(self, where: str) -> None:
@@ -39,7 +43,7 @@ class Disk:
 
     def _call(self, method: str, arguments: tuple[Any, ...], into: memoryview | None) -> Any:
         if method == "get":
-            return self._volume.read(_path(*arguments), into)
+            return self._volume.read(_path(arguments[0]), into)
         if method in self._METHODS:
             return getattr(self, method)(*arguments)
         if method in Voter.READS:
@@ -109,6 +113,14 @@ class Disk:
     def room(self) -> float:
         return self._volume.room()
 
+    def is_busy(self) -> bool:
+        """Whether a save is running, or half this machine's cores are at work or wait for disks."""
+        words = Path("/proc/stat").read_text().split()
+        tasks = sum(int(words[words.index(x) + 1]) for x in ("procs_running", "procs_blocked"))
+        return 2 * (tasks - 1) >= (os.cpu_count() or 1) or any(
+            age < _RUNNING for age in self.versions().values()
+        )
+
     def sizes(self, folder: str) -> dict[str, int]:
         return self._volume.sizes(_path(folder))
 
@@ -143,7 +155,7 @@ def _path(key: str) -> str:
 
 def _volume_at(where: str) -> Volume:
     if not where.startswith("s3://"):
-        return Folder(where)
+        return Folders(where)
     from skerry.io.store.disks.bucket import Bucket
 
     return Bucket(where)

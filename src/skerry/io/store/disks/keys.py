@@ -10,15 +10,16 @@ from pathlib import Path
 
 from skerry.linux import stat_of
 
-NAME_KEY = re.compile(r"[0-9a-f]{32}")
-VERSION = re.compile(r"[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{8}")  # a name's key, then a stamp
+# A key is the hash of a name. In a store with a namespace for each person, the owner's comes first.
+NAME_KEY = re.compile(r"(?:[0-9a-f]{32}){1,2}")
+VERSION = re.compile(rf"{NAME_KEY.pattern}-[0-9a-f]{{16}}-[0-9a-f]{{8}}")  # a key, then a stamp
 # A version, then its holder: a machine, a process and when that started, and a nonce.
 PIN = re.compile(rf"{VERSION.pattern}\.[0-9a-f]{{16}}-\d{{1,9}}-\d{{1,20}}-[0-9a-f]{{8}}", re.ASCII)
 _PART = r"\w[\w.%-]{0,200}"
 IN_VERSION = re.compile(rf"{VERSION.pattern}(/{_PART}){{0,2}}", re.ASCII)
 
 
-def key_of(name: str) -> str:
+def key_of(name: str, owner: str = "") -> str:
     if not isinstance(name, str):
         raise TypeError(f"a saved array's name must be a string; got {name!r}")
     parts = name.split("/")
@@ -27,7 +28,17 @@ def key_of(name: str) -> str:
             f"{name!r} cannot name a saved array; use words separated by '/', none of which "
             f"starts with '.', such as 'run-7/analysis'"
         )
-    return hashlib.sha256(name.encode()).hexdigest()[:32]
+    return (_hash(owner) if owner else "") + _hash(name)
+
+
+def is_owned_by(path: str, person: str) -> bool:
+    """Whether a key, or anything that begins with one, is in this person's namespace."""
+    key = path.partition("-")[0]
+    return len(key) == 64 and key.startswith(_hash(person))
+
+
+def _hash(text: str) -> str:
+    return hashlib.sha256(text.encode()).hexdigest()[:32]
 
 
 def version_folder(key: str, stamp: str) -> str:

@@ -1,23 +1,27 @@
 """Reaching another machine's disk, through its server."""
 
+import hmac
 from typing import NamedTuple
 
 from skerry.io.store.disks.disk import Disk
 from skerry.net import rpc, tls
+
+TRUSTED, _PERSON = "client", "person "  # in callers' certificates
 
 
 class DiskAddress(NamedTuple):
     """A disk is used as `where` by its own machine, and through its server by any other."""
 
     name: str
-    where: str
+    where: str  # empty if only its server may open it
     server: tuple[str, int] | None = None  # None if every machine sees it at `where`
-    secret: bytes = b""
+    secret: bytes | tls.Credentials = b""  # the store's own, or what one person was given
 
     def open(self, *, own: bool = False) -> Disk | rpc.Client:
-        if own or self.server is None:
+        if (own and self.where) or self.server is None:
             return Disk(self.where)
-        return rpc.Client(self.server, tls.issue(self.secret, "client"), link_name(self.name))
+        own_key = tls.issue(self.secret, TRUSTED) if isinstance(self.secret, bytes) else self.secret
+        return rpc.Client(self.server, own_key, link_name(self.name))
 
     def __repr__(self) -> str:
         return self.name
@@ -26,3 +30,19 @@ class DiskAddress(NamedTuple):
 def link_name(disk: str) -> str:
     """The name in the TLS certificate of a disk's server."""
     return f"disk {disk}"
+
+
+def person_name(person: str) -> str:
+    """The name in the TLS certificate of somebody who may reach only their own saves."""
+    return _PERSON + person
+
+
+def person_in(name: str) -> str:
+    if not name.startswith(_PERSON):
+        raise PermissionError(f"{name!r} may not use a disk")
+    return name.removeprefix(_PERSON)
+
+
+def disk_secret(key: bytes) -> bytes:
+    """A cluster's workers are given this one, so the cluster's own never crosses our links."""
+    return hmac.digest(key, b"disks", "sha256")

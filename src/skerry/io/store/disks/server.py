@@ -5,11 +5,12 @@ import errno
 import os
 import socket
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from skerry.io.store.disks.disk import Disk, is_sound
-from skerry.io.store.disks.link import DiskAddress, link_name
+from skerry.io.store.disks.guard import Guard
+from skerry.io.store.disks.link import TRUSTED, DiskAddress, link_name, person_in
 from skerry.io.store.disks.stalls import Stalls
 from skerry.net import rpc, tls, wire
 
@@ -26,7 +27,17 @@ class ServerSettings(NamedTuple):
 
 
 class DiskServer:
-    def __init__(self, name: str, folder: str, secret: bytes, listener: socket.socket) -> None:
+    """`services` are further methods, which take no arguments and which anybody may call."""
+
+    def __init__(
+        self,
+        name: str,
+        folder: str,
+        secret: bytes,
+        listener: socket.socket,
+        services: Mapping[str, Callable[[], Any]] | None = None,
+    ) -> None:
+        self._services = services or {}
         self._disk, self._secret, self._stalls = Disk(folder), secret, Stalls(folder)
         credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
@@ -37,12 +48,16 @@ class DiskServer:
         os.read(until_readable, 1)
 
     def _handle(self, caller: str, method: str, *arguments: Any) -> Any:
+        if method in self._services:
+            return self._services[method]()
         if method in ("put", "mend"):
             # TLS vouches for the network, and this for the memory at both ends of it.
             _, chunk = arguments
             if not is_sound(chunk, len(chunk), mark=""):
                 raise OSError(errno.EBADMSG, "the chunk was damaged on its way")
-        return self._call(method, *arguments)
+        if caller == TRUSTED:
+            return self._call(method, *arguments)
+        return Guard(self._call, self._secret, person_in(caller)).call(method, *arguments)
 
     def _call(self, method: str, *arguments: Any) -> Any:
         if method == "fetch":

@@ -9,7 +9,7 @@ import secrets
 import stat
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Protocol
@@ -20,7 +20,7 @@ from skerry.units import KiB, MiB
 Bytes = Any  # anything with the buffer protocol
 
 FULL = errno.ENOSPC, errno.EDQUOT
-_WRITERS, _BALLAST = "writers", "ballast"
+_WRITERS, _BALLAST, _OTHERS = "writers", "ballast", "folders"
 _LEAST_BALLAST = 64 * KiB
 _HEADROOM = 256 * MiB  # chunks leave this free for all else on the disk, or a hundredth if less
 _TURN = 3.0  # seconds that one writer of records may keep the others waiting
@@ -232,6 +232,86 @@ class Folder:
             yield fd
         finally:
             os.close(fd)
+
+
+class Folders(Folder):
+    """A folder that may list others, such as one on each of a machine's drives.
+
+    The records stay in the first. A version has its folders in all, and each file in any one.
+    """
+
+    def add(self, others: Sequence[Path]) -> None:
+        """They are remembered, since chunks in a folder that was left out would count as lost."""
+        listed = dict.fromkeys([*self._listed(), *map(str, others)])
+        if list(listed) != self._listed():
+            self.replace(_OTHERS, os.fsencode("\n".join(listed)))
+
+    def read(self, key: str, into: memoryview | None = None) -> Bytes:
+        *others, last = self._parts(key)
+        for part in others:
+            with contextlib.suppress(FileNotFoundError):
+                return Folder.read(part, key, into)
+        return Folder.read(last, key, into)
+
+    def create(self, key: str, data: Bytes) -> None:
+        Folder.create(self._choose(key, len(data)), key, data)
+
+    def replace(self, key: str, data: Bytes) -> None:
+        holders = [part for part in self._parts(key) if (part._root / key).exists()]
+        for part in holders or [self._choose(key, len(data))]:
+            Folder.replace(part, key, data)
+
+    def make_folder(self, key: str) -> None:
+        self._on_any(Folder.make_folder, key)
+
+    def sync_folder(self, key: str) -> None:
+        having = [part for part in self._parts(key) if (part._root / key).exists()]
+        for part in having or [self]:
+            Folder.sync_folder(part, key)
+
+    def sizes(self, key: str) -> dict[str, int]:
+        parts = reversed(self._parts(key))
+        return {name: size for part in parts for name, size in Folder.sizes(part, key).items()}
+
+    def remove(self, key: str) -> None:
+        self._on_any(Folder.remove, key)
+
+    def room(self) -> float:
+        parts = self._parts("versions")
+        return sum({part._nearest().stat().st_dev: Folder.room(part) for part in parts}.values())
+
+    def _parts(self, key: str) -> list[Folder]:
+        return self._all if key.startswith("versions") else [self]
+
+    @cached_property
+    def _all(self) -> list[Folder]:
+        others = [Folder(path) for path in self._listed() if os.path.isdir(path)]
+        return [Folder(self._root), *others]
+
+    def _listed(self) -> list[str]:
+        try:
+            return os.fsdecode(self.read(_OTHERS)).splitlines()
+        except FileNotFoundError:
+            return []
+
+    def _choose(self, key: str, size: int) -> Folder:
+        """At random by their room, so that the drives work at once and fill up together."""
+        if len(parts := self._parts(key)) == 1:
+            return parts[0]
+        parts = [part for part in parts if (part._root / key).parent.is_dir()] or parts[:1]
+        rooms = [min(room, 2**60) * (room >= size) for room in map(Folder.room, parts)]
+        return random.choices(parts, rooms)[0] if any(rooms) else parts[0]
+
+    def _on_any(self, action: Callable[[Folder, str], None], key: str) -> None:
+        """One drive that is full or has failed must not stop the rest."""
+        parts, errors = self._parts(key), []
+        for part in parts:
+            try:
+                action(part, key)
+            except OSError as error:
+                errors.append(error)
+        if len(errors) == len(parts):
+            raise errors[0]
 
 
 def _sync(folder: Path) -> None:

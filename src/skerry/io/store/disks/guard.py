@@ -1,0 +1,104 @@
+"""What a disk's server does for a person whose certificate it has checked.
+
+Every key begins with its owner's hash, so a request shows by itself whose data it touches. Chunks
+of another's save need a *ticket*, which a voting disk gives out with a record that is shared. No
+disk has to ask another, and whatever is not listed here is refused.
+"""
+
+import errno
+import hmac
+import math
+import re
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from skerry.io.store.disks.keys import is_owned_by, key_of, version_folder
+from skerry.io.store.format.manifest import Saved
+from skerry.io.store.owners import EVERYONE
+from skerry.io.store.protocol.records import NOTHING
+from skerry.io.store.protocol.terms import MOVED, Document
+
+_STAMP = re.compile(r"[0-9a-f]{16}(-[0-9a-f]{8})+")
+_OF_ONE_PATH = {"put", "mend", "fetch", "is_sound", "sizes", "finish", "renew", "drop"}
+
+
+class Guard:
+    def __init__(self, call: Callable[..., Any], secret: bytes, person: str) -> None:
+        self._call, self._secret, self._person = call, secret, person
+
+    def call(self, method: str, *arguments: Any) -> Any:
+        match method, *arguments:
+            case ["seat" | "room" | "is_busy" | "pin" | "unpin", *_]:
+                pass  # a pin's name is known only to its holder, and to the version's owner
+            case ["versions" | "pins"]:
+                return {k: x for k, x in self._call(method).items() if self._owns(k)}
+            case ["read", _, str(key)]:
+                reply = self._call(method, *arguments)
+                if reply != MOVED:
+                    reply["entry"] = self._shown(key, reply["entry"])
+                return reply
+            case ["entries", _]:
+                reply = self._call(method, *arguments)
+                if reply != MOVED:
+                    reply["entries"] = {k: self._shown(k, x) for k, x in reply["entries"].items()}
+                return reply
+            case ["get", str(path), str(ticket)]:
+                version = path.partition("/")[0]
+                is_shared = hmac.compare_digest(ticket, self._ticket(version))
+                self._need(self._owns(path) or is_shared or _is_common(path))
+            case ["reserve", _, str(key), str(stamp)]:
+                self._need(self._owns(key) and _STAMP.fullmatch(stamp))
+            case ["accept", _, str(key), str(stamp), dict(record)]:
+                self._need(self._owns(key) and _STAMP.fullmatch(stamp))
+                self._need(record == NOTHING or self._is_proper(key, record))
+            case ["begin", dict(files)]:
+                self._need(all(map(self._owns, files)))
+            case [_, str(path), *_] if method in _OF_ONE_PATH:
+                self._need(self._owns(path))
+            case _:
+                self._need(False)
+        return self._call(method, *arguments)
+
+    def _owns(self, path: str) -> bool:
+        return is_owned_by(path, self._person)
+
+    def _need(self, condition: object) -> None:
+        if not condition:
+            raise OSError(errno.EACCES, f"{self._person} is not allowed to do that")
+
+    def _shown(self, key: str, entry: Document) -> Document:
+        """A record that is not shared looks removed. Its stamp stays, to outrank older ones."""
+        record = entry["record"]
+        if record is None or self._owns(key) or _is_common(key):
+            return entry
+        if {self._person, EVERYONE}.isdisjoint(record.get("readers", ())):
+            return entry | {"record": NOTHING}
+        ticket = self._ticket(version_folder(key, record["version"]))
+        return entry | {"record": record | {"ticket": ticket}}
+
+    def _ticket(self, version: str) -> str:
+        return hmac.digest(
+            self._secret, f"ticket {version} {self._person}".encode(), "sha256"
+        ).hex()
+
+    def _is_proper(self, key: str, record: Document) -> bool:
+        """Repair acts on records with every right, so one must speak only of its own version."""
+        if record["owner"] != self._person or key != key_of(record["name"], self._person):
+            return False
+        folder = version_folder(key, record["version"])
+        arrays = {label: Saved.of(fields) for label, fields in record["arrays"] or ()}.values()
+        return (
+            bool(_STAMP.fullmatch(record["version"]))
+            and _are_names(record.get("readers", []))
+            and all(saved.folder.rpartition("/")[0] == folder for saved in arrays)
+            and all(math.prod(saved.grid) <= len(saved.marks) for saved in arrays)
+        )
+
+
+def _is_common(path: str) -> bool:
+    """It was saved before names had owners, when everybody could read it."""
+    return len(path.partition("-")[0]) == 32
+
+
+def _are_names(readers: Iterable[Any]) -> bool:
+    return isinstance(readers, list) and all(isinstance(name, str) for name in readers)

@@ -1,0 +1,68 @@
+"""Whose a name is, and who else may read it.
+
+On machines' own disks each person has a namespace: Bob's "x" is "~bob/x" to everybody else, and
+"~/x" is one that was saved before names had owners. A folder or a bucket has a single namespace,
+since other programs open its names as paths, and there a name belongs to whoever took it first.
+
+These rules prevent accidents. `disks/guard.py` enforces them, where the disks know each person.
+"""
+
+import os
+import pwd
+from typing import NamedTuple
+
+from skerry.io.store.disks.keys import key_of
+from skerry.io.store.protocol.terms import Document
+
+VARIABLE = "SKERRY_USER"
+EVERYONE = "*"
+
+
+class Name(NamedTuple):
+    text: str  # without its owner
+    space: str  # the person whose namespace it is in, or "" for the common one
+
+    @property
+    def key(self) -> str:
+        return key_of(self.text, self.space)
+
+
+class Person(NamedTuple):
+    """Who is using a store, and on what terms."""
+
+    name: str
+    has_namespace: bool = False
+    is_guest: bool = False  # the disks' servers do for a guest all that touches other people
+    overrules: bool = False  # others' names may be removed
+
+    def parse(self, name: str) -> Name:
+        key_of(name)
+        if not self.has_namespace:
+            return Name(name, "")
+        space, is_divided, text = name[1:].partition("/")
+        return Name(text, space) if name[0] == "~" and is_divided else Name(name, self.name)
+
+    def calls(self, key: str, record: Document) -> str:
+        """The name under which this person would ask for a record."""
+        name: str = record["name"]
+        space = "" if key == key_of(name) else record["owner"]
+        return name if self.parse(name) == (name, space) else f"~{space}/{name}"
+
+    def may_read(self, name: Name, record: Document) -> bool:
+        readers = record.get("readers", ())
+        is_shared = self.name in readers or EVERYONE in readers
+        return name.space in ("", self.name) or is_shared or self.overrules
+
+
+def current_user() -> str:
+    """The account's name. $USER is no guide, as it often survives a change of account."""
+    try:
+        return checked_user(os.environ.get(VARIABLE) or pwd.getpwuid(os.getuid()).pw_name)
+    except KeyError:
+        return str(os.getuid())
+
+
+def checked_user(name: str) -> str:
+    if not isinstance(name, str) or not name or not name.isprintable() or set(name) & set("/*"):
+        raise ValueError(f"{name!r} cannot be a user's name")
+    return name

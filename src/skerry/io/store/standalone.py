@@ -1,0 +1,211 @@
+"""The two-copy store with no cluster behind it: `skerry store serve` on each of a list of machines.
+
+The servers run under an account of their own, which alone has the secret. Each person has a
+certificate made from it, and is a guest: see `disks/guard.py`.
+"""
+
+import contextlib
+import errno
+import json
+import logging
+import os
+import re
+import socket
+import tempfile
+import threading
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from skerry.cluster.local import allow_many_files
+from skerry.cluster.remote import secret
+from skerry.errors import StoreError
+from skerry.io.store import repair
+from skerry.io.store.catalog import Catalog
+from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.link import DiskAddress, disk_secret, person_name
+from skerry.io.store.disks.server import DiskServer
+from skerry.io.store.owners import Person, checked_user
+from skerry.io.store.places import Store
+from skerry.net import tls
+
+_log = logging.getLogger("skerry")
+
+SCHEME, PORT = "disks://", 7390
+VARIABLE = "SKERRY_STORE_CREDENTIALS"
+_ENTRY = re.compile(r"(?:([^=]+)=)?([^=:/]+)(?::(\d{1,5}))?")
+_RETURNING = 0.2  # seconds for a disk that was silent last time to show that it is back
+
+
+class Place(NamedTuple):
+    name: str
+    host: str
+    port: int
+
+
+def parse_places(text: str) -> list[Place]:
+    """A list of [NAME=]HOST[:PORT], separated by commas or spaces."""
+    places = []
+    for entry in text.replace(",", " ").split():
+        if not (found := _ENTRY.fullmatch(entry)):
+            raise ValueError(f"a disk is given as HOST, HOST:PORT or NAME=HOST:PORT; got {entry!r}")
+        places.append(Place(found[1] or entry, found[2], int(found[3] or PORT)))
+    if not places or len({place.name for place in places}) < len(places):
+        raise ValueError(f"give one or more disks, each only once; got {text!r}")
+    return places
+
+
+class Listed(Store):
+    """The disks in a list. One that has fallen silent is left out until it answers again."""
+
+    def __init__(self, places: Sequence[Place], key: bytes | tls.Credentials) -> None:
+        allow_many_files()  # a save links the driver to every disk
+        super().__init__(self._answering)
+        self.person = self.person._replace(has_namespace=True)
+        self._places, self._key = list(places), key
+        self._probes: dict[str, threading.Thread] = {}
+        self._back = set[str]()
+
+    def disk_of(self, machine: int | str) -> str | None:
+        short = str(machine).partition(".")[0]
+        for name, host, _ in self._places:
+            if machine in (name, host) or (not short.isdigit() and short == host.partition(".")[0]):
+                return name
+        return None
+
+    def _listed(self) -> list[DiskAddress]:
+        return [DiskAddress(x.name, "", (x.host, x.port), self._key) for x in self._places]
+
+    def _answering(self) -> list[DiskAddress]:
+        addresses, absent = self._listed(), self._absent
+        self._back &= absent
+        fresh = []
+        for address in addresses:
+            probe = self._probes.get(address.name)
+            if address.name in absent and not (probe and probe.is_alive()):
+                probe = threading.Thread(target=self._probe, args=[address], daemon=True)
+                self._probes[address.name] = probe
+                probe.start()
+                fresh.append(probe)
+        for probe in fresh:
+            probe.join(_RETURNING / len(fresh))
+        return [x for x in addresses if x.name not in absent - self._back] or addresses
+
+    def _probe(self, address: DiskAddress) -> None:
+        with contextlib.suppress(OSError), contextlib.closing(address.open()) as link:
+            link.call("seat")
+            self._back.add(address.name)
+
+
+class Standalone(Listed):
+    """The store at a disks:// URL, which names one or more of its servers. They know the rest."""
+
+    def __init__(self, url: str) -> None:
+        super().__init__(parse_places(url.removeprefix(SCHEME).rstrip("/")), b"")
+        self._url, self._is_complete = url, False
+        if (path := credentials_file()).exists():
+            name, self._key = _parse_credentials(secret.read(path).decode(), str(path))
+            self.person = Person(name, has_namespace=True, is_guest=True)
+        elif secret.location().exists():
+            self._key = disk_secret(secret.read(secret.location()))
+        else:
+            raise StoreError(f"there are no credentials in {path}. {_ASK}")
+
+    def _listed(self) -> list[DiskAddress]:
+        if not self._is_complete:
+            with contextlib.closing(Fleet(super()._listed())) as fleet:
+                lists = fleet.ask(list(fleet.addresses), "disks").values()
+            if not lists:
+                is_refused = any(isinstance(x, PermissionError) for x in fleet.errors.values())
+                hint = f"\nSpell each host as the servers' list does. {_ASK}" * is_refused
+                raise StoreError(f"no disk of {self._url} answers{fleet.troubles()}{hint}")
+            self._places = list({x[0]: Place(*x) for own in lists for x in own}.values())
+            self._is_complete = True
+        return super()._listed()
+
+
+_ASK = "If you are new, ask whoever runs the store for the output of `skerry store admit YOU`"
+
+
+def serve(places: Sequence[Place], own: Place, folder: Path, key: bytes, grace: float) -> None:
+    """Serve one disk for ever. The first of the list that answers also repairs the store."""
+    store, turns = Listed(places, key), threading.Semaphore(4)
+
+    def do(work: Callable[[Catalog], object]) -> bool:
+        """A few at a time, since it calls this very server, whose threads must not all wait."""
+        if not turns.acquire(blocking=False):
+            raise BlockingIOError(errno.EAGAIN, "it is busy")
+        try:
+            with store.catalog() as catalog:
+                return bool(catalog.persist("put the store in order", partial(work, catalog)))
+        finally:
+            turns.release()
+
+    def is_first() -> bool:
+        with contextlib.closing(Fleet(store.addresses())) as fleet:
+            earlier = (place.name for place in places[: places.index(own)])
+            return not any(fleet.ask([name], "seat") for name in earlier)
+
+    services: dict[str, Callable[[], object]] = {
+        "disks": partial(list, places),
+        "convene": partial(do, Catalog.ready),
+        "tidy": partial(do, repair.clear_drafts),
+    }
+    listener = socket.create_server((_interface(own.host), own.port), backlog=4096)
+    server = DiskServer(own.name, str(folder), key, listener, services)
+    repair.Caretaker(store.catalog, grace, on_duty=is_first)
+    _log.info("%s is serving %s", own.name, folder)
+    server.serve(until_readable=os.pipe()[0])
+
+
+def own_place(places: Sequence[Place], name: str | None) -> Place:
+    """The entry with this name, or else the one whose address is this machine's."""
+    found = [x for x in places if x.name == name] if name else list(filter(_is_here, places))
+    if len(found) != 1:
+        raise ValueError(
+            f"{len(found)} entries of --disks are {name or 'this machine'}; "
+            f"say which one is, with --name"
+        )
+    return found[0]
+
+
+def _is_here(place: Place) -> bool:
+    with contextlib.suppress(OSError), socket.socket() as sock:
+        sock.bind((place.host, 0))
+        return True
+    return False
+
+
+def _interface(host: str) -> str:
+    """Debian gives a machine's own name a loopback address, which no other machine could reach."""
+    address = socket.gethostbyname(host)
+    return "" if address.startswith("127.") and host not in (address, "localhost") else address
+
+
+def credentials_file() -> Path:
+    return Path(os.environ.get(VARIABLE) or Path.home() / ".skerry" / "store-credentials")
+
+
+def admit(person: str, key: bytes) -> str:
+    """The contents of one person's credentials file."""
+    authority, identity = tls.issue(key, person_name(checked_user(person)))
+    return json.dumps([person, authority.decode(), identity.decode()])
+
+
+def install(text: str) -> str:
+    """Keep what `admit` gave where only this account can read it, and return whose it is."""
+    person, _ = _parse_credentials(text, "the standard input")
+    (path := credentials_file()).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with tempfile.NamedTemporaryFile("w", dir=path.parent, delete=False) as draft:
+        draft.write(text)
+    os.rename(draft.name, path)
+    return person
+
+
+def _parse_credentials(text: str, where: str) -> tuple[str, tls.Credentials]:
+    with contextlib.suppress(ValueError):
+        match json.loads(text):
+            case [str(person), str(authority), str(identity)]:
+                return person, tls.Credentials(authority.encode(), identity.encode())
+    raise ValueError(f"what is in {where} is not the output of `skerry store admit`")
