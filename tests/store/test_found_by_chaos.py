@@ -16,6 +16,7 @@ from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.volume import Conflict, Folder
+from skerry.io.store.places import Store
 from skerry.io.store.saving import Draft
 from skerry.tools.cli import main
 from tests.store.conftest import s3_server
@@ -167,7 +168,9 @@ def test_a_load_that_is_always_saved_over_gives_up(tmp_path, monkeypatch):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("step", [(Catalog, "find"), (Draft, "begin")], ids=["load", "save"])
+@pytest.mark.parametrize(
+    "step", [(Catalog, "find"), (Store, "pin"), (Draft, "begin")], ids=["pin", "load", "save"]
+)
 def test_a_bucket_that_falls_silent_halfway_is_waited_for_only_once(monkeypatch, step):
     original = getattr(*step)
     with s3_server() as (pid, variables):
@@ -185,7 +188,7 @@ def test_a_bucket_that_falls_silent_halfway_is_waited_for_only_once(monkeypatch,
             monkeypatch.setattr(*step, then_pause)
             began = time.monotonic()
             with pytest.raises(sk.StoreError) as caught:
-                sk.load("x") if step[0] is Catalog else sk.save(arrays, "x")
+                sk.save(arrays, "x") if step[0] is Draft else sk.load("x")["c"].to_numpy()
             assert time.monotonic() - began < 30
             assert "disk is lost" not in str(caught.value)
             os.kill(pid, signal.SIGCONT)
@@ -196,50 +199,52 @@ def test_a_bucket_that_falls_silent_halfway_is_waited_for_only_once(monkeypatch,
 @pytest.mark.long
 def test_workers_do_not_wait_for_a_silent_bucket_one_after_another(monkeypatch):
     """One worker has no chunk of the first array to read, and waits for those that have."""
-    find = Catalog.find
+    pin = Store.pin
     with s3_server() as (pid, variables):
         for name, value in variables.items():
             monkeypatch.setenv(name, value)
 
-        def find_then_pause(*arguments):
-            found = find(*arguments)
+        def pin_then_pause(*arguments):
+            found = pin(*arguments)
             os.kill(pid, signal.SIGSTOP)
             return found
 
         with sk.Mesh(3, store="s3://ocean/lab", shard_above=0):
             rows = sk.asarray(field(0, (2, 40_000)), placements=(sk.Shard(0),))
             sk.save({"two chunks": rows, "more": sk.asarray(field(1))}, "x")
-            monkeypatch.setattr(Catalog, "find", find_then_pause)
+            monkeypatch.setattr(Store, "pin", pin_then_pause)
             began = time.monotonic()
             with pytest.raises(sk.StoreError, match="stopped answering"):
                 sk.load("x", placements={"two chunks": (sk.Shard(1),)})
             assert time.monotonic() - began < 30
             os.kill(pid, signal.SIGCONT)
-            monkeypatch.setattr(Catalog, "find", find)
+            monkeypatch.setattr(Store, "pin", pin)
             assert same_bits(sk.load("x")["more"], field(1))
 
 
 @pytest.mark.long
-def test_a_disk_that_one_worker_found_silent_is_asked_last_by_the_rest(tmp_path, monkeypatch):
+def test_no_worker_waits_for_a_silent_disk_to_time_out(tmp_path, monkeypatch):
     """One worker needs that disk for the first array, and two for the second."""
     arrays = {"four chunks": field(0, (4, 40_000)), "more": field(1, (800, 4000))}
-    find = Catalog.find
+    pin = Store.pin
     with sk.Mesh(4, machines=4, store=tmp_path):
         sk.save({k: sk.asarray(x, placements=(sk.Shard(0),)) for k, x in arrays.items()}, "x")
     with sk.Mesh(8, store=tmp_path) as mesh:
         mesh._store._caretaker.stop()  # it would call too
         server, address = mesh._store._servers["machine-1"], mesh._store._found["machine-1"].server
 
-        def find_then_pause(*arguments):
-            found = find(*arguments)
+        def pin_then_pause(*arguments):
+            found = pin(*arguments)
             server.send_signal(signal.SIGSTOP)
             return found
 
-        monkeypatch.setattr(Catalog, "find", find_then_pause)
+        monkeypatch.setattr(Store, "pin", pin_then_pause)
         found = sk.load("x", placements={"four chunks": (sk.Shard(1),), "more": (sk.Shard(0),)})
+        mesh.wait()
         unaccepted = [x for x in psutil.net_connections() if x.laddr == address and not x.pid]
         server.send_signal(signal.SIGCONT)
-        assert len([x for x in unaccepted if x.status == psutil.CONN_CLOSE_WAIT]) == 1
+        # It was called, and nobody had yet hung up when the arrays were whole.
+        assert {x.status for x in unaccepted} == {psutil.CONN_ESTABLISHED}
         assert all(same_bits(found[k], x) for k, x in arrays.items())
 
 

@@ -192,7 +192,10 @@ class Catalog:
     def pin(self, names: Sequence[str]) -> bool:
         """Make or renew pins, and say whether enough disks took them."""
         roster = self.persist("reach the store", self.view).roster
-        return len(self.fleet.ask(roster.members, "pin", names)) >= roster.to_write
+        takers = self.fleet.ask(roster.members, "pin", names)
+        if self.fleet.silent.issuperset(self.fleet.addresses):  # or the workers would wait again
+            raise StoreError(f"the store has stopped answering{self.fleet.troubles()}")
+        return len(takers) >= roster.to_write
 
     def unpin(self, names: Sequence[str]) -> bool:
         """Remove pins, and the versions that only they kept. False if a disk was not reached."""

@@ -144,7 +144,8 @@ def serve(places: Sequence[Place], own: Place, folder: Path, key: bytes, grace: 
 
     def is_first() -> bool:
         with contextlib.closing(Fleet(store.addresses())) as fleet:
-            earlier = (place.name for place in places[: places.index(own)])
+            # The nearest is asked first, so that no server is called by all the others.
+            earlier = (place.name for place in reversed(places[: places.index(own)]))
             return not any(fleet.ask([name], "seat") for name in earlier)
 
     services: dict[str, Callable[[], object]] = {
