@@ -165,10 +165,11 @@ def test_every_recovery_makes_do_with_the_machines_that_are_left(tmp_path):
             kept = sk.sqrt(sk.arange(1e5))
             sk.save(sk.ones(10**5), "input")
             x = sk.load("input") * 2
-            with sk.Mesh(1, store=store):
-                sk.save(sk.zeros(10**5), "input")
+            mesh.wait()
+            for chunk in (tmp_path / "store/input/data").glob("c*"):
+                chunk.unlink()
             signal_all(family(last), signal.SIGKILL)
-            with pytest.raises(sk.MeshError, match="cannot be read again"):
+            with pytest.raises(sk.MeshError, match="a source has gone"):
                 mesh.recover()
             del x
             mesh.recover()  # after a replay that failed

@@ -1,7 +1,6 @@
 import pytest
 
 from skerry.driver.data import transfers
-from skerry.driver.recovery.aside import Aside
 from tests.store.conftest import s3  # noqa: F401
 
 
@@ -12,7 +11,7 @@ def downloads(monkeypatch: pytest.MonkeyPatch) -> list[int]:
 
     def counted(value):
         # The mesh is shared, and may checkpoint earlier tests' small arrays at any moment.
-        if not isinstance(value.program, Aside):
+        if not value.program._aside:
             sizes.append(value.layout.size)
         return download(value)
 

@@ -26,10 +26,10 @@ def test_why_shows_the_plans_of_one_line(mesh):
 
 def test_it_predicts_the_bytes_that_workers_then_count_and_runs_nothing(mesh, capsys):
     x, w = sk.asarray(DATA), sk.asarray(DATA.T)
-    before, issued = mesh.stats(), mesh._program._next_id
+    before, issued = mesh.stats(), mesh._program.next_name
     found = sk.explain(job, x, w)
-    assert (mesh.stats(), mesh._program._next_id) == (before, issued)
-    job(x, w)
+    assert (mesh.stats(), mesh._program.next_name) == (before, issued)
+    kept = job(x, w)  # noqa: F841  Nothing is computed for an array that has been dropped.
     assert found.bytes_moved == mesh.stats().bytes_moved - before.bytes_moved > 0
     text = capsys.readouterr().out
     assert text == f"{found}\n"
@@ -76,9 +76,9 @@ def test_writes_donations_and_saves_leave_the_real_arrays_alone(mesh):
 def test_a_file_is_explained_without_being_read(mesh, tmp_path):
     sk.to_zarr(sk.asarray(DATA), tmp_path / "data.zarr")
     x = sk.open_zarr(tmp_path / "data.zarr")
-    issued = mesh._program._next_id
+    issued = mesh._program.next_name
     found = sk.explain(lambda: (x[1:] ** 2).sum(), show=False)
-    assert mesh._program._next_id == issued and found.bytes_moved
+    assert mesh._program.next_name == issued and found.bytes_moved
     np.testing.assert_array_equal(x, DATA)
 
 

@@ -73,12 +73,12 @@ def test_showing_a_large_array_never_waits_and_outlives_the_mesh():
         assert "donated" in repr(given)
         x[0] = 2
         os.kill(mesh.workers[0].pid, signal.SIGSTOP)
-        found, issued = [], mesh._program._next_id
+        found, issued = [], mesh._program.next_name
         with mesh._program.lock:  # as while another thread waits for the workers
             thread = threading.Thread(target=lambda: found.extend(shown()), daemon=True)
             thread.start()
             thread.join(60)
-        assert "skerry.Array<(Shard(0)" in found[0] and mesh._program._next_id == issued
+        assert "skerry.Array<(Shard(0)" in found[0] and mesh._program.next_name == issued
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
         with pytest.raises(sk.MeshError):
             mesh.wait()

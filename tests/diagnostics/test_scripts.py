@@ -30,7 +30,7 @@ import skerry as sk
 from skerry.api.calls import operation, running
 from skerry.plan.steps import Task
 
-nap = operation(lambda: running().emit(Task(lambda *_: time.sleep(0.4))))
+nap = operation(lambda: running().tell(Task(lambda *_: time.sleep(0.4))))
 x = sk.ones(4)
 for _ in range(10):
     nap()
@@ -53,8 +53,17 @@ def test_run(tmp_path):
 
 
 def test_a_refusal_names_the_users_line_and_has_no_traceback(tmp_path):
-    done = skerry(tmp_path, JOB, "run", "300000", "--mesh", "1", "--memory-limit", "1G")
-    assert done.returncode == 1 and "x = sk.ones(" in done.stderr and "PlanError" in done.stderr
+    done = skerry(
+        tmp_path,
+        JOB.replace("x + x.T", "sk.sort(x)"),
+        "run",
+        "300000",
+        "--mesh",
+        "1",
+        "--memory-limit",
+        "1G",
+    )
+    assert done.returncode == 1 and "y = sk.sort(" in done.stderr and "PlanError" in done.stderr
     assert done.stderr.count('File "') == 1 and "Traceback" not in done.stderr
 
 
@@ -87,7 +96,7 @@ def test_a_bar_shows_in_a_terminal_and_not_in_a_pipe(tmp_path):
     assert b"%|" not in errors and out == watched.communicate()[0] == b"[1. 1. 1. 1.]\n"
 
 
-def test_saves_loads_and_reads_have_bars_in_a_notebook(tmp_path, monkeypatch, capsys):
+def test_saves_and_reads_have_bars_in_a_notebook(tmp_path, monkeypatch, capsys):
     kernel = types.SimpleNamespace(get_ipython=lambda: types.SimpleNamespace(kernel=None))
     monkeypatch.setitem(sys.modules, "IPython", kernel)
     monkeypatch.setattr(progress, "DELAY", 0)
@@ -100,4 +109,4 @@ def test_saves_loads_and_reads_have_bars_in_a_notebook(tmp_path, monkeypatch, ca
         while sum(r.filed for r in session.readings) != 2**24:
             assert not mesh._closing.wait(0.1)  # hosts report once a second
     shown = capsys.readouterr().out
-    assert all(x in shown for x in ("saving ones (16.0 MiB)", "loading ones (16.0 MiB)", "reading"))
+    assert all(x in shown for x in ("saving ones (16.0 MiB)", "reading"))

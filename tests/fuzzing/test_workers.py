@@ -17,7 +17,8 @@ import numpy as np
 import skerry as sk
 from skerry.net.mpi import joining
 from skerry.units import MiB
-from skerry.worker.fused import compiler, loops, writing
+from skerry.worker.loops import compiler
+from skerry.worker.loops.trees import TreeSum
 from skerry.worker.spmd.roll_call import Call, RollCall
 from tests.fuzzing.harm import damaged
 
@@ -64,7 +65,7 @@ def test_a_roll_call(trials):
 def test_the_compiler_outlives_any_request(trials, caplog):
     caplog.set_level("ERROR")
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    sound, shelf = pickle.dumps(writing._ASSEMBLY), mmap.mmap(-1, 256 * MiB)
+    sound, shelf = pickle.dumps(TreeSum("d", "0.0", True)), mmap.mmap(-1, 256 * MiB)
     thread = threading.Thread(target=compiler.serve, args=(theirs, shelf), daemon=True)
     thread.start()
     with ours:
@@ -74,7 +75,7 @@ def test_the_compiler_outlives_any_request(trials, caplog):
         def check(rng):
             ours.send(rng.randbytes(16) + damaged(sound, rng))
 
-        ours.send((key := loops.digest(sound)) + sound)
+        ours.send((key := b"a sound request.") + sound)
     thread.join()
     assert shelf.find(key) > 0
 

@@ -1,19 +1,21 @@
 """Fusion is a matter of speed and memory alone: it never changes a bit."""
 
 import itertools
-import mmap
 
 import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.layout.tiles import whole
+from skerry.driver.operations import _typed
+from skerry.layout import Layout, Spec
+from skerry.ops.elementwise import Elementwise
+from skerry.plan.stages import Member, Sink, Stage
+from skerry.plan.steps import Compute
+from skerry.worker.context import Worker
 from skerry.worker.functions import Cast, is_exact
-from skerry.worker.fused import listing, loops, writing
-from skerry.worker.fused.compiler import compile_loop
-from skerry.worker.fused.formula import Formula
-from skerry.worker.lazy import Patchwork, readers
-from skerry.worker.memory import address
+from skerry.worker.handlers import prepare
+from skerry.worker.loops import ir
+from skerry.worker.stages.running import StageRunner
 from tests.support.programs import assert_same_bits, generate, run
 
 DTYPES = ["?", "i1", "u2", "i4", "u8", "i8", "f4", "f8"]
@@ -31,37 +33,20 @@ def edge_values(dtype):
     return np.array([info.min, info.max, info.max - 1, info.max // 2 + 2, 0, 1, 7], dtype)
 
 
-@pytest.fixture
-def both_ways(monkeypatch):
-    """Works a formula out through NumPy and through its compiled loop, and compares the bytes."""
-    compiled = {}
-
-    def find(wanted):
-        if wanted not in compiled:
-            code = compile_loop(wanted)
-            compiled[wanted] = mmap.mmap(-1, len(code), prot=7)
-            compiled[wanted][:] = code
-        return loops._SIGNATURE(address(np.frombuffer(compiled[wanted], np.uint8)))
-
-    def work_out(make):
-        results = []
-        for finder in (lambda _: None, find):
-            monkeypatch.setattr(loops, "find", finder)
-            results.append(make().store())
-            readers.clear()
-        assert results[0].tobytes() == results[1].tobytes()
-        return results[0]
-
-    with np.errstate(all="ignore"):
-        yield work_out
-    assert compiled
-
-
 def formula(function, *operands):
-    arrays = [x for x in operands if hasattr(x, "shape")]
-    dtype = function(*(np.empty(0, x.dtype) if hasattr(x, "shape") else x for x in operands)).dtype
-    shape = np.broadcast_shapes(*(x.shape for x in arrays))
-    return Formula(function, operands, shape, dtype, is_exact(function, [dtype]))
+    """One elementwise step, as a stage of its own on a mesh of one."""
+    arrays = [x for x in operands if type(x) is np.ndarray]
+    scalars = tuple(x for x in operands[::-1] if type(x) is not np.ndarray)
+    kinds = (x.dtype if type(x) is np.ndarray else (type(x), x) for x in operands)
+    _, order, dtype, typed = _typed(function, *kinds)
+    inputs = tuple(Spec(Layout.replicated((1,), x.shape), x.dtype) for x in arrays)
+    kernel = Elementwise(function, order, dtype, is_exact(function, [dtype]), typed)
+    member = Member(Compute(kernel, (Spec(inputs[0].layout, dtype),)), tuple(range(len(arrays))))
+    stage = Stage(inputs, (member,), (Sink(len(arrays), (0,)),), (37,), (None,))
+    worker = Worker(0, (1,), memoryview(bytearray(256)).cast("q"))
+    (out,), errors = StageRunner(stage, worker, prepare).store(arrays, [scalars])
+    assert not errors
+    return out
 
 
 def assert_numpys_bits(got, want):
@@ -70,7 +55,7 @@ def assert_numpys_bits(got, want):
     assert np.array_equal(got != got, want != want)
 
 
-@pytest.mark.parametrize("function", listing._SIMPLE, ids=lambda function: function.__name__)
+@pytest.mark.parametrize("function", ir._SIMPLE, ids=lambda function: function.__name__)
 def test_each_compiled_function_gives_numpys_bits(both_ways, thorough, function):
     mixed = itertools.product(DTYPES, repeat=2) if thorough else [("i1", "f4"), ("?", "u2")]
     for dtypes in {(x, x)[: function.nin] for x in DTYPES} | {x[: function.nin] for x in mixed}:
@@ -100,42 +85,27 @@ def test_casts_and_scalars_give_numpys_bits(both_ways):
 @pytest.mark.parametrize(
     "shape", [(70_001,), (301, 277), (9, 5000, 3), (3, 1, 40, 45, 1), (7, 2, 3)]
 )
-def test_loops_follow_any_strides_and_halos(both_ways, shape):
+def test_loops_follow_any_strides_and_halos(mesh, shape):
     rng = np.random.default_rng(shape)
 
     def operand(kind):
-        data = rng.standard_normal(shape)
-        d = int(rng.integers(len(shape)))
-        cut = [
-            (*whole(shape)[:d], side, *whole(shape)[d + 1 :])
-            for side in (slice(0, 1), slice(1, shape[d]))
-        ]
-        if kind == "halo":
-            return Patchwork(
-                shape, data.dtype, [(b, data[b].copy()) for b in cut if data[b].size]
-            ), data
-        if kind == "through numpy":
-            return formula(np.sign, data[cut[0]] if d else data), np.sign(
-                data[cut[0]] if d else data
-            )
-        found = {
-            "transposed": np.asfortranarray(data),
-            "reversed": np.flip(data, d),
-            "broadcast": data[cut[0]],
-        }
-        return (found.get(kind, data),) * 2
+        data, d = rng.standard_normal(shape), int(rng.integers(len(shape)))
+        x = sk.asarray(data.T.copy()).T if kind == "transposed" else sk.asarray(data)
+        edge = (*[slice(None)] * d, slice(0, 1))
+        made = {
+            "halo": lambda xp, x: xp.roll(x, 1, d),
+            "reversed": lambda xp, x: xp.flip(x, d),
+            "broadcast": lambda xp, x: x[edge],
+            "through numpy": lambda xp, x: xp.sign(x[edge] if d else x),
+        }.get(kind, lambda xp, x: x)
+        return made(sk, x), made(np, data)
 
     kinds = ["dense", "halo", "transposed", "reversed", "broadcast", "through numpy"]
     for chosen in itertools.combinations_with_replacement(kinds, 2):
         (a, x), (b, y), (c, z) = map(operand, (*chosen, "dense"))
-
-        def make(a=a, b=b, c=c):
-            return formula(np.where, formula(np.less, a, c), formula(np.multiply, a, b), 2.0)
-
-        want = np.where(x < z, x * y, 2.0)
-        assert_numpys_bits(both_ways(make), want)
-        corner = tuple(slice(n // 2, n) for n in shape)
-        assert_numpys_bits(make().read(corner), want[corner])
+        want, corner = np.where(x < z, x * y, 2.0), tuple(slice(n // 2, n) for n in shape)
+        assert_numpys_bits(sk.where(a < c, a * b, 2.0)[corner].to_numpy(), want[corner])
+        assert_numpys_bits(sk.where(a < c, a * b, 2.0).to_numpy(), want)
 
 
 def test_random_programs_have_the_same_bits_unfused(meshes, thorough):
@@ -184,7 +154,8 @@ def peak_in_shards(program, **settings):
     peaks = []
     for dry_run in (False, True):
         with sk.Mesh((2,), dry_run=dry_run, **settings) as mesh:
-            x = sk.ones((1024, 1024))
+            x = sk.ones((2048, 2048))
+            mesh.wait()
             kept = program(x)
             peaks.append(mesh.stats().peak_bytes / (x.nbytes / 2))
             del kept
@@ -199,11 +170,11 @@ def smoothed(x):
 
 def test_dropped_arrays_never_exist():
     assert peak_in_shards(smoothed) < 1.1
-    assert peak_in_shards(smoothed, fuse=False) > 5
+    assert peak_in_shards(smoothed, fuse=False) > 3.9
 
 
 def test_refusals_take_fusion_into_account():
-    limit = 10 * 2**20
+    limit = 40 * 2**20
     assert peak_in_shards(smoothed, memory_limit=limit) < 1.1
     with pytest.raises(sk.PlanError, match="memory_limit"):
         peak_in_shards(smoothed, memory_limit=limit, fuse=False)
@@ -223,17 +194,6 @@ def test_an_error_in_a_formula_names_its_own_line(mesh):
     total = (powers + 1).sum()
     with pytest.raises(ValueError, match=r"(?s)negative integer powers.*powers = sk"):
         int(total)
-
-
-def test_writing_past_the_cache_touches_only_its_own_bytes(both_ways):
-    both_ways(lambda: formula(np.negative, np.arange(1e6)))
-    rng, out = np.random.default_rng(0), np.zeros((4, 2**20 + 13), np.uint8)
-    want = out.copy()
-    for start, length in itertools.product(range(0, 130, 7), (4096, 4097, 4159, 9000)):
-        box = slice(start % 3, 3), slice(start, start + length)
-        want[box] = tile = rng.integers(0, 256, out[box].shape, np.uint8)
-        writing.write(out[box], tile)
-        assert np.array_equal(out[:, :10_000], want[:, :10_000])
 
 
 def test_reductions_that_share_a_pass_keep_their_own_bits(mesh):

@@ -158,7 +158,7 @@ def test_results_stay_where_they_were_computed():
         x = sk.ones((1000, 720, 1440))
         residual = x - sk.fft.irfft(sk.fft.rfft(x, axis=0), axis=0)
         before = mesh.stats().bytes_moved
-        sk.median(residual, axis=0), sk.sort(residual, axis=0)
+        kept = [sk.median(residual, axis=0), sk.sort(residual, axis=0)]
         assert mesh.stats().bytes_moved == before
-        sk.fft.irfft2(sk.fft.rfft2(residual))
+        kept.append(sk.fft.irfft2(sk.fft.rfft2(residual)))
         assert 0 < mesh.stats().bytes_moved - before < x.nbytes

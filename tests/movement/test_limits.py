@@ -8,6 +8,7 @@ import pytest
 from footprint import Footprint, is_numbered, numbered, shard_bytes
 
 import skerry as sk
+from skerry.driver.passes import schedule
 from skerry.units import GiB, MiB
 
 S0, S1, R, P = sk.Shard(0), sk.Shard(1), sk.Replicate(), sk.Partial("sum")
@@ -37,9 +38,16 @@ def test_a_refusal_runs_nothing_and_donating_makes_room() -> None:
     with sk.Mesh((2, 2), memory_limit=50 * MiB) as mesh:
         x = sk.arange(2.0**24).reshape(4096, 4096)  # 32 MiB a worker
         before = mesh.stats()
-        for placements, donate in [((S1, S1), False), ((R, R), True), ((P, S1), True)]:
-            with pytest.raises(sk.PlanError, match=r"memory_limit is 50\.0 MiB \(52428800 bytes\)"):
-                x.redistribute(placements, donate=donate)
+        words = r"memory_limit is 50\.0 MiB \(52428800 bytes\)"
+        for placements in [(R, R), (P, S1)]:
+            with pytest.raises(sk.PlanError, match=words):
+                x.redistribute(placements, donate=True)
+        # Whether this one fits depends on whether `x` is dropped, which its own line cannot know.
+        both = x.redistribute((S1, S1))
+        for use in (mesh.wait, both[0].to_numpy):
+            with pytest.raises(sk.PlanError, match=rf"(?s){words}.*both = x.redistribute"):
+                use()
+        del both, use
         assert mesh.stats() == before
         x = x.redistribute((S1, S1), donate=True)
         assert float(x[4095, 1]) == 4095 * 4096 + 1
@@ -58,11 +66,13 @@ def test_a_donation_refused_at_its_second_step_leaves_the_books_right() -> None:
 
 
 def test_donating_makes_no_room_while_another_array_shares_the_memory() -> None:
-    with sk.Mesh((2, 2), dry_run=True, memory_limit=50 * MiB):
+    with sk.Mesh((2, 2), dry_run=True, memory_limit=50 * MiB) as mesh:
         x = sk.ones((4096, 4096))
+        mesh.wait()
         for sharer in (x.T, x.copy()):
             with pytest.raises(sk.PlanError):
-                sharer.redistribute((S1, S1), donate=True)
+                moved = sharer.redistribute((S1, S1), donate=True)  # noqa: F841
+                mesh.wait()
 
 
 def test_a_dropped_array_goes_back_to_the_system(roomy: sk.Mesh) -> None:
@@ -91,7 +101,7 @@ TURNS: dict[str, Callable[[sk.Array], sk.Array]] = {
 
 @pytest.fixture
 def fresh() -> Iterator[sk.Mesh]:
-    """On a shared mesh, a long loop has the record unpack all the steps of earlier tests."""
+    """On a shared mesh, a long loop has the lineage cut for all the steps of earlier tests."""
     with sk.Mesh((2, 3), shard_above=0, machines=2) as mesh:
         yield mesh
 
@@ -106,6 +116,7 @@ def test_a_long_loop_stays_flat(fresh: sk.Mesh, name: str, thorough: bool) -> No
         for _ in range(count):
             x = TURNS[name](x)
         held = fresh.stats().held_bytes
+        schedule.known.clear()  # which has a bound of its own
         gc.collect()
         return held, sys.getallocatedblocks()
 

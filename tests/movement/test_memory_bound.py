@@ -77,7 +77,7 @@ def test_an_all_to_all_that_goes_a_few_peers_at_a_time(shape: Any, old: Any, new
     (step,) = route(Spec(source, np.dtype(float)), target, Policy())
     assert isinstance(step, Exchange) and step.rounds.phases > 2
     with sk.Mesh((3, 4), machines=3) as mesh:
-        numbered((48, 48, 48, 48), old).redistribute(new)  # makes the links
+        assert is_numbered(numbered((48, 48, 48, 48), old).redistribute(new))  # makes the links
         assert_bounded(mesh, shape, old, new)
 
 

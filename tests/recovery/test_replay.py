@@ -1,10 +1,12 @@
 """After a failure, the live arrays come back with the same bits."""
 
+import importlib
 import itertools
 import logging
 import os
 import random
 import signal
+import sys
 import threading
 import time
 
@@ -15,7 +17,7 @@ import reanalysis
 
 import skerry as sk
 from skerry.cluster.local import LocalLauncher
-from skerry.driver.recovery import record, supervisor
+from skerry.driver.recovery import lineage, supervisor
 from tests.support.programs import assert_same_bits, generate, run
 
 COPIED = (sk.Replicate(), sk.Replicate())
@@ -37,7 +39,7 @@ def test_recover_brings_back_partials_views_uploads_and_faults():
         mapped = sk.local_map(lambda comm, s: comm.all_reduce(s.sum()), x, placements=COPIED)
         x[5] = 7
         expected = [y.to_numpy() for y in (x, gram, view, mapped)]
-        data[...] = 0  # the record has its own copy
+        data[...] = 0  # the lineage has its own copy
         pids, before = {w.pid for w in mesh.workers}, mesh.stats()
         mesh.recover()
         assert {w.pid for w in mesh.workers} == pids, "nothing had failed"
@@ -201,10 +203,11 @@ def test_a_function_that_changes_its_answer_is_refused():
         assert kept.to_numpy().tolist() == [0, 1, 2]
 
 
-def test_with_no_store_the_record_is_bounded_and_then_refuses(monkeypatch):
-    monkeypatch.setattr(record, "MOST_INSTRUCTIONS", 400)
+def test_with_no_store_the_lineage_is_bounded_and_then_refuses(monkeypatch):
+    monkeypatch.setattr(lineage, "MOST_NODES", 400)
+    monkeypatch.setattr("skerry.driver.program.BATCH_LENGTH", 512)
     with sk.Mesh((2,)) as mesh:
-        small, large, kept = sk.zeros(10), sk.zeros(10**6), mesh._program.session.record
+        small, large, kept = sk.zeros(10), sk.zeros(10**6), mesh._program.checkpoints.lineage
         for _ in range(3000):
             small = small + 1
             assert kept.length < 2000
@@ -218,19 +221,19 @@ def test_with_no_store_the_record_is_bounded_and_then_refuses(monkeypatch):
             large = large + 1
             assert kept.length < 2000
         kill(mesh)
-        with pytest.raises(sk.MeshError, match=r"(?s)large = large \+ 1.*outgrew the record"):
+        with pytest.raises(sk.MeshError, match=r"(?s)large = large \+ 1.*outgrew the lineage"):
             mesh.recover()
         del large
         mesh.recover()
         assert small.to_numpy().tolist() == [3000] * 10
 
 
-def test_uploads_that_nothing_needs_leave_the_record():
+def test_uploads_that_nothing_needs_leave_the_lineage():
     with sk.Mesh((2,)) as mesh:
-        first, kept = sk.asarray(noise(10**5)), mesh._program.session.record
+        first, kept = sk.asarray(noise(10**5)), mesh._program.checkpoints.lineage
         for _ in range(12):
             assert float(sk.asarray(np.ones(2 * 10**6))[-1]) == 1
-            assert kept.nbytes < record.MOST_BYTES / 2
+            assert kept.nbytes < lineage.MOST_BYTES / 2
         kill(mesh)
         mesh.recover()
         assert np.array_equal(first.to_numpy(), noise(10**5))
@@ -253,3 +256,26 @@ def test_an_idle_mesh_gives_way_only_while_others_queue(monkeypatch):
         large = sk.sin(sk.arange(10.0**6)) @ sk.ones((10**6, 1)) + sk.zeros((10**6, 1))
         assert not mesh.release(), "there is no store to keep it in"
         del large
+
+
+def test_an_edited_function_never_changes_a_value(tmp_path, monkeypatch):
+    """The same array summed to 8,000,000 before a recovery, and to 12,000,000 after it."""
+    source = tmp_path / "physics.py"
+    source.write_text("def scale(a): return a * 2\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    physics = importlib.import_module("physics")
+    with sk.Mesh((2,), on_failure="recover") as mesh:
+        x = sk.ones((2000, 2000), placements=(sk.Shard(0),))
+        y = sk.apply_gufunc(physics.scale, "(i)->(i)", x, output_dtypes=float)
+        assert float(y.sum()) == 8e6
+        kill(mesh)
+        assert float(y.sum()) == 8e6 and mesh.recoveries == 1
+        source.write_text("def scale(a): return a * 3.0\n")
+        kill(mesh)
+        with pytest.raises(sk.MeshError, match="another result"):
+            float(y.sum())
+        del y
+        mesh.recover()
+        assert float(x.sum()) == 4e6

@@ -10,15 +10,13 @@ import skerry as sk
 
 
 @pytest.mark.timeout(60)
-def test_a_read_that_is_not_last_in_its_batch_is_asked_again(monkeypatch):
+def test_a_read_that_is_not_last_in_its_batch_is_asked_again():
     with sk.Mesh(2, shard_above=0, on_failure="recover") as mesh, mesh._program.lock:
         x, pid = sk.arange(100_000), mesh.workers[0].pid
         total = x.sum()
         mesh.wait()
         formula = x * 2 + 1
-        # As a batch leaves, formulas may be stored, and that can come after the read.
-        monkeypatch.setattr(mesh._program._fusion, "before_sending", lambda: [formula._value])
-        assert formula._value.lazy
+        assert formula._value.node.name is None  # so it leaves in the same batch as the read
         os.kill(pid, signal.SIGSTOP)
         threading.Timer(0.5, os.kill, (pid, signal.SIGKILL)).start()
         assert int(total) == 4_999_950_000

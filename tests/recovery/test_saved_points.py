@@ -10,7 +10,7 @@ import zarr
 
 import skerry as sk
 from skerry.driver.data import saving
-from skerry.driver.recovery import checkpoints, keeper, record
+from skerry.driver.recovery import checkpoints, lineage, policy
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -59,8 +59,8 @@ def test_a_job_that_saves_as_it_goes_redoes_only_the_work_since(tmp_path, on_fai
 
 
 def test_small_results_are_not_worked_out_again(tmp_path, monkeypatch):
-    monkeypatch.setattr(keeper, "_HARVEST_EVERY", 0)
-    monkeypatch.setattr(keeper, "_HARVEST_SHARE", np.inf)
+    monkeypatch.setattr(policy, "_HARVEST_EVERY", 0)
+    monkeypatch.setattr(policy, "_HARVEST_SHARE", np.inf)
     log = tmp_path / "log"
     with sk.Mesh((2,), on_failure="recover") as mesh:
         x, history = sk.reshape(sk.sin(sk.arange(63e4)), (900, 700)), []
@@ -75,23 +75,38 @@ def test_small_results_are_not_worked_out_again(tmp_path, monkeypatch):
         assert (mesh.recoveries, len(log.read_text())) == (1, 3)
 
 
-def test_a_source_that_was_replaced_is_refused_unless_there_is_another_way(tmp_path):
+def test_a_source_that_was_replaced_is_still_there_for_a_recovery(tmp_path):
     with sk.Mesh((2,), store=tmp_path) as mesh:
         computed = sk.sqrt(sk.arange(1e5))
         sk.save(computed, "computed")
         sk.save(sk.ones(10**5), "input")
         x = sk.load("input") * 2
+        mesh.wait()
         with sk.Mesh((1,), store=tmp_path):
             sk.save(sk.zeros(10**5), "input")
             sk.save(sk.zeros(10**5), "computed")
         lose(mesh)
-        with pytest.raises(sk.MeshError, match=r"(?s)sk.load\(\"input\"\).*cannot be read again"):
+        mesh.recover()
+        assert np.array_equal(x.to_numpy(), np.full(10**5, 2.0))
+        assert np.array_equal(computed.to_numpy(), np.sqrt(np.arange(1e5)))
+
+
+def test_a_source_that_was_destroyed_is_refused(tmp_path):
+    with sk.Mesh((2,), store=tmp_path) as mesh:
+        kept = sk.sqrt(sk.arange(1e5))
+        sk.save(sk.ones(10**5), "input")
+        x = sk.load("input") * 2
+        mesh.wait()
+        for chunk in tmp_path.glob(".skerry/versions/*/data/c*"):
+            chunk.unlink()
+        lose(mesh)
+        with pytest.raises(sk.MeshError, match=r"(?s)a source has gone.*sk.load\(\"input\"\)"):
             mesh.recover()
         with pytest.raises(sk.MeshError):
             x.to_numpy()
         del x
         mesh.recover()
-        assert np.array_equal(computed.to_numpy(), np.sqrt(np.arange(1e5)))
+        assert np.array_equal(kept.to_numpy(), np.sqrt(np.arange(1e5)))
 
 
 def test_a_machine_lost_within_a_save_over_the_jobs_own_source(tmp_path, monkeypatch):
@@ -115,7 +130,7 @@ def test_a_machine_lost_within_a_save_over_the_jobs_own_source(tmp_path, monkeyp
         assert np.array_equal(a.to_numpy(), -data)
 
 
-def test_a_full_record_is_cut_by_a_checkpoint(tmp_path, monkeypatch):
+def test_a_full_lineage_is_cut_by_a_checkpoint(tmp_path, monkeypatch):
     def job(mesh):
         x = sk.reshape(sk.sin(sk.arange(21.0 * 10, device=mesh)), (21, 10))[2:]
         gram, flat = x.mT @ x, sk.reshape(x.redistribute((sk.Shard(0), sk.Shard(1))), (-1,))
@@ -124,10 +139,11 @@ def test_a_full_record_is_cut_by_a_checkpoint(tmp_path, monkeypatch):
             x = sk.cos(x)
         return [x, gram, flat, sk.broadcast_to(flat, (3, 190))], bad
 
-    monkeypatch.setattr(record, "MOST_INSTRUCTIONS", 400)
+    monkeypatch.setattr(lineage, "MOST_NODES", 400)
+    monkeypatch.setattr("skerry.driver.program.BATCH_LENGTH", 512)
     monkeypatch.setattr(checkpoints, "_SMALL", 0)
     with sk.Mesh((2, 2), store=tmp_path, shard_above=0) as mesh:
-        (arrays, bad), kept = job(mesh), mesh._program.session.record
+        (arrays, bad), kept = job(mesh), mesh._program.checkpoints.lineage
         expected = [(x * x).to_numpy() for x in arrays]
         assert kept.length < 1000 and 0 < len(names(mesh)) < 8
         lose(mesh)
@@ -139,12 +155,12 @@ def test_a_full_record_is_cut_by_a_checkpoint(tmp_path, monkeypatch):
     assert not names(mesh), "checkpoints go with their mesh"
 
 
-def test_an_upload_too_large_for_the_record_is_checkpointed(tmp_path, monkeypatch):
-    monkeypatch.setattr("skerry.driver.recovery.keeper.MOST_BYTES", 2**20)
+def test_an_upload_too_large_for_the_lineage_is_checkpointed(tmp_path, monkeypatch):
+    monkeypatch.setattr(lineage, "MOST_BYTES", 2**20)
     data = np.arange(1e6)
     with sk.Mesh((2,), store=tmp_path) as mesh:
         x = sk.asarray(data)
-        assert mesh._program.session.record.nbytes < 2**20
+        assert mesh._program.checkpoints.lineage.nbytes < 2**20
         lose(mesh)
         mesh.recover()
         assert np.array_equal(x.to_numpy(), data)

@@ -41,7 +41,7 @@ def test_swapped_chunks_are_never_taken_for_each_other(tmp_path):
         swap_two_chunks(tmp_path / "machine-0")
         swap_two_chunks(tmp_path / "machine-1")
         with pytest.raises(sk.StoreError, match="damaged"):
-            sk.load("x")
+            sk.load("x").to_numpy()
 
 
 @pytest.fixture

@@ -120,7 +120,7 @@ def test_beyond_one_failure_it_refuses(histories, workers, tmp_path, machines, h
     for k, how in enumerate(harms):
         harm(root / f"machine-{k}", old, how)
     with workers(root), pytest.raises(sk.StoreError):
-        sk.load("x")
+        sk.load("x").to_numpy()
 
 
 @pytest.mark.parametrize("machines", [2, 3, 4])
@@ -272,5 +272,5 @@ def test_an_odd_error_in_one_workers_read_does_not_fail_the_mesh(tmp_path):
         sk.save(sk.asarray(field(0)), "x")
         sk.local_map(run_out_of_threads, placements=(sk.Replicate(),))
         with pytest.raises(sk.StoreError, match="start new thread"):
-            sk.load("x", placements=(sk.Replicate(),))
+            sk.load("x", placements=(sk.Replicate(),)).to_numpy()
         assert same_bits(sk.load("x"), field(0))

@@ -51,7 +51,7 @@ def test_a_lost_chunk_leaves_no_neighbour_waiting_for_its_edge(tmp_path):
         assert 0 < mesh.stats().bytes_moved - before < field(9).nbytes / 100
         (tmp_path / "x/data/c.0.0").unlink()
         with pytest.raises(sk.StoreError, match="no sound copy"):
-            sk.load("x")
+            sk.load("x").to_numpy()
         assert sk.sum(sk.ones(9)) == 9
 
 

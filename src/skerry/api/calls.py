@@ -13,9 +13,9 @@ from skerry.api import chunks, memory_order, wrappers
 from skerry.api.handle import Handle
 from skerry.driver import hooks, sites
 from skerry.driver.data import transfers
+from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh, default_mesh
 from skerry.driver.program import Program
-from skerry.driver.value import Value
 from skerry.ops.placing import layout_for
 
 _P = ParamSpec("_P")
@@ -34,7 +34,7 @@ _running, _hook, _all_plain = _Running(), hooks.around.get, wrappers.PLAIN.issup
 def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
     """Make `function` one operation: it has the user's line, and if it raises it never runs.
 
-    Within it, elementwise results stay lazy, so building it from others costs no extra memory.
+    What it makes on the way is never stored for its own sake, so it can be built from others.
     """
 
     function, name = memory_order.with_convention(function), function.__name__
@@ -54,12 +54,11 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
             try:
                 _running.program, program.in_operation = program, True
                 result = function(*args, **kwargs)
-                _settle(program, result, name, (*args, *kwargs.values()) if kwargs else args)
+                _settle(result, name, (*args, *kwargs.values()) if kwargs else args)
                 if chunks.in_use:
                     chunks.inherit(function, args, kwargs, result)
                 return result
             except BaseException as error:
-                program.abandon()
                 _forget_locals(error)
                 # Ctrl-C can upset a lock in `threading`, whose complaint would then hide it.
                 if type(error) is RuntimeError and type(error.__context__) is KeyboardInterrupt:
@@ -144,15 +143,13 @@ def _find_program(arguments: Iterable[Any]) -> Program | None:
     return None
 
 
-def _settle(program: Program, result: Any, name: str, arguments: tuple[Any, ...]) -> None:
+def _settle(result: Any, name: str, arguments: tuple[Any, ...]) -> None:
     if isinstance(result, Handle):
         if result._permuted is None:
             result._permuted = memory_order.inherited(name, result, arguments)
-        if result._value is not None and result._value.lazy:
-            program.settle(result._value)
     elif isinstance(result, (list, tuple, dict)):
         for item in result.values() if isinstance(result, dict) else result:
-            _settle(program, item, name, arguments)
+            _settle(item, name, arguments)
 
 
 def _forget_locals(error: BaseException) -> None:

@@ -13,7 +13,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from skerry.driver import operations
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.layout import Spec
 from skerry.ops.windows import Windowed, window_view
 from skerry.plan.engine import plan_for
@@ -51,8 +51,8 @@ class Family:
 
     def join(self, member: "Handle") -> None:
         leave = partial(_leave, weakref.ref(self), id(member))
-        # This adds the chore without running any Python, which could swallow a Ctrl-C.
-        later = partial(next, map(self.root.program.chores.append, [leave]))
+        # This adds the callback without running any Python, which could swallow a Ctrl-C.
+        later = partial(next, map(self.root.program.callbacks.append, [leave]))
         self.members[id(member)] = weakref.ref(member, later)
         self.fresh.add(id(member))
         member._family = self
@@ -102,7 +102,6 @@ class Handle:
     def __init__(self, value: Value) -> None:
         self._value: Value | None = value  # None if donated, or if a relative has been written to
         self._program, self._spec = value.program, value.spec
-        value.give_to(self)
         self._family: Family | None = None
         self._chain: tuple[View, ...] = ()
         self._read_only = False
@@ -125,11 +124,8 @@ class Handle:
                 "this array was given up by redistribute(donate=True); use that call's result"
             )
         value = self._through(self._chain)
-        self._program.settle(value)
-        self._program.commit()
         self._family.fresh.add(id(self))
         self._value, self._spec = value, value.spec
-        value.give_to(self)
         self._family.leave(id(self))  # in case its relatives went while it was out of date
         return value
 
@@ -207,8 +203,6 @@ class Handle:
             new = view.put(wholes.pop(), new)
         if chain and not layout.partial:
             new = operations.align(new, layout)
-        self._program.settle(new)
-        self._program.commit()
         if family:
             family.root = new
             for member in [family.members[key]() for key in family.fresh if key in family.members]:
@@ -217,7 +211,6 @@ class Handle:
             family.fresh.clear()
         if not self._chain:
             self._value, self._spec = new, new.spec
-            new.give_to(self)
             if family:
                 family.fresh.add(id(self))
 

@@ -10,7 +10,6 @@ from skerry.api.array import Array
 from skerry.api.calls import operation, publish, running
 from skerry.driver import local_map as ranks
 from skerry.driver import operations
-from skerry.driver.special import donation
 from skerry.errors import PlanError
 from skerry.layout import Layout, Placement
 from skerry.ops import placing
@@ -27,13 +26,10 @@ def layout_for(shape: tuple[int, ...], dtype: np.dtype, placements: Placements) 
 def redistribute(x: Array, placements: Sequence[Placement], donate: bool) -> Array:
     if placements is None:
         raise TypeError("redistribute needs placements, one for each mesh axis")
-    value = x._get()
-    layout = layout_for(x.shape, x.dtype, placements)
-    if not donate:
-        return Array(operations.redistribute(value, layout))._as_scalar(x._is_scalar)
-    result = Array(donation.donate(value, layout))
-    x._give_up()
-    return result._as_scalar(x._is_scalar)
+    result = operations.redistribute(x._get(), layout_for(x.shape, x.dtype, placements))
+    if donate:
+        x._give_up()
+    return Array(result)._as_scalar(x._is_scalar)
 
 
 @operation

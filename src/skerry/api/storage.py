@@ -11,7 +11,6 @@ from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
 from skerry.driver.data import saving
 from skerry.driver.mesh import Mesh
-from skerry.io.store.format.manifest import Saved
 from skerry.layout import Layout
 
 
@@ -46,9 +45,9 @@ def load(
         placements: For a dict, either those of every array, or a dict with some of its keys.
     """
 
-    def choose(label: Any, saved: Saved) -> Layout:
+    def choose(label: Any, shape: tuple[int, ...], dtype: np.dtype) -> Layout:
         own = placements.get(label) if isinstance(placements, Mapping) else placements
-        return layout_for(saved.shape, np.dtype(saved.dtype), own)
+        return layout_for(shape, dtype, own)
 
     found = {label: Array(value) for label, value in saving.load(running(), name, choose).items()}
     if isinstance(placements, Mapping) and (unknown := placements.keys() - found.keys()):

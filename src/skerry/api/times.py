@@ -18,7 +18,6 @@ from skerry.api.functions import applying, statistics
 from skerry.api.functions.creation import asarray
 from skerry.api.functions.elementwise import where
 from skerry.api.handle import Handle
-from skerry.layout import Spec
 
 Function = Callable[..., Any]
 _NAT = np.iinfo(np.int64).min
@@ -36,7 +35,7 @@ class TimeArray(Array):
     def __getattr__(self, name: str) -> Any:
         """What is known of any array, such as its shape and mesh, is that of the ticks."""
         if name == "_spec":
-            return Spec(self.ticks._spec.layout, self._dtype)
+            return self.ticks._spec._replace(dtype=self._dtype)
         if name in Handle.__slots__ or name == "_labels":
             return getattr(self.ticks, name)
         raise AttributeError(f"an array of {self._dtype} has no attribute {name!r}")

@@ -37,7 +37,7 @@ from skerry.net.transport import Endpoint
 from skerry.net.watchdog import TICK, Ticker, Watchdog, is_unanswered
 from skerry.net.wire import frame, read_message
 from skerry.worker.context import Slot
-from skerry.worker.fused import loops
+from skerry.worker.loops import compiler
 
 _GRACE = 2.0  # seconds for a worker to raise its error before it is killed
 
@@ -52,7 +52,7 @@ class Agent:
         self._transport = ""
         self._grace: Watchdog | None = None  # runs from the first failure
         can_copy, endpoints = can_read_memory(), {}
-        self._compiler = loops.start_compiler()
+        self._compiler = compiler.start()
         gc.freeze()  # so that collecting garbage does not copy the pages that workers share
         for rank in settings.ranks:
             endpoints[rank] = self._fork(rank, can_copy)

@@ -27,7 +27,7 @@ from skerry.net.transport import LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
-from skerry.worker.memory import spares
+from skerry.worker.memory import pool
 
 _SPARES_KEPT = 1.0  # seconds of idleness: longer than a read keeps a large mesh waiting
 
@@ -75,8 +75,8 @@ def _serve(
 ) -> None:
     while True:
         enter(board, State.IDLE)
-        if spares.pages and not is_readable(channel.sock, _SPARES_KEPT):
-            spares.clear()
+        if pool.pages and not is_readable(channel.sock, _SPARES_KEPT):
+            pool.clear()
         for message in channel.receive(FROM_ABOVE):
             enter(board, State.WORKING)
             if isinstance(message, Stop):

@@ -1,62 +1,43 @@
-"""Values that exist only on the driver until an instruction needs them, and streams.
+"""Values that can be made in any layout, or in part, as cheaply as they can be made whole.
 
-A *stream* is a lazy value that `flows`: it is cheap to read only in C order, as a file is.
+A window of a file is one. Slicing it gives another, spread evenly over the mesh, where slicing any
+other array would leave the elements where they lie. That is a choice of placements, so it is made
+at the call, and not by a pass.
 """
 
-from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
 
-from skerry.driver.value import Value
-from skerry.layout import Layout, Spec
+from skerry.driver.graph import Value
+from skerry.layout import Layout
 from skerry.layout.chunks import Positions
-from skerry.plan.steps import Step
-
-if TYPE_CHECKING:
-    from skerry.driver.program import Program
 
 Kept = tuple[int | None, ...]  # for each dimension, which it was before; None for a new one
 
 
-class Deferred(ABC):
-    @abstractmethod
-    def get(self, reader: Step) -> Value:
-        """A value with the same spec that the workers have, for `reader` to read."""
+class Deferred:
+    """Each method gives None if it has nothing better than the usual rule."""
 
-    def value(self, program: "Program", spec: Spec) -> Value:
-        """The stand-in for it. No instruction ever names that."""
-        found = Value(program, -1, spec, 0)
-        found.deferred, program.has_deferred = self, True
+    def attached(self, value: Value) -> Value:
+        """A handle of its own, so that this may keep `value` without making a cycle."""
+        found = Value(value.program, value.node)
+        found.deferred, value.program.has_deferred = self, True
         return found
 
     def selected(self, key: Sequence[Positions]) -> Value | None:
-        """These positions of each dimension, if they can be deferred as well."""
+        """These positions of each dimension."""
         return None
 
     def arranged(self, kept: Kept) -> Value | None:
-        """The dimensions reordered, and those of length 1 added or dropped, likewise."""
+        """The dimensions reordered, and those of length 1 added or dropped."""
         return None
 
     def joined(self, others: Sequence["Deferred | None"], axis: int) -> Value | None:
-        """It and `others`, concatenated, likewise."""
+        """It and `others`, concatenated."""
         return None
 
     def placed(self, layout: Layout) -> Value | None:
-        """The same elements in another layout, if that costs next to nothing."""
+        """The same elements in another layout."""
         return None
-
-
-def flows(step: Step, operands: Sequence[Value]) -> bool:
-    return step.flows or any(x.flows for x in operands)
-
-
-def ready(operands: Sequence[Value], step: Step) -> list[Value]:
-    """The values that the workers are to give to `step`."""
-    found = [x.deferred.get(step) if x.deferred else x for x in operands]
-    for operand in found:
-        if operand.flows and not step.in_order:
-            operand.program.store(operand)
-    return found
 
 
 def side_by_side(operands: list[Value]) -> list[Value]:

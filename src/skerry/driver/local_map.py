@@ -7,8 +7,8 @@ from typing import Any, NoReturn
 import numpy as np
 
 from skerry.driver import operations, sites
+from skerry.driver.graph import Value
 from skerry.driver.program import Program
-from skerry.driver.value import Value
 from skerry.errors import MeshError
 from skerry.layout import Dim, Layout, Placement, Spec
 from skerry.layout.layout import parts_by_rank
@@ -35,10 +35,11 @@ def run(
         operations.program_of(values).ask(CHECK, values)
 
     nothing = Spec(Layout.replicated(program.mesh, (0,)), np.dtype(bool))
-    held = program.emit(Task(tasks.run, (nothing,), replies=True), values, (call, timeout))
+    step = Task(tasks.run, (nothing,), replies=True)
+    replies, held = program.ask_and_keep(step, values, (call, timeout))
     values.clear()
     try:
-        return _adopted(program, held, wanted)
+        return _adopted(program, replies, held, wanted)
     finally:  # it is no array, so a checkpoint must not find it, even through a logged traceback
         held.clear()
 
@@ -49,9 +50,12 @@ def check_placements(program: Program, placements: Sequence[Placement]) -> None:
 
 
 def _adopted(
-    program: Program, held: list[Value], wanted: Sequence[Sequence[Placement]]
+    program: Program,
+    replies: dict[int, Any],
+    held: list[Value],
+    wanted: Sequence[Sequence[Placement]],
 ) -> list[Value] | None:
-    outcomes = [reply for _, reply in sorted(program.wait().items())]
+    outcomes = [reply for _, reply in sorted(replies.items())]
     if not any(outcomes):
         return None
     counts = [f"returned {len(own)}" for own in outcomes]
@@ -59,7 +63,9 @@ def _adopted(
         _fail(program, f"placements were given for {len(wanted)} results", dict(enumerate(counts)))
     specs = [_spec(program, own, p) for own, p in zip(zip(*outcomes), wanted, strict=True)]
     digests = b"".join(outcome.digest for own in outcomes for outcome in own)
-    return program.emit(Task(tasks.adopt, tuple(specs)), held, (digests,))
+    results = program.emit(Task(tasks.adopt, tuple(specs)), held, (digests,))
+    program.compute(results)
+    return results
 
 
 def _spec(

@@ -22,11 +22,11 @@ from skerry.cluster.session import Session
 from skerry.driver import current, hooks, progress, sites
 from skerry.driver.cells import cells
 from skerry.driver.data import saving
+from skerry.driver.ledger import Ledger
 from skerry.driver.program import Program
-from skerry.driver.recovery.janitor import Janitor
-from skerry.driver.recovery.keeper import Keeper
+from skerry.driver.recovery.cleanup import CheckpointCleanup
+from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.driver.stream.ledger import Ledger
 from skerry.errors import MeshError
 from skerry.io.store.cluster import choose_store
 from skerry.plan.policy import Policy
@@ -48,6 +48,7 @@ class Stats(NamedTuple):
     bytes_moved: int  # array bytes sent between workers so far
     peak_bytes: int  # the most array memory that any worker has held
     held_bytes: int  # the most that any holds now
+    bytes_read: int = 0  # decoded from files and the store so far
     upper_bound: bool = False  # a dry run met shapes or movement that depend on the data
 
 
@@ -136,7 +137,7 @@ class Mesh:
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
         self._store = choose_store(store, cluster, machines, dry_run)
-        self._janitor = Janitor(store, cluster, machines)
+        self._cleanup = CheckpointCleanup(store, cluster, machines)
         if not dry_run:
             cells.make_way()
             self._launcher = choose_launcher(
@@ -158,8 +159,9 @@ class Mesh:
         with ThreadPoolExecutor(1) as meanwhile:  # the driver needs them too
             meanwhile.map(import_module, saving.MODULES if store else ())
             program.session = self._supervisor = Supervisor(program, start, recovers)
-        shelve = partial(saving.shelve, self._janitor.new_name) if store else None
-        program.keeper = Keeper(program, self._supervisor, shelve)
+        shelve = partial(saving.shelve, self._cleanup.new_name) if store else None
+        program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve)
+        program.graph.keeps_lineage, program.retrying = True, self._supervisor.retrying
         threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
         atexit.register(self.close)
         current.opened(self)
@@ -205,15 +207,16 @@ class Mesh:
         """Wait, then give the workers' own counts. A dry run gives the predicted ones."""
         program = self._program
         with program.lock:
-            program.check()
-            program.store_all()
+            program.begin(sites.site_of(sys._getframe()))
+            program.compute_all()
             if self.dry_run:
-                program.flush()
-                ledger = program.ledger
-                return Stats(ledger.moved, ledger.peak, ledger.held, upper_bound=ledger.bounds > 0)
-            moved, peak, held = zip(*program.ask(_REPORT).values(), strict=True)
-            assert self._supervisor
-            return Stats(*self._supervisor.count(sum(moved), max(peak)), max(held))
+                own = program.ledger
+                return Stats(own.moved, own.peak, program.graph.nbytes, own.decoded, own.bounds > 0)
+            moved, peak, held, read = zip(*program.ask(_REPORT).values(), strict=True)
+            assert self._supervisor and program.checkpoints
+            totals = self._supervisor.count(sum(moved), max(peak), sum(read))
+            program.checkpoints.waited()
+            return Stats(totals[0], totals[1], max(held), totals[2])
 
     @property
     def recoveries(self) -> int:
@@ -242,7 +245,7 @@ class Mesh:
             if self._supervisor and self._supervisor.released:
                 return True
             self.wait()  # which also notes the workers' counters
-            return program.keeper is not None and program.keeper.release()
+            return program.checkpoints is not None and program.checkpoints.release()
 
     def close(self) -> None:
         """End the workers. The mesh's arrays can no longer be used."""
@@ -256,9 +259,9 @@ class Mesh:
         if self._program.session:
             self._program.session.close()
             self._launcher.close()  # a failed mesh may have kept its machines
-        if self._program.keeper:
-            self._program.keeper.close()
-        self._janitor.dismiss()
+        if self._program.checkpoints:
+            self._program.checkpoints.close()
+        self._cleanup.dismiss()
         if self._store:
             self._store.close()
 

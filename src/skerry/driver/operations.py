@@ -10,14 +10,15 @@ import numpy as np
 
 from skerry.driver import hooks
 from skerry.driver.deferred import side_by_side
+from skerry.driver.graph import Value
 from skerry.driver.program import TWO_MESHES, Program
-from skerry.driver.value import Value
 from skerry.layout import Layout, Spec
 from skerry.ops import creation, placing, views
 from skerry.ops.elementwise import elementwise as elementwise_rule
 from skerry.plan.engine import plan_for
 from skerry.plan.operation import Rule
 from skerry.worker.functions import Cast, Function
+from skerry.worker.loops import ir
 
 _PLAIN = frozenset({bool, int, float, complex, np.float64})
 _on_plan = hooks.on_plan.get
@@ -64,12 +65,13 @@ def elementwise(function: Function, operands: Sequence[Any]) -> Value:
 
 
 @lru_cache(maxsize=4096)
-def _typed(function: Function, *kinds: Any) -> tuple[Function, tuple[int, ...], np.dtype]:
+def _typed(function: Function, *kinds: Any) -> tuple[Hashable, ...]:
     """The rule's parameters, from each array's dtype and each scalar's type and example."""
     arrays, scalars = itertools.count(), itertools.count(-1, -1)
     order = tuple(next(scalars if type(kind) is tuple else arrays) for kind in kinds)
     samples = (kind[1] if type(kind) is tuple else np.empty(0, kind) for kind in kinds)
-    return function, order, checked_dtype(function(*samples).dtype)
+    dtype = checked_dtype(function(*samples).dtype)
+    return function, order, dtype, ir.typed(function, kinds, dtype)
 
 
 def cast(x: Value, dtype: np.dtype) -> Value:

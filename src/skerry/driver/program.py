@@ -1,85 +1,108 @@
-"""One mesh's instruction stream. Everything that the library does is a call to `emit`."""
+"""One mesh's program: calls go into the pending graph, and leave it in batches."""
 
+import contextlib
+import math
 import os
+import pickle
 import threading
 import weakref
 from collections import deque
-from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Iterator, Sequence
+from typing import TYPE_CHECKING, Any, Protocol
 
-from skerry.cluster.session import Parcel, Session
-from skerry.driver import deferred, hooks, sites
-from skerry.driver.stream import fusion, interrupts, sweeps
-from skerry.driver.stream.ledger import Ledger
-from skerry.driver.stream.outbox import BATCH_LENGTH, Outbox, Pending
-from skerry.driver.value import Value
+import cloudpickle
+
+from skerry.cluster.session import Parcel
+from skerry.driver import hooks, interrupts, sites
+from skerry.driver.graph import Graph, Node, Value, extract, next_serial, quietest_cut
+from skerry.driver.ledger import Ledger
+from skerry.driver.passes import terms
+from skerry.driver.passes.fitting import fit
+from skerry.driver.passes.memory import Schedule
+from skerry.driver.passes.schedule import schedule
 from skerry.errors import MeshError, PlanError
-from skerry.layout import Spec
-from skerry.plan.instructions import Fault
+from skerry.plan.instructions import Batch, Fault, Instruction
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
-from skerry.plan.steps import Compute, Generate, Step, Store
+from skerry.plan.stages import Stage, is_streamed
+from skerry.plan.steps import Compute, Generate, Step
+from skerry.worker.shards import DIGESTS
 
 if TYPE_CHECKING:
     from skerry.driver.mesh import Mesh
-    from skerry.driver.recovery.keeper import Keeper
-    from skerry.driver.recovery.supervisor import Supervisor
+    from skerry.driver.recovery.policy import CheckpointPolicy
 
-_STORE = Store()
+Replies = dict[int, Any]
+
+# The more of the program a batch holds, the more of it can be fused, and the later it starts.
+BATCH_LENGTH = 2048
+_MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
+_MOST_UNREAD = 64  # results of files that are kept in mind, to share a later pass
+_on_move = hooks.on_move.get
 TWO_MESHES = (
     "these arrays belong to two different meshes; bring one over with "
     "sk.asarray(x.to_numpy(), device=mesh), or save and load it"
 )
 
 
-class Program:
-    """The caller holds `lock`, and brackets each of the user's operations with `begin`.
+class Workers(Protocol):
+    """A session, or a supervisor that replaces one with the next."""
 
-    Batches leave only *before* an operation. By then the program has dropped whatever the last
-    one made useless, as in `x = x.redistribute(...)`, so the workers can reuse that memory.
+    last_site: int
+
+    @property
+    def failure(self) -> str | None: ...
+    @property
+    def hosts(self) -> Sequence[Any]: ...
+    def check(self) -> None: ...
+    def wait_for_room(self) -> None: ...
+    def submit(self, batch: bytes, parcels: Sequence[Parcel] = ()) -> None: ...
+    def wait(self) -> Replies: ...
+    def fail(self, reason: str, lasting: bool = False) -> None: ...
+    def close(self) -> None: ...
+
+
+class Program:
+    """The caller holds `lock`, and starts each of the user's operations with `begin`.
+
+    An operation that raises needs no undoing: nothing holds its nodes, so they never run.
     """
 
     owner: "Mesh"  # which arrays give as their device
 
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
-        self.mesh, self.policy, self.ledger = mesh, policy, ledger
-        self.session: Supervisor | Session | None = None  # a dry run has none
-        self.keeper: Keeper | None = None  # is told where values came from, for recovery
+        self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
+        self.graph = Graph(keeps_lineage=False)
+        self.session: Workers | None = None  # a dry run has none
+        self.checkpoints: CheckpointPolicy | None = None
+        self.retrying: Callable[[Callable[[], Any]], Any] = lambda work: work()
         self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
+        self.callbacks: deque[Callable[[], None]] = deque()  # from finalisers, in any thread
         self.lock = threading.RLock()
         self.in_operation = False  # one of the user's is running
         self.site = 0
         self.closed = False
         self.has_deferred = False  # some value has been, so operands need a second look
-        # Filled by finalisers, from any thread at any moment, and emptied under the lock.
-        self.dropped: deque[list[int]] = deque()  # each value's name, and what it held
-        self.chores: deque[Callable[[], None]] = deque()
-        self._outbox = Outbox()
-        self._fusion = fusion.Fusion(fuse)
-        self._next_id = self._idle_at = 0
-        self._mark = (0, 0, 0, 0)  # see `commit`
+        self.next_name = 0
+        self._began = 0  # a serial from the start of the running operation
+        self._unread: list[Node] = []
+        self._keys: dict[Step, int] = {}
+        self._undigested: dict[int, Node] = {}
+        self._idle_at, self._aside = -1, False
         self._pid = os.getpid()
         _programs.add(self)
 
     def begin(self, site: int) -> None:
         self.site = site
-        if len(self._outbox.pending) >= BATCH_LENGTH and not self.closed:
-            self.flush()
-        self.check()
+        if self.closed or (self.session is not None and self.session.failure is not None):
+            self.check()
         while self.before_next:
             self.before_next.pop()()
-        if self.chores:
-            self._do_chores()
-        self.commit()
-
-    def commit(self) -> None:
-        """Keep what has been issued so far, even if the operation goes on to raise."""
-        self._mark = len(self._outbox.pending), self._next_id, self.ledger.moved, self.ledger.peak
-
-    def abandon(self) -> None:
-        """Take back the unsent part of an operation that raised, so that it never runs."""
-        start, first_id, self.ledger.moved, self.ledger.peak = self._mark
-        self._outbox.take_back(start, lambda p: p[0] is _STORE and p[2] < first_id)
+        if self.callbacks:
+            self._run_callbacks()
+        if len(self.graph.fresh) >= BATCH_LENGTH:
+            self._send_older_half()
+        self._began = next_serial()
 
     def check(self) -> None:
         if self.closed and self._pid != os.getpid():
@@ -95,204 +118,309 @@ class Program:
     def run(
         self, plan: Plan, operands: Sequence[Value], arguments: tuple[Any, ...] = ()
     ) -> list[Value]:
-        """Carry out a plan. `arguments` go to its kernels."""
-        if step := plan.only_step:
-            return self.emit(step, operands, arguments)
-        slots: list[Any] = list(operands)
-        for (step, own, spends), finished in zip(plan.calls, plan.finished_after, strict=True):
-            given = arguments if type(step) in (Compute, Generate) else ()
-            slots += self.emit(step, [slots[slot] for slot in own], given, spends)
-            for slot in finished:
-                slots[slot] = None
-        return [slots[slot] for slot in plan.results]
+        """Add a plan's calls to the graph. `arguments` go to its kernels and generators."""
+        nodes = [x.node for x in operands]
+        if (limit := self.ledger.limit) is not None and plan.least_memory[0] > limit:
+            needed, step = plan.least_memory
+            self.graph.collect()
+            raise self.ledger.refusal(step, self.graph.nbytes + needed, self.graph.nbytes)
+        for step, places in plan.calls:
+            given = arguments if type(step) is Compute or type(step) is Generate else ()
+            nodes += self._add(step, tuple([nodes[k] for k in places]), given)
+        arity = plan.arity
+        return [operands[k] if k < arity else Value(self, nodes[k]) for k in plan.results]
 
     def emit(
+        self, step: Step, operands: Sequence[Value] = (), arguments: tuple[Any, ...] = ()
+    ) -> list[Value]:
+        """Add one call that has results."""
+        return [Value(self, node) for node in self._add(step, self._nodes(operands), arguments)]
+
+    def compute(self, values: Sequence[Value]) -> None:
+        """Have the workers start on these now, and keep them."""
+        self._flush([x.node for x in values])
+
+    def tell(
         self,
         step: Step,
         operands: Sequence[Value] = (),
         arguments: tuple[Any, ...] = (),
-        spends: bool = False,
-    ) -> list[Value]:
-        """Issue one instruction. If it `spends`, its results take its last operand's memory."""
-        if self.has_deferred:
-            operands = deferred.ready(operands, step)
-        if step.moved and (on_move := hooks.on_move.get()):
-            on_move(self, step)
-        first, names, plain = self._next_id, [], not (step.lazy or step.view)
-        for operand in operands:
-            if operand.program is not self:  # its name would mean another value here
-                raise ValueError(TWO_MESHES)
-            names.append(operand.id)
-            plain = plain and not operand.lazy
-        step = step if plain else fusion.form_for(step, operands)
-        instruction = step, tuple(names), first, arguments, self.site
-        holds = step.holds if plain else self._prepare(instruction, operands)
-        taken, freed = sum(holds), operands[-1].holds if spends else 0
-        reused = max(0, min(taken, freed) - step.lag) if freed else 0
-        self._issue(instruction, step.results, taken - reused + step.scratch)
-        if spends:
-            operands[-1].holds = 0
-        self.ledger.held += taken - freed
-        self.ledger.moved += step.moved
-        self.ledger.bounds += step.moved_is_bound
-        results = []
-        for spec, nbytes in zip(step.results, holds):
-            self._next_id += 1  # first, or after a Ctrl-C two values could share a name
-            results.append(Value(self, self._next_id - 1, spec, nbytes))
-        if not plain:
-            for result in results:
-                result.derive(step, operands)
-        return results
-
-    def settle(self, value: Value) -> None:
-        """`value` is about to be handed to the user."""
-        for chosen in self._fusion.on_return(value):
-            self.store(chosen, optional=chosen is not value)
-
-    def store(self, value: Value, optional: bool = False) -> None:
-        """Have the workers work out a lazy value, which frees whatever only it was keeping."""
-        instruction, nbytes = (_STORE, (value.id,), value.id, (), self.site), value.spec.shard_bytes
-        self._collect()
-        lazy = value.lazy
-        if not lazy or (optional and not self.ledger.fits(self.ledger.held + nbytes)):
-            return
-        lazy.public = False
-        for part in value.pins:
-            for chosen in fusion.read_again(part, instruction):
-                self.store(chosen, optional=True)
-        # If a reader has yet to be sent, storing ahead of it saves working the value out twice.
-        place, level = self._outbox.find(lazy.first_reader)
-        if level is not None and self.ledger.fits(level + nbytes):
-            self._outbox.insert(place, instruction, nbytes)
-            self.ledger.peak = max(self.ledger.peak, level + nbytes)
-            self._mark = (self._mark[0] + (place <= self._mark[0]), *self._mark[1:])
-        elif optional and not self.ledger.fits(self.ledger.held + nbytes):
-            return
-        else:
-            self._issue(instruction, (value.spec,), nbytes)
-        self.ledger.held += nbytes - value.holds
-        value.holds, value.lazy, value.pins = nbytes, None, ()
-
-    def store_all(self) -> None:
-        """Store every lazy value that the user holds, as far as memory allows."""
-        self._do_chores()
-        for value in self._fusion.waiting():
-            self.store(value, optional=True)
+        parcels: Sequence[Parcel] = (),
+    ) -> None:
+        """Send a step that is run for its effect."""
+        self._call(step, operands, arguments, parcels)
 
     def ask(
         self, step: Step, operands: Sequence[Value] = (), arguments: tuple[Any, ...] = ()
-    ) -> dict[int, Any]:
+    ) -> Replies:
         """Run a step that replies, and return each rank's answer. Raises an operand's fault."""
+        return self.ask_and_keep(step, operands, arguments)[0]
+
+    def ask_and_keep(
+        self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
+    ) -> tuple[Replies, list[Value]]:
         if self.session is None:
             raise PlanError("a dry run has no values to read; leave out dry_run=True to compute")
-        self.emit(step, operands, arguments)
-        replies = self.wait()
-        faults = [(r.sequence, rank) for rank, r in replies.items() if isinstance(r, Fault)]
+
+        def attempt() -> tuple[Replies, list[Value]]:
+            self.check()
+            results = self._call(step, operands, arguments)
+            try:
+                return self.wait(), list(results)
+            finally:  # a traceback must not keep them, or a recovery would compute them
+                results.clear()
+
+        replies, results = self.retrying(attempt)
+        faults = [(r.sequence, rank) for rank, r in replies.items() if type(r) is Fault]
         if faults:
             first = replies[min(faults)[1]]
             raise sites.located(first.error, first.site)
+        return replies, results
+
+    def wait(self) -> Replies:
+        """The replies to the last batch. Nobody sees what a user's function made before the driver
+        has its digests, so no recovery can change it unnoticed."""
+        assert self.session
+        replies = self.session.wait()
+        if self._undigested:
+            self._flush([Node(DIGESTS, (), (), self.site)], optional=[])
+            by_rank = [reply for _, reply in sorted(self.session.wait().items())]
+            for name, node in self._undigested.items():
+                node.digests = b"".join(own[name] for own in by_rank)
+            self._undigested = {}
         return replies
 
-    def wait(self, parcels: Sequence[Parcel] = ()) -> dict[int, Any]:
-        self.check()
-        self.flush(parcels)
-        return self.session.wait() if self.session else {}
+    def flush(self) -> None:
+        """Start on whatever is worth starting without being asked."""
+        self._flush([])
 
-    def flush(self, parcels: Sequence[Parcel] = ()) -> None:
-        if not self.in_operation:
-            self._do_chores()
-        for value in self._fusion.before_sending():
-            self.store(value, optional=True)
+    def compute_all(self) -> None:
+        """Start on every live array that fits. Raises if one could never be read."""
         self._collect()
-        outbox, session = self._outbox, self.session
-        if session is None:
-            self.discard(outbox)
-        elif outbox.pending or outbox.drops:
-            session.wait_for_room()
-            with interrupts.held_back():
-                self._send(session, parcels)
-        self.commit()
-
-    def _send(self, session: "Supervisor | Session", parcels: Sequence[Parcel]) -> None:
-        try:
-            session.last_site = self.site
-            self._gather_sweeps()
-            session.submit(self._outbox.take(), parcels)
-        except BaseException as error:  # the workers may now lack part of the stream
-            session.fail(f"the driver was interrupted while sending instructions: {error!r}")
-            raise
-        self.commit()
-
-    def discard(self, outbox: Outbox) -> None:
-        """What a dry run does instead of sending."""
-        self._gather_sweeps()
-        self._outbox = Outbox()
-
-    def forget_steps(self) -> None:
-        """The workers are new."""
-        self._outbox.forget_steps()
+        self._flush([], list(self.graph.pending), everything=True)
 
     def flush_if_idle(self) -> None:
         """Called now and then from another thread, so that work starts without being waited for."""
         if self.lock.acquire(blocking=False):
             try:
-                if self._idle_at == self._next_id:
+                graph = self.graph
+                if self._idle_at == self._began and (
+                    graph.fresh or graph.released or self.callbacks
+                ):
                     self.flush()
-                self._idle_at = self._next_id
+                self._idle_at = self._began
             finally:
                 self.lock.release()
 
-    def _prepare(self, instruction: Pending, operands: Sequence[Value]) -> tuple[int, ...]:
-        """Store the operands that should be, and give the memory that each result will take."""
-        step, repeats = instruction[0], False
-        for operand in operands:
-            repeats = repeats or operand.repeats
-            if operand.lazy and not fusion.can_stay_lazy(operand, step):
-                self.store(operand)
-            elif operand.lazy and not step.lazy:
-                for chosen in fusion.read_again(operand, instruction):
-                    self.store(chosen, optional=True)
-        # It is refused now, on its own line, if it could never be stored and is meant to be.
-        if step.lazy and not (repeats or (self.has_deferred and deferred.flows(step, operands))):
-            self._make_room(step.results, step.results[0].shard_bytes)
-        copies = step.needs_dense and not operands[0].dense
-        return (step.results[0].shard_bytes,) if copies else step.holds
+    @contextlib.contextmanager
+    def aside(self) -> Iterator[None]:
+        """For the library's own errands, whose batches start none of the user's work."""
+        before, self._aside = self._aside, True
+        try:
+            yield
+        finally:
+            self._aside = before
 
-    def _issue(self, instruction: Pending, results: Sequence[Spec], extra: int) -> None:
-        level = self._make_room(results, extra)
-        self._outbox.pending.append(instruction)
-        self._outbox.levels.append(level)
-        if level > self.ledger.peak:
-            self.ledger.peak = level
+    def forget_workers(self) -> None:
+        """The workers are new, and know no steps."""
+        self._keys, self._undigested = {}, {}
 
-    def _make_room(self, results: Sequence[Spec], extra: int) -> int:
-        """The memory needed with `extra` bytes more. Refuses if it cannot be made to fit."""
+    def _add(
+        self, step: Step, operands: tuple[Node, ...], arguments: tuple[Any, ...]
+    ) -> list[Node]:
+        if step.moved:
+            if on_move := _on_move():
+                on_move(self, step)
+            self.ledger.bounds += step.moved_is_bound
+        return self.graph.add(step, operands, arguments, self.site)
+
+    def _nodes(self, values: Sequence[Value]) -> tuple[Node, ...]:
+        if any(x.program is not self for x in values):
+            raise ValueError(TWO_MESHES)
+        return tuple([x.node for x in values])
+
+    def _call(
+        self,
+        step: Step,
+        operands: Sequence[Value],
+        arguments: tuple[Any, ...],
+        parcels: Sequence[Parcel] = (),
+    ) -> list[Value]:
+        node = Node(step, self._nodes(operands), arguments, self.site)
+        self.graph.hold(node)
+        try:
+            self._flush([node], parcels=parcels)
+            return [Value(self, node)] if step.results else []
+        finally:
+            self.graph.released.append(node)
+
+    def _send_older_half(self) -> None:
+        """A batch that ended at the newest call would store every temporary that is in scope."""
         self._collect()
-        ledger = self.ledger
-        if ledger.limit is not None and ledger.held + extra > ledger.limit:
-            for value in filter(fusion.hoards, self._fusion.waiting()):
-                self.store(value, optional=True)
-            self._collect()
-            if not ledger.fits(ledger.held + extra):
-                raise ledger.refusal(results, extra)
-        return ledger.held + extra
+        graph = self.graph
+        graph.fresh = [node for node in graph.fresh if node.holds and node.name is None]
+        if len(graph.fresh) >= BATCH_LENGTH // 2:
+            cut = quietest_cut(graph.fresh)
+            older, graph.fresh = graph.fresh[:cut], graph.fresh[cut:]
+            self._flush([], older)
 
-    def _gather_sweeps(self) -> None:
-        outbox = self._outbox
-        if sum([p[0].sweep is not None for p in outbox.pending]) > 1:
-            order, sooner = sweeps.gathered(outbox.pending)
-            if sooner and self.ledger.fits(level := max(outbox.levels) + sooner):
-                outbox.pending, self.ledger.peak = order, max(self.ledger.peak, level)
+    def _flush(
+        self,
+        required: list[Node],
+        optional: list[Node] | None = None,
+        everything: bool = False,
+        parcels: Sequence[Parcel] = (),
+    ) -> None:
+        self._collect()
+        graph, later = self.graph, self.graph.fresh
+        # What the running operation has made so far may be only a step on its way.
+        began = -1 if self._aside else self._began if self.in_operation else math.inf
+        if optional is None or everything:
+            later = [node for node in graph.fresh if node.serial > began]
+            optional = [
+                *(optional or ()),
+                *self._unread,
+                *graph.fresh[: len(graph.fresh) - len(later)],
+            ]
+        required = [node for node in required if node.name is None]
+        optional = [node for node in optional if node.holds and node.name is None]
+        nodes, calls = extract(required + optional, self.policy.tile, began)
+        places = frozenset(map(nodes.index, required))
+        first = terms.Batch(calls, places, self.policy, self.fuse, everything)
+        if self.ledger.limit is not None and self.has_deferred:
+            # It is rounded, so that it seldom makes one turn of a loop differ from the last.
+            first = first._replace(
+                spare=1 << ((self.ledger.limit - graph.nbytes) // 4).bit_length() >> 1
+            )
+        batch, found = self._fitted(first, nodes)
+        if found.orders or graph.drops:
+            if self.session:
+                self.session.wait_for_room()
+            with interrupts.held_back():
+                self._send(nodes, found, parcels)
+        graph.fresh = later
+        unread = [nodes[k] for k in found.unread]
+        self._unread = list(
+            dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)
+        )[-_MOST_UNREAD:]
+        if everything:
+            self._report_unfit(nodes, first, batch)
 
-    def _do_chores(self) -> None:
-        while self.chores:
-            self.chores.popleft()()
+    def _fitted(self, batch: terms.Batch, nodes: list[Node]) -> tuple[terms.Batch, Schedule]:
+        found, limit, graph = schedule(batch), self.ledger.limit, self.graph
+        if limit is None or graph.nbytes + found.peak <= limit or not found.orders:
+            return batch, found
+        spare = [x for x in graph.stored if x.rereadable and x not in nodes]
+        rereadable = {k for k, node in enumerate(nodes) if node.rereadable}
+        room = limit - graph.nbytes + sum(node.nbytes for node in spare)
+        batch, found = fit(batch, room, rereadable)
+        if found.peak > room and found.orders:
+            raise self._refusal(nodes, found)
+        for node in sorted(spare, key=lambda node: -node.nbytes):
+            if graph.nbytes + found.peak > limit:
+                with interrupts.held_back():
+                    graph.evict(node)
+        return batch, found
+
+    def _refusal(self, nodes: list[Node], found: Schedule) -> PlanError:
+        node, held = nodes[found.fullest[0]], self.graph.nbytes
+        error = self.ledger.refusal(node.step, held + found.peak, held)
+        return PlanError(f"{error}\n  caused by {sites.describe(node.site)}")
+
+    def _report_unfit(self, nodes: list[Node], wished: terms.Batch, run: terms.Batch) -> None:
+        """An array that is too large to keep can still be read a tile at a time, unless it is the
+        result of a collective or the like. The program hears of those once."""
+        unfit = []
+        for node in (nodes[k] for k in sorted(run.unkept - wished.unkept)):
+            if len(node.step.results) == 1 and not (node.rereadable or node.refused):
+                is_large = node.spec.layout.largest > self.policy.small
+                if not (is_large and is_streamed(node.step, tuple(x.spec for x in node.operands))):
+                    node.refused = True
+                    unfit.append(node)
+        for node in unfit:
+            self._flush([node], [])
+
+    def _send(self, nodes: list[Node], found: Schedule, parcels: Sequence[Parcel]) -> None:
+        graph, ledger = self.graph, self.ledger
+        names: list[Any] = list(range(self.next_name, self.next_name + found.slots))
+        self.next_name += found.slots
+        for k, slot in found.held:
+            names[slot] = nodes[k].name
+        keys, steps, instructions = self._encoded(nodes, names, found)
+        digests = {names[slot]: nodes[k].digests for k, slot in found.foreign}
+        before, graph.drops = graph.drops, []
+
+        self.counted(nodes, found)
+        ledger.peak = max(ledger.peak, graph.nbytes + found.peak)
+        for step, calls, *_ in found.orders:
+            step = nodes[calls[0]].step if type(step) is terms.Standin else step
+            ledger.moved += step.moved
+            ledger.decoded += step.decoded
+        for k, slot in found.kept:
+            graph.store(nodes[k], names[slot])
+        for k in found.passed:
+            nodes[k].seen = True
+        graph.collect()
+        for k in found.spent:
+            graph.evict(nodes[k])
+        after, graph.drops = [*graph.drops, *(names[slot] for slot in found.leftovers)], []
+        if session := self.session:
+            self._keys.update(keys)
+            self._undigested.update(
+                (names[slot], nodes[k]) for k, slot in found.foreign if nodes[k].digests is None
+            )
+            session.last_site = self.site
+            try:
+                batch = pickle.dumps(Batch(steps, instructions, (before, after), digests), 5)
+                session.submit(batch, parcels)
+            except BaseException as error:  # the workers may now lack part of the stream
+                session.fail(f"the driver was interrupted while sending instructions: {error!r}")
+                raise
+            if self.checkpoints:
+                self.checkpoints.note_batch(len(nodes), len(batch))
+
+    def counted(self, nodes: list[Node], found: Schedule) -> None:
+        """Is shown each batch as it leaves, for `explain`."""
+
+    def _encoded(
+        self, nodes: list[Node], names: list[int], found: Schedule
+    ) -> tuple[dict[Step, int], dict[int, bytes], list[Instruction]]:
+        """The keys and pickles of the steps that are new to the workers, and the instructions."""
+        if len(self._keys) > _MOST_STEPS:
+            self._keys = {}
+        known, keys, instructions = self._keys, dict[Step, int](), list[Instruction]()
+        for step, calls, operands, results, donated, drops, _ in (
+            found.orders if self.session else ()
+        ):
+            node = nodes[calls[-1]]
+            arguments: Any
+            if type(step) is Stage:
+                arguments = [nodes[k].arguments for k in calls], [nodes[k].site for k in calls]
+            else:
+                step, arguments = node.step if type(step) is terms.Standin else step, node.arguments
+            if (key := known.get(step)) is None:
+                key = keys.setdefault(step, len(known) + len(keys))
+            instructions.append(
+                (
+                    key,
+                    [names[slot] for slot in operands],
+                    [names[slot] for slot in results],
+                    arguments,
+                    node.site,
+                    donated,
+                    [names[slot] for slot in drops],
+                )
+            )
+        return keys, {key: cloudpickle.dumps(step) for step, key in keys.items()}, instructions
 
     def _collect(self) -> None:
-        while self.dropped:
-            name, nbytes = self.dropped.popleft()
-            self._outbox.drops.add(name)
-            self.ledger.held -= nbytes
+        if self.callbacks and not self.in_operation:
+            self._run_callbacks()
+        self.graph.collect()
+
+    def _run_callbacks(self) -> None:
+        while self.callbacks:
+            self.callbacks.popleft()()
 
 
 _programs: weakref.WeakSet[Program] = weakref.WeakSet()

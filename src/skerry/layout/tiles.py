@@ -9,7 +9,7 @@ import numpy as np
 
 Box = tuple[slice, ...]
 
-TILE = 2**15  # elements. It fixes the order of every sum, so changing it changes bits.
+TILE = 2**15  # elements. Some kernels take their blocks from it, so changing it changes bits.
 
 
 def tiles(shape: Sequence[int], limit: int = TILE) -> Iterator[Box]:

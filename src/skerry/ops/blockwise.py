@@ -138,6 +138,10 @@ class Blockwise(Kernel):
     scratch: int = 0
     monoid: str | None = None
 
+    @property
+    def foreign(self) -> bool:
+        return self.function is None
+
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         function: Any = self.function or shards.pop()
         outs = [memory.empty(*result) for result in wanted]

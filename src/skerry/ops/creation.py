@@ -31,7 +31,9 @@ def creation(
 ) -> Plan:
     """zeros, arange, linspace, eye, random numbers and the like. Each worker makes its shard."""
     plan = Draft("create", operands, policy)
-    slot = plan.add(Generate(function, (Spec(scattered(layout, layout.partial), dtype),)))
+    slot = plan.add(
+        Generate(function, (Spec(scattered(layout, layout.partial), dtype),), function is constant)
+    )
     return plan.returning(plan.redistribute(slot, layout))
 
 
@@ -69,7 +71,7 @@ def margin(operands: Operands, policy: Policy, axis: int, width: int) -> Plan:
 def _made(operands: Operands, function: Generator, dims: Sequence[Dim], dtype: np.dtype) -> Plan:
     plan, result = Plan("create", operands), Spec(Layout(operands[0].layout.mesh, dims), dtype)
     plan.asked = True
-    return plan.returning(plan.add(Generate(function, (result,))))
+    return plan.returning(plan.add(Generate(function, (result,), function is constant)))
 
 
 def grid(positions: Positions) -> tuple[np.ndarray, ...]:

@@ -1,31 +1,34 @@
 """Elementwise operations, and the elementwise functions that are not plain ufuncs."""
 
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
 
-from skerry.layout.tiles import TILE
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.ops.captured import Captured
+from skerry.plan.kernel import Pointwise, Shape, TileFunction, Typed, Wanted
 from skerry.plan.operation import Operands, Operation, broadcast_labels, common_shape, rule
 from skerry.plan.policy import Policy
 from skerry.worker.functions import Function, call, is_exact
-from skerry.worker.fused.formula import Formula
-from skerry.worker.lazy import Lazy, Local
+from skerry.worker.lazy import Local, stored
 
 
 @rule
 def elementwise(
-    operands: Operands, policy: Policy, function: Function, order: tuple[int, ...], dtype: np.dtype
+    operands: Operands,
+    policy: Policy,
+    function: Function,
+    order: tuple[int, ...],
+    dtype: np.dtype,
+    typed: Typed | None = None,
 ) -> Operation:
     """Every elementwise function, operator and cast."""
     shape = common_shape(function.__name__, *(x.shape for x in operands))
     inputs = tuple(broadcast_labels(x.shape, shape) for x in operands)
-    kernel = Elementwise(
-        function, order, dtype, is_exact(function, [dtype, *(x.dtype for x in operands)])
-    )
+    exact = is_exact(function, [dtype, *(x.dtype for x in operands)])
+    kernel = Elementwise(function, order, dtype, exact, typed)
     # Only NumPy's own functions may match an entry in the table of partials.
     name = function.__name__
     name = name if getattr(np, name, None) is function else f"{name}()"
@@ -34,14 +37,12 @@ def elementwise(
 
 
 @dataclass(frozen=True)
-class Elementwise(Kernel):
-    """Its operands arrive arrays first, then scalars; `order` puts them back in place."""
-
+class Elementwise(Pointwise):
     function: Function
     order: tuple[int, ...]
     dtype: np.dtype
     exact: bool
-    lazy = in_order = True
+    typed: Typed | None
 
     @property
     def costly(self) -> bool:
@@ -55,13 +56,31 @@ class Elementwise(Kernel):
         known = self.exact or getattr(np, getattr(own, "__name__", ""), None) is own
         return not known or (own is np.power and self.dtype.kind in "iu")
 
+    @property
+    def foreign(self) -> bool:
+        return isinstance(self.function, Captured)
+
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        shape, dtype = wanted[0]
-        operands = [shards[index] for index in self.order]
-        if math.prod(shape) > TILE:
-            return [Formula(self.function, operands, shape, dtype, self.exact)]
-        operands = [x.store() if isinstance(x, Lazy) else x for x in operands]
-        return [np.asarray(call(self.function, operands, shape, self.exact), order="C")]
+        operands = [stored(shards[index]) for index in self.order]
+        return [np.asarray(call(self.function, operands, wanted[0].shape, self.exact))]
+
+    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+        function, order, exact = self.function, self.order, self.exact
+        is_ufunc = type(function) is np.ufunc
+
+        def run(_: object, blocks: list[Any], out: np.ndarray) -> None:
+            operands = [blocks[index] for index in order]
+            if is_ufunc and out.flags.c_contiguous:
+                call(
+                    partial(function, out=out if exact else out.reshape(-1)),
+                    operands,
+                    out.shape,
+                    exact,
+                )
+            else:
+                out[...] = call(function, operands, out.shape, exact)
+
+        return run
 
 
 @dataclass(frozen=True)

@@ -243,7 +243,7 @@ class InBounds(Kernel):
 
     axis: int
     size: int
-    view = True
+    borrows = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         check_bounds(index := stored(shards[0]), self.axis, self.size)

@@ -20,7 +20,7 @@ from skerry.plan.plans import Offer
 from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.context import Worker
-from skerry.worker.lazy import Local, read_contiguous, stored
+from skerry.worker.lazy import Local, read_contiguous, stored, writable
 
 Side = Literal["left", "right"]
 _FEW = 4096  # up to this many bins, sorting a tile beats finding each value's own
@@ -158,7 +158,7 @@ class Tally(Kernel):
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         tables, rest = [stored(x) for x in shards[: self.tables]], shards[self.tables :]
         samples, earlier = rest[: self.samples], rest[self.samples :]
-        out = stored(earlier[0]) if earlier else memory.meter.count(np.zeros(*wanted[0]))
+        out = writable(earlier[0]) if earlier else memory.meter.count(np.zeros(*wanted[0]))
         for box in tiles(samples[0].shape, 2 * TILE):
             self.function(out, tables, [read_contiguous(x, box).reshape(-1) for x in samples])
         return [out]

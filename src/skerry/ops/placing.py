@@ -35,12 +35,10 @@ def layout_for(
 
 
 @rule
-def redistribution(
-    operands: Operands, policy: Policy, layout: Layout, donates: bool = False
-) -> Plan:
+def redistribution(operands: Operands, policy: Policy, layout: Layout) -> Plan:
     """redistribute, and `placements=`."""
     plan = _asked("redistribute", operands, policy)
-    return plan.returning(plan.redistribute(0, layout, donates))
+    return plan.returning(plan.redistribute(0, layout))
 
 
 @rule

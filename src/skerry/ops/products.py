@@ -11,22 +11,31 @@ import numpy as np
 from skerry.layout import MONOIDS
 from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.ops import blas
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.kernel import Footprint, Kernel, Shape, TileFunction, Wanted
 from skerry.plan.operation import Labels, Operands, Operation, rule
 from skerry.plan.policy import Policy
 from skerry.worker import memory
-from skerry.worker.fused import writing
-from skerry.worker.lazy import Local, read, stored, stored_strides
+from skerry.worker.lazy import Local, read, stored, writable
+from skerry.worker.loops import products, trees
 
 _THICK = 128  # BLAS repacks blocks this large, so their strides cannot change its bits
+_FEW_TERMS, _MANY_COLUMNS = 64, 256  # for which a product does without BLAS
 _PANEL = 640  # terms that are centred at once. Fewer take more passes over the result
 
 
 @rule
 def product(
-    operands: Operands, policy: Policy, left: Labels, right: Labels, output: Labels
+    operands: Operands,
+    policy: Policy,
+    left: Labels,
+    right: Labels,
+    output: Labels,
+    turned: tuple[bool, ...] = (False, False),
 ) -> Operation:
-    """matmul, tensordot and vecdot. A mapped label of length 1 broadcasts."""
+    """matmul, tensordot and vecdot. A mapped label of length 1 broadcasts.
+
+    `turned` says which operands the program has transposed, and so how they are likely to lie.
+    """
     sizes: dict[Any, int] = {}
     for labels, x in zip((left, right), operands, strict=True):
         for label, size in zip(labels, x.shape, strict=True):
@@ -44,7 +53,26 @@ def product(
     dtype = np.result_type(*(x.dtype for x in operands))
     result = Wanted(tuple(sizes[label] for label in output), dtype)
     monoid = "any" if dtype.kind == "b" else "sum"
-    return Operation("product", (a, b), (output,), (result,), Product(a, b, output), monoid)
+    _, rows, columns, inner = _groups(a, b, output)
+    is_short = (
+        dtype.char in "fd"
+        and len(rows) == len(columns) == len(inner) == 1
+        and sizes[inner[0]] <= _FEW_TERMS
+        and sizes[rows[0]] <= _FEW_TERMS
+        and sizes[columns[0]] >= _MANY_COLUMNS
+    )
+    kernel = ShortProduct(a, b, output) if is_short else Product(a, b, output, turned)
+    return Operation("product", (a, b), (output,), (result,), kernel, monoid)
+
+
+def _groups(left: Labels, right: Labels, result: Labels) -> tuple[list[Hashable], ...]:
+    """The labels of the batch, the rows, the columns and the terms."""
+    return (
+        [x for x in result if x in left and x in right],
+        [x for x in result if x not in right],
+        [x for x in result if x not in left],
+        [x for x in left if x is not None and x not in result],
+    )
 
 
 @rule
@@ -75,18 +103,15 @@ class Product(Kernel):
     left: Labels
     right: Labels
     result: Labels
+    turned: tuple[bool, ...] = (False, False)
     accumulates = True
+    may_raise = False
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         a, b, *earlier = shards
-        out = earlier[0] if earlier else memory.empty(*wanted[0])
-        assert isinstance(out, np.ndarray)
+        out = writable(earlier[0]) if earlier else memory.empty(*wanted[0])
         sizes = dict(zip(self.left + self.right, a.shape + b.shape, strict=True))
-        batch = [x for x in self.result if x in self.left and x in self.right]
-        rows = [x for x in self.result if x not in self.right]
-        columns = [x for x in self.result if x not in self.left]
-        inner = [x for x in self.left if x is not None and x not in self.result]
-        groups = batch, rows, columns, inner
+        groups = batch, rows, columns, inner = _groups(self.left, self.right, self.result)
         shapes = [[sizes[label] for label in group] for group in groups]
         if not earlier and 0 in shapes[3]:
             out[...] = 0
@@ -97,28 +122,60 @@ class Product(Kernel):
             and blas.has_gemm(out.dtype)
         )
         limits = _block_sizes(*lengths, thick=thick)
-        dense = None if thick else out.dtype
+        dense, tree = None if thick else out.dtype, trees.Tree(np.add)
         for boxes in itertools.product(*map(tiles, shapes, limits)):
             sides = dict(zip(itertools.chain(*groups), itertools.chain(*boxes), strict=True))
-            x = _matrices(a, self.left, sides, (batch, rows, inner), dense)
-            y = _matrices(b, self.right, sides, (batch, inner, columns), dense)
+            x = _matrices(a, self.left, sides, (batch, rows, inner), dense, self.turned[0])
+            y = _matrices(b, self.right, sides, (batch, inner, columns), dense, self.turned[1])
             into = read(out, tuple(sides[label] for label in self.result))
             into = into.transpose([self.result.index(x) for x in batch + rows + columns])
-            add = bool(earlier) or any(side.start for side in boxes[3])
             if thick:
+                add = bool(earlier) or any(side.start for side in boxes[3])
                 blas.gemm(x[0], y[0], into[(0,) * len(batch)], add=add)
                 continue
             if np.may_share_memory(x, y):
                 y = y.copy(order="K")  # or NumPy may pick a symmetric routine with other bits
-            block = np.matmul(x, y).reshape(into.shape)
+            tree.push(np.matmul(x, y).reshape(into.shape))
             del x, y  # so that the next blocks are packed into the same warm memory
-            if add:
-                into += block
-            elif lengths[3] <= limits[3]:  # nothing more will be added
-                writing.write(into, block)
-            else:
-                into[...] = block
+            if [side.stop for side in boxes[3]] == shapes[3]:
+                into[...] = into + tree.total() if earlier else tree.total()
         return [out]
+
+
+@dataclass(frozen=True)
+class ShortProduct(Kernel):
+    """A few rows mixed into a few others, as an ensemble's members are. Each element has an order
+    of its own, so a stage can take any box of it; see `worker.loops.products`."""
+
+    left: Labels
+    right: Labels
+    result: Labels
+    may_raise = False
+
+    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:
+        return Footprint((self.left, self.right), self.result)
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        out = memory.empty(*wanted[0])
+        self.tiled([], wanted[0])((), list(map(stored, shards)), out)
+        return [out]
+
+    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+        batch, rows, columns, inner = _groups(self.left, self.right, self.result)
+        sides = (self.left, batch + rows + inner), (self.right, batch + inner + columns)
+        orders = [
+            ([*map(labels.index, wish), *(d for d, x in enumerate(labels) if x is None)], len(wish))
+            for labels, wish in (*sides, (self.result, batch + rows + columns))
+        ]
+
+        def run(_: object, blocks: list[Any], out: np.ndarray) -> None:
+            a, b, out = (
+                x.transpose(order).squeeze(tuple(range(ndim, x.ndim)))
+                for x, (order, ndim) in zip((*blocks, out), orders)
+            )
+            products.multiply(a.astype(out.dtype, copy=False), b.astype(out.dtype, copy=False), out)
+
+        return run
 
 
 @dataclass(frozen=True)
@@ -149,7 +206,8 @@ class CentredProduct(Kernel):
 
 def _less(shard: Local, box: Box, means: np.ndarray, room: np.ndarray) -> np.ndarray:
     """A block less its means, made in `room`, and transposed in memory if the shard is."""
-    block, turned = read(shard, box), _is_turned(shard, box, [0], [1])
+    block = read(shard, box)
+    turned = 0 < block.strides[0] < block.strides[1]
     out = room[: block.size].reshape(block.shape, order="F" if turned else "C")
     return np.subtract(block, means, out=out, dtype=out.dtype, casting="unsafe")
 
@@ -182,25 +240,21 @@ def _matrices(
     sides: dict[Hashable, slice],
     groups: tuple[list[Hashable], ...],
     dense: np.dtype | None,
+    is_transposed: bool,
 ) -> np.ndarray:
     """One block as a stack of matrices, packed by rows or by columns if given a `dense` dtype."""
     box: Box = tuple(sides.get(label, slice(0, 1)) for label in labels)
     batch, down, across = ([labels.index(label) for label in group] for group in groups)
-    turned, lengths = _is_turned(shard, box, down, across), extent(box)
+    lengths = extent(box)
+    # A thin block's bits depend on how it is packed, so that must not go by the strides that this
+    # schedule happens to give it.
+    turned = (max(down, default=-1) > max(across, default=-1)) != is_transposed
     dims = (batch, across, down) if turned else (batch, down, across)
     order = [*itertools.chain(*dims), *(d for d, label in enumerate(labels) if label is None)]
     shape = [math.prod([lengths[d] for d in own]) for own in dims]
     block = read(shard, box).transpose(order).reshape(shape)
     block = block if dense is None else np.ascontiguousarray(block, dense)
     return block.mT if turned else block
-
-
-def _is_turned(shard: Local, box: Box, down: list[int], across: list[int]) -> bool:
-    """Whether a block lies column by column. It is then left so, which changes a thin product's
-    bits. So this asks the shard and not the block, whose order depends on what has been stored."""
-    strides, lengths = stored_strides(shard), extent(box)
-    steps = [[strides[d] for d in dims if lengths[d] > 1] for dims in (down, across)]
-    return all(steps) and 0 < steps[0][-1] < steps[1][-1]
 
 
 @dataclass(frozen=True)

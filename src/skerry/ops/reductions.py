@@ -1,6 +1,9 @@
-"""Reductions, in an order that depends on the shard's shape alone."""
+"""Reductions. No result depends on how its shard is tiled, or on the other dimensions.
 
-import itertools
+Floats are summed and multiplied one axis at a time, the last first, in the order of
+`worker.loops.trees`. Any order gives the other monoids the same bits.
+"""
+
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -9,12 +12,13 @@ from typing import Any
 import numpy as np
 
 from skerry.layout import MONOIDS
-from skerry.layout.tiles import Box, inside, sides
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.layout.tiles import Box, inside, tiles
+from skerry.plan.kernel import Footprint, Kernel, Shape, TileFunction, Wanted
 from skerry.plan.operation import Operands, Operation, rule
 from skerry.plan.policy import Policy
 from skerry.worker import memory
-from skerry.worker.lazy import Lazy, Local, read_contiguous
+from skerry.worker.lazy import Local, read
+from skerry.worker.loops import trees
 
 _SHORT, _FEW_ROWS = 12, 64
 
@@ -38,68 +42,134 @@ def reduction(
 
 @dataclass(frozen=True)
 class Reduce(Kernel):
-    """Reduces each tile, then combines the tiles in order. An empty shard gives the identity."""
+    """An empty shard gives the identity."""
 
     monoid: str
     axes: tuple[int, ...]
     neutral: bool = False  # start from -0.0, as a scan's totals must, and not from `np.sum`'s 0.0
     in_order = reduces = True
+    costly = may_raise = False
+
+    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:
+        labels = tuple(range(len(operands[0])))
+        keepdims = len(result) == len(labels)
+        output = (None if d in self.axes else d for d in labels if keepdims or d not in self.axes)
+        return Footprint((labels,), tuple(output))
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        reduction = Reduction(self, shards[0], wanted[0])
-        sweep([reduction])
-        return [reduction.result]
+        (x,), out = shards, memory.empty(*wanted[0])
+        add, axes = self.tiled([x.shape], wanted[0]), sorted(self.axes)
+        kept = out.reshape([1 if d in axes else n for d, n in enumerate(x.shape)])
+        for box in (
+            tiles(x.shape) if 0 not in x.shape else [tuple(map(slice, x.shape))] * bool(out.size)
+        ):
+            place = collapsed(box, self.axes)
+            bounds = [
+                end or 0
+                for side in (*place, *(box[d] for d in axes))
+                for end in (side.start, side.stop)
+            ]
+            add(bounds, [read(x, box)], inside(kept, place))
+        return [out]
+
+    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+        is_ordered = self.monoid in ("sum", "prod") and wanted.dtype.kind in "fc"
+        if 0 in shapes[0]:
+            return _Empty(self, shapes[0], wanted.dtype)
+        return (_Pairwise if is_ordered else _AnyOrder)(self, shapes[0], wanted.dtype)
 
 
-class Reduction:
-    """One under way. Each element of the result must be given its tiles in C order."""
+class _Reduction:
+    """One under way. Along each reduced axis, it must be given its tiles in order."""
 
-    def __init__(self, kernel: Reduce, x: Local, wanted: Wanted) -> None:
-        self.x, self.axes = x, kernel.axes
-        self._combine, identity, _ = MONOIDS[kernel.monoid]
-        shape = [1 if d in self.axes else n for d, n in enumerate(x.shape)]
-        self._out = memory.empty(shape, wanted.dtype)
-        self.result = self._out.reshape(wanted.shape)
-        signed = kernel.neutral and kernel.monoid == "sum" and wanted.dtype.kind in "fc"
-        self._start = {"initial": identity(wanted.dtype)} if signed else {}
-        if 0 in x.shape:
-            empty = self._start.get("initial", self._combine.identity)
-            self._out[...] = identity(wanted.dtype) if empty is None else empty
+    def __init__(self, kernel: Reduce, shape: Shape, dtype: np.dtype) -> None:
+        self.kernel, self.shape, self.dtype = kernel, shape, dtype
+        self.axes, self.combine = tuple(sorted(kernel.axes)), MONOIDS[kernel.monoid].combine
+        self._expand = tuple([None if d in self.axes else slice(None) for d in range(len(shape))])
 
-    def add(self, box: Box) -> None:
-        into = inside(self._out, collapsed(box, self.axes))
-        tile = read_contiguous(self.x, box)
-        part = _reduced(self._combine, tile, self.axes, into.dtype, **self._start)
-        if any(box[d].start for d in self.axes):
-            self._combine(into, part, out=into, dtype=into.dtype, casting="unsafe")
-        else:
-            into[...] = part
+    def __call__(self, bounds: Sequence[int], blocks: list[Any], out: np.ndarray) -> None:
+        split = len(bounds) - 2 * len(self.axes)
+        out = out if out.ndim == len(self.shape) else out[self._expand]
+        self.add(bounds[:split], bounds[split:], blocks[0], out)
+
+    def add(
+        self, place: Sequence[int], ends: Sequence[int], tile: np.ndarray, out: np.ndarray
+    ) -> None:
+        """`place` tells this part of the result from others. `ends` are along the reduced axes."""
+        raise NotImplementedError
 
 
-def sweep(reductions: Sequence[Reduction]) -> None:
-    """Finish reductions of shards of one shape together, so that each tile is fetched once."""
-    shape = reductions[0].x.shape
-    cuts, dims = sides(shape), range(len(shape))
-
-    def suits_all(order: list[int]) -> bool:
-        met = ([d for d in order if d in own.axes and len(cuts[d]) > 1] for own in reductions)
-        return all(own == sorted(own) for own in met)
-
-    # With the reduced dimensions innermost, each part of a result stays in cache until it is done.
-    largest_first = sorted(reductions, key=lambda own: -own.result.size)
-    orders = [sorted(dims, key=own.axes.__contains__) for own in largest_first]
-    flows = any(isinstance(own.x, Lazy) and own.x.flows for own in reductions)
-    order = next(filter(suits_all, () if flows else orders), list(dims))
-    back = [order.index(d) for d in dims]
-    for turned in itertools.product(*[cuts[d] for d in order]) if 0 not in shape else ():
-        box = tuple([turned[k] for k in back])
-        for reduction in reductions:
-            reduction.add(box)
+class _Empty(_Reduction):
+    def add(
+        self, place: Sequence[int], ends: Sequence[int], tile: np.ndarray, out: np.ndarray
+    ) -> None:
+        numpys = None if self.kernel.neutral else self.combine.identity
+        out[...] = MONOIDS[self.kernel.monoid].identity(self.dtype) if numpys is None else numpys
 
 
-def _reduced(
-    combine: np.ufunc, tile: np.ndarray, axes: tuple[int, ...], dtype: np.dtype, **start: Any
-) -> Any:
+class _AnyOrder(_Reduction):
+    def add(
+        self, place: Sequence[int], ends: Sequence[int], tile: np.ndarray, out: np.ndarray
+    ) -> None:
+        part = self._of(tile, self.axes)
+        if any(ends[::2]):
+            part = self._of(np.array([out, part], self.dtype), (0,))[0]
+        out[...] = part
+
+    def _of(self, tile: np.ndarray, axes: tuple[int, ...]) -> Any:
+        found = _reduced(self.combine, tile, axes, self.dtype)
+        if self.dtype.kind == "f" and not np.abs(found).min() > 0:
+            # Which zero or NaN is met first must not matter, so 0.0 counts as above -0.0.
+            wins = np.float32(0.0 if self.combine is np.maximum else -0.0)
+            has = ((tile == 0) & (np.signbit(tile) == np.signbit(wins))).any(axes, keepdims=True)
+            found = np.where(found == 0, np.where(has, wins, -wins), found).astype(self.dtype)
+            trees.tidy(found)
+        return found
+
+
+class _Pairwise(_Reduction):
+    def __init__(self, kernel: Reduce, shape: Shape, dtype: np.dtype) -> None:
+        super().__init__(kernel, shape, dtype)
+        self._work = np.promote_types(dtype, np.float32)
+        self._zero = -0.0 if kernel.neutral else 0.0
+        long = [k for k, d in enumerate(self.axes) if shape[d] > 1]
+        self._order = long[::-1] or list(range(len(self.axes)))[:1]
+        self._trees: dict[tuple[int, ...], trees.Tree] = {}
+
+    def add(
+        self, place: Sequence[int], ends: Sequence[int], tile: np.ndarray, out: np.ndarray
+    ) -> None:
+        if tile.dtype != self._work:
+            tile = (
+                (tile if tile.dtype.kind != "c" or self.dtype.kind == "c" else tile.real)
+                .astype(self.dtype)
+                .astype(self._work, copy=False)
+            )
+        for k in self._order:
+            axis, start, stop = self.axes[k], ends[2 * k], ends[2 * k + 1]
+            if stop - start == self.shape[axis]:
+                is_last = k == self._order[-1] and self._work == self.dtype
+                tile = self._branch(tile, axis, out if is_last else None)
+                continue
+            key = (k, *place, *ends[: 2 * k])
+            tree = self._trees.setdefault(key, trees.Tree(self.combine))
+            for a, b in trees.branches(start, stop, self.shape[axis]):
+                part = tile[(slice(None),) * axis + (slice(a - start, b - start),)]
+                tree.push(self._branch(part, axis, None), b - a)
+            if stop < self.shape[axis]:
+                return
+            tile = self._trees.pop(key).total()
+        if tile is not out:
+            out[...] = tile
+
+    def _branch(self, x: np.ndarray, axis: int, out: np.ndarray | None) -> np.ndarray:
+        if out is None:
+            out = np.empty((*x.shape[:axis], 1, *x.shape[axis + 1 :]), x.dtype)
+        trees.reduce_axis(self.combine, x, axis, out, self._zero)
+        return out
+
+
+def _reduced(combine: np.ufunc, tile: np.ndarray, axes: tuple[int, ...], dtype: np.dtype) -> Any:
     """One tile's share. NumPy pays for each row, so short rows are taken many at a time."""
     axes = tuple([d for d in axes if tile.shape[d] > 1])
     if not axes:
@@ -113,14 +183,14 @@ def _reduced(
         total = combine(terms[0], terms[1], dtype=dtype, casting="unsafe")
         for term in terms[2:]:
             combine(total, term, out=total, dtype=dtype, casting="unsafe")
-        return _reduced(combine, total, rest, dtype, **start)
+        return _reduced(combine, total, rest, dtype)
     if 1 < inner <= _SHORT and count >= 4 * _FEW_ROWS:
         head, tail = np.split(tile, [count - count % _FEW_ROWS], d)
         head = head.reshape(*tile.shape[:d], -1, _FEW_ROWS, *tile.shape[d + 1 :])
         tile = np.concatenate(
-            [combine.reduce(head, d, dtype, **start), tail], d, dtype=dtype, casting="unsafe"
+            [combine.reduce(head, d, dtype), tail], d, dtype=dtype, casting="unsafe"
         )
-    return combine.reduce(tile, axes, dtype, keepdims=True, **start)
+    return combine.reduce(tile, axes, dtype, keepdims=True)
 
 
 def collapsed(box: Box, axes: tuple[int, ...]) -> Box:

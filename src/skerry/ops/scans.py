@@ -72,25 +72,32 @@ class Scan(Kernel):
 
     monoid: str
     axis: int
-    in_order = True
+    in_order = overwrites = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         combine, axis = MONOIDS[self.monoid].combine, self.axis
-        out = memory.reused(shards, 0, *wanted[0])
+        out = memory.reused(shards[0], *wanted[0])
         out = memory.empty(*wanted[0]) if out is None else out
+        # In single precision, a long sum would stop growing.
+        work = np.promote_types(out.dtype, float) if out.dtype.kind in "fc" else out.dtype
         carry = stored(shards[1]) if len(shards) > 1 else np.empty(0)
+        running: dict[tuple[int, ...], np.ndarray] = {}  # each line's total so far
         for box in tiles(out.shape):
-            tile = out[box]
+            place = collapsed(box, (axis,))
+            key, tile = tuple(side.start for side in place), out[box]
             tile[...] = read(shards[0], box)
+            tile = tile.astype(work, copy=False)
             first = tile[(slice(None),) * axis + (slice(0, 1),)]
-            if start := box[axis].start:
-                before = out[(*box[:axis], slice(start - 1, start), *box[axis + 1 :])]
-                combine(before, first, out=first)
-            elif carry.size:
-                combine(carry[collapsed(box, (axis,))], first, out=first)
+            if box[axis].start or carry.size:
+                combine(running.pop(key) if box[axis].start else carry[place], first, out=first)
             if math.prod(tile.shape[axis + 1 :]) >= _WIDE:  # NumPy would go down each column
                 for above, row in itertools.pairwise(np.moveaxis(tile, axis, 0)):
                     combine(above, row, out=row)
             elif tile.shape[axis] > 1:
-                combine.accumulate(tile, axis, out.dtype, tile)
+                combine.accumulate(tile, axis, work, tile)
+            if work != out.dtype:
+                out[box] = tile
+            if box[axis].stop < out.shape[axis]:
+                last = tile[(slice(None),) * axis + (slice(-1, None),)]
+                running[key] = last if work == out.dtype else last.copy()
         return [out]

@@ -81,7 +81,7 @@ def front(operands: Operands, policy: Policy, lengths: tuple[int, ...]) -> Plan:
     plan, ((layout, dtype),) = Draft("front", operands, policy), operands
     cut = Dim.cut(layout.dims[0].axes, itertools.accumulate(lengths, initial=0))
     spec = Spec(layout.with_dims([cut]), dtype)
-    slot = plan.add(Task(Front(spec.layout), (spec,)), 0, spends=True)
+    slot = plan.add(Task(Front(spec.layout), (spec,), overwrites=True), 0)
     if spec.nbytes <= policy.shard_above:
         slot = plan.align(slot, Layout.replicated(layout.mesh, spec.shape))
     return plan.returning(slot)
@@ -115,7 +115,7 @@ class SortLines:
         lengths = self.result.dims[self.axis].lengths[::way]
         dtype = np.dtype(np.intp) if self.positions else shards[0].dtype
         out = memory.untouched(self.result.local_shape(worker.rank), dtype)
-        spare = way == 1 and memory.reused(shards, 0, (shards[0].size,), dtype) is not None
+        spare = way == 1 and memory.reused(shards[0], (shards[0].size,), dtype) is not None
         lines, into = (np.moveaxis(x, self.axis, -1)[..., ::way] for x in (shards[0], out))
         for index in np.ndindex(lines.shape[:-1]):
             line = lines[index]

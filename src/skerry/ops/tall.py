@@ -19,7 +19,7 @@ from skerry.plan.operation import Operands, rule
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.worker import memory
-from skerry.worker.lazy import Local, read, read_contiguous, stored
+from skerry.worker.lazy import Local, read, read_contiguous, stored, writable
 
 _NARROW = 32  # columns that LAPACK is given at once
 
@@ -44,7 +44,7 @@ def q_times(operands: Operands, policy: Policy) -> Plan:
     plan, x = Draft("q times", operands, policy), 0
     for slot in range(len(operands) - 1, 0, -1):
         x = plan.align(x, _triangles(operands[slot].layout))
-        x = plan.compute(Reflect(), [x, slot], operands[slot], spends=True)
+        x = plan.compute(Reflect(), [x, slot], operands[slot])
     return plan.returning(x)
 
 
@@ -180,7 +180,7 @@ class Reflect(Kernel):
     accumulates = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        above, out = map(stored, shards)
+        above, out = stored(shards[0]), writable(shards[1])
         for rows, place in blocks(*out.shape):
             block, given = out[rows], np.ascontiguousarray(above[place])
             count = len(given)

@@ -30,7 +30,7 @@ def rearrange(operands: Operands, policy: Policy, kept: tuple[int | None, ...]) 
     ((x, dtype),) = operands
     labels = tuple(d if d in kept else None for d in range(len(x.shape)))
     result = Wanted(tuple(1 if d is None else x.shape[d] for d in kept), dtype)
-    return Operation("rearrange", (labels,), (kept,), (result,), views.Reshape(may_copy=False))
+    return Operation("rearrange", (labels,), (kept,), (result,), views.Reshape())
 
 
 @rule

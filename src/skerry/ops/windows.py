@@ -15,7 +15,7 @@ from skerry.ops.creation import own_positions
 from skerry.ops.views import arrangement
 from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.kernel import Kernel, Shape, Strided, Wanted
 from skerry.plan.movement import resolved
 from skerry.plan.operation import Operands, rule
 from skerry.plan.plans import Plan
@@ -131,9 +131,11 @@ def stencil(operands: Operands, policy: Policy, kernel: "Overlapped", dtype: np.
 
 
 @dataclass(frozen=True)
-class WindowView(Kernel):
+class WindowView(Strided):
     windows: Windows
-    view = repeats = True
+
+    def sources(self, operand: Shape, result: Shape) -> tuple[int | None, ...]:
+        return (*range(len(operand)), *(axis for axis, _ in self.windows))
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         if 0 in wanted[0].shape:
@@ -201,6 +203,7 @@ class Overlapped(Kernel):
     depths: tuple[tuple[int, int], ...]
     # For each dimension: 0 if the operands are padded; else its length, where the blocks stop.
     ends: tuple[int, ...]
+    foreign = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         out, ndim = memory.empty(*wanted[0]), len(self.depths)

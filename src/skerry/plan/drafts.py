@@ -28,9 +28,9 @@ class Draft(Plan):
         """What is already on the right worker is not copied."""
         return self.chain(self._route(slot, layout, in_place=True), slot)
 
-    def redistribute(self, slot: int, layout: Layout, spends: bool = False) -> int:
+    def redistribute(self, slot: int, layout: Layout) -> int:
         """If anything changes, the result keeps none of the operand's memory alive."""
-        return self.chain(self._route(slot, layout, in_place=False), slot, spends)
+        return self.chain(self._route(slot, layout, in_place=False), slot)
 
     def resolve(self, slot: int) -> int:
         """Do any pending reduction."""
@@ -49,11 +49,9 @@ class Draft(Plan):
         result = Spec(layout, self.specs[slot].dtype)
         return self.compute(Broadcast(), [self.fit(slot, layout)], result)
 
-    def compute(
-        self, kernel: Kernel, slots: Sequence[int], *results: Spec, spends: bool = False
-    ) -> int:
+    def compute(self, kernel: Kernel, slots: Sequence[int], *results: Spec) -> int:
         """Run a kernel on the operands as they lie. Further results follow the first's slot."""
-        return self.add(Compute(kernel, results), *slots, spends=spends)
+        return self.add(Compute(kernel, results), *slots)
 
     def task(
         self,

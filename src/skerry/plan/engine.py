@@ -123,10 +123,7 @@ class Candidate:
             return streamed(self.operation, self.operands, self.choice, self.stream, self.policy)
         plan = Plan(self.operation.name, self.operands)
         slots = [plan.chain(steps, slot) for slot, steps in enumerate(self.routes)]
-        kernel, x = self.operation.kernel, self.needs[0]
-        large = x.shard_bytes >= max(3 * self.policy.floor, 8 * self.gives[0].shard_bytes)
-        sweep = x.layout if kernel.reduces and large else None
-        first = plan.add(Compute(kernel, self.gives, sweep), *slots)
+        first = plan.add(Compute(self.operation.kernel, self.gives), *slots)
         return plan.returning(*range(first, first + len(self.gives)))
 
     @cached_property

@@ -3,8 +3,8 @@
 Each returns the maps for each operand, and the result layouts worth considering, best first.
 """
 
-import copy
 import math
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple
@@ -62,8 +62,12 @@ class Exchange(Step):
     in_place: bool = False  # pieces that stay on their worker need not be copied
     panel: bool = False  # its source outlives it, so rounds need only bound the buffers
 
+    lazy = False  # its result is several boxes of the sources, and perhaps a halo
+    is_mostly_local = False  # so a stage can read it as a view
+
     def __post_init__(self) -> None:
         ((target, dtype),) = self.results
+        self.shareable = not (self.onto or self.panel)
         counts = sum(_counts(source, target) for source in self.sources) * dtype.itemsize
         received, kept, sent = np.asarray(counts)
         self.moved, self.most_received = int(received.sum()), int(received.max())
@@ -73,9 +77,13 @@ class Exchange(Step):
                 math.prod(min(2, len(m.segments)) for m in source.maps if m)
                 for source in self.sources
             )
-            self.view = not self.moved and patches == 1
-            mostly_here = 2 * self.most_received <= self.results[0].shard_bytes
-            self.lazy = not self.view and mostly_here and 0 < patches <= _MOST_PATCHES
+            whole = self.sources[0].layout if self.onto else target
+            mostly_here = 2 * self.most_received <= whole.largest * dtype.itemsize
+            self.is_mostly_local = mostly_here and 0 < patches <= _MOST_PATCHES
+            self.view = not (self.moved or self.onto) and patches == 1
+            self.lazy = self.is_mostly_local and not (self.view or self.onto)
+        largest = max(s.layout.size for s in self.sources)
+        self.reads_patches = not self.onto and 4 * target.size <= largest and self.reads_boxes
         if self.lazy:
             self.holds = (self.most_received,)
         volume = int((received + sent + (0 if self.lazy or self.view else kept)).max())
@@ -87,8 +95,19 @@ class Exchange(Step):
         if slices > 1 and self.sources == (Source.all_of(whole := self.sources[0].layout),):
             phased = in_phases(whole, target, dtype.itemsize, buffer)
             self.rounds, self.scratch = phased or (self.rounds, self.scratch)
-        if not self.onto:
-            self.lag = self.results[0].shard_bytes // min(slices, 4) + 2 * self.floor
+        # How far the result may run ahead of the release of its sources.
+        self._lag = self.results[0].shard_bytes // min(slices, 4) + 2 * self.floor
+
+    def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
+        if self.onto:
+            return donated.get(len(self.sources), 0) * (operands[-1] == self.results[0])
+        return max(0, min(self.results[0].shard_bytes, sum(donated.values())) - self._lag)
+
+    @property
+    def reads_boxes(self) -> bool:
+        """Whether every piece is a box of its source, with no gaps."""
+        runs = (run for _, maps in self.sources for m in maps if m for run in m.segments)
+        return self._is_boxes() and all(abs(run.source.step) == 1 for run in runs)
 
     def _lands_in_place(self) -> bool:
         """Whether every piece is whole rows of the result, and so needs no buffer on arrival."""
@@ -101,8 +120,9 @@ class Exchange(Step):
     def _is_boxes(self) -> bool:
         """Whether the result is simply boxes of the sources, side by side."""
         target = self.results[0].layout
-        return not self.onto and all(
+        return all(
             layout.partial == target.partial
+            and all(run.target.step == 1 for m in maps if m for run in m.segments)
             and all(
                 (old is new and not m) or (old.plain and new.plain)
                 for old, new, m in zip(layout.dims, target.dims, maps, strict=True)
@@ -122,18 +142,6 @@ class Exchange(Step):
         return "halo" if self.lazy and not self.panel else "all-to-all"
 
 
-@lru_cache(maxsize=1024)
-def over_patchwork(step: Exchange) -> Exchange:
-    """A form of `step` that makes a patchwork of patchworks without storing them, if it has one."""
-    runs = (run for _, maps in step.sources for m in maps if m for run in m.segments)
-    if not (step.lazy or step.view) or any(r.source.step != 1 for r in runs):
-        return step
-    found = copy.copy(step)
-    found.view, found.lazy, found.reads_patchwork = False, True, True
-    found.holds = (step.most_received,)
-    return found
-
-
 @dataclass(eq=False)
 class AllReduce(Step):
     """Combine tiny terms up a fixed tree over the mesh `axes`, and pass the total back down."""
@@ -143,6 +151,8 @@ class AllReduce(Step):
     results: tuple[Spec, ...]
     to_all: bool = True  # else only the first copy is right, which is all that a read takes
 
+    shareable = True
+
     def __post_init__(self) -> None:
         ((layout, dtype),) = self.results
         ways = math.prod(layout.mesh[axis] for axis in self.axes)
@@ -150,7 +160,6 @@ class AllReduce(Step):
         self.moved = (1 + self.to_all) * (ways - 1) * copies * layout.size * dtype.itemsize
         self.most_received = self.results[0].shard_bytes * min(ways - 1, 2)
         self.scratch = self.results[0].shard_bytes * min(ways - 1, FAN_IN)
-        self.lag = self.results[0].shard_bytes
 
     @property
     def name(self) -> str:
@@ -170,8 +179,8 @@ class TreeGather(Step):
         ways = math.prod(layout.mesh[axis] for axis in self.axes)
         copies = math.prod(layout.mesh[axis] for axis in layout.replicas + layout.partial) // ways
         self.moved = 2 * (ways - 1) * copies * layout.size * dtype.itemsize
-        self.lag = self.results[0].shard_bytes
-        self.most_received, self.scratch = 2 * self.lag, (1 + FAN_IN) * self.lag
+        nbytes = self.results[0].shard_bytes
+        self.most_received, self.scratch = 2 * nbytes, (1 + FAN_IN) * nbytes
 
     @property
     def name(self) -> str:

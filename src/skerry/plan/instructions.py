@@ -1,17 +1,23 @@
 """The instruction stream, as the driver writes it and every worker reads it."""
 
+import struct
 from typing import Any, NamedTuple
 
-# step id, operand ids, first result id, arguments, the user's line, and ids to drop beforehand.
-# Operands are looked up before the drop, so a step may reuse memory that nothing else needs.
+# The step's key, the operands' names, the results' names, the arguments, the user's line, the
+# places of the operands that are donated to it, and the names to drop once it has its operands.
+# A stage's arguments are its members' arguments, and their lines.
 # It is a plain tuple because a NamedTuple takes several times as long to pickle.
-Instruction = tuple[int, tuple[int, ...], int, tuple[Any, ...], int, tuple[int, ...]]
+Instruction = tuple[int, list[int], list[int], Any, int, tuple[int, ...], list[int]]
+
+DIGEST = struct.Struct("I")  # of one shard
 
 
 class Batch(NamedTuple):
-    steps: dict[int, bytes]  # pickled, for ids not sent before; an id may be given a new step
+    steps: dict[int, bytes]  # pickled, for keys not sent before; a key may be given a new step
     instructions: list[Instruction]
-    drops: tuple[int, ...]  # afterwards
+    drops: tuple[list[int], list[int]]  # beforehand and afterwards
+    # Results of users' functions: each name's digest on every rank, or None if not yet known.
+    digests: dict[int, bytes | None]
 
 
 class Fault(NamedTuple):
@@ -26,3 +32,4 @@ class Counters(NamedTuple):
     bytes_moved: int
     peak_bytes: int
     held_bytes: int
+    bytes_read: int

@@ -7,13 +7,13 @@ from typing import NamedTuple, Self
 
 from skerry.layout import Spec
 from skerry.plan.operation import Operation
-from skerry.plan.steps import Compute, Step
+from skerry.plan.stages import is_streamed
+from skerry.plan.steps import Step
 
 
 class Call(NamedTuple):
     step: Step
     operands: tuple[int, ...]  # slots
-    spends: bool  # the last operand is the plan's own, and its memory passes to the result
 
 
 class Decision(NamedTuple):
@@ -39,26 +39,23 @@ class Plan:
         self.calls: list[Call] = []
         self.results: Sequence[int] = ()
 
-    def add(self, step: Step, *operands: int, spends: bool = False) -> int:
+    def add(self, step: Step, *operands: int) -> int:
         """Append a call, and return the slot of its first result."""
-        self.calls.append(Call(step, operands, spends))
+        self.calls.append(Call(step, operands))
         self.specs += step.results
         return len(self.specs) - len(step.results)
 
-    def chain(self, steps: Iterable[Step], slot: int, spends: bool = False) -> int:
-        """Pass a value through `steps`, each of which uses up what the one before it made."""
+    def chain(self, steps: Iterable[Step], slot: int) -> int:
+        """Pass a value through `steps`."""
         for step in steps:
-            slot, spends = (
-                self.add(step, slot, spends=spends and not (step.view or step.lazy)),
-                True,
-            )
+            slot = self.add(step, slot)
         return slot
 
     def include(self, other: "Plan", *operands: int) -> list[int]:
         """Append another plan's calls, and return the slots of its results."""
         slots, self.decisions = list(operands), self.decisions + other.decisions
-        for step, own, spends in other.calls:
-            first = self.add(step, *(slots[slot] for slot in own), spends=spends)
+        for step, own in other.calls:
+            first = self.add(step, *(slots[slot] for slot in own))
             slots += range(first, first + len(step.results))
         return [slots[slot] for slot in other.results]
 
@@ -73,23 +70,14 @@ class Plan:
         return self
 
     @cached_property
-    def only_step(self) -> Step | None:
-        """Most plans are one kernel on the operands as they lie, which needs no slots."""
-        if len(self.calls) != 1 or type(self.calls[0].step) is not Compute:
-            return None
-        step, operands, spends = self.calls[0]
-        slots = (*operands, *self.results)
-        return step if not spends and slots == tuple(range(len(self.specs))) else None
-
-    @cached_property
-    def finished_after(self) -> list[list[int]]:
-        """For each call, the slots that nothing later needs."""
-        last = {slot: index for index, call in enumerate(self.calls) for slot in call.operands}
-        finished: list[list[int]] = [[] for _ in self.calls]
-        for slot, index in last.items():
-            if slot not in self.results:
-                finished[index].append(slot)
-        return finished
+    def least_memory(self) -> tuple[int, Step]:
+        """What one worker needs under any schedule, and the step that needs it."""
+        needs = [
+            (sum(x.shard_bytes for x in step.results) + step.scratch, step)
+            for step, operands in self.calls
+            if not is_streamed(step, tuple(self.specs[slot] for slot in operands))
+        ]
+        return max(needs, key=lambda need: need[0], default=(0, Step()))
 
     @property
     def moved(self) -> int:

@@ -2,8 +2,10 @@
 
 from typing import NamedTuple
 
+from skerry.layout.tiles import TILE
 from skerry.units import KiB, MiB
 
+_SMALL_SHARE = 8
 _LARGE_SHARE = 4  # an array under this fraction of a shard is small beside it
 
 
@@ -13,7 +15,13 @@ class Policy(NamedTuple):
     tiny: int = 64 * KiB  # shards up to this size are latency-bound: use few, long hops
     floor: int = 1 * MiB  # buffers shrink with the shard, down to this
     lopsided: int = 3  # a result whose largest shard is this many times its share is rebalanced
+    tile: int = TILE  # elements that a stage takes at a time. It changes no plan, and no bit
     forced: int | None = None  # the rule checker takes this legal candidate, and not the cheapest
+
+    @property
+    def small(self) -> int:
+        """A step on no more elements than this costs less alone than it would in a stage."""
+        return self.tile // _SMALL_SHARE
 
     def large_beside(self, shard: int) -> int:
         """Arrays of more bytes are never put whole on a worker unasked. The limit grows with the

@@ -1,18 +1,17 @@
 """The vocabulary of the instruction stream. A step is the same for every rank, and reusable."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
 
-from skerry.layout import Layout, Spec
-from skerry.layout.tiles import TILE
+from skerry.layout import Spec
 from skerry.plan.kernel import Kernel
-from skerry.plan.views import Reshape
+from skerry.plan.views import Transpose
 
 
 class Step:
-    """What the driver must know of any step to keep its books. Sizes are in bytes."""
+    """What the driver must know of any step to plan it. Sizes are in bytes."""
 
     results: tuple[Spec, ...]
 
@@ -20,25 +19,28 @@ class Step:
     moved = 0  # sent between workers, in all
     moved_is_bound = False  # the data decides what is sent, and `moved` is only the most
     scratch = 0  # held by one worker while the step runs, results aside
-    lag = 0  # how far its results may run ahead of the release of an operand that it spends
+    decoded = 0  # read from files or the store, in all
+    costly = False  # it takes much longer than reading its result would
 
     # How it reads its operands.
-    reads_lazy = False  # they need not be stored first
-    reads_patchwork = False  # it takes a patchwork's patches as they are; see `over_patchwork`
-    in_order = False  # it goes through them once, in C order, so they may be streams
-    sweep: Layout | None = None  # it only reduces a large array of this layout; see `sweeps`
+    reads_lazy = False  # by boxes, so they need not be stored first
+    reads_patches = False  # it takes only a few boxes, which a view can give where they lie
+    in_order = False  # it goes through them once, in C order
 
-    # Its result is stored, unless it is a view...
-    view = False  # it shares the operands' memory
-    repeats = False  # it is sliding windows, which are never meant to be stored
-    keeps_dense = False  # it is contiguous if the operand is
-    needs_dense = False  # and is a copy after all if the operand is not
+    # What its result is.
+    view = False  # it need take no memory of its own
+    transposes = False  # in which the last dimension has moved
+    borrows = False  # it is the operand's own memory, and so keeps that alive and unchanged
+    produces = False  # workers can make any box of it, from its position and whole operands
+    uniform = False  # and all its elements are equal
+    flows = False  # or they can do so cheaply only in C order
+    slab = 0  # and then hold this much of it at a time
+    is_file = False  # it is read only when something needs it
 
-    # ...or lazy.
-    lazy = False  # it is worked out by its readers, and keeps the operands alive
-    costly = False  # that takes longer than reading it would
-    urgent = False  # that may raise, so it must be stored on its own line
-    flows = False  # it is a stream: cheap to read only in C order, and it need never fit whole
+    # Whether running it twice, or in part, would do.
+    shareable = False  # two equal calls may be run as one
+    may_raise = False  # the data may make it fail
+    foreign = False  # it runs the user's own code
 
     # What the driver hears of it.
     may_fault = False  # it is local, so an error in it can be carried by its results
@@ -46,16 +48,19 @@ class Step:
 
     @cached_property
     def holds(self) -> tuple[int, ...]:
-        """The new memory that each result keeps on one worker."""
-        return tuple(0 if self.lazy or self.view else x.shard_bytes for x in self.results)
-
-    @cached_property
-    def outputs(self) -> int:
-        return len(self.results)
+        """The new memory that each result must keep on one worker."""
+        return tuple(0 if self.view else x.shard_bytes for x in self.results)
 
     @property
     def name(self) -> str:
         return type(self).__name__.lower()
+
+    def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
+        """How much of its results' memory comes from operands that are given up to it.
+
+        `donated` has their bytes, by place. An operand is None if it is a view of what is given up.
+        """
+        return 0
 
 
 @dataclass(eq=False)
@@ -64,21 +69,28 @@ class Compute(Step):
 
     kernel: Kernel
     results: tuple[Spec, ...]
-    sweep: Layout | None = None
+
     may_fault = True
 
     def __post_init__(self) -> None:
         kernel = self.kernel
-        self.lazy = kernel.lazy and self.results[0].layout.largest > TILE
-        self.costly, self.urgent, self.scratch = kernel.costly, kernel.may_raise, kernel.scratch
-        self.view, self.reads_lazy, self.in_order = kernel.view, not kernel.view, kernel.in_order
-        self.repeats = kernel.repeats
-        if isinstance(kernel, Reshape):
-            self.keeps_dense, self.needs_dense = True, kernel.may_copy
+        self.costly, self.scratch, self.in_order = kernel.costly, kernel.scratch, kernel.in_order
+        self.view, self.borrows, self.foreign = kernel.view, kernel.borrows, kernel.foreign
+        self.reads_lazy = not (kernel.view or kernel.borrows)
+        self.may_raise = kernel.may_raise and not kernel.view
+        self.shareable = not self.may_raise
+        self.transposes = isinstance(kernel, Transpose) and kernel.order[-1:] != (
+            len(kernel.order) - 1,
+        )
 
     @property
     def name(self) -> str:
         return type(self.kernel).__name__.lower()
+
+    def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
+        k = len(operands) - 1 if self.kernel.accumulates else 0
+        fits = (self.kernel.accumulates or self.kernel.overwrites) and k in donated
+        return donated[k] if fits and operands[k] == self.results[0] else 0
 
 
 @dataclass(eq=False)
@@ -90,32 +102,24 @@ class Generate(Step):
 
     function: Callable[..., Any]
     results: tuple[Spec, ...]
-    lazy = urgent = True
+    uniform: bool = False
 
+    produces = may_fault = costly = True
 
-@dataclass(eq=False)
-class Store(Step):
-    """Work out a lazy value and keep it, under the same name."""
-
-    results = ()
-    reads_lazy = may_fault = True
-    outputs = 1
-
-    @property
-    def name(self) -> str:
-        return "fused formula"
+    def __post_init__(self) -> None:
+        self.view = self.uniform
 
 
 @dataclass(eq=False)
 class Allocate(Step):
-    """An array for later steps to fill."""
+    """An array for `Upload` to fill."""
 
     results: tuple[Spec, ...]
 
 
 @dataclass(eq=False)
 class Upload(Step):
-    """Write the parcels that came with this batch into the operand."""
+    """Write the payloads that came with this batch into the operand, which nothing has yet read."""
 
     results = ()
 
@@ -145,11 +149,15 @@ class Task(Step):
     may_fault: bool = False
     replies: bool = False
     moved_is_bound: bool = False
+    overwrites: bool = False  # its result can take the place of its first operand
 
     @property
     def name(self) -> str:
         """Its class's, if it has its own. Other tasks that move data route it between peers."""
         return super().name if type(self) is not Task or not self.moved else "all-to-all"
+
+    def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
+        return min(donated.get(0, 0), self.results[0].shard_bytes) if self.overwrites else 0
 
 
 @dataclass(eq=False)

@@ -87,7 +87,7 @@ def streamed(
                 panel[index] = _add_panel(plan, slots[index], maps, wanted, turn, policy)
         if not mapped:
             step_on = Compute(operation.kernel, choice.gives)
-            results = [plan.add(step_on, *panel, *results, spends=bool(results))]
+            results = [plan.add(step_on, *panel, *results)]
             continue
         gives = [_narrowed(x, own, label, dim) for x, own in zip(choice.gives, operation.outputs)]
         first = plan.add(Compute(operation.kernel, tuple(gives)), *panel)
@@ -95,7 +95,7 @@ def streamed(
         for index, (x, labels) in enumerate(zip(gives, operation.outputs, strict=True)):
             source = Source(x.layout, _maps(labels, label, scatter))
             step = Exchange((source,), (stream.results[index],), policy.floor, onto=True)
-            results[index] = plan.add(step, first + index, results[index], spends=True)
+            results[index] = plan.add(step, first + index, results[index])
     return plan.returning(*results)
 
 

@@ -1,39 +1,51 @@
 """Kernels that only relabel memory. Plans use them too, so they live here and not in `ops`."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
-from skerry.layout.tiles import runs_in_c_order
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.kernel import Kernel, Shape, Strided, Wanted, broadcast_labels
 
 
 @dataclass(frozen=True)
-class Transpose(Kernel):
+class Transpose(Strided):
     order: tuple[int, ...]
-    view = True
 
     def __call__(self, shards: list[Any], wanted: Sequence[Wanted]) -> Sequence[np.ndarray]:
         return [shards[0].transpose(self.order)]
 
+    def sources(self, operand: Shape, result: Shape) -> tuple[int | None, ...]:
+        return self.order
+
+
+@dataclass(frozen=True)
+class Broadcast(Strided):
+    def __call__(self, shards: list[Any], wanted: Sequence[Wanted]) -> Sequence[np.ndarray]:
+        return [np.broadcast_to(shards[0], wanted[0].shape)]
+
+    def sources(self, operand: Shape, result: Shape) -> tuple[int | None, ...]:
+        labels = broadcast_labels(operand, result)
+        return tuple(labels.index(d) if d in labels else None for d in range(len(result)))
+
 
 @dataclass(frozen=True)
 class Reshape(Kernel):
-    """A view if the operand is dense, or if only dimensions of length 1 come or go."""
-
-    may_copy: bool = True
     view = True
 
     def __call__(self, shards: list[Any], wanted: Sequence[Wanted]) -> Sequence[np.ndarray]:
-        out = shards[0].reshape(wanted[0].shape)
-        return [out.copy() if self.may_copy and not runs_in_c_order(out) else out]
+        return [shards[0].reshape(wanted[0].shape)]
 
-
-@dataclass(frozen=True)
-class Broadcast(Kernel):
-    view = True
-
-    def __call__(self, shards: list[Any], wanted: Sequence[Wanted]) -> Sequence[np.ndarray]:
-        return [np.broadcast_to(shards[0], wanted[0].shape)]
+    @staticmethod
+    def groups(operand: Shape, result: Shape) -> list[tuple[list[int], list[int]]]:
+        """The shortest runs of old and new dimensions that hold the same elements, less any 1s."""
+        old, new = ([d for d, n in enumerate(shape) if n != 1] for shape in (operand, result))
+        found = []
+        while old:
+            a, b = [old.pop(0)], [new.pop(0)]
+            while gap := math.prod(operand[d] for d in a) - math.prod(result[d] for d in b):
+                (a if gap < 0 else b).append((old if gap < 0 else new).pop(0))
+            found.append((a, b))
+        return found

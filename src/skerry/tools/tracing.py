@@ -57,7 +57,7 @@ def record_trace(
     with (gzip.open if os.fspath(path).endswith(".gz") else open)(path, "wt") as file:
         with program.lock:
             program.begin(0)
-            program.emit(_BEGIN, (), (frozenset(chosen),))
+            program.tell(_BEGIN, (), (frozenset(chosen),))
         began, by_rank = time.time_ns(), {}
         try:
             with hooks.intercepting(note):
@@ -67,7 +67,7 @@ def record_trace(
             try:
                 with program.lock:
                     if sys.exc_info()[0] is KeyboardInterrupt:  # the workers may be busy for long
-                        program.emit(Task(timeline.begin), (), ((),))
+                        program.tell(Task(timeline.begin), (), ((),))
                     else:
                         by_rank = program.ask(_END)
             except MeshError:

@@ -58,7 +58,8 @@ class Worker:
     def __init__(self, rank: int, mesh: tuple[int, ...], board: memoryview) -> None:
         self.rank, self.mesh, self.board = rank, mesh, board
         self.sequence = self.fingerprint = 0  # of the running instruction
-        self.bytes_moved = 0
+        self.bytes_moved = self.bytes_read = 0
+        self.digests: dict[int, bytes] = {}  # of what users' functions made, until the driver asks
         self.parcels: list[Any] = []  # what came with this batch for this rank alone
         self.reply: Any = None  # goes back to the driver when the batch ends; see `net.values`
         self.on_wait: OnWait | None = None  # a step may set it, and raise from it to give up

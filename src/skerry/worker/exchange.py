@@ -9,12 +9,12 @@ import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.tiles import Box, extent, inside, runs_in_c_order
+from skerry.layout.tiles import Box, inside
 from skerry.plan.exchange import Exchange
 from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.head_start import AHEAD, HeadStart
-from skerry.worker.lazy import Local, Patchwork
+from skerry.worker.lazy import Local, writable
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
 
@@ -38,12 +38,10 @@ class Exchanger:
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         step = self._step
-        if step.view or step.lazy:
-            return [self._in_place(shards)]
         releases = [
             self._release(shards, index)
             for index in range(len(step.sources))
-            if step.rounds.total > 1 and memory.is_last_reference(shards, index)
+            if step.rounds.total > 1 and memory.is_donated(shards[index])
         ]
         growing = bool(releases) and not step.onto
         out = self._result(shards, growing)
@@ -76,9 +74,7 @@ class Exchanger:
 
     def _result(self, shards: list[Any], growing: bool) -> np.ndarray:
         if self._step.onto:
-            if (out := memory.reused(shards, -1, self._shape, self._dtype)) is None:
-                out = memory.empty(self._shape, self._dtype)
-                out[...] = shards[-1]
+            out = writable(shards[-1])
         elif growing:
             out = memory.untouched(self._shape, self._dtype)
         else:
@@ -91,28 +87,21 @@ class Exchanger:
         first = [part for view in views for part in self._chunk(view, 0)]
         return huge_page_overshoot(first) > self._step.results[0].shard_bytes // 5
 
-    def _in_place(self, shards: list[Any]) -> Local:
-        """Leave what is already here where it is, and receive the rest beside it."""
-        patches, targets = [], []
-        for piece in self._incoming:
-            assert piece.target.box is not None
-            if piece.peer == self._rank and isinstance(own := shards[piece.operand], Patchwork):
-                patches += own.within(piece.source.stretch(), piece.target.box)
-            elif piece.peer == self._rank:
-                patches.append((piece.target.box, piece.source.of(shards[piece.operand])))
-            else:
-                patches.append((piece.target.box, memory.empty(piece.target.shape, self._dtype)))
-                targets.append((piece, patches[-1][1]))
-        for index in range(self._step.rounds.total if self._step.moved else 0):
-            self._round(index, shards, targets)
-        alone = len(patches) == 1 and extent(patches[0][0]) == self._shape
-        if alone and (self._step.view or runs_in_c_order(patches[0][1])):
-            return patches[0][1]
-        return (
-            Patchwork(self._shape, self._dtype, patches)
-            if patches
-            else np.empty(self._shape, self._dtype)
+    def fetch_halo(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
+        """Receive only the pieces that lie elsewhere, end to end."""
+        out, targets, at = (
+            memory.empty((self._step.most_received // self._dtype.itemsize,), self._dtype),
+            [],
+            0,
         )
+        for piece in self._incoming:
+            if piece.peer != self._rank:
+                targets.append(
+                    (piece, out[at : (at := at + piece.target.size)].reshape(piece.target.shape))
+                )
+        for index in range(self._step.rounds.total):
+            self._round(index, shards, targets)
+        return [out]
 
     def _round(
         self,
@@ -170,9 +159,6 @@ class Exchanger:
                 yield peer, self._to_send(window, shard, index)
 
     def _to_send(self, window: pieces.Window, shard: Any, index: int) -> list[np.ndarray]:
-        if isinstance(shard, Patchwork):
-            parts = self._boxes(window.shape, index)
-            return [shard.read(window.stretch(part)) for part in parts]
         return self._chunk(window.of(shard), index)
 
     def _chunk(self, view: np.ndarray, index: int) -> list[np.ndarray]:

@@ -2,18 +2,20 @@
 
 import pickle
 import zlib
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.errors import MeshError
-from skerry.plan.instructions import Batch, Fault
-from skerry.plan.steps import Step, Store
+from skerry.errors import MeshError, misuse
+from skerry.plan.instructions import DIGEST, Batch, Fault
+from skerry.plan.stages import Stage
+from skerry.plan.steps import Step
+from skerry.worker import memory
 from skerry.worker.context import Slot, Worker
-from skerry.worker.handlers import Handler, prepare
-from skerry.worker.lazy import Local, readers
-from skerry.worker.memory import meter
-from skerry.worker.sweeps import Sweep
+from skerry.worker.handlers import prepare
+from skerry.worker.lazy import Lazy, Local
+from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
 
 _SITE, _PROGRESS, _LEFT = int(Slot.SITE), int(Slot.PROGRESS), int(Slot.LEFT)
@@ -21,91 +23,149 @@ _SITE, _PROGRESS, _LEFT = int(Slot.SITE), int(Slot.PROGRESS), int(Slot.LEFT)
 
 class _Prepared(NamedTuple):
     step: Step
-    handler: Handler
+    handler: Handler | StageRunner
     fingerprint: int
 
 
 class Executor:
     """Every rank runs every instruction, so a fault reaches all that is computed from it on the
-    rank where it happened, and a read asks every rank. No message needs to carry it."""
+    rank where it happened, and a read asks every rank. No message needs to carry it.
+
+    A stored shard is contiguous, shares its memory with no other, and is read-only. It becomes
+    writable only for an instruction that the driver has donated it to.
+    """
 
     def __init__(self, worker: Worker) -> None:
         self._worker = worker
         self._steps: dict[int, _Prepared] = {}
-        self._values: dict[int, Local] = {}
+        self._values: dict[int, Any] = {}
         self._faults: dict[int, Fault] = {}
-        self._sweep = Sweep(worker.rank)
 
     def run(self, batch: Batch) -> None:
         worker, values, faults, board = self._worker, self._values, self._faults, self._worker.board
         for key, blob in batch.steps.items():
             step = pickle.loads(blob)
-            self._steps[key] = _Prepared(step, prepare(step, worker), zlib.crc32(blob))
-        sweep = self._sweep
-        for key, operands, first, arguments, site, drops in batch.instructions:
+            handler = (
+                StageRunner(step, worker, prepare) if type(step) is Stage else prepare(step, worker)
+            )
+            self._steps[key] = _Prepared(step, handler, zlib.crc32(blob))
+        self._drop(batch.drops[0])
+        for key, operands, names, arguments, site, donated, drops in batch.instructions:
             step, handler, worker.fingerprint = self._steps[key]
-            if sweep.members and not sweep.can_wait(step, operands):
-                self._finish_sweep()
             worker.sequence += 1
             board[_SITE] = site
             board[_PROGRESS] += 1
             board[_LEFT] -= 1
-            shards: list[Any] = [values[name] for name in operands]
-            fault = _earliest(faults, operands) if faults else None
-            if type(step) is Store:
-                del values[first]
-            for name in drops:
-                values.pop(name, None)
-                faults.pop(name, None)
-            try:
-                if step.sweep is None:
-                    run = handler if worker.spans is None else timed(worker, step.name, handler)
-                    results = run(shards, arguments)
-                else:
-                    results = [sweep.add(step, shards[0], first, worker.sequence, site)]
-            except (MeshError, MemoryError):
+            shards = [values[name] for name in operands]
+            carried = [faults.get(name) for name in operands] if faults else []
+            self._drop(drops)
+            for place in donated:
+                if type(shards[place]) is np.ndarray:
+                    shards[place].flags.writeable = True
+            run: Callable[..., tuple[Sequence[Any], Sequence[Fault | None]]]
+            run = self._stage if type(handler) is StageRunner else self._whole
+            if worker.spans is not None:
+                run = timed(worker, step.name, run)
+            results, found = run(step, handler, shards, arguments, carried)
+            values.update(zip(names, results, strict=True))
+            if found:
+                faults.update((name, own) for name, own in zip(names, found) if own)
+            for name in names if batch.digests else ():
+                if name in batch.digests:
+                    self._check(name, batch.digests[name])
+            del shards, results
+        self._drop(batch.drops[1])
+
+    def _whole(
+        self, step: Step, handler: Any, shards: list[Any], arguments: Any, carried: list[Any]
+    ) -> tuple[Sequence[Any], Sequence[Fault | None]]:
+        worker, fault = self._worker, _earliest(carried) if carried else None
+        try:
+            if not (step.reads_lazy or step.reads_patches):
+                shards[:] = [x.store() if isinstance(x, Lazy) else x for x in shards]
+            results = handler(shards, arguments)
+            results = results if step.borrows else list(map(_kept, results))
+        except (MeshError, MemoryError):
+            raise
+        except Exception as error:
+            if not step.may_fault:
                 raise
-            except Exception as error:
-                if not step.may_fault:
-                    raise
-                fault = fault or Fault(worker.sequence, site, _portable(error))
-                results = self._blanks(step, shards)
-            for name, result in enumerate(results, first):
-                values[name] = meter.count(result) if type(result) is np.ndarray else result
-                if fault:
-                    faults[name] = fault
-            if fault and step.replies:  # it need not be the last: formulas are stored after it
-                worker.reply = fault
-            readers.clear()
-            shards = results = result = None  # type: ignore[assignment]
-        if sweep.members:
-            self._finish_sweep()
-        for name in batch.drops:
-            values.pop(name, None)
-            faults.pop(name, None)
+            fault = fault or Fault(worker.sequence, worker.board[_SITE], _detached(error))
+            results = self._blanks(step)
+        if fault and step.replies:
+            worker.reply = fault
+        return results, [fault] * len(results) if fault else ()
 
-    def _finish_sweep(self) -> None:
-        finish = timed(self._worker, "reductions", lambda: list(self._sweep.finish()))
-        for (_, name, sequence, site), error in finish():
-            if name in self._values:
-                self._faults.setdefault(name, Fault(sequence, site, _portable(error)))
+    def _stage(
+        self, step: Any, runner: Any, shards: list[Any], arguments: Any, carried: list[Any]
+    ) -> tuple[Sequence[Any], Sequence[Fault | None]]:
+        """An error in one member spoils only the results that are computed from it."""
+        given, sites = arguments
+        try:
+            if step.lazy:
+                return [runner.defer(shards, given)], [_earliest(carried)] if carried else ()
+            results, errors = runner.store(shards, given)
+        except (MeshError, MemoryError):
+            raise
+        except Exception as error:
+            results, errors = self._blanks(step), dict.fromkeys(range(len(given)), error)
+        if not (errors or any(carried)):
+            return list(map(_kept, results)), ()
+        known = dict(enumerate(carried))
+        for member, raised in errors.items():
+            known[len(shards) + member] = Fault(
+                self._worker.sequence, sites[member], _detached(raised)
+            )
+        found = [
+            _earliest([known.get(k) for k in sorted(runner.ancestors(n))])
+            for n in range(len(results))
+        ]
+        return list(map(_kept, results)), found
 
-    def _blanks(self, step: Step, shards: list[Local]) -> list[np.ndarray]:
+    def _check(self, name: int, digests: bytes | None) -> None:
+        found, worker = (
+            DIGEST.pack(zlib.crc32(self._values[name].reshape(-1).view(np.uint8))),
+            self._worker,
+        )
+        if digests is None:
+            worker.digests[name] = found
+        elif not digests.startswith(found, worker.rank * DIGEST.size):
+            raise misuse(
+                "a function gave another result when it was run again, so the arrays cannot be "
+                "recomputed. Make it deterministic and leave its source as it was, or save its "
+                "result"
+            )
+
+    def _drop(self, names: Sequence[int]) -> None:
+        for name in names:
+            self._values.pop(name, None)
+            self._faults.pop(name, None)
+
+    def _blanks(self, step: Step) -> list[Any]:
         """Stand-ins, so that this rank keeps its place in later collectives."""
-        if type(step) is Store:
-            return [np.zeros(shards[0].shape, shards[0].dtype)]
-        return [np.zeros(x.layout.local_shape(self._worker.rank), x.dtype) for x in step.results]
+        rank = self._worker.rank
+        return [_kept(np.zeros(x.layout.local_shape(rank), x.dtype)) for x in step.results]
 
 
-def _earliest(faults: dict[int, Fault], names: tuple[int, ...]) -> Fault | None:
-    found = (faults[name] for name in names if name in faults)
-    return min(found, key=lambda fault: fault.sequence, default=None)
+def _kept(result: Local) -> Any:
+    """A result as it is stored. A read-only one is a view of something else, and is copied."""
+    if isinstance(result, Lazy):
+        result = result.store()
+    elif type(result) is not np.ndarray:
+        return result
+    if not ((flags := result.flags).c_contiguous and flags.writeable):
+        result, view = memory.empty(result.shape, result.dtype), result
+        result[...] = view
+    result = memory.meter.count(result).view()
+    result.flags.writeable = False
+    return result
 
 
-def _portable(error: Exception) -> Exception:
-    """A copy that can be sent, and whose traceback keeps no shard alive."""
-    try:
-        copy: Exception = pickle.loads(pickle.dumps(error))
-    except Exception:
-        return RuntimeError(f"{type(error).__name__}: {error}")
-    return copy
+def _earliest(faults: Sequence[Fault | None]) -> Fault | None:
+    return min(filter(None, faults), key=lambda fault: fault.sequence, default=None)
+
+
+def _detached(error: Exception) -> Exception:
+    """Its traceback, and those of its causes, would keep shards alive."""
+    error.__cause__ = error.__context__ = None
+    return error.with_traceback(None)

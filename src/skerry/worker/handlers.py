@@ -1,7 +1,7 @@
 """How a worker runs each kind of step. What depends only on the step is worked out once."""
 
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import singledispatch
 from typing import Any
 
@@ -13,13 +13,13 @@ from skerry.plan import steps
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
 from skerry.plan.kernel import Wanted
+from skerry.plan.stages import Halo
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
-from skerry.worker.lazy import Generated, Local, read_contiguous, stored
+from skerry.worker.lazy import Generated, Local, read_contiguous
+from skerry.worker.stages.running import Handler
 from skerry.worker.tree import Gatherer, Tree
-
-Handler = Callable[[list[Any], tuple[Any, ...]], Sequence[Local]]
 
 
 @singledispatch
@@ -58,11 +58,6 @@ def _generate(step: steps.Generate, worker: Worker) -> Handler:
 
 
 @prepare.register
-def _store(step: steps.Store, worker: Worker) -> Handler:
-    return lambda shards, _: [stored(shards[0])]
-
-
-@prepare.register
 def _allocate(step: steps.Allocate, worker: Worker) -> Handler:
     wanted = _wanted(step, worker)
     return lambda *_: [memory.empty(*result) for result in wanted]
@@ -71,8 +66,10 @@ def _allocate(step: steps.Allocate, worker: Worker) -> Handler:
 @prepare.register
 def _upload(step: steps.Upload, worker: Worker) -> Handler:
     def run(shards: list[Any], _: tuple[Any, ...]) -> Sequence[Local]:
+        shards[0].flags.writeable = True
         for box, data in worker.parcels:
             shards[0][box] = data
+        shards[0].flags.writeable = False
         return ()
 
     return run
@@ -99,8 +96,10 @@ def _task(step: steps.Task, worker: Worker) -> Handler:
 @prepare.register
 def _report(step: steps.Report, worker: Worker) -> Handler:
     def run(*_: object) -> Sequence[np.ndarray]:
-        memory.spares.clear()
-        worker.reply = Counters(worker.bytes_moved, memory.meter.peak, memory.meter.held)
+        memory.pool.clear()
+        worker.reply = Counters(
+            worker.bytes_moved, memory.meter.peak, memory.meter.held, worker.bytes_read
+        )
         return ()
 
     return run
@@ -109,6 +108,11 @@ def _report(step: steps.Report, worker: Worker) -> Handler:
 @prepare.register
 def _exchange(step: Exchange, worker: Worker) -> Handler:
     return Exchanger(step, worker).run
+
+
+@prepare.register
+def _halo(step: Halo, worker: Worker) -> Handler:
+    return Exchanger(step.exchange, worker).fetch_halo
 
 
 @prepare.register

@@ -1,20 +1,18 @@
-"""Shards that are worked out a tile at a time, when a kernel reads them."""
+"""Shards that are not stored, but worked out a box at a time as a step reads them."""
 
-import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
-from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles, whole
+from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles
 from skerry.worker import memory
 
 
 class Lazy(ABC):
     shape: tuple[int, ...]
     dtype: np.dtype
-    flows = False  # it is cheap to read only in C order
 
     @abstractmethod
     def read(self, box: Box) -> np.ndarray:
@@ -29,10 +27,6 @@ class Lazy(ABC):
 
 Local = np.ndarray | Lazy
 
-# What lazy shards prepare in order to be read tile after tile. It keeps their operands alive, so
-# the worker clears it after each instruction.
-readers: dict[Lazy, Callable[[Box], np.ndarray]] = {}
-
 
 def read(shard: Local, box: Box) -> np.ndarray:
     return shard.read(box) if isinstance(shard, Lazy) else inside(shard, box)
@@ -46,45 +40,35 @@ def stored(shard: Local) -> np.ndarray:
     return shard.store() if isinstance(shard, Lazy) else shard
 
 
-def stored_strides(shard: Local) -> tuple[int, ...]:
-    """Its strides, now or once it is stored. Bits may depend on these, but not on a lazy tile's."""
-    if not isinstance(shard, Lazy):
-        return shard.strides
-    shape = shard.shape
-    return tuple(shard.dtype.itemsize * math.prod(shape[d + 1 :]) for d in range(len(shape)))
+def writable(shard: Local) -> np.ndarray:
+    """An operand to be written over: itself if it has been donated, and otherwise a copy."""
+    if isinstance(shard, Lazy):
+        return shard.store()
+    if (out := memory.reused(shard, shard.shape, shard.dtype)) is None:
+        out = memory.empty(shard.shape, shard.dtype)
+        out[...] = shard
+    return out
 
 
 class Patchwork(Lazy):
-    """Boxes of other arrays, left where they are: most of a source, say, and a halo beside it."""
+    """Boxes of other arrays, left where they are. Later ones lie over earlier ones."""
 
     def __init__(
         self, shape: tuple[int, ...], dtype: np.dtype, patches: Sequence[tuple[Box, np.ndarray]]
     ) -> None:
-        self.shape, self.dtype, self.patches = shape, dtype, patches
+        self.shape, self.dtype, self._patches = shape, dtype, patches
 
     def read(self, box: Box) -> np.ndarray:
-        out = np.empty(extent(box), self.dtype)
-        for place, patch in self.patches:
-            if (common := intersect(place, box)) == box:
-                return read(patch, relative(box, place))
-            if common:
-                out[relative(common, box)] = patch[relative(common, place)]
-        return out
-
-    def within(self, box: Box, at: Box) -> list[tuple[Box, np.ndarray]]:
-        """The patches that make up `box`, placed as they are if it is moved to `at`."""
-        origin = tuple(slice(a.start - b.start, None) for a, b in zip(box, at, strict=True))
-        return [
-            (relative(common, origin), patch[relative(common, place)])
-            for place, patch in self.patches
+        parts = [
+            (common, patch[relative(common, place)])
+            for place, patch in self._patches
             if (common := intersect(place, box))
         ]
-
-    def store(self) -> np.ndarray:
-        out = memory.empty(self.shape, self.dtype)
-        for place, patch in self.patches:
-            out[place] = patch
-        self.patches = [(whole(self.shape), out)]  # for formulas that were built on this
+        if parts and parts[-1][0] == box:
+            return parts[-1][1]
+        out = np.empty(extent(box), self.dtype)
+        for common, part in parts:
+            out[relative(common, box)] = part
         return out
 
 

@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import math
 import mmap
-import sys
 import weakref
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -14,8 +13,12 @@ import numpy as np
 PAGE = mmap.PAGESIZE
 HUGE_PAGE = 2**21
 _LARGE = 2**20
+_LINE = 64
+_KEPT_SCRATCH = 8 * _LARGE
 _MADV_POPULATE_WRITE = 23  # before Linux 5.14 it fails, harmlessly
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+# An array's address is the first field after its header. NumPy's own ways to it are much slower.
+_word, _DATA = ctypes.c_size_t.from_address, object.__basicsize__
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
@@ -33,7 +36,7 @@ class _Block(weakref.ref[np.ndarray]):
     pages: object
 
 
-class Spares:
+class BufferPool:
     """Freed shards, kept while the worker is busy: the system would zero fresh ones first.
 
     Just enough of them is let go that they never raise the peak, and all of them whenever the
@@ -42,6 +45,7 @@ class Spares:
 
     def __init__(self) -> None:
         self.pages: list[_Pages] = []
+        self.scratch: list[np.ndarray] = []
         self._high = 0
 
     def take(self, nbytes: int) -> _Pages:
@@ -71,10 +75,11 @@ class Spares:
 
     def clear(self) -> None:
         self.pages.clear()
+        self.scratch.clear()
         self._high = 0
 
 
-class Meter:
+class MemoryUsage:
     """Counts the bytes of the live buffers that it has been shown."""
 
     def __init__(self) -> None:
@@ -101,10 +106,10 @@ class Meter:
         self.held -= self._blocks.pop(block.key).nbytes
         if type(block.pages) is _Pages:
             block.pages.kept = len(block.pages)
-            spares.pages.append(block.pages)
+            pool.pages.append(block.pages)
 
 
-meter, spares = Meter(), Spares()
+meter, pool = MemoryUsage(), BufferPool()
 
 
 def owner(array: np.ndarray) -> np.ndarray:
@@ -112,7 +117,7 @@ def owner(array: np.ndarray) -> np.ndarray:
 
 
 def address(array: np.ndarray) -> int:
-    return int(array.__array_interface__["data"][0])
+    return _word(id(array) + _DATA).value
 
 
 def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
@@ -120,14 +125,14 @@ def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     if nbytes < _LARGE:
         return meter.count(np.empty(shape, dtype))
     try:
-        return meter.count(np.ndarray(shape, dtype, spares.take(nbytes)))
+        return meter.count(np.ndarray(shape, dtype, pool.take(nbytes)))
     except OSError as error:
         raise MemoryError(f"could not allocate {nbytes} bytes: {error}") from None
 
 
 def untouched(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     """An array that costs memory only as it is written. The caller tells `meter` as it goes."""
-    spares.clear()
+    pool.clear()
     array, peak = np.empty(shape, dtype), meter.peak
     meter.adjust(meter.count(array), -array.nbytes)
     meter.peak = peak
@@ -161,27 +166,30 @@ def give_back(array: np.ndarray, start: int, stop: int) -> None:
     meter.adjust(array, -_advise(start, stop - start, mmap.MADV_DONTNEED))
 
 
-def is_last_reference(holder: list[object], index: int) -> bool:
-    """Whether `holder[index]` is an array whose memory nothing else can see."""
-    array = holder[index]
-    # Three references: the holder's, the name above, and getrefcount's own argument.
-    if not isinstance(array, np.ndarray) or sys.getrefcount(array) > 3:
-        return False
-    if isinstance(array.base, np.ndarray) and sys.getrefcount(array.base) > 2:
-        return False
-    backing: object = owner(array).base
-    return backing is None or type(backing) is _Pages
+def reused(array: Any, shape: Sequence[int], dtype: np.dtype) -> np.ndarray | None:
+    """An operand, if it has been donated and all of it can become a result like this."""
+    fits = is_donated(array) and array.shape == tuple(shape) and array.dtype == dtype
+    return (
+        array if fits and array.flags.c_contiguous and owner(array).nbytes == array.nbytes else None
+    )
 
 
-def reused(
-    holder: list[Any], index: int, shape: Sequence[int], dtype: np.dtype
-) -> np.ndarray | None:
-    """`holder[index]`, if it can be overwritten to make a result of this shape and dtype."""
-    if not is_last_reference(holder, index):
-        return None
-    array: np.ndarray = holder[index]
-    fits = array.shape == tuple(shape) and array.dtype == dtype
-    return array if fits and array.flags.c_contiguous and array.flags.writeable else None
+def is_donated(array: object) -> bool:
+    return isinstance(array, np.ndarray) and array.flags.writeable
+
+
+class Scratch:
+    """Room for a stage's tiles, which the next stage gets while it is still in the cache."""
+
+    def __init__(self, nbytes: int) -> None:
+        self.bytes = pool.scratch.pop() if pool.scratch else np.empty(0, np.uint8)
+        if len(self.bytes) < nbytes:
+            block = np.empty(nbytes + _LINE, np.uint8)
+            self.bytes = block[-address(block) % _LINE :]
+
+    def __del__(self) -> None:
+        if len(self.bytes) <= _KEPT_SCRATCH and len(pool.scratch) < 2:
+            pool.scratch.append(self.bytes)
 
 
 def _advise(start: int, length: int, advice: int) -> int:

@@ -13,8 +13,9 @@ from skerry.layout import Dim, DimMap, Layout
 from skerry.layout.folding import folds
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import Run, flat_boxes, overlap
-from skerry.layout.tiles import Box, inside, whole
+from skerry.layout.tiles import Box, inside
 from skerry.plan.exchange import Source
+from skerry.worker.lazy import Lazy, Local
 
 
 class Window:
@@ -31,12 +32,12 @@ class Window:
                 slice(a, b if b >= 0 else None, None if s == 1 else s) for a, b, s in ends
             )
 
-    def stretch(self, part: Box = ()) -> Box:
-        """Where a window with no gaps lies in the shard, or some `part` of it."""
-        sides = zip(self.sides, part + whole(self.shape)[len(part) :], strict=True)
-        return tuple(slice(start + own.start, start + own.stop) for (start, _, _), own in sides)
-
-    def of(self, shard: np.ndarray) -> np.ndarray:
+    def of(self, shard: Local) -> np.ndarray:
+        if isinstance(shard, Lazy):  # then the window has no gaps
+            sides = [(start, step, n) for start, (step,), (n,) in self.sides]
+            lows = [(min(start, start + step * (n - 1)), n) for start, step, n in sides]
+            box = shard.read(tuple(slice(low, low + n) for low, n in lows))
+            return np.flip(box, tuple(d for d, (_, step, _) in enumerate(sides) if step < 0))
         if self.box is not None:
             return inside(shard, self.box)
         corner = shard[tuple(slice(start, None) for start, _, _ in self.sides)]

@@ -1,4 +1,4 @@
-"""Tasks that pass shards on as they are, under another name or shape."""
+"""Tasks that only reshape shards, or report on them."""
 
 from typing import Any
 
@@ -7,15 +7,10 @@ import numpy as np
 from skerry.layout import Layout
 from skerry.plan.steps import Task
 from skerry.worker.context import Worker
-from skerry.worker.lazy import stored
-
-
-def same(worker: Worker, shards: list[Any]) -> list[Any]:
-    return shards
 
 
 def flattened(worker: Worker, shards: list[Any]) -> list[np.ndarray]:
-    return [stored(shards[0]).reshape(-1)]
+    return [shards[0].reshape(-1)]
 
 
 def unflattened(worker: Worker, shards: list[Any], layout: Layout) -> list[np.ndarray]:
@@ -26,5 +21,10 @@ def _nothing(worker: Worker, shards: list[Any]) -> None:
     return None
 
 
+def _digests(worker: Worker, shards: list[Any]) -> None:
+    worker.reply, worker.digests = worker.digests, {}
+
+
+DIGESTS = Task(_digests, replies=True)
 # Like any step that replies, this reports an error that its operands carry.
 CHECK = Task(_nothing, replies=True)

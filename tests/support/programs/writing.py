@@ -169,6 +169,8 @@ def generate(seed: int, *, big: bool | None = None, length: int = 14) -> Program
         if made is not None and made.size <= (_LARGEST if draw.big else 2000):
             draw.arrays.append(draw.new)
         draw.arrays = [name for name in draw.arrays if name in draw.scope]
+    # Small tiles give small arrays the stages, halos and carried sums of large ones.
+    policy = policy if draw.big else policy._replace(tile=(2, 7, 32, 100, policy.tile)[seed % 5])
     return Program(seed, policy, tuple(lines))
 
 

@@ -22,7 +22,7 @@ from skerry.api.calls import operation, publish
 from skerry.api.functions.manipulation import broadcast_arrays, expand_dims, moveaxis
 from skerry.api.functions.padding import pad
 from skerry.driver import operations
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.ops import blockwise
 from skerry.ops.captured import Captured, Guarded, Looped, as_results
 from skerry.ops.windows import Overlapped, stencil

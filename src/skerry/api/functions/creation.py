@@ -16,8 +16,8 @@ from skerry.api.memory_order import checked_order, set_order
 from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
 from skerry.driver.data import transfers
+from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh
-from skerry.driver.value import Value
 from skerry.ops import creation, placing
 from skerry.worker.functions import Cast
 

@@ -10,7 +10,7 @@ from skerry.api.array import Array
 from skerry.api.calls import unmasked, value_of
 from skerry.api.handle import View
 from skerry.driver import operations
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.ops import views
 
 _PLAIN = frozenset({int, type(None), type(Ellipsis)})

@@ -16,7 +16,7 @@ from skerry.api.calls import is_weak, operation, publish, value_of
 from skerry.api.handle import View
 from skerry.api.memory_order import checked_order
 from skerry.driver import operations
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.ops import views
 
 Axes = int | Sequence[int]

@@ -20,7 +20,7 @@ from skerry.api.functions.manipulation import moveaxis, permute_dims, stack
 from skerry.api.functions.padding import pad
 from skerry.api.handle import View
 from skerry.driver import operations
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.ops import products
 from skerry.plan.operation import Labels
 
@@ -76,7 +76,9 @@ def labelled_product(a: Value, b: Value, left: Labels, right: Labels, output: La
     dtype = np.result_type(a.dtype, b.dtype)
     if dtype == np.float16:  # half-precision terms would lose too much between blocks
         a = operations.cast(a, np.dtype(np.float32))
-    (result,) = operations.apply(products.product, [a, b], left, right, output)
+    (result,) = operations.apply(
+        products.product, [a, b], left, right, output, (a.is_transposed, b.is_transposed)
+    )
     return Array(operations.cast(result, dtype))
 
 

@@ -16,7 +16,7 @@ from skerry.api.functions import elementwise
 from skerry.api.functions.keys import Selection
 from skerry.api.functions.manipulation import expand_dims
 from skerry.driver import operations
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.layout import MONOIDS
 from skerry.ops import reductions, views
 from skerry.ops.grouping import group_reduction

@@ -21,7 +21,7 @@ from skerry.api.functions.subscripts import ufunc_at
 from skerry.api.functions.taking import along, take, take_along_axis
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.layout.tiles import TILE
 from skerry.ops import blockwise, creation, lookups, sorting
 from skerry.ops.blockwise import WithOptions

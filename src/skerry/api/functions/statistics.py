@@ -25,7 +25,7 @@ from skerry.api.functions.reducing import (
     widened,
 )
 from skerry.driver import operations
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.layout import MONOIDS
 from skerry.ops import creation, scans
 from skerry.ops.windows import RollingMoment

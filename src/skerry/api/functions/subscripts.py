@@ -11,8 +11,8 @@ from skerry.api.calls import operation, value_of
 from skerry.api.functions.keys import Selection, fitted, rearranged, select
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.driver.special.repeated import repeated
-from skerry.driver.value import Value
+from skerry.driver.data.repeated import repeated
+from skerry.driver.graph import Value
 from skerry.ops import indexing, masks, placing
 from skerry.ops.indexing import check_bounds
 

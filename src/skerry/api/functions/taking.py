@@ -14,7 +14,7 @@ from skerry.api.functions.creation import arange, asarray, ones
 from skerry.api.functions.keys import rearranged
 from skerry.api.functions.manipulation import concat
 from skerry.driver import operations
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.errors import PlanError
 from skerry.ops import blockwise, views
 from skerry.ops.blockwise import WithOptions

@@ -2,6 +2,7 @@
 
 import math
 import warnings
+import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -9,20 +10,19 @@ from functools import partial
 import numpy as np
 
 from skerry.driver import operations, progress
+from skerry.driver.graph import Value
 from skerry.driver.program import Program
-from skerry.driver.recovery.record import Fetch, Source
+from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.driver.value import Value
 from skerry.errors import StoreError
 from skerry.io.store import chunks
 from skerry.io.store.catalog import Label, Version
 from skerry.io.store.format.grids import grid_for, reading_layout, trade
-from skerry.io.store.format.manifest import Saved
+from skerry.io.store.pins import Pin
 from skerry.io.store.places import Machines, Store
 from skerry.io.store.saving import Order, batches, check_names
 from skerry.layout import Layout, Spec
-from skerry.plan.movement import resolved, route
-from skerry.plan.plans import Plan
+from skerry.plan.movement import resolved
 from skerry.plan.steps import Task
 from skerry.worker.shards import CHECK
 
@@ -30,12 +30,14 @@ MODULES = (
     "skerry.io.store.chunks",
     "skerry.io.store.format.zarr3",
 )  # too slow to import in each worker
+# What a dry run has pretended to save, so that it can go on to plan the load.
+_imagined: weakref.WeakKeyDictionary[Program, dict[str, dict[Label, Spec]]] = (
+    weakref.WeakKeyDictionary()
+)
 
 
 @dataclass(eq=False)
 class Save(Task):
-    """It has no results, so a replay leaves it out."""
-
     reads_lazy = True
 
 
@@ -43,13 +45,16 @@ class Save(Task):
 class Load(Task):
     """It names one immutable version, so it gives the same bits whenever it is run, or fails."""
 
+    decoded: int = 0
+
 
 def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
     specs = {label: _reduced(value) for label, value in values.items()}
     check_names(name, specs)
-    if program.keeper is None:
+    if program.checkpoints is None:
         for labels in batches(specs):
-            program.emit(*_aligned([values[label] for label in labels]))
+            program.tell(*_aligned([values[label] for label in labels]))
+        _imagined.setdefault(program, {})[name] = specs
         return
     store = store_of(program)
     if store.has_one_disk:
@@ -61,11 +66,13 @@ def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
             stacklevel=5,
         )
 
-    def attempt() -> list[Fetch]:
+    def attempt(pinned: bool) -> list[Source]:
         version = _commit(program, name, values)
-        return [partial(_fetch, version, label, x.layout) for label, x in values.items()]
+        pin = store.pin(version, _check(program)) if pinned else None
+        fetches = (partial(_fetch, version, label, x.layout) for label, x in values.items())
+        return [Source(fetch, name=name, pin=pin) for fetch in fetches]
 
-    program.keeper.saving(name, list(values.values()), attempt)
+    program.checkpoints.saving(name, list(values.values()), attempt)
 
 
 def shelve(new_name: Callable[[], str], value: Value) -> Source:
@@ -86,45 +93,53 @@ def _commit(program: Program, name: str, values: Mapping[Label, Value]) -> Versi
 
 
 def load(
-    program: Program, name: str, choose: Callable[[Label, Saved], Layout]
+    program: Program, name: str, choose: Callable[[Label, tuple[int, ...], np.dtype], Layout]
 ) -> dict[Label, Value]:
-    store = store_of(program)
+    """The version is found and pinned now. The workers read it in the background, and again
+    whenever they have had to drop it."""
+    if specs := _imagined.get(program, {}).get(name):
+        layouts = {label: choose(label, x.shape, x.dtype) for label, x in specs.items()}
+        return {
+            label: _imagine(program, Spec(layouts[label], x.dtype)) for label, x in specs.items()
+        }
+    store, machines, check = store_of(program), _machines(program), _check(program)
 
-    def restore(version: Version, source_of: Callable[..., chunks.Source]) -> dict[Label, Value]:
-        sources = {x: source_of(x, _machines(program), _check(program)) for x in version.arrays}
-        return {x: _restore(program, own, choose(x, own.saved)) for x, own in sources.items()}
+    def find() -> tuple[Pin | None, dict[Label, chunks.Source]]:
+        if program.checkpoints is None:
+            version = store.find(name)
+            return None, {x: store.source(version, x, machines, check) for x in version.arrays}
+        pin = store.pin(name, check)
+        return pin, {x: pin.source(x, _machines(program), check) for x in pin.version.arrays}
 
-    def attempt() -> tuple[Version, dict[Label, Value]]:
-        pin = store.pin(name, _check(program))
-        try:
-            found = restore(pin.version, pin.source)
-            with progress.job(f"loading {name}", sum(x.spec.nbytes for x in found.values())):
-                program.ask(CHECK, list(found.values()))
-            return pin.version, found
-        finally:
-            pin.release()
-
-    if program.keeper is None:
-        version = store.find(name)
-        return restore(version, partial(store.source, version))
-    version, found = program.keeper.restartable(attempt)
-    for label, value in found.items():
-        program.keeper.loaded(name, value, partial(_fetch, version, label, value.layout))
-    return found
+    pin, sources = program.checkpoints.restartable(find) if program.checkpoints else find()
+    return {
+        label: _restore(program, x, choose(label, x.saved.shape, np.dtype(x.saved.dtype)), pin)
+        for label, x in sources.items()
+    }
 
 
-def _restore(program: Program, source: chunks.Source, layout: Layout) -> Value:
+def _imagine(program: Program, spec: Spec) -> Value:
+    scratch = chunks.READ_BUFFERS * math.prod(grid_for(spec).chunk) * spec.dtype.itemsize
+    (value,) = program.emit(Load(chunks.read, (spec,), scratch=scratch, decoded=spec.nbytes))
+    value.node.rereadable = True
+    return value
+
+
+def _restore(
+    program: Program, source: chunks.Source, layout: Layout, pin: Pin | None = None
+) -> Value:
     """One saved array in exactly this layout. If it has gone, the value carries a `StoreError`."""
     stage, dtype = reading_layout(layout, source.saved.chunk), np.dtype(source.saved.dtype)
     edges = trade(stage, layout)  # which saves a copy of the whole shard
     result, (buffered, moved) = Spec(layout if edges else stage, dtype), edges or (0, 0)
     read = partial(chunks.read, source=source, stage=stage, layout=result.layout)
     scratch = chunks.READ_BUFFERS * source.saved.file_size + buffered * dtype.itemsize
-    plan = Plan("load", [])
-    slot = plan.add(Load(read, (result,), moved * dtype.itemsize, scratch, may_fault=True))
-    for step in route(result, layout, program.policy, in_place=False):
-        slot = plan.add(step, slot, spends=True)
-    return program.run(plan.returning(slot), [])[0]
+    step = Load(read, (result,), moved * dtype.itemsize, scratch, True, decoded=result.nbytes)
+    (value,) = program.emit(step)
+    value.node.pin = pin
+    value = operations.redistribute(value, layout)
+    value.node.rereadable = True
+    return value
 
 
 def _fetch(version: Version, label: Label, layout: Layout, program: Program) -> Value:
@@ -165,7 +180,7 @@ def _aligned(values: Sequence[Value]) -> tuple[Save, list[Value]]:
         operations.align(operations.resolve(x), grid.layout) for x, grid in zip(values, grids)
     ]
     chunk = max(math.prod(grid.chunk) * x.dtype.itemsize for x, grid in zip(values, grids))
-    return Save(chunks.write, scratch=chunks.BUFFERS * chunk, replies=True), blocks
+    return Save(chunks.write, scratch=chunks.BUFFERS * chunk, replies=True, may_fault=True), blocks
 
 
 def _machines(program: Program) -> Machines:

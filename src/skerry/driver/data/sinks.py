@@ -7,7 +7,7 @@ from typing import Any
 import cloudpickle
 
 from skerry.driver import operations
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.io.formats import blocks, zarrs
 from skerry.layout import Spec, chunks
 from skerry.plan.steps import Task
@@ -49,12 +49,12 @@ def write(value: Value, target: Any, region: tuple[range, ...]) -> None:
         in_order=rows or grain[0] == 1,
     )
     arguments = value.spec, cloudpickle.dumps(zarrs.portable(target)), region
-    (program.ask if program.session else program.emit)(step, [value], arguments)
+    (program.ask if program.session else program.tell)(step, [value], arguments)
 
 
 def confirm(value: Value) -> None:
     """Work `value` out, and raise any error that it carries."""
     program = value.program
-    program.store(value)
+    program.compute([value])
     if program.session:
         program.ask(CHECK, [value])

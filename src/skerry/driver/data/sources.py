@@ -1,8 +1,8 @@
 """Arrays that are still in their files.
 
-Opening a file gives a *deferred* value, which the workers know nothing of. Slicing or transposing
-it gives another. Its layout follows from the program alone, so plans and bits never depend on when
-the bytes are read, or on whether they come from the file or from a part of it that is in memory.
+Opening a file adds a node that reads it, which runs only when something needs it. Slicing or
+transposing it gives another. Its layout follows from the program alone, so plans and bits never
+depend on whether the bytes come from the file, or from a part of it that is in memory.
 """
 
 import math
@@ -16,8 +16,8 @@ import numpy as np
 from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.deferred import Deferred, Kept
+from skerry.driver.graph import Value
 from skerry.driver.program import Program
-from skerry.driver.value import Value
 from skerry.io.formats import blocks
 from skerry.io.formats.base import File
 from skerry.io.formats.joined import Joined
@@ -25,7 +25,7 @@ from skerry.layout import Dim, Layout, Placement, Shard, Spec, chunks
 from skerry.layout.chunks import Positions, Window
 from skerry.layout.defaults import default_layout
 from skerry.ops import views
-from skerry.plan.steps import Step, Task
+from skerry.plan.steps import Task
 
 _UNEVEN = 1.5  # how much larger than its share a shard may be, for the sake of whole chunks
 _SHARED = 1.1  # how often a chunk may be decoded, on average, to save moving it
@@ -34,7 +34,10 @@ _PASSES = 2  # how often a file is decoded in passing before it is kept, if ther
 
 @dataclass(eq=False)
 class Read(Task):
-    lazy = flows = True
+    decoded: int = 0
+    slab: int = 0
+
+    produces = flows = is_file = costly = True
 
 
 class Opened:
@@ -57,26 +60,31 @@ class Opened:
         """A value in memory that has all of `window`, and the slice of it that does."""
         for outer, value in list(self.held.items()):
             key = tuple(map(chunks.within, window, outer))
-            if None not in key:
+            if None not in key and value.node.name is not None:
                 return value, key  # type: ignore[return-value]
         return None
 
     def read(self, window: Window, layout: Layout) -> Value:
-        """A lazy value. Each worker will decode the chunks that its shard touches."""
+        """Each worker will decode the chunks that its shard touches."""
         spec, file = Spec(layout, self.dtype), self.file
-        self.decoded += self.count(window)
+        self.decoded += self.count(window) * (window != self.everything)
         parts = map(chunks.touched, window, file.part_shape)
         stamps = np.asarray(self.stamps[np.ix_(*parts)])
         # A block is there three times over: compressed, decoded and in its place.
         block = max(math.prod(file.grain) * self.dtype.itemsize, blocks.BLOCK)
         block = min(block, self.count(window) * math.prod(file.grain) * self.dtype.itemsize)
-        step = Read(blocks.read_shard, (spec,), scratch=3 * block)
+        decoded = self.count(window) * math.prod(file.grain) * self.dtype.itemsize
+        rows = layout.dims[0].longest if window else 1
+        slab = min(
+            spec.shard_bytes, spec.shard_bytes * (*file.grain, 1)[0] // max(1, rows) + blocks.BLOCK
+        )
+        step = Read(blocks.read_shard, (spec,), 0, 3 * block, True, decoded=decoded, slab=slab)
         return self.program.emit(step, (), (spec, self.pickled, window, stamps))[0]
 
     def has_room_for(self, layout: Layout) -> bool:
-        ledger = self.program.ledger
+        limit = self.program.ledger.limit
         nbytes = layout.largest * self.dtype.itemsize
-        return ledger.limit is None or ledger.held + 3 * nbytes <= ledger.limit
+        return limit is None or self.program.graph.nbytes + 3 * nbytes <= limit
 
     def is_worn(self) -> bool:
         return self.decoded >= _PASSES * self.count(self.everything)
@@ -86,20 +94,23 @@ class Source(Deferred):
     """A `window` of a file, lying as `box` says, with its dimensions arranged as `kept` says."""
 
     def __init__(
-        self, opened: Opened, window: Window, kept: Kept, box: Layout, asked: bool
+        self,
+        opened: Opened,
+        window: Window,
+        kept: Kept,
+        box: Layout,
+        asked: bool,
+        base: Value | None = None,
     ) -> None:
         self.opened, self.window, self.kept, self.box = opened, window, kept, box
         self.asked = asked  # the user chose the placements, and slices keep them
-        self.layout = box.with_dims(Dim.whole(1) if d is None else box.dims[d] for d in kept)
-        self._holder = opened.holder(window)  # kept alive, as a view would keep it
-        self._value: Value | None = None
-        self._stream: weakref.ref[Value] | None = None
+        if base is None and (holder := opened.holder(window) or self._hold_everything()):
+            base = operations.align(_part_of(*holder), box)
+        self.base = base or _load(opened, window, box)
 
-    def stand_in(self) -> Value:
-        found = self.value(self.opened.program, Spec(self.layout, self.opened.dtype))
-        order = [d for d in self.kept if d is not None]
-        found.dense = order == sorted(order)
-        return found
+    def value(self) -> Value:
+        dims = (Dim.whole(1) if d is None else self.box.dims[d] for d in self.kept)
+        return self.attached(_arranged(self.base, self.kept, self.box.with_dims(dims)))
 
     def arranged(self, kept: Kept) -> Value | None:
         own = tuple(None if d is None else self.kept[d] for d in kept)
@@ -125,25 +136,6 @@ class Source(Deferred):
         stamps = file.stamps_from([x.opened.stamps for x in sources])
         return _whole(Opened(self.opened.program, file, stamps))
 
-    def get(self, reader: Step) -> Value:
-        if self._value is not None:
-            return self._value
-        opened, window, program = self.opened, self.window, self.opened.program
-        self._holder = self._holder or opened.holder(window) or self._hold_everything()
-        if self._holder:
-            value = operations.align(_part_of(*self._holder), self.box)
-        elif self._streams_to(reader):
-            stream = (self._stream() if self._stream else None) or opened.read(window, self.box)
-            self._stream = weakref.ref(stream)
-            program.commit()
-            return stream
-        else:
-            value = _load(opened, window, self.box)
-        value = _arranged(value, self.kept, self.layout)
-        program.commit()  # others will find these values, even if this operation goes on to raise
-        self._value = value
-        return value
-
     def _is_all_of_a_file(self) -> bool:
         return self.window == self.opened.everything and self.kept == tuple(range(len(self.window)))
 
@@ -154,34 +146,19 @@ class Source(Deferred):
             shape = tuple(map(len, window))
             box = Layout.of(box.mesh, shape, box.placements)
             box = box if asked else _chosen(self.opened, window, box)
-        return Source(self.opened, window, kept, box, asked).stand_in()
+        same = self.base if (window, box) == (self.window, self.box) else None
+        return Source(self.opened, window, kept, box, asked, same).value()
 
     def _hold_everything(self) -> tuple[Value, Window] | None:
         """Many thin slices of thick chunks would decode each chunk many times."""
         opened = self.opened
-        if opened.is_worn():
+        if opened.is_worn() and opened.program.session:
             layout = _chosen(opened, opened.everything, None)
             wasteful = 2 * self.box.size < opened.count(self.window) * math.prod(opened.file.grain)
             if wasteful and opened.has_room_for(layout):
                 opened.kept = _load(opened, opened.everything, layout)
+                opened.program.compute([opened.kept])
         return opened.holder(self.window)
-
-    def _streams_to(self, reader: Step) -> bool:
-        """Whether to pass the chunks through `reader` and keep none."""
-        opened, box, grain = self.opened, self.box, self.opened.file.grain
-        roomy = opened.has_room_for(box)
-        small = box.largest * opened.dtype.itemsize <= opened.program.policy.large
-        if not reader.in_order or not box.dims:
-            return False
-        if self._stream and self._stream():
-            return True
-        thick = np.diff(chunks.edges(self.window[0], grain[0])).max(initial=0)
-        return (
-            self.kept == tuple(range(len(grain)))
-            and not (roomy and (small or opened.is_worn()))
-            and _is_direct(box, self.window, grain)
-            and 4 * thick <= box.dims[0].longest
-        )
 
 
 def open_file(program: Program, file: File, placements: Sequence[Placement] | None) -> Value:
@@ -195,7 +172,7 @@ def open_file(program: Program, file: File, placements: Sequence[Placement] | No
 def _whole(opened: Opened, asked: Layout | None = None) -> Value:
     window = opened.everything
     box = asked or _chosen(opened, window, None)
-    return Source(opened, window, tuple(range(len(window))), box, bool(asked)).stand_in()
+    return Source(opened, window, tuple(range(len(window))), box, bool(asked)).value()
 
 
 def _chosen(opened: Opened, window: Window, like: Layout | None) -> Layout:
@@ -220,13 +197,11 @@ def _is_direct(layout: Layout, window: Window, grain: Sequence[int]) -> bool:
 
 def _load(opened: Opened, window: Window, layout: Layout) -> Value:
     """Each chunk is decoded by one worker, and sent on to any others that need it."""
-    program, grain, first = opened.program, opened.file.grain, layout
+    grain, first = opened.file.grain, layout
     if not _is_direct(layout, window, grain) and layout.size and layout.dims:
         first = chunks.owned(layout, window, grain)
-    value = opened.read(window, first)
-    program.store(value)
-    value = operations.redistribute(value, layout)
-    program.commit()
+    value = operations.redistribute(opened.read(window, first), layout)
+    value.node.rereadable = True
     opened.held[window] = value
     return value
 

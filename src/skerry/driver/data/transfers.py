@@ -11,8 +11,8 @@ import numpy as np
 
 from skerry.cluster.session import Parcel
 from skerry.driver import hooks, operations, progress, sites
+from skerry.driver.graph import Value
 from skerry.driver.program import Program
-from skerry.driver.value import Value
 from skerry.errors import MeshError, PlanError, UpperBoundWarning
 from skerry.layout import Layout, Spec
 from skerry.layout.tiles import Box, inside, tiles
@@ -33,9 +33,8 @@ def upload(program: Program, data: np.ndarray, layout: Layout) -> Value:
     spec = Spec(layout.with_partial(()), operations.checked_dtype(data.dtype))
     if data.nbytes <= _INLINE:
         value = operations.generate(program, spec, _pick, data.astype(spec.dtype))
-        program.store(value)
-    elif program.keeper:
-        value = program.keeper.uploading(data, partial(_filled, spec))
+    elif program.checkpoints:
+        value = program.checkpoints.uploading(data, partial(_filled, spec))
     else:
         value = _filled(spec, data, program)
     return operations.redistribute(value, layout)
@@ -120,6 +119,7 @@ def download(value: Value) -> np.ndarray:
 
 def _filled(spec: Spec, data: np.ndarray, program: Program) -> Value:
     (value,) = program.emit(Allocate((spec,)))
+    program.compute([value])
     if program.session:
         _fill(value, data)
     return value
@@ -142,8 +142,8 @@ def _fill(value: Value, data: np.ndarray) -> None:
                 parcels.append((ranks, (box, np.ascontiguousarray(shard[box]))))
         if not parcels:
             return
-        value.program.emit(_UPLOAD, [value])
-        value.program.wait(parcels)
+        value.program.tell(_UPLOAD, [value], parcels=parcels)
+        value.program.wait()
 
 
 def _pick(positions: list[range], data: np.ndarray) -> np.ndarray:

@@ -1,4 +1,4 @@
-"""Copying values out of the workers, so that the instructions that made them can be forgotten.
+"""Copying values out of the workers, so that the steps that made them can be forgotten.
 
 A value is copied as its shards laid end to end. That keeps what a save would not: the terms of a
 partial, and the exact cuts. Both decide the bits of whatever is computed next.
@@ -6,14 +6,14 @@ partial, and the exact cuts. Both decide the bits of whatever is computed next.
 
 import itertools
 import math
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
 from functools import lru_cache, partial
 
 from skerry.driver.data import transfers
+from skerry.driver.graph import Node, Value
 from skerry.driver.program import Program
-from skerry.driver.recovery.aside import Aside
-from skerry.driver.recovery.record import MOST_BYTES, Fetch, Record, Source
-from skerry.driver.value import Value
+from skerry.driver.recovery.lineage import MOST_BYTES, Fetch, Lineage, Source
 from skerry.errors import MeshError
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.layout import parts_by_rank
@@ -27,36 +27,39 @@ _SMALL = 4 * MiB  # a value up to this size is copied to the driver, while that 
 _ROOM = MOST_BYTES // 4
 
 
+@dataclass(eq=False)
+class Flatten(Task):
+    borrows = True
+
+
 def checkpoint(
-    program: Aside, record: Record, names: Iterable[int], shelve: Shelve | None, budget: float
-) -> dict[int, Exception]:
+    program: Program,
+    lineage: Lineage,
+    nodes: Collection[Node],
+    shelve: Shelve | None,
+    budget: float,
+) -> dict[Node, Exception]:
     """Copy what can be, smallest first, up to `budget` bytes in all. Returns what failed."""
-    specs = {name: _flat(record.live[name]) for name in names}
-    if _room(record, specs) < _ROOM // 2:
-        record.compact()
-    room = _room(record, specs)
-    errors: dict[int, Exception] = {}
-    for name, flat in sorted(specs.items(), key=lambda item: item[1].nbytes):
+    values = sorted((Value(program, node) for node in nodes), key=lambda x: _flat(x.spec).nbytes)
+    others = set(lineage.nodes()).difference(nodes)
+    room = _ROOM - sum(x.nbytes for node in others for x in node.sources if x.nbytes <= _SMALL)
+    errors: dict[Node, Exception] = {}
+    for value in values:
+        flat = _flat(value.spec)
         keep = _on_driver if flat.nbytes <= min(_SMALL, room) else shelve
         if keep is None or (budget := budget - flat.nbytes) < 0:
             break
-        spec = record.live[name]
         try:
-            source = keep(program.emit(_flatten(flat), [program.borrow(name, spec)])[0])
+            source = keep(program.emit(_flatten(flat), [value])[0])
         except MeshError:
             raise
         except Exception as error:  # a full disk, or an error in the data that it must still carry
-            errors[name] = error.with_traceback(None)
+            errors[value.node] = error.with_traceback(None)
             continue
-        source.fetch = partial(_restore, source.fetch, spec)
-        record.cut(name, source)
+        source.fetch = partial(_restore, source.fetch, value.spec)
+        lineage.cut(value.node, source)
         room -= source.nbytes
     return errors
-
-
-def _room(record: Record, replaced: Container[int]) -> int:
-    others = (own for name, own in record.sources.items() if name not in replaced)
-    return _ROOM - sum(x.nbytes for own in others for x in own if x.nbytes <= _SMALL)
 
 
 def _on_driver(value: Value) -> Source:
@@ -65,12 +68,13 @@ def _on_driver(value: Value) -> Source:
 
 
 def _restore(fetch: Fetch, spec: Spec, program: Program) -> Value:
-    return program.emit(Task(shards.unflattened, (spec,)), [fetch(program)], (spec.layout,))[0]
+    step = Task(shards.unflattened, (spec,), overwrites=True)
+    return program.emit(step, [fetch(program)], (spec.layout,))[0]
 
 
 @lru_cache(maxsize=1024)
 def _flatten(flat: Spec) -> Task:
-    return Task(shards.flattened, (flat,))
+    return Flatten(shards.flattened, (flat,))
 
 
 @lru_cache(maxsize=1024)

@@ -1,15 +1,21 @@
-"""Running a script on new workers."""
+"""Computing the stored values again on new workers, as a second program that repeats the first."""
 
-from typing import Any
+from collections import Counter
+from collections.abc import Sequence
 
+from skerry.cluster.session import Session
 from skerry.driver import sites
-from skerry.driver.recovery.aside import Aside
-from skerry.driver.recovery.record import Record, Script, Source
-from skerry.driver.stream.outbox import BATCH_LENGTH, Pending
-from skerry.driver.value import Value
-from skerry.errors import MeshError, misuse
-from skerry.plan.steps import Task
-from skerry.worker import shards
+from skerry.driver.graph import Node, Value, ancestors
+from skerry.driver.ledger import Ledger
+from skerry.driver.program import Program
+from skerry.driver.recovery.lineage import Source
+from skerry.errors import MeshError, PlanError, misuse
+from skerry.worker.shards import CHECK
+
+_FORGOTTEN = (
+    "was saved over since, or outgrew the lineage that is kept for recovery "
+    "(with store=, such arrays are checkpointed instead)"
+)
 
 
 class SourceGone(Exception):
@@ -19,80 +25,92 @@ class SourceGone(Exception):
         self.source, self.reason = source, reason
 
 
-def write_script(record: Record, gone: dict[Source, str], question: Pending | None) -> Script:
-    """Start from the latest sources that are not `gone`. Refuses if a value has no way to it."""
-    usable = {name for name, own in record.sources.items() if not gone.keys() >= set(own)}
-    script = record.script(usable, question)
-    if lost := sorted(script.given - usable):
-        reasons = {
-            f"\n  the array made at {sites.describe(record.sites.get(name, 0))}\n    "
-            + (gone[record.sources[name][0]] if name in record.sources else _FORGOTTEN): None
-            for name in lost[:5]
-        }
-        raise misuse(
-            f"the mesh cannot be recovered, because its live arrays depend on{''.join(reasons)}\n"
-            f"Delete every array that came from there and call recover(), or open a new sk.Mesh"
-        )
-    return script
+class Replay:
+    """It starts from the latest sources that are not `gone`, and refuses if a value has none."""
 
+    def __init__(self, main: Program, gone: dict[Source, str]) -> None:
+        main.graph.collect()
+        self._main, self._gone = main, gone
+        self._wanted = [node for node in main.graph.stored if not node.rereadable]
+        self.nodes = ancestors(self._wanted, lambda node: self._source(node) is not None)
+        self.given = [node for node in self.nodes if self._source(node)]
+        if lost := [node for node in self.nodes if node.is_cut and not self._source(node)]:
+            reasons = {
+                f"\n  the array made at {sites.describe(node.site)}\n    "
+                + (gone[node.sources[0]] if node.sources else _FORGOTTEN): None
+                for node in lost[:5]
+            }
+            raise misuse(
+                f"the mesh cannot be recovered, because its live arrays depend on{''.join(reasons)}"
+                f"\nDelete every array that came from there and call recover(), or open a "
+                f"new sk.Mesh"
+            )
 
-_FORGOTTEN = (
-    "was saved over since, or outgrew the record that is kept for recovery "
-    "(with store=, such arrays are checkpointed instead)"
-)
-
-
-def replay(
-    program: Aside, record: Record, script: Script, gone: dict[Source, str]
-) -> dict[int, Any]:
-    """Each value is dropped at its last use, which is never later than in the first run."""
-    instructions, missing = script.instructions, set(script.given)
-    last_use: dict[int, int] = {}
-    replies: dict[int, Any] = {}
-    for index, (step, operands, first, _, _) in enumerate(instructions):
-        last_use.update(dict.fromkeys((*operands, *range(first, first + step.outputs)), index))
-
-    def fetch(name: int) -> None:
-        source = next(source for source in record.sources[name] if source not in gone)
-        program.site = record.sites.get(name, 0)
+    def run(self, session: Session) -> None:
+        """The main program is changed only at the end, so a replay that fails leaves no trace."""
+        main = self._main
+        program = Program(main.mesh, main.policy, Ledger(main.ledger.limit), main.fuse)
+        program.session, program.owner, program.next_name = session, main.owner, main.next_name
         try:
-            value = source.fetch(program)
-            program.store(value)
-        except MeshError:
-            raise
-        except Exception as error:
-            raise SourceGone(source, f"cannot be read again: {error}") from error
-        program.repeat((Task(shards.same, (value.spec,)), (value.id,), name, (), program.site))
-        missing.remove(name)
+            twins = self._repeat(program)
+            program.compute(list(twins.values()))
+        except PlanError as error:
+            raise misuse(
+                f"the machines that are left have too little memory for this job; add a machine, "
+                f"then call recover(). For {error}"
+            ) from None
+        _check_files(program, list(twins.values()))
 
-    for index, instruction in enumerate(instructions):
-        step, operands, first, _, _ = instruction
-        if instruction is script.question:
-            for name in sorted(missing):
-                fetch(name)
-            program.wait()  # so that no earlier reply is taken for this one's
-        for name in operands if missing else ():
-            if name in missing:
-                fetch(name)
-        used = (*operands, *range(first, first + step.outputs))
-        program.repeat(
-            instruction, [x for x in used if last_use[x] == index and x not in record.live]
-        )
-        if instruction is script.question:
-            replies = program.wait()
-        elif index % BATCH_LENGTH == BATCH_LENGTH - 1 and index < len(instructions) - 1:
-            program.flush()
-    for name in sorted(missing):
-        fetch(name)
-    program.wait()
-    _check_files(program, [program.borrow(name, spec) for name, spec in record.live.items()])
-    return replies
+        for node in [node for node in main.graph.stored if node.rereadable]:
+            main.graph.evict(node)
+        for node, twin in twins.items():
+            node.name = twin.node.name
+        main.graph.drops, main.next_name = [], program.next_name
+        main.forget_workers()
+
+    def _repeat(self, program: Program) -> dict[Node, Value]:
+        given, wanted = set(self.given), set(self._wanted)
+        uses = Counter(x for node in self.nodes if node not in given for x in node.operands)
+        twins: dict[Node, Node] = {}
+        graph = program.graph
+        for node in self.nodes:
+            program.begin(node.site)
+            if source := self._source(node):
+                value = _fetched(source, program)
+                twins[node] = value.node
+                graph.hold(value.node)
+                del value
+                continue
+            operands = tuple(twins[x] for x in node.operands)
+            twin = twins[node] = Node(node.step, operands, node.arguments, node.site)
+            twin.digests, twin.rereadable = node.digests, node.rereadable
+            graph.fresh.append(twin)
+            graph.hold(twin)
+            for x in node.operands:
+                uses[x] -= 1
+                if not uses[x] and x not in wanted:
+                    graph.released.append(twins.pop(x))
+        return {node: Value(program, twins[node]) for node in self._wanted}
+
+    def _source(self, node: Node) -> Source | None:
+        return next((source for source in node.sources if source not in self._gone), None)
 
 
-def _check_files(program: Aside, values: list[Value]) -> None:
-    """Refuse if a file that the instructions read has changed. Other faults were there before."""
+def _fetched(source: Source, program: Program) -> Value:
     try:
-        program.ask(shards.CHECK, values)
+        value = source.fetch(program)
+    except (MeshError, PlanError):
+        raise
+    except Exception as error:
+        raise SourceGone(source, f"cannot be read again: {error}") from error
+    value.node.rereadable = False
+    return value
+
+
+def _check_files(program: Program, values: Sequence[Value]) -> None:
+    """Refuse if a file that was read has changed. Other faults were there before."""
+    try:
+        program.ask(CHECK, values)
     except MeshError:
         raise
     except OSError as error:

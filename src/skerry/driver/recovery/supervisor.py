@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import pickle
 import time
 import traceback
 from collections.abc import Callable, Sequence
@@ -10,37 +11,34 @@ from typing import Any, TypeVar
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, FalseStart, Parcel, Session
 from skerry.driver.program import Program
-from skerry.driver.recovery.aside import Aside
-from skerry.driver.recovery.record import Record, Source
-from skerry.driver.recovery.replay import SourceGone, replay, write_script
+from skerry.driver.recovery.lineage import Source
+from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
-from skerry.worker import shards
+from skerry.plan.instructions import Batch
 
 _T = TypeVar("_T")
 
 ATTEMPTS = 5  # automatic recoveries in a row, with nothing achieved between them
+_NOTHING = pickle.dumps(Batch({}, [], ([], []), {}))
 _log = logging.getLogger("skerry")
 
 
 class Supervisor:
-    """Sending never raises: a batch is recorded, so it has been issued whether it arrives or not.
+    """Sending never raises: the graph has the batch, so it counts whether it arrives or not.
 
-    A failure is dealt with where the program would notice it: in `wait`, or before an operation.
+    A failure is dealt with where the program would notice it: in a read, or before an operation.
     """
 
     def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
         self._program, self._start, self.automatic = program, start, automatic
-        self.record = Record()
         self.current = self._first_start()
         self.recoveries = self.last_site = 0
         self.last_cause: str | None = None  # of the failure that was last recovered from
         self.last_used = time.monotonic()
-        self.on_full: Callable[[], None] = lambda: None
         self.on_rest: Callable[[], None] = lambda: None  # the workers have just caught up
-        self._unanswered: bytes | None = None  # the last batch, until it has been waited for
-        self._counted, self._carried = (0, 0), 0
+        self._counted, self._carried = (0, 0, 0), (0, 0, 0)
         self._given_up = self._reported = False
-        self._restartable = self._sending = self._torn = False
+        self._restartable = False
 
     @property
     def hosts(self) -> Sequence[AgentInfo]:
@@ -57,46 +55,42 @@ class Supervisor:
     def wait_for_room(self) -> None:
         with contextlib.suppress(MeshError):
             self.current.wait_for_room()
-        self._sending = True
 
     def submit(self, batch: bytes, parcels: Sequence[Parcel] = ()) -> None:
-        self.record.add(batch)
-        self._unanswered = batch
-        self._sending, self.last_used = False, time.monotonic()
-        self.note_growth()
+        self.last_used = time.monotonic()
         try:
             self.current.last_site = self.last_site
             self.current.submit(batch, parcels)
         except MeshError:
             pass
 
-    def note_growth(self) -> None:
-        if self.record.has_grown:
-            self._before_next(self.on_full)
-
     def wait(self) -> dict[int, Any]:
-        try:
-            replies = self.current.wait()
-        except MeshError:
-            if self._restartable or not self._may_revive():
-                raise
-            replies = None
-        if replies is None:
-            replies = self._revive(resume=True)
-        self._unanswered = None
+        replies = self.current.wait()
         self.last_used = time.monotonic()
         if self.automatic:
             self._before_next(self.on_rest)
         return replies
 
+    def retrying(self, question: Callable[[], _T]) -> _T:
+        """Ask something of the workers, and if they are lost meanwhile, of the next."""
+        try:
+            if self.failure is None or self._restartable:
+                return question()
+        except MeshError:
+            if self._restartable or not self._may_revive():
+                raise
+        else:
+            if not self._may_revive():
+                self.current.check()
+        return self._revive(question)
+
     def check(self) -> None:
         if self.failure is not None:
-            if not self._may_revive():
+            if self._restartable or not self._may_revive():
                 self.current.check()
             self._before_next(self._revive_if_down)
 
     def fail(self, reason: str, lasting: bool = False) -> None:
-        self._torn |= self._sending  # a batch has left the outbox, and is not in the record
         self._reported |= lasting
         self.current.fail(reason, lasting)
 
@@ -122,9 +116,10 @@ class Supervisor:
             finally:
                 self._restartable = False
 
-    def count(self, moved: int, peak: int) -> tuple[int, int]:
+    def count(self, moved: int, peak: int, read: int) -> tuple[int, int, int]:
         """These workers' counters, with the last that were heard from earlier ones."""
-        self._counted = self._carried + moved, max(self._counted[1], peak)
+        before = self._carried
+        self._counted = before[0] + moved, max(before[1], peak), before[2] + read
         return self._counted
 
     def release(self) -> None:
@@ -132,9 +127,8 @@ class Supervisor:
         self.current.close(RELEASED)
 
     def recover(self) -> None:
-        self._program.flush()
         if not self._answers():
-            self._revive(resume=False)
+            self._revive(lambda: None)
 
     def _first_start(self) -> Session:
         for _ in range(ATTEMPTS - 1 if self.automatic else 0):
@@ -146,7 +140,8 @@ class Supervisor:
 
     def _answers(self) -> bool:
         try:
-            Aside(self._program, self.current).ask(shards.CHECK)
+            self.current.submit(_NOTHING)
+            self.current.wait()
         except MeshError:
             return False
         return True
@@ -163,29 +158,34 @@ class Supervisor:
         if self.failure is not None:
             if not self._may_revive():
                 self.current.check()
-            self._program.flush()
-            self._revive(resume=False)
+            self._revive(lambda: None)
 
-    def _revive(self, resume: bool) -> dict[int, Any]:
-        """If it is to `resume` a wait, the step waited for is run again for its replies."""
-        program, record, gone = self._program, self.record, dict[Source, str]()
-        if self._torn:
-            raise MeshError(f"the mesh cannot be recovered: {self.failure}")
-        question = record.question(self._unanswered) if resume and self._unanswered else None
+    def _revive(self, question: Callable[[], _T]) -> _T:
+        """A question that the new workers fail on counts as a recovery that failed."""
+        program, gone, lost = self._program, dict[Source, str](), self.current
         began, failed, attempts = time.monotonic(), not self.released, 0
         if failed:
             _log.warning("skerry: recovering the mesh, after: %s", self.failure)
+        self._carried = self._counted
         while True:
-            self.current.close()
+            lost.close()
             session = None
             try:
-                script = write_script(record, gone, question)
+                replay = Replay(program, gone)
                 session = self._start()
-                program.ledger.require(program.ledger.peak if failed else program.ledger.held)
-                replies = replay(Aside(program, session), record, script, gone)
+                replay.run(session)
+                self.current, outer, self._restartable = session, self._restartable, True
+                try:
+                    answer = question()
+                finally:
+                    self._restartable = outer
                 break
             except BaseException as error:
+                if session is self.current and not isinstance(error, MeshError):
+                    self._recovered(lost, failed)  # it is only the question that has failed
+                    raise
                 lasting = getattr(error, "lasting", False) or (session and session.lasting)
+                self.current = lost
                 if session:
                     session.give_up()
                 if isinstance(error, SourceGone):
@@ -198,22 +198,23 @@ class Supervisor:
                     raise
                 else:
                     _log.warning("skerry: trying again, after: %s", error)
-        program.forget_steps()
-        self.last_cause = self.current.cause or self.last_cause
-        self.current, self._reported, self._given_up = session, False, False
-        self._unanswered = None
-        self._carried = self._counted[0]
-        if program.closed:  # by another thread, meanwhile
-            session.close()
-            raise misuse("the mesh was closed while it was recovering")
-        self.recoveries += failed
+
+        self._recovered(lost, failed)
         _log.log(
             logging.WARNING if failed else logging.INFO,
-            "skerry: the mesh is back after %.1f s, from %d arrays and %d instructions",
-            *(time.monotonic() - began, len(script.given), len(script.instructions)),
+            "skerry: the mesh is back after %.1f s, from %d arrays and %d steps",
+            *(time.monotonic() - began, len(replay.given), len(replay.nodes) - len(replay.given)),
         )
-        return replies
+        return answer
 
-    def _before_next(self, chore: Callable[[], None]) -> None:
-        if chore not in self._program.before_next:
-            self._program.before_next.append(chore)
+    def _recovered(self, lost: Session, failed: bool) -> None:
+        self.last_cause = lost.cause or self.last_cause
+        self._reported = self._given_up = False
+        if self._program.closed:  # by another thread, meanwhile
+            self.current.close()
+            raise misuse("the mesh was closed while it was recovering")
+        self.recoveries += failed
+
+    def _before_next(self, callback: Callable[[], None]) -> None:
+        if callback not in self._program.before_next:
+            self._program.before_next.append(callback)

@@ -12,7 +12,7 @@ from skerry.errors import StoreError
 from skerry.io.formats.base import EMPTY, File
 from skerry.layout import Spec
 from skerry.layout.chunks import Positions, Window, edges, touched
-from skerry.layout.tiles import Box, extent, inside, relative, tiles, whole
+from skerry.layout.tiles import Box, inside
 from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
@@ -37,26 +37,28 @@ def blocks(window: Window, grain: Sequence[int], itemsize: int) -> Iterator[Box]
 class Unread(Lazy):
     """A shard that is still in its file. Read in C order, it holds one slab of chunks at a time."""
 
-    flows = True
-
     def __init__(
-        self, file: bytes, window: Window, dtype: np.dtype, parts: Window, stamps: np.ndarray
+        self,
+        worker: Worker,
+        file: bytes,
+        window: Window,
+        dtype: np.dtype,
+        parts: Window,
+        stamps: np.ndarray,
     ) -> None:
         self.shape, self.dtype = tuple(map(len, window)), dtype
         self._pickled, self._window, self._whole, self._stamps = file, window, parts, stamps
+        self._worker = worker
         self._file: File | None = None
         self._slabs: list[tuple[int, np.ndarray]] = []
         self._spare: list[Any] = []  # a slab that has been passed
-        self._result: np.ndarray | None = None
 
     def store(self) -> np.ndarray:
         self._slabs, self._spare = [], []
-        self._result = self._load(self._window, memory.empty(self.shape, self.dtype))
-        return self._result
+        return self._load(self._window, memory.empty(self.shape, self.dtype))
 
     def read(self, box: Box) -> np.ndarray:
-        if self._result is not None:
-            return inside(self._result, box)
+        """The box is good only until the next is read."""
         rows, pieces = box[0], []
         while self._slabs and self._slabs[0][0] + len(self._slabs[0][1]) <= rows.start:
             self._spare = [self._slabs.pop(0)[1]]
@@ -85,7 +87,7 @@ class Unread(Lazy):
     def _room_for(self, shape: tuple[int, ...]) -> np.ndarray:
         """Fresh pages cost about as much as decoding does."""
         spare, self._spare = self._spare, []
-        if spare and spare[0].shape == shape and memory.is_last_reference(spare, 0):
+        if spare and spare[0].shape == shape:
             return np.asarray(spare[0])
         spare.clear()
         return memory.empty(shape, self.dtype)
@@ -119,6 +121,8 @@ class Unread(Lazy):
             where = ", ".join(f"{side.start}:{side.stop}" for side in key)
             raise StoreError(f"{file.name}[{where}] cannot be read: {error!r}") from None
         self._check(file, window)  # afterwards, so that a change during the read is seen too
+        count = math.prod(len(touched(*side)) for side in zip(window, file.grain, strict=True))
+        self._worker.bytes_read += count * math.prod(file.grain) * self.dtype.itemsize
         for d, positions in enumerate(window):
             if not isinstance(positions, range):
                 block = block.take(np.subtract(positions, positions[0]), d)
@@ -143,7 +147,7 @@ def read_shard(
 ) -> list[Local]:
     """`stamps` are those of the parts that `window` touches."""
     own = tuple(p[side] for p, side in zip(window, spec.layout.box(worker.rank), strict=True))
-    return [Unread(file, own, spec.dtype, window, stamps)]
+    return [Unread(worker, file, own, spec.dtype, window, stamps)]
 
 
 def write_shard(
@@ -157,22 +161,11 @@ def write_shard(
     own = tuple(p[side] for p, side in zip(region, spec.layout.box(worker.rank), strict=True))
     with memory.recycling():
         for box in blocks(own, array.shards or array.chunks, spec.dtype.itemsize):
-            block = _gathered(shard, box)
+            block = read(shard, box)
             try:
                 array[tuple(_span(p[side]) for p, side in zip(own, box))] = block
             except OSError as error:
                 raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None
-
-
-def _gathered(shard: Local, box: Box) -> np.ndarray:
-    """A formula is worked out in tiles, which keeps its temporaries in the cache."""
-    if not isinstance(shard, Lazy):
-        return inside(shard, box)
-    block = np.empty(extent(box), shard.dtype)
-    back = tuple(slice(-side.start, None) for side in box)
-    for tile in tiles(block.shape) if box else [whole(())]:
-        block[tile] = read(shard, relative(tile, back))
-    return block
 
 
 def _span(positions: Positions) -> slice:

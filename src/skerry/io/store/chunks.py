@@ -150,7 +150,9 @@ def read(
         for a, b in ((stage, layout), (layout, stage))
     )
     try:
-        _scatter(worker, source, stage.box(rank), [(mine, out), *spare.values()])
+        worker.bytes_read += _scatter(
+            worker, source, stage.box(rank), [(mine, out), *spare.values()]
+        )
     except StoreError as error:
         failure = type(error), str(error)  # the other ranks must not be left waiting
     worker.transfer(*([(peer, x) for peer, (_, x) in side.items()] for side in (spare, lacking)))

@@ -4,14 +4,16 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from skerry.driver.program import Program
-from skerry.driver.stream.ledger import Ledger
-from skerry.driver.stream.outbox import Outbox, Pending
-from skerry.driver.value import Value
+from skerry.driver.graph import Node, Value
+from skerry.driver.ledger import Ledger
+from skerry.driver.passes.memory import Schedule
+from skerry.driver.passes.terms import Standin
+from skerry.driver.program import Program, Replies
 from skerry.layout import Spec
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
-from skerry.plan.steps import Step, Store
+from skerry.plan.stages import Stage
+from skerry.plan.steps import Step
 
 
 class ValueRead(BaseException):
@@ -39,22 +41,13 @@ class Entry:
 
 
 class Recorder(Program):
-    """Instructions are counted as they would be sent, when fusion has had its last word."""
+    """It plans as any program does, and shares out each schedule among the user's calls."""
 
     def __init__(self, like: Program) -> None:
-        super().__init__(like.mesh, like.policy, Ledger(None), like._fusion.enabled)
+        super().__init__(like.mesh, like.policy, Ledger(like.ledger.limit), like.fuse)
         self.entry: Entry | None = None
-        self._issued_by: dict[int, tuple[Pending, Entry]] = {}
-        self._made_by: dict[int, Entry] = {}
-
-    def new_id(self) -> int:
-        self._next_id += 1
-        return self._next_id - 1
-
-    def begin(self, site: int) -> None:
-        entry, self.entry = self.entry, None  # what a flush stores is not this operation's doing
-        super().begin(site)
-        self.entry = entry
+        self._issued_by: dict[int, Entry] = {}  # by the node's serial
+        self._returned_by: dict[int, Entry] = {}
 
     def run(
         self, plan: Plan, operands: Sequence[Value], arguments: tuple[Any, ...] = ()
@@ -63,36 +56,36 @@ class Recorder(Program):
             self.entry.plans.append(plan)
         return super().run(plan, operands, arguments)
 
-    def ask(
-        self, step: Step, operands: Sequence[Value] = (), arguments: tuple[Any, ...] = ()
-    ) -> dict[int, Any]:
-        self.emit(step, operands, arguments)
-        self.commit()
+    def ask_and_keep(
+        self, step: Step, operands: Sequence[Value], arguments: tuple[Any, ...]
+    ) -> tuple[Replies, list[Value]]:
+        self.tell(step, operands, arguments)
         raise ValueRead
 
     def returned(self, value: Value, entry: Entry) -> None:
-        if value.lazy and value.id not in self._made_by:
-            self._made_by[value.id], entry.fused = entry, value.lazy.computes
+        self._returned_by.setdefault(value.node.serial, entry)
 
-    def _issue(self, instruction: Pending, results: Sequence[Spec], extra: int) -> None:
-        super()._issue(instruction, results, extra)
+    def counted(self, nodes: list[Node], found: Schedule) -> None:
+        for step, calls, *_, level in found.orders:
+            own = [nodes[k] for k in calls]
+            entries = [self._issued_by.get(node.serial, self.entry) for node in own]
+            for issuer in filter(None, entries):
+                issuer.peak_bytes = max(issuer.peak_bytes, self.graph.nbytes + level)
+            step = own[0].step if type(step) is Standin else step
+            if step.moved and (entry := entries[0]):
+                entry.collectives[step.name] = entry.collectives.get(step.name, 0) + step.moved
+            if type(step) is Stage:
+                stored = {sink.slot for sink in step.sinks[: len(step.results) * (not step.lazy)]}
+                for slot, node in enumerate(own, len(step.inputs)):
+                    is_view = step.members[slot - len(step.inputs)].step.view
+                    if not is_view and (entry := self._returned_by.get(node.serial)):
+                        entry.fused = slot not in stored
+
+    def _add(
+        self, step: Step, operands: tuple[Node, ...], arguments: tuple[Any, ...]
+    ) -> list[Node]:
+        first = len(self.graph.fresh)
+        nodes = super()._add(step, operands, arguments)
         if self.entry:
-            self._issued_by[id(instruction)] = instruction, self.entry
-
-    def discard(self, outbox: Outbox) -> None:
-        fullest, peak = (-1, self.entry), self.ledger.peak
-        for instruction, level in zip(outbox.pending, outbox.levels, strict=True):
-            step, _, first, _, _ = instruction
-            issuer = self._issued_by.get(id(instruction), (None, None))[1]
-            maker = self._made_by.get(first) if type(step) is Store else None
-            if maker:
-                maker.fused = False
-            for entry in filter(None, (issuer, maker)):
-                entry.peak_bytes = max(entry.peak_bytes, level)
-                fullest = (level, entry) if level > fullest[0] else fullest
-            if issuer and step.moved:
-                issuer.collectives[step.name] = issuer.collectives.get(step.name, 0) + step.moved
-        self._issued_by.clear()
-        super().discard(outbox)
-        if fullest[1] and self.ledger.peak > peak:  # reductions were brought forward
-            fullest[1].peak_bytes = self.ledger.peak
+            self._issued_by.update((node.serial, self.entry) for node in self.graph.fresh[first:])
+        return nodes

@@ -13,7 +13,6 @@ from skerry.errors import PlanError
 from skerry.tools.explaining.recorder import Entry, ValueRead
 from skerry.tools.explaining.report import Explanation
 from skerry.tools.explaining.twins import Twins, arrays_in
-from skerry.units import format_bytes
 
 
 def explain(
@@ -49,18 +48,18 @@ def explain(
         except PlanError as refusal:
             kept = refusal
             notes.append(f"Refused at {run.last_line()}\n  {refusal}")
-    for recorder in run.twins.recorders.values():
-        recorder.store_all()  # the results, which `kept` keeps alive
-        recorder.flush()
     refused = bool(notes) and isinstance(kept, PlanError)
+    for recorder in run.twins.recorders.values():
+        try:
+            recorder.compute_all()  # the results, which `kept` keeps alive
+        except PlanError as refusal:
+            refused = True
+            notes.append(f"Refused, as it is over this mesh's memory_limit:\n  {refusal}")
     del kept
     found = Explanation(run.mesh or real.mesh, run.entries, notes, costliest_first)
     found.stopped, found.refused = bool(notes), refused
     if run.reads:
         notes.append(f"Zeros were made up for each read ({run.reads}), so a real run may differ.")
-    if (limit := real.ledger.limit) is not None and found.peak_bytes > limit:
-        found.refused = True
-        notes.append(f"The peak is over this mesh's memory_limit of {format_bytes(limit)}.")
     if show:
         print(found)
     return found
@@ -98,8 +97,6 @@ class _Run:
             return np.zeros(own[0].shape, own[0].dtype)
         finally:
             program.entry, entry.upper_bound = None, program.ledger.bounds > bounds
-            program._collect()
-            entry.peak_bytes = max(entry.peak_bytes, program.ledger.held)
         for x in arrays_in(own[:1] if entry.name == "set_item" else result):
             entry.results.append(x._spec)
             if x._value is not None:

@@ -8,19 +8,20 @@ from typing import Any
 from skerry.api.array import Array
 from skerry.api.handle import Family, Handle
 from skerry.driver.data.sources import Opened
+from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.mesh import Mesh
 from skerry.driver.program import Program
-from skerry.driver.value import Value
 from skerry.tools.explaining.recorder import Recorder
 
 
 class Twins:
-    """A twin has its original's layout, views and unfinished formulas, so it plans the same."""
+    """A twin has its original's layout, views and pending steps, so it plans the same."""
 
     def __init__(self) -> None:
         self.recorders: dict[Program, Recorder] = {}
         self._arrays: dict[int, tuple[Handle, Handle]] = {}
         self._values = weakref.WeakKeyDictionary[Value, weakref.ref[Value]]()
+        self._nodes: dict[Node, Node] = {}
         self._files: dict[Opened, Opened] = {}
 
     def of(self, x: Any) -> Any:
@@ -54,7 +55,6 @@ class Twins:
             twin._program, twin._family = self.program(x._program), None
             if member._value is not None:
                 twin._value = self._value(member._value)
-                twin._value.give_to(twin)
             if family and x._family:
                 family.join(twin)
                 family.doubtful = x._family.doubtful
@@ -64,18 +64,21 @@ class Twins:
         if real in self._values and (known := self._values[real]()):
             return known
         program = self.program(real.program)
-        twin = Value(program, program.new_id(), real.spec, real.holds)
-        vars(twin).update(vars(real) | vars(twin), _users=())
-        if real.lazy:
-            twin.lazy = copy.copy(real.lazy)
-            twin.lazy.first_reader = twin.lazy.last_reader = None
-        twin.pins = tuple(map(self._value, real.pins))
+        for node in ancestors([real.node], lambda x: x.name is not None or x in self._nodes):
+            if node not in self._nodes:
+                operands = (
+                    () if node.name is not None else tuple(self._nodes[x] for x in node.operands)
+                )
+                own = self._nodes[node] = Node(node.step, operands, node.arguments, node.site)
+                own.seen, own.rereadable = node.seen, node.rereadable and node.name is None
+                if node.name is not None:
+                    program.graph.store(own, node.name)
+        twin = Value(program, self._nodes[real.node])
+        self._values[real] = weakref.ref(twin)
         if real.deferred:
-            twin.deferred, program.has_deferred = copy.copy(real.deferred), True
+            twin.deferred = copy.copy(real.deferred)
             vars(twin.deferred).update({k: self._part(x) for k, x in vars(real.deferred).items()})
         program.has_deferred |= real.program.has_deferred
-        program.ledger.held += real.holds
-        self._values[real] = weakref.ref(twin)
         return twin
 
     def _part(self, x: Any) -> Any:
@@ -88,8 +91,6 @@ class Twins:
                 twin.program, twin.kept = self.program(x.program), self._part(x.kept)
                 twin.held = weakref.WeakValueDictionary()
             return self._files[x]
-        if isinstance(x, weakref.ref):
-            return None
         return tuple(map(self._part, x)) if type(x) is tuple else x
 
 

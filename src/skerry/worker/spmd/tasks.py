@@ -46,8 +46,8 @@ def run(worker: Worker, shards: list[Any], call: bytes, timeout: float) -> list[
         results = _listed(function(comm, *arguments))
         del arguments, function, others
         for index in range(len(results)):
-            results[index] = numeric(results[index])
-            _own(results, index)
+            # The function may have kept its result, and could yet change it.
+            results[index] = memory.meter.count(numeric(results[index]).copy())
     except BaseException as error:
         if comm._failure or isinstance(error, MeshError):
             raise comm._failure or error from None
@@ -85,14 +85,6 @@ def _listed(returned: Any) -> list[Any]:
 def _read_only(shard: np.ndarray) -> np.ndarray:
     # Unlike a plain view, this cannot be made writable again.
     return as_strided(np.asarray(shard, order="C"), writeable=False)
-
-
-def _own(results: list[Any], index: int) -> None:
-    """Copy a result if the function could still change it, or if it keeps more memory alive."""
-    alone = memory.is_last_reference(results, index) and results[index].flags.writeable
-    if not alone or memory.owner(results[index]).nbytes != results[index].nbytes:
-        results[index] = results[index].copy()
-    memory.meter.count(results[index])
 
 
 def _digest(shard: np.ndarray) -> bytes:

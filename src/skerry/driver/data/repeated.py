@@ -10,11 +10,11 @@ import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.deferred import Deferred
-from skerry.driver.value import Value
+from skerry.driver.graph import Value
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import spread_dims
 from skerry.layout.tiles import Box
-from skerry.plan.steps import Step, Task
+from skerry.plan.steps import Task
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Generated, Local
 
@@ -23,34 +23,31 @@ _LONGEST_INDEX = 2**18  # it travels inside the instruction
 
 @dataclass(eq=False)
 class Repeat(Task):
-    lazy = flows = True
+    produces = True
 
 
 class Repeated(Deferred):
     def __init__(self, table: Value, dim: int, index: np.ndarray, layout: Layout) -> None:
         self.table, self.dim, self.index, self.spec = table, dim, index, Spec(layout, table.dtype)
         self.needs = Spec(layout.with_dim(dim, Dim.whole(table.shape[dim])), table.dtype)
-        self._value: Value | None = None
 
     def if_bounded(self) -> Value | None:
-        """Its stand-in, unless each worker would need too much of the table."""
+        """Its value, unless each worker would need too much of the table."""
         program, needs = self.table.program, self.needs
         gathers = needs.layout.largest == needs.layout.size and needs.nbytes > program.policy.large
         fits = 2 * needs.shard_bytes <= max(self.spec.shard_bytes, 8 * program.policy.floor)
-        return self.value(program, self.spec) if fits and not gathers else None
+        if gathers or not fits:
+            return None
+        table, arguments = (
+            operations.align(self.table, needs.layout),
+            (self.spec.layout, self.dim, self.index),
+        )
+        return self.attached(program.emit(Repeat(_repeat, (self.spec,)), [table], arguments)[0])
 
     def placed(self, layout: Layout) -> Value | None:
         if not layout.plain or layout.partial:
             return None
         return Repeated(self.table, self.dim, self.index, layout).if_bounded()
-
-    def get(self, reader: Step) -> Value:
-        if self._value is None:
-            program, table = self.table.program, operations.align(self.table, self.needs.layout)
-            arguments = self.spec.layout, self.dim, self.index
-            (self._value,) = program.emit(Repeat(_repeat, (self.spec,)), [table], arguments)
-            program.commit()
-        return self._value
 
 
 def repeated(table: Value, dim: int, index: np.ndarray) -> Value | None:

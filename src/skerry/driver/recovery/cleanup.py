@@ -21,7 +21,7 @@ CHECKPOINTS = "skerry-checkpoints"
 _PAUSES = (0, 2, 10, 60, 600)  # seconds before each attempt
 
 
-class Janitor:
+class CheckpointCleanup:
     """It names one mesh's checkpoints. The arguments are the mesh's, to find its store again."""
 
     def __init__(

@@ -1,15 +1,16 @@
-"""A formula as a flat list of simple, typed steps, with NumPy's hidden casts written out."""
+"""A fused expression as a flat list of typed steps, with NumPy's hidden casts written out."""
 
 from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.plan.kernel import Typed
 from skerry.worker.functions import Cast, Function
 
 _FLOATS, _INTEGERS = "fd", "bhilBHIL"
 _NUMBERS = _FLOATS + _INTEGERS
-_ALL = _NUMBERS + "?"
+COMPILED = _NUMBERS + "?"
 
 # Functions whose every bit IEEE 754 or two's complement fixes, and the dtypes to take them for.
 _SIMPLE: dict[Any, str] = {
@@ -18,10 +19,10 @@ _SIMPLE: dict[Any, str] = {
     **dict.fromkeys((np.divide, np.sqrt, np.isnan, np.isinf, np.isfinite), _FLOATS),
     **dict.fromkeys((np.floor, np.ceil, np.trunc, np.rint), _FLOATS),
     **dict.fromkeys((np.left_shift, np.right_shift), _INTEGERS),
-    **dict.fromkeys((np.equal, np.not_equal), _ALL),
+    **dict.fromkeys((np.equal, np.not_equal), COMPILED),
     **dict.fromkeys((np.less, np.less_equal, np.greater, np.greater_equal), _NUMBERS),
     **dict.fromkeys((np.bitwise_and, np.bitwise_or, np.bitwise_xor, np.invert), _INTEGERS + "?"),
-    **dict.fromkeys((np.logical_and, np.logical_or, np.logical_xor, np.logical_not), _ALL),
+    **dict.fromkeys((np.logical_and, np.logical_or, np.logical_xor, np.logical_not), COMPILED),
 }
 # Which NaN these give depends on the order of operands, which compilers feel free to change.
 # So where their result is stored or merely passed on, every NaN is replaced by the usual one.
@@ -46,15 +47,26 @@ class Line(NamedTuple):
     operands: tuple[int, ...]  # for a leaf: its place among the leaves
 
 
-class Typed(NamedTuple):
-    name: str
-    operands: tuple[str, ...]  # the dtypes that they must be cast to
+def typed(function: Function, kinds: tuple[Any, ...], result: np.dtype) -> Typed | None:
+    """How a compiled loop runs a function, if it can. Each of `kinds` is an array's dtype, or a
+    scalar's type and an example of it."""
+    given = tuple(_weak(kind[0]) if type(kind) is tuple else kind for kind in kinds)
+    found = _typed(function, given, result)
+    try:
+        with np.errstate(all="ignore"):
+            for kind, dtype in zip(kinds, found.operands if found else ()):
+                np.array(kind[1] if type(kind) is tuple else 0, dtype)
+    except OverflowError:  # NumPy compares an integer with one that its dtype cannot hold
+        return None
+    return found
 
 
-@lru_cache(maxsize=1024)
-def typed(function: Function, given: tuple[Any, ...], result: np.dtype) -> Typed | None:
-    """How a simple function runs on these dtypes or Python scalar types. None for any other."""
-    if result.char not in _ALL or any(np.dtype(x).char not in _ALL for x in given):
+def _weak(scalar: type) -> Any:
+    return scalar if scalar in (int, float, complex) else np.dtype(scalar)
+
+
+def _typed(function: Function, given: tuple[Any, ...], result: np.dtype) -> Typed | None:
+    if result.char not in COMPILED or any(np.dtype(x).char not in COMPILED for x in given):
         return None
     if isinstance(function, Cast):  # a float out of an integer's range has no agreed result
         undefined = given[0].char in _FLOATS and result.char in _INTEGERS
@@ -71,17 +83,15 @@ def typed(function: Function, given: tuple[Any, ...], result: np.dtype) -> Typed
     return Typed(function.__name__, (common,) * len(given))
 
 
-class Listing:
-    """Built from the leaves up. The last line is the result."""
+class Expression:
+    """Built from the leaves up. Equal steps are listed once."""
 
     def __init__(self) -> None:
         self.lines: list[Line] = []
-        self.leaves: list[Any] = []
         self._numbers: dict[Line, int] = {}
 
-    def leaf(self, source: Any) -> int:
-        self.leaves.append(source)
-        return self._add(Line("leaf", source.dtype.char, (len(self.leaves) - 1,)))
+    def leaf(self, place: int, dtype: str) -> int:
+        return self._add(Line("leaf", dtype, (place,)))
 
     def apply(self, step: Typed, operands: list[int], result: str) -> int:
         operands = [
@@ -112,8 +122,10 @@ def _last_uses(lines: tuple[Line, ...]) -> dict[int, int]:
     return {k: n for n, line in enumerate(lines) if line.name != "leaf" for k in line.operands}
 
 
-def interpret(lines: tuple[Line, ...], leaves: list[np.ndarray]) -> np.ndarray:
-    """Run a listing on one tile. Temporaries go early, so that the next reuses warm memory."""
+def interpret(
+    lines: tuple[Line, ...], leaves: list[np.ndarray], results: tuple[int, ...]
+) -> list[np.ndarray]:
+    """Run an expression on one tile. Temporaries go early, so that the next reuses warm memory."""
     values: list[Any] = []
     last_use = _last_uses(lines)
     for number, (name, dtype, operands) in enumerate(lines):
@@ -131,6 +143,6 @@ def interpret(lines: tuple[Line, ...], leaves: list[np.ndarray]) -> np.ndarray:
         else:
             values.append(getattr(np, name)(*given))
         for k in operands:
-            if last_use[k] == number:
+            if last_use[k] == number and k not in results:
                 values[k] = None
-    return np.asarray(values[-1])
+    return [values[k] for k in results]

@@ -1,0 +1,269 @@
+"""The pending graph. A call adds a node to it, and nothing else happens until a batch leaves.
+
+A node keeps its operands after it has been computed, so the same graph is the lineage from which a
+lost or evicted value is computed again. Whether the workers must keep a value is a separate matter,
+and is counted here: it is *held* by the program's handle on it, and by each pending node that is
+itself held and reads it.
+"""
+
+import itertools
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from functools import lru_cache, partial
+from operator import attrgetter
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from skerry.driver.passes.terms import Call, Pick, Standin
+from skerry.errors import MeshError
+from skerry.layout import Layout, Spec
+from skerry.plan.exchange import Exchange
+from skerry.plan.steps import Step
+
+if TYPE_CHECKING:
+    from skerry.driver.deferred import Deferred
+    from skerry.driver.program import Program
+
+_NUMBERS = frozenset({bool, int, float, complex, np.float64})
+_serials = itertools.count()
+next_serial = _serials.__next__
+by_serial = attrgetter("serial")
+
+
+class Node:
+    """One value, or one call that has no result or several. Operands have lower serials."""
+
+    name: int | None = None  # under which the workers hold it
+    holds = 0
+    seen = False  # it has been computed, and not kept
+    rereadable = False  # it comes from the store or a file, so it may be dropped to make room
+    refused = False  # the program has been told that it does not fit
+    is_cut = False  # its lineage has been forgotten
+    digests: bytes | None = None  # of each rank's shard, if the user's own function made it
+    sources: tuple[Any, ...] = ()  # other ways to get it; see `recovery.lineage`
+    pin: Any = None  # keeps what it reads in the store
+
+    def __init__(
+        self, step: Step, operands: tuple["Node", ...], arguments: tuple[Any, ...], site: int
+    ) -> None:
+        self.step, self.operands, self.arguments, self.site = step, operands, arguments, site
+        self.serial = next_serial()
+
+    @property
+    def spec(self) -> Spec:
+        return self.step.results[0]
+
+    @property
+    def nbytes(self) -> int:
+        """What it takes on one worker."""
+        return 0 if self.step.borrows else self.spec.shard_bytes
+
+    def cut(self) -> None:
+        assert self.name is not None
+        self.is_cut, self.rereadable, self.operands, self.arguments = True, False, (), ()
+        self.step, self.pin = Standin.of(self.step.results, transposes=self.step.transposes), None
+
+
+class Value:
+    """The program's handle on one immutable distributed value."""
+
+    __slots__ = ("__weakref__", "_drop", "deferred", "node", "program", "spec")
+
+    def __init__(self, program: "Program", node: Node) -> None:
+        graph = program.graph
+        graph.hold(node)
+        self._drop = partial(graph.released.append, node)
+        self.program, self.node, self.spec = program, node, node.step.results[0]
+        self.deferred: Deferred | None = None
+
+    # A finaliser that ran any Python could be where Ctrl-C lands, and would swallow it.
+    __del__ = property(attrgetter("_drop"))
+
+    @property
+    def layout(self) -> Layout:
+        return self.spec.layout
+
+    @property
+    def dtype(self) -> np.dtype:
+        return self.spec.dtype
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return self.spec.layout.shape
+
+    @property
+    def dense(self) -> bool:
+        """Whether it has memory of its own, or will have."""
+        return not self.node.step.view
+
+    @property
+    def is_transposed(self) -> bool:
+        """Whether the program made it by moving another's last dimension, stored since or not."""
+        return self.node.step.transposes
+
+
+class Graph:
+    def __init__(self, keeps_lineage: bool) -> None:
+        self.keeps_lineage = keeps_lineage
+        self.fresh: list[Node] = []  # added since the last batch
+        self.pending: dict[Node, None] = {}  # all that are held and not stored
+        self.stored: dict[Node, None] = {}
+        self.nbytes = 0  # of those, on one worker
+        self.drops: list[int] = []  # names that the workers have yet to be told to forget
+        self.released: deque[Node] = deque()  # filled by finalisers, from any thread
+
+    def add(
+        self, step: Step, operands: tuple[Node, ...], arguments: tuple[Any, ...], site: int
+    ) -> list[Node]:
+        """The nodes of a call's results."""
+        nodes = [Node(step, operands, arguments, site)]
+        self.fresh += nodes
+        if len(step.results) > 1:
+            nodes = [Node(_pick(k, x), (nodes[0],), (), site) for k, x in enumerate(step.results)]
+            self.fresh += nodes
+        return nodes
+
+    def hold(self, node: Node) -> None:
+        """Operands are counted first, so a Ctrl-C in here can waste memory but never free any."""
+        if not node.holds and node.name is None:
+            woken = [node]
+            for x in node.operands:
+                if not x.holds and x.name is None:
+                    woken = ancestors(woken, lambda x: x.holds > 0 or x.name is not None)
+                    break
+            for own in woken:
+                if not own.holds and own.name is None:
+                    for x in own.operands:
+                        x.holds += 1
+                    self.pending[own] = None
+        node.holds += 1
+
+    def collect(self) -> None:
+        """Act on the handles that have gone."""
+        released = self.released
+        while released:
+            node = released.popleft()
+            node.holds -= 1
+            if node.holds:
+                continue
+            if node.name is None:
+                self.pending.pop(node, None)
+                released += node.operands
+            else:
+                self._forget(node)
+
+    def store(self, node: Node, name: int) -> None:
+        """The workers are about to compute it, and keep it."""
+        node.name, self.stored[node] = name, None
+        self.nbytes += node.nbytes
+        self.pending.pop(node, None)
+        if node.step.borrows:
+            return
+        self.released += node.operands
+        if not (self.keeps_lineage or node.rereadable):
+            node.operands = node.arguments = ()
+
+    def evict(self, node: Node) -> None:
+        """Make a stored node pending again."""
+        if node.name is not None:
+            self._forget(node)
+            if node.holds:
+                self.pending[node] = None
+                for operand in node.operands:
+                    self.hold(operand)
+
+    def _forget(self, node: Node) -> None:
+        name, nbytes = node.name, node.nbytes
+        assert name is not None
+        node.name, self.nbytes = None, self.nbytes - nbytes
+        del self.stored[node]
+        self.drops.append(name)  # last, so that a Ctrl-C cannot leave a name that workers lack
+        if node.step.borrows:
+            self.released += node.operands
+
+
+def ancestors(roots: Iterable[Node], is_given: Callable[[Node], bool]) -> list[Node]:
+    """In the order in which they were made. The search stops at those that are given."""
+    found = set(roots)
+    left = list(found)
+    while left:
+        if not is_given(node := left.pop()):
+            left += (new := set(node.operands) - found)
+            found |= new
+    return sorted(found, key=by_serial)
+
+
+def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node], tuple[Call, ...]]:
+    """The pending nodes that `roots` need, and the stored ones that those read, as calls.
+
+    Nodes with serials above `began` belong to the running operation.
+    """
+    uses, left = dict.fromkeys(roots, 0), list[Node]()
+    left += uses
+    while left:
+        if (node := left.pop()).name is None:
+            if node.is_cut:
+                raise MeshError(
+                    "this array was lost with the workers, and cannot be computed again"
+                )
+            for operand in node.operands:
+                if operand in uses:
+                    uses[operand] += 1
+                else:
+                    uses[operand] = 1
+                    left.append(operand)
+
+    # Stored nodes are numbered as they are first read, so that every turn of a loop looks alike.
+    places: dict[Node, int] = {}
+    calls: list[Any] = []
+    classes: dict[object, int] = {}
+    for node in sorted([x for x in uses if x.name is None], key=by_serial):
+        step, are_stored = node.step, True
+        for x in node.operands:
+            are_stored = are_stored and x.name is not None
+            if x not in places:
+                places[x] = len(calls)
+                live = x.holds > uses[x] or x.step.borrows  # which is not its own to give up
+                calls.append(_call(Call, (x.step.results[0], (), 0, live, False, False)))
+        if type(step) is Exchange:
+            step = Standin.for_window(step, are_stored, tile) or step
+        kind = 0
+        if arguments := node.arguments:
+            key = repr(arguments) if _NUMBERS.issuperset(map(type, arguments)) else node
+            kind = classes.setdefault(key, len(classes) + 1)
+        operands = tuple([places[x] for x in node.operands])
+        places[node] = len(calls)
+        calls.append(
+            _call(
+                Call,
+                (step, operands, kind, node.holds > uses[node], node.seen, node.serial > began),
+            )
+        )
+    return list(places), tuple(calls)
+
+
+def quietest_cut(nodes: Sequence[Node]) -> int:
+    """Where, in the middle half of a run of nodes, the fewest bytes are needed on both sides."""
+    places = {node: k for k, node in enumerate(nodes)}
+    last, uses = dict[Node, int](), dict[Node, int]()
+    for k, node in enumerate(nodes):
+        for operand in node.operands:
+            last[operand], uses[operand] = k, uses.get(operand, 0) + 1
+    changes = [0] * (len(nodes) + 2)
+    for node, k in places.items():
+        if len(node.step.results) == 1:
+            changes[k + 1] += node.nbytes
+            changes[(len(nodes) if node.holds > uses.get(node, 0) else last.get(node, k)) + 1] -= (
+                node.nbytes
+            )
+    crossing = list(itertools.accumulate(changes))
+    return min(reversed(range(len(nodes) // 4, len(nodes) * 3 // 4 + 1)), key=crossing.__getitem__)
+
+
+_call = tuple.__new__  # several times as quick as the class's own constructor
+
+
+@lru_cache(maxsize=4096)
+def _pick(index: int, spec: Spec) -> Pick:
+    return Pick(index, (spec,))

@@ -1,0 +1,31 @@
+"""The running totals of what the schedules predict, and the refusal of what cannot fit."""
+
+import math
+
+from skerry.errors import PlanError
+from skerry.plan.steps import Step
+from skerry.units import format_bytes
+
+
+class Ledger:
+    def __init__(self, limit: int | None) -> None:
+        self.limit = limit
+        self.peak = self.moved = self.decoded = 0
+        self.bounds = 0  # how many of the figures that went in were only upper bounds
+
+    def refusal(self, step: Step, needed: int, held: int) -> PlanError:
+        """Why a step cannot run, if a worker that holds `held` now would then hold `needed`."""
+        limit, making, advice = self.limit or 1, "this operation", []
+        for spec in step.results[:1]:
+            making = f"making {spec}"
+            share = spec.nbytes // math.prod(spec.layout.mesh)
+            if spec.shard_bytes > 1.5 * share and held + share <= limit:
+                advice.append(f"shard it on every mesh axis, which takes {format_bytes(share)}")
+        if needed - held <= limit:
+            advice.append(f"drop or donate {format_bytes(needed - limit)} a worker of other arrays")
+        advice.append(f"use {needed / limit:.2g} times the workers or the memory_limit")
+        return PlanError(
+            f"{making} needs {format_bytes(needed)} ({needed} bytes) on each worker, of which "
+            f"{format_bytes(held)} is held already, and memory_limit is {format_bytes(limit)} "
+            f"({limit} bytes). Nothing has run. To make it fit, {', or '.join(advice)}"
+        )

@@ -1,0 +1,11 @@
+"""From a batch of the pending graph to a schedule. Every pass is pure, and none changes a bit.
+
+`schedule` runs them in order:
+
+1. `terms` builds the graph that the passes edit, and merges repeated work.
+2. `goals` chooses which of the program's live values to compute now.
+3. `halos` turns a chain of shifts into one deeper halo.
+4. `cones` gives each value that might be stored the steps that only lead to it.
+5. `fusion` merges cones into stages wherever `tiling` says that it pays.
+6. `memory` orders the stages, finds last uses, and counts what each worker holds.
+"""

@@ -1,0 +1,94 @@
+"""What the program's values were computed from, and other ways to get some of them."""
+
+import pickle
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from skerry.driver.graph import Graph, Node, Value, ancestors
+from skerry.driver.program import Program
+from skerry.units import MiB
+
+MOST_BYTES = 256 * MiB
+MOST_NODES = 100_000
+
+Fetch = Callable[[Program], Value]  # it raises if what it reads has gone or changed
+
+
+@dataclass(eq=False)
+class Source:
+    """A way to get one value's shards, bit for bit, without working them out."""
+
+    fetch: Fetch
+    nbytes: int = 0  # that it keeps on the driver
+    name: str | None = None  # of the saved array that it reads, which anyone may replace
+    discard: Callable[[], None] | None = None  # frees what only it uses
+    pin: Any = None  # keeps that saved array readable all the same
+
+
+class Lineage:
+    """It is the graph itself, which Python frees as it becomes unreachable. This only measures it,
+    and remembers the checkpoints that must be removed from the store when they go."""
+
+    def __init__(self, graph: Graph) -> None:
+        self._graph = graph
+        self.length = self.nbytes = 0  # at most; `measure` makes them exact
+        self._measured = 0, 0
+        self._checkpoints: list[Source] = []
+        self.unused: list[Callable[[], None]] = []  # the `discard` of each forgotten source
+
+    @property
+    def fullness(self) -> float:
+        return max(self.nbytes / MOST_BYTES, self.length / MOST_NODES)
+
+    @property
+    def has_grown(self) -> bool:
+        nbytes, length = self._measured
+        return self.nbytes > max(MOST_BYTES / 4, 1.25 * nbytes) or self.length > max(
+            MOST_NODES, 1.25 * length
+        )
+
+    @property
+    def growth(self) -> int:
+        """The nodes that have been added since it was last measured."""
+        return self.length - self._measured[1]
+
+    def offer(self, node: Node, source: Source) -> None:
+        """Prefer `source` to the node's operands, which stay as a fallback."""
+        node.sources = (source, *node.sources)
+        self.nbytes += source.nbytes
+        if source.discard:
+            self._checkpoints.append(source)
+
+    def cut(self, node: Node, source: Source | None) -> None:
+        """Forget every other way to a stored value."""
+        node.cut()
+        node.sources = ()
+        if source:
+            self.offer(node, source)
+
+    def withdraw(self, name: str) -> None:
+        """A saved array has been replaced."""
+        for node in self.nodes():
+            node.sources = tuple(x for x in node.sources if x.pin or x.name != name)
+
+    def stored(self) -> list[Node]:
+        self._graph.collect()
+        return [node for node in self._graph.stored if not node.step.borrows]
+
+    def nodes(self) -> list[Node]:
+        return ancestors([*self.stored(), *self._graph.pending], lambda _: False)
+
+    def measure(self) -> None:
+        nodes = self.nodes()
+        sources = {source for node in nodes for source in node.sources}
+        self.unused += [x.discard for x in self._checkpoints if x.discard and x not in sources]
+        self._checkpoints = [x for x in self._checkpoints if x in sources]
+        arguments = [node.arguments for node in nodes if node.arguments]
+        self.length = len(nodes)
+        self.nbytes = len(pickle.dumps(arguments, 5)) + sum(x.nbytes for x in sources)
+        self._measured = min(self.nbytes, MOST_BYTES), min(self.length, MOST_NODES)
+
+    def close(self) -> None:
+        self.unused += [x.discard for x in self._checkpoints if x.discard]
+        self._checkpoints = []

@@ -1,0 +1,183 @@
+"""When to checkpoint: to bound the lineage or a replay, beside a save, and before a release."""
+
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Callable, Collection
+from functools import partial
+
+import numpy as np
+
+from skerry.driver.graph import Node, Value, ancestors
+from skerry.driver.program import Program
+from skerry.driver.recovery import lineage
+from skerry.driver.recovery.checkpoints import Shelve, checkpoint
+from skerry.driver.recovery.lineage import Lineage, Source
+from skerry.driver.recovery.supervisor import Supervisor
+from skerry.errors import NotSavedError, StoreError
+from skerry.units import MiB
+
+_LEAST_COPIED = 2 * MiB  # of small arrays, which costs too little to think about
+_LONG = 256  # nodes; at a `wait`, a lineage that has grown by more is cut where that is cheap
+_HARVEST_EVERY = 1.0  # seconds, at least
+_HARVEST_SHARE = 0.02  # of the job's time, at most
+_HARVEST_BYTES, _HARVEST_COUNT = 16 * MiB, 64  # so that no one pause is long
+_log = logging.getLogger("skerry")
+
+
+class CheckpointPolicy:
+    def __init__(self, program: Program, supervisor: Supervisor, shelve: Shelve | None) -> None:
+        self._program, self._supervisor, self._shelve = program, supervisor, shelve
+        self.lineage = Lineage(program.graph)
+        self.restartable = supervisor.restartable
+        self._on_full = partial(self.restartable, self._bound)
+        supervisor.on_rest = self._harvest_if_due
+        self._harvest_at = time.monotonic() + _HARVEST_EVERY
+
+    def note_batch(self, nodes: int, nbytes: int) -> None:
+        self.lineage.length += nodes
+        self.lineage.nbytes += nbytes
+        if self.lineage.has_grown and self._on_full not in self._program.before_next:
+            self._program.before_next.append(self._on_full)
+
+    def uploading(self, data: np.ndarray, put: Callable[[np.ndarray, Program], Value]) -> Value:
+        """`put(data, program)`, keeping what is needed to do it again."""
+
+        def attempt() -> Value:
+            value, most = put(data, self._program), lineage.MOST_BYTES
+            self.lineage.cut(value.node, None)
+            if data.nbytes <= min(most, 2 * most - self.lineage.nbytes):
+                self.lineage.offer(value.node, Source(partial(put, data.copy()), data.nbytes))
+                self.note_batch(0, 0)
+            elif self._shelve:
+                self._checkpoint([value.node])
+            return value
+
+        return self.restartable(attempt)
+
+    def saving(self, name: str, values: list[Value], save: Callable[[bool], list[Source]]) -> None:
+        """Do a save, and make it the point from which the job is redone.
+
+        That takes more than the saved arrays: a diagnostic of a few numbers from each earlier step
+        would bring back all those steps. So small arrays are copied to the driver now.
+        """
+
+        def attempt() -> list[Source]:
+            saved = {value.node for value in values if not value.layout.partial}
+            self._program.flush()
+            others = [x for x in self.lineage.stored() if x not in saved and not x.sources]
+            budget = max(_LEAST_COPIED, sum(value.spec.nbytes for value in values) // 4)
+            self._checkpoint(others, large=False, budget=budget)
+            # A version that the lineage pins stays on the disks until the lineage lets go of it.
+            nodes = self.lineage.nodes()
+            pins = [x.pin for node in nodes for x in (node, *node.sources)]
+            return save(any(pin and pin.version.name == name for pin in pins))
+
+        sources = self.restartable(attempt)
+        self.lineage.withdraw(name)
+        for value, source in zip(values, sources, strict=True):
+            if value.node.name is not None and not value.layout.partial:  # which is saved reduced
+                (self.lineage.cut if source.pin else self.lineage.offer)(value.node, source)
+        self._measure()
+
+    def waited(self) -> None:
+        """The workers have just caught up, so a few small reads cost little."""
+        if self.lineage.growth > _LONG:
+            self.restartable(self._cut_small)
+
+    def close(self) -> None:
+        self.lineage.close()
+        self._discard()
+
+    def release(self) -> bool:
+        """End the workers, if every live value can then be had again whatever others do."""
+
+        def is_safe(node: Node) -> bool:
+            return any(source.name is None or source.pin for source in node.sources)
+
+        def prepare() -> bool:
+            unsafe = [x for x in self.lineage.stored() if not is_safe(x) and not x.rereadable]
+            errors = self._checkpoint(unsafe)
+            self._measure()
+            # A value that carries an error has no copy, and is worked out again.
+            faulty = [node for node, error in errors.items() if not isinstance(error, OSError)]
+            lost = (x for x in ancestors(faulty, is_safe) if x.is_cut)
+            return all(map(is_safe, {*unsafe, *lost} - {*faulty}))
+
+        if ready := self.restartable(prepare):
+            self._supervisor.release()
+        return ready
+
+    def _harvest_if_due(self) -> None:
+        if time.monotonic() >= self._harvest_at and not self._supervisor.current.busy:
+            self.restartable(self._harvest)
+
+    def _harvest(self) -> None:
+        """Copy small results to the driver, so that a replay can skip the work that made them."""
+        began = time.monotonic()
+        smallest = sorted(self._unsourced(), key=lambda node: node.spec.nbytes)[:_HARVEST_COUNT]
+        self._checkpoint(smallest, large=False, budget=_HARVEST_BYTES)
+        spent = time.monotonic() - began
+        self._harvest_at = began + max(_HARVEST_EVERY, spent / _HARVEST_SHARE)
+
+    def _cut_small(self) -> None:
+        smallest = sorted(self._unsourced(), key=lambda node: node.spec.nbytes)[:_HARVEST_COUNT]
+        self._checkpoint(smallest, large=False, budget=_LEAST_COPIED)
+        self._measure()
+
+    def _bound(self) -> None:
+        own = self.lineage
+        self._measure()
+        if own.fullness > 1:
+            self._cut_small()
+        if own.fullness <= 1:
+            return
+        # Small sources on the driver are checkpoints already, but there may be too many of them.
+        elsewhere = [x for x in own.stored() if x.sources and not _size(x)]
+        self._checkpoint([x for x in own.stored() if x not in elsewhere and not x.rereadable])
+        for node in elsewhere:
+            node.cut()
+        self._measure()
+        if own.fullness > 0.75:
+            _log.info("skerry: the lineage was too large to keep, so recover() may refuse")
+            for node in self._unsourced():
+                own.cut(node, None)
+            self._measure()
+        for node in sorted(own.nodes(), key=_size, reverse=True):
+            if own.nbytes > 0.75 * lineage.MOST_BYTES and _size(node):
+                own.nbytes, node.sources = own.nbytes - _size(node), ()
+
+    def _unsourced(self) -> list[Node]:
+        return [x for x in self.lineage.stored() if not x.sources and not x.rereadable]
+
+    def _checkpoint(
+        self, nodes: Collection[Node], large: bool = True, budget: float = math.inf
+    ) -> dict[Node, Exception]:
+        if not nodes:
+            return {}
+        with self._program.aside():
+            shelve = self._shelve if large else None
+            errors = checkpoint(self._program, self.lineage, nodes, shelve, budget)
+        for error in errors.values():
+            level = logging.WARNING if isinstance(error, OSError) else logging.INFO
+            _log.log(level, "skerry: an array could not be checkpointed: %s", error)
+        return errors
+
+    def _measure(self) -> None:
+        self.lineage.measure()
+        self._discard()
+
+    def _discard(self) -> None:
+        unused = self.lineage.unused
+        try:
+            while unused:
+                with contextlib.suppress(NotSavedError):
+                    unused[-1]()
+                unused.pop()
+        except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
+            _log.warning("skerry: an old checkpoint is still in the store: %s", error)
+
+
+def _size(node: Node) -> int:
+    return sum(source.nbytes for source in node.sources)

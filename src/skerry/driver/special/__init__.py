@@ -1,1 +1,0 @@
-"""Operations that issue their own steps, because no rule describes them."""

@@ -1,0 +1,5 @@
+"""Loops compiled through LLVM: fused expressions, sums and short products.
+
+Each has a twin written with NumPy that gives the same bits. So it does not matter when the
+compiler delivers, or whether it does.
+"""

@@ -1,0 +1,245 @@
+"""Writing a loop in LLVM's assembly language.
+
+Every loop is `void loop(int64 *table, a, b, c)`, where the last three are addresses. No fast-math
+flag is ever set, so nothing is reassociated or contracted.
+"""
+
+import contextlib
+import itertools
+from collections.abc import Iterator
+
+import numpy as np
+
+_FLOAT = {"add": "fadd", "subtract": "fsub", "multiply": "fmul", "divide": "fdiv"}
+_INTEGER = {"add": "add", "subtract": "sub", "multiply": "mul"}
+_BITS = {f"{kind}_{op}": op for kind in ("bitwise", "logical") for op in ("and", "or", "xor")}
+_ORDER = {"less": "lt", "less_equal": "le", "greater": "gt", "greater_equal": "ge"}
+
+
+def element(dtype: str, in_memory: bool = False) -> str:
+    if dtype == "?":
+        return "i8" if in_memory else "i1"
+    return {"f": "float", "d": "double"}.get(dtype) or f"i{8 * np.dtype(dtype).itemsize}"
+
+
+class Writer:
+    """Methods take and return the names of values. A dtype is NumPy's one character."""
+
+    def __init__(self, lanes: int) -> None:
+        self.lanes = lanes
+        self._code: list[str] = []
+        self._declared: set[str] = set()
+        self._names = itertools.count()
+        self._block = "entry"
+
+    def text(self) -> str:
+        head = "define void @loop(ptr %table, ptr %a, ptr %b, ptr %c) nounwind"
+        head += ' "prefer-vector-width"="512" {'
+        return "\n".join([*sorted(self._declared), head, "entry:", *self._code, "ret void", "}"])
+
+    @contextlib.contextmanager
+    def loop(
+        self,
+        start: str | int,
+        stop: str | int,
+        step: int = 1,
+        carried: list[list[str]] | None = None,
+    ) -> Iterator[str]:
+        """Gives the index. Each of `carried` is a type and a value, which the body may replace."""
+        name, firsts = f"loop{next(self._names)}", list(map(tuple, carried or ()))
+        self._code += [f"br label %{name}", f"{name}:"]
+        place, before = len(self._code), self._block
+        for k, own in enumerate(carried or ()):
+            own[1] = f"%{name}.{k}"
+        self._code += [
+            f"%{name}.i = phi i64 [{start}, %{before}], [%{name}.next, %{name}.again]",
+            f"%{name}.more = icmp slt i64 %{name}.i, {stop}",
+            f"br i1 %{name}.more, label %{name}.body, label %{name}.done",
+            f"{name}.body:",
+        ]
+        self._block = f"{name}.body"
+        yield f"%{name}.i"
+        for k, ((kind, first), own) in enumerate(zip(firsts, carried or ())):
+            joined = f"phi {kind} [{first}, %{before}], [{own[1]}, %{name}.again]"
+            self._code.insert(place, f"%{name}.{k} = {joined}")
+            own[1] = f"%{name}.{k}"
+        self._code += [
+            f"br label %{name}.again",
+            f"{name}.again:",
+            f"%{name}.next = add nsw i64 %{name}.i, {step}",
+            f"br label %{name}",
+            f"{name}.done:",
+        ]
+        self._block = f"{name}.done"
+
+    def let(self, expression: str) -> str:
+        name = f"%v{next(self._names)}"
+        self._code.append(f"{name} = {expression}")
+        return name
+
+    def call(self, name: str, result: str, *operands: tuple[str, str]) -> str:
+        self._declared.add(f"declare {result} @{name}({', '.join(kind for kind, _ in operands)})")
+        text = f"call {result} @{name}({', '.join(map(' '.join, operands))})"
+        if result != "void":
+            return self.let(text)
+        self._code.append(text)
+        return ""
+
+    def integer(self, name: str, a: str | int, b: str | int) -> str:
+        if name in ("smin", "smax"):
+            return self.call(f"llvm.{name}.i64", "i64", ("i64", str(a)), ("i64", str(b)))
+        return self.let(f"{name} i64 {a}, {b}")
+
+    def word(self, pointer: str, index: str | int) -> str:
+        return self.let(f"load i64, ptr {self.offset(pointer, index, 8)}")
+
+    def words(self, pointer: str, count: int) -> list[str]:
+        return [self.word(pointer, k) for k in range(count)]
+
+    def offset(self, pointer: str, index: str | int, step: str | int = 1) -> str:
+        return self.let(f"getelementptr i8, ptr {pointer}, i64 {self.integer('mul', index, step)}")
+
+    def first_lanes(self, count: str) -> str:
+        """A mask of the first `count` lanes, which may be negative or more than there are."""
+        count = self.integer("smax", self.integer("smin", count, self.lanes), 0)
+        limit = self.splat(self.let(f"trunc i64 {count} to i32"), "i32")
+        return self.let(f"icmp slt {self.vector('i')} {self._counting('i32')}, {limit}")
+
+    def load(
+        self,
+        place: str,
+        dtype: str,
+        mask: str | None,
+        stride: str | None = None,
+        otherwise: str = "zeroinitializer",
+    ) -> str:
+        """A vector of elements that lie side by side, or `stride` bytes apart."""
+        kind = self.vector(dtype, in_memory=True)
+        if mask or stride:
+            name, where, on = self._masked(
+                "gather" if stride else "load", place, dtype, mask, stride
+            )
+            found = self.call(name, kind, where, ("i32", "1"), on, (kind, otherwise))
+        else:
+            found = self.let(f"load {kind}, ptr {place}, align 1")
+        return self.cast("B", "?", found) if dtype == "?" else found
+
+    def store(
+        self, value: str, place: str, dtype: str, mask: str | None, stride: str | None = None
+    ) -> None:
+        kind = self.vector(dtype, in_memory=True)
+        value = self.cast("?", "B", value) if dtype == "?" else value
+        if mask or stride:
+            name, where, on = self._masked(
+                "scatter" if stride else "store", place, dtype, mask, stride
+            )
+            self.call(name, "void", (kind, value), where, ("i32", "1"), on)
+        else:
+            self._code.append(f"store {kind} {value}, ptr {place}, align 1")
+
+    def splat(self, value: str, element: str) -> str:
+        kind = f"<{self.lanes} x {element}>"
+        first = self.let(f"insertelement {kind} poison, {element} {value}, i64 0")
+        return self.let(
+            f"shufflevector {kind} {first}, {kind} poison, <{self.lanes} x i32> zeroinitializer"
+        )
+
+    def splat_at(self, pointer: str, dtype: str) -> str:
+        kind = element(dtype, in_memory=True)
+        found = self.splat(self.let(f"load {kind}, ptr {pointer}, align 1"), kind)
+        return self.cast("B", "?", found) if dtype == "?" else found
+
+    def vector(self, dtype: str, in_memory: bool = False) -> str:
+        return f"<{self.lanes} x {element(dtype, in_memory)}>"
+
+    def suffix(self, dtype: str) -> str:
+        return f"v{self.lanes}{'f' if dtype in 'fd' else 'i'}{8 * np.dtype(dtype).itemsize}"
+
+    def step(self, name: str, given: str, result: str, a: str, b: str = "", c: str = "") -> str:
+        """One line of an expression, on vectors of the dtype `given`."""
+        kind, let, real = self.vector(given), self.let, given in "fd"
+        signed = np.dtype(given).kind == "i"
+
+        def test(name: str, *operands: str) -> str:
+            return self.step(name, given, "?", *operands)
+
+        def choose(condition: str, yes: str, no: str) -> str:
+            return let(f"select {self.vector('?')} {condition}, {kind} {yes}, {kind} {no}")
+
+        def intrinsic(name: str) -> str:
+            return self.call(f"llvm.{name}.{self.suffix(given)}", kind, (kind, a))
+
+        if name in _BITS or name in _FLOAT:
+            return let(f"{(_FLOAT if real else _INTEGER | _BITS)[name]} {kind} {a}, {b}")
+        if name in _ORDER:
+            compare = "fcmp o" if real else "icmp s" if signed else "icmp u"
+            return let(f"{compare}{_ORDER[name]} {kind} {a}, {b}")
+        match name:
+            case "cast":
+                return self.cast(given, result, a)
+            case "where":
+                return choose(a, b, c)
+            case "tidy":
+                return choose(test("isnan", a), f"splat ({element(given)} 0x7FF8000000000000)", a)
+            case "equal":
+                return let(f"{'fcmp oeq' if real else 'icmp eq'} {kind} {a}, {b}")
+            case "not_equal":
+                return let(f"{'fcmp une' if real else 'icmp ne'} {kind} {a}, {b}")
+            case "square":
+                return self.step("multiply", given, result, a, a)
+            case "sqrt" | "floor" | "ceil" | "trunc" | "rint":
+                return intrinsic(name)
+            case "left_shift" | "right_shift":  # NumPy defines shifts past the width, and LLVM not
+                widest = f"splat ({element(given)} {8 * np.dtype(given).itemsize - 1})"
+                within = let(f"icmp ule {kind} {b}, {widest}")
+                if name == "right_shift" and signed:
+                    return let(f"ashr {kind} {a}, {choose(within, b, widest)}")
+                shifted = let(f"{'shl' if name == 'left_shift' else 'lshr'} {kind} {a}, {b}")
+                return choose(within, shifted, "zeroinitializer")
+            case "negative":
+                return let(f"fneg {kind} {a}" if real else f"sub {kind} zeroinitializer, {a}")
+            case "absolute" if real:
+                return intrinsic("fabs")
+            case "absolute":
+                return choose(
+                    test("less", a, "zeroinitializer"), self.step("negative", given, result, a), a
+                )
+            case "invert" | "logical_not":
+                return let(f"xor {kind} {a}, splat ({element(given)} -1)")
+            case "isnan":
+                return let(f"fcmp uno {kind} {a}, {a}")
+            case "isinf" | "isfinite":
+                infinity = f"splat ({element(given)} 0x7FF0000000000000)"
+                return test("equal" if name == "isinf" else "less", intrinsic("fabs"), infinity)
+            case "maximum" | "minimum":
+                found = choose(test("greater" if name == "maximum" else "less", a, b), a, b)
+                return choose(test("isnan", a), a, found) if real else found
+        raise NotImplementedError(name)
+
+    def cast(self, given: str, result: str, a: str) -> str:
+        if result == "?":
+            return self.step("not_equal", given, "?", a, "zeroinitializer")
+        old, new = np.dtype(given), np.dtype(result)
+        wider = new.itemsize > old.itemsize or given == "?"
+        if new.kind == "f":
+            how = {"f": "fpext" if wider else "fptrunc", "i": "sitofp"}.get(old.kind, "uitofp")
+        elif wider:
+            how = "sext" if old.kind == "i" else "zext"
+        else:
+            how = "trunc" if new.itemsize < old.itemsize else "bitcast"
+        return self.let(f"{how} {self.vector(given)} {a} to {self.vector(result)}")
+
+    def _masked(
+        self, verb: str, place: str, dtype: str, mask: str | None, stride: str | None
+    ) -> tuple[str, tuple[str, str], tuple[str, str]]:
+        """An intrinsic's name, and its operands that say where to go and in which lanes."""
+        name, on = f"llvm.masked.{verb}.{self.suffix(dtype)}", mask or "splat (i1 true)"
+        if not stride:
+            return f"{name}.p0", ("ptr", place), (self.vector("?"), on)
+        words = self.vector("l")
+        apart = self.let(f"mul {words} {self._counting('i64')}, {self.splat(stride, 'i64')}")
+        places = self.let(f"getelementptr i8, ptr {place}, {words} {apart}")
+        return f"{name}.v{self.lanes}p0", (f"<{self.lanes} x ptr>", places), (self.vector("?"), on)
+
+    def _counting(self, kind: str) -> str:
+        return "<" + ", ".join(f"{kind} {k}" for k in range(self.lanes)) + ">"

@@ -1,0 +1,86 @@
+"""The process that compiles loops. It ends when the last worker that could ask has gone."""
+
+import functools
+import logging
+import mmap
+import os
+import pickle
+import platform
+import socket
+from typing import Any
+
+from skerry.worker.loops.cache import (
+    ALIGN,
+    CACHE_BYTES,
+    END,
+    LARGEST_REQUEST,
+    RECORD,
+    Request,
+    attach,
+)
+from skerry.worker.loops.linking import link
+
+_log = logging.getLogger(__name__)
+
+
+def start() -> int | None:
+    """Fork the compiler for the workers that this process will fork. Returns its pid."""
+    if platform.machine() != "x86_64":  # `linking` knows no other, so NumPy does the work there
+        return None
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    try:
+        memory = os.memfd_create("skerry-loops")
+        os.ftruncate(memory, CACHE_BYTES)
+        attach(memory, ours)
+    except OSError:  # the system forbids executing from shared memory
+        return None
+    if not (pid := os.fork()):
+        try:
+            ours.close()
+            os.close(0)
+            os.dup2(2, 1)
+            serve(theirs, mmap.mmap(memory, CACHE_BYTES))
+        finally:
+            os._exit(0)
+    theirs.close()
+    os.close(memory)
+    return pid
+
+
+def serve(requests: socket.socket, cache: mmap.mmap) -> None:
+    end, done = ALIGN, set()
+    _llvm()  # now, while the workers are still starting
+    while request := requests.recv(LARGEST_REQUEST):
+        if (key := request[:16]) in done:
+            continue
+        done.add(key)
+        try:
+            code = compile_loop(pickle.loads(request[16:]))
+        except Exception:
+            _log.warning("a loop could not be compiled, and will run more slowly", exc_info=True)
+            continue
+        record = RECORD.pack(key, len(code)) + code
+        if end + len(record) > len(cache):
+            return
+        cache[end : end + len(record)] = record
+        end += len(record)
+        # Last, and as one aligned word, so that no worker sees half of a record or of the count.
+        memoryview(cache)[: END.size].cast("Q")[0] = end
+
+
+def compile_loop(wanted: Request) -> bytes:
+    llvm, machine = _llvm()
+    module = llvm.parse_assembly(wanted.assembly())
+    module.verify()
+    return link(machine.emit_object(module), ALIGN)
+
+
+@functools.cache
+def _llvm() -> tuple[Any, Any]:
+    import llvmlite.binding as llvm
+
+    llvm.initialize_native_target()
+    llvm.initialize_native_asmprinter()
+    return llvm, llvm.Target.from_triple(llvm.get_process_triple()).create_target_machine(
+        llvm.get_host_cpu_name(), llvm.get_host_cpu_features().flatten(), 2, "pic", "small"
+    )

@@ -1,0 +1,81 @@
+"""Views as addresses. A view of any depth is a few strided boxes of blocks of memory."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from skerry.layout.overlap import within
+from skerry.plan.kernel import Shape
+from skerry.worker.stages.boxes import Piece
+
+
+class Block(NamedTuple):
+    number: int  # among the stage's blocks of memory
+    shift: int = 0  # the column of a tile's frame that is added to its address; 0 holds zeros
+
+
+class Patch(NamedTuple):
+    """Index i of `box` is at `offset + sum(i * strides)`. Later patches lie over earlier ones."""
+
+    box: tuple[tuple[int, int], ...]
+    block: Block
+    offset: int
+    strides: tuple[int, ...]
+
+
+def covering(shape: Shape, block: Block, offset: int, strides: Sequence[int]) -> list[Patch]:
+    return [Patch(tuple((0, n) for n in shape), block, offset, tuple(strides))]
+
+
+def dense_strides(shape: Shape, itemsize: int) -> list[int]:
+    return [itemsize * math.prod(shape[d + 1 :]) for d in range(len(shape))]
+
+
+def placed(patches: Sequence[Patch], piece: Piece) -> list[Patch]:
+    found = []
+    for box, block, offset, strides in patches:
+        sides, steps = [], []
+        for (start, shown), held, stride in zip(piece.sides, box, strides, strict=True):
+            inside = within(shown, *held)
+            sides.append((start + inside.start, start + inside.stop))
+            steps.append(shown.step * stride)
+            offset += (shown.start - start * shown.step) * stride
+        if all(a < b for a, b in sides):
+            found.append(Patch(tuple(sides), block, offset, tuple(steps)))
+    return found
+
+
+def strided(patches: Sequence[Patch], sources: Sequence[int | None], shape: Shape) -> list[Patch]:
+    """If two dimensions step along the same one, as a window's do, there must be one patch."""
+    alone = [None if sources.count(d) > 1 else d for d in sources]
+    return [
+        Patch(
+            tuple((0, n) if d is None else box[d] for d, n in zip(alone, shape, strict=True)),
+            block,
+            offset,
+            tuple(0 if d is None else strides[d] for d in sources),
+        )
+        for box, block, offset, strides in patches
+    ]
+
+
+def reshaped(
+    patches: Sequence[Patch], groups: Sequence[tuple[list[int], list[int]]], old: Shape, new: Shape
+) -> list[Patch] | None:
+    """None if strides cannot express it."""
+    found = []
+    for box, block, offset, strides in patches:
+        sides, steps = [(0, n) for n in new], [0] * len(new)
+        for before, after in groups:
+            if len(before) == len(after) == 1:
+                sides[after[0]], steps[after[0]] = box[before[0]], strides[before[0]]
+                continue
+            long = [d for d in before if old[d] > 1]
+            unit = strides[long[-1]] if long else 0
+            nested = dense_strides(tuple(old[d] for d in long), unit)
+            if any(box[d] != (0, old[d]) or strides[d] != s for d, s in zip(long, nested)):
+                return None
+            for d, step in zip(after, dense_strides(tuple(new[d] for d in after), unit)):
+                steps[d] = step
+        found.append(Patch(tuple(sides), block, offset, tuple(steps)))
+    return found
