@@ -110,7 +110,6 @@ def fitted(new: Any, x: Array, shape: tuple[int, ...], dtype: np.dtype | None = 
         new = (
             np.asarray(new).astype(dtype) if isinstance(new, np.ndarray) else np.asarray(new, dtype)
         )
-        new = new if new.ndim else new.reshape((1,) * len(shape))  # to spare the workers a step
     value = value_of(new)
     if value.shape == shape:
         return operations.cast(value, dtype)
