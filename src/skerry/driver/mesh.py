@@ -76,6 +76,7 @@ class Mesh:
         memory_limit: Bytes per worker, or text such as "4 GiB". An operation that needs more is
             refused. A cluster is asked for this much. By default, a worker's share of its machine.
             A dry run has no default.
+        spill: False refuses what does not fit in `memory_limit`.
         deadline: Seconds of silence after which a worker counts as lost.
         shard_above: Arrays of more bytes than this are sharded by default.
         on_failure: "raise", or "recover" to call `recover()` by itself and carry on.
@@ -101,6 +102,7 @@ class Mesh:
         queue_timeout: float | None = None,
         instruction_set: str | None = None,
         memory_limit: float | str | None = None,
+        spill: str | os.PathLike[str] | bool | None = None,
         deadline: float = 15.0,
         shard_above: float = Policy().shard_above,
         on_failure: Literal["raise", "recover"] = "raise",
