@@ -2,7 +2,7 @@
 
     python benchmarks/encryption.py --size medium --mesh 2x4 --machines 8
 
-The two settings take turns on fresh meshes. Loading and saving are left out, as they always use TLS.
+The two settings take turns on fresh meshes. Loads and saves always use TLS, so are left out.
 """
 
 import argparse
@@ -46,7 +46,9 @@ def main() -> None:
             found[encrypt].append(run(given, encrypt=encrypt))
     for encrypt, runs in found.items():
         walls, used, moved = zip(*runs)
-        spans = (f"{statistics.median(x):.3f} s ({min(x):.3f} to {max(x):.3f})" for x in (walls, used))
+        spans = (
+            f"{statistics.median(x):.3f} s ({min(x):.3f} to {max(x):.3f})" for x in (walls, used)
+        )
         print("encrypt={}: wall {}, processor {}, {} bytes moved".format(encrypt, *spans, moved[0]))
 
 

@@ -65,8 +65,8 @@ def test_hosts_below_a_paused_host_stop_by_themselves(options, monkeypatch):
 def test_a_fault_during_start_up(options, monkeypatch, victim, number):
     real, started = AgentProcess.info, []
 
-    def info(self, give_up):
-        found = real(self, give_up)
+    def info(self, patience):
+        found = real(self, patience)
         started.extend(psutil.Process(end.pid) for end in found.workers.values())
         if found.machine == 1:
             os.kill(found.workers[3].pid if victim == "worker" else found.pid, number)

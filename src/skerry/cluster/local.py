@@ -4,7 +4,6 @@ import contextlib
 import math
 import os
 import resource
-import select
 import signal
 import subprocess
 import sys
@@ -18,6 +17,7 @@ from skerry.cluster.messages import AgentInfo, AgentSettings
 from skerry.cluster.monitor import is_stopped
 from skerry.errors import MeshError
 from skerry.net import wire
+from skerry.net.watchdog import Watchdog
 from skerry.units import MiB
 
 # One BLAS thread, since a worker has one core and the count changes bits. Fixed thresholds make
@@ -46,14 +46,14 @@ class AgentProcess:
             self._process.stdin.write(wire.frame(settings))
             self._process.stdin.flush()
 
-    def info(self, give_up: float) -> AgentInfo:
+    def info(self, patience: float) -> AgentInfo:
         assert self._process.stdout
-        data, poller = b"", select.poll()
-        poller.register(self._process.stdout, select.POLLIN)
-        while poller.poll(1000 * max(0.0, give_up - time.monotonic())):
-            if not (more := os.read(self._process.stdout.fileno(), MiB)):
-                break
-            data += more
+        data, output, watchdog = b"", self._process.stdout.fileno(), Watchdog(patience)
+        with contextlib.suppress(TimeoutError):
+            watchdog.wait(output)
+            while more := os.read(output, MiB):
+                data += more
+                watchdog.wait(output)
         try:
             info: AgentInfo = wire.parse(data, AgentInfo)
         except wire.Garbled:
@@ -96,7 +96,7 @@ class LocalLauncher:
             settings = AgentSettings(machine, ranks, "127.0.0.1", secret, deadline, tuple(sys.path))
             settings = settings._replace(preload=self.preload, instruction_set=self.instruction_set)
             self._processes.append(AgentProcess(settings._replace(is_alone=len(self._shares) == 1)))
-        return [process.info(time.monotonic() + _PATIENCE) for process in self._processes]
+        return [process.info(_PATIENCE) for process in self._processes]
 
     def others_are_queueing(self) -> bool:
         return False

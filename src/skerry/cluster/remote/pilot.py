@@ -9,7 +9,6 @@ import fcntl
 import hmac
 import socket
 import threading
-import time
 from collections.abc import Iterable
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -71,7 +70,7 @@ class Pilot:
                 self.stop()  # two generations must never share the machine's memory
                 agent = self._agent = AgentProcess(settings)
             try:
-                link.put(agent.info(time.monotonic() + _PATIENCE), _PATIENCE)
+                link.put(agent.info(_PATIENCE), _PATIENCE)
                 while not is_readable(link.sock, _PATIENCE) or not link.receive(AgentSettings):
                     pass
             except MeshError as error:
