@@ -88,7 +88,7 @@ def cut_for_less_than_the_deadline():
             setting.write_text("0" if "linear" in name else "1")
     network.ip("addr add 10.9.0.1/32 dev sink")  # a call into the void must come from somewhere
     with sk.Mesh((2,), machines=2, shard_above=0, deadline=30) as mesh:
-        x, port = sk.arange(10), mesh._program.session.hosts[1].workers[1].tcp[1]
+        x, port = sk.arange(10), mesh._program.session.agents[1].workers[1].tcp[1]
         for _ in ("while the link is being made", "once it is there"):
             network.drop(f"dport {port}")
             network.drop(f"sport {port}")

@@ -84,7 +84,7 @@ def test_a_fault_during_start_up(options, monkeypatch, victim, number):
 def cut_two_workers(options, way):
     """Rank 0 calls rank 3. Nothing else is touched, so every heartbeat still arrives."""
     with sk.Mesh((2, 2), machines=4, **options) as mesh:
-        port = mesh._program.session.hosts[3].workers[3].tcp[1]
+        port = mesh._program.session.agents[3].workers[3].tcp[1]
 
         def cut():
             links = psutil.Process(mesh.workers[0].pid).net_connections()
@@ -117,7 +117,7 @@ def cut_from_a_rank_that_has_yet_to_call(options):
 
         def cut():
             cuts.append(time.monotonic())
-            for host in mesh._program.session.hosts[2:]:
+            for host in mesh._program.session.agents[2:]:
                 for endpoint in host.workers.values():
                     network.drop(f"ipproto tcp dport {endpoint.tcp[1]}")
 
@@ -134,7 +134,7 @@ def test_a_cut_before_there_is_a_link_while_the_peer_computes(options):
 def cut_from_driver(options, side):
     LocalLauncher.stop = lambda self: None  # the machine must stop by itself
     with sk.Mesh((2, 2), machines=2, **options) as mesh:
-        port = mesh._program.session.hosts[1].address[1]
+        port = mesh._program.session.agents[1].address[1]
         message = strike(mesh, lambda: network.drop(f"ipproto tcp {side} {port}"))
     assert message.startswith("machine 1 "), message
 

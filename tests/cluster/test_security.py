@@ -47,7 +47,7 @@ def test_junk_neither_stops_a_mesh_nor_grows_it(tmp_path):
         ours = faults.processes_of(mesh)
         before = {process: process.memory_info().rss for process in ours}
         pickled = pickle.dumps(Bomb(tmp_path / "exploded"))
-        agents = {agent.address for agent in mesh._program.session.hosts}
+        agents = {agent.address for agent in mesh._program.session.agents}
         for address in listeners(ours):  # no worker has yet linked to the other
             for junk in (
                 b"\xff" * 8 * MiB,

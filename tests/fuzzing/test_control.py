@@ -101,7 +101,7 @@ def test_a_mesh_that_hears_nonsense_from_its_driver(trials):
     def check(rng):
         with sk.Mesh(2, shard_above=0, deadline=2) as mesh:
             x, session, ours = sk.arange(9.0), mesh._supervisor.current, processes_of(mesh)
-            sound = Work(9, b"", [(frozenset([0]), b"")]), Start((2,), session.hosts, 32), Stop("")
+            sound = Work(9, b"", [(frozenset([0]), b"")]), Start((2,), session.agents, 32), Stop("")
             message = rng.choice(sound)
             junk = rng.choice([wrong(message, rng), damaged(frame(message), rng)])
             mesh.wait()

@@ -81,7 +81,7 @@ def test_the_folder_goes_even_if_the_launcher_and_its_guard_were_killed(options)
 
 def cut_mpi_of(mesh):
     """Only MPI's own links to rank 3, as when a fabric fails and the Ethernet does not."""
-    ours = {x.tcp[1] for host in mesh._program.session.hosts for x in host.workers.values()}
+    ours = {x.tcp[1] for host in mesh._program.session.agents for x in host.workers.values()}
     links = psutil.Process(mesh.workers[3].pid).net_connections()
     (port,) = {link.laddr.port for link in links if link.status == "LISTEN"} - ours
     for link in links:

@@ -87,7 +87,7 @@ def _serve(
                 executor = Executor(worker)
                 channel.send(frame(Done(0, {})))
             elif isinstance(message, Work):
-                worker.parcels = [pickle.loads(data) for _, data in message.payloads]
+                worker.payloads = [pickle.loads(data) for _, data in message.payloads]
                 batch = pickle.loads(message.batch)
                 board[Slot.LEFT] = board[Slot.LENGTH] = len(batch.instructions)
                 board[Slot.FILED], board[Slot.BATCH] = 0, message.number
@@ -95,7 +95,7 @@ def _serve(
                 board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
                 replies = {} if worker.reply is None else {rank: values.encode(worker.reply)}
                 channel.send(frame(Done(message.number, replies)))
-                worker.parcels, worker.reply, replies = [], None, {}
+                worker.payloads, worker.reply, replies = [], None, {}
             message = batch = None  # its payloads may be large
 
 

@@ -26,7 +26,7 @@ from skerry.net import values, watchdog
 from skerry.net.watchdog import TICK, Ticker, Watchdog
 from skerry.net.wire import Garbled
 
-Parcel = tuple[Sequence[int], Any]  # some ranks, and what only they need
+Payload = tuple[Sequence[int], Any]  # some ranks, and what only they need
 
 RELEASED = "the mesh's workers were released while it was idle"
 FAN_OUT = 32
@@ -109,8 +109,8 @@ class Session:
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
         try:
             secret = secrets.token_bytes(32)
-            self.hosts = tuple(launcher.start(secret, deadline))
-            start = Start(mesh, self.hosts, FAN_OUT, transport, encrypt)
+            self.agents = tuple(launcher.start(secret, deadline))
+            start = Start(mesh, self.agents, FAN_OUT, transport, encrypt)
             if failure := self._relay.connect(DRIVER, start, secret, lambda: None):
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
@@ -146,8 +146,8 @@ class Session:
     def wait_for_room(self) -> None:
         self._wait_until(self._sent - _WINDOW + 1)
 
-    def submit(self, batch: bytes, parcels: Sequence[Parcel] = ()) -> None:
-        packed = [(frozenset(ranks), pickle.dumps(data, 5)) for ranks, data in parcels]
+    def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None:
+        packed = [(frozenset(ranks), pickle.dumps(data, 5)) for ranks, data in payloads]
         with self._lock:
             self.check()
             self._sent += 1

@@ -197,8 +197,8 @@ class Mesh:
     @property
     def workers(self) -> list[WorkerInfo]:
         """Each worker, by rank. A dry run has none, nor has a mesh while it is released."""
-        hosts = self._program.session.hosts if self._program.session else ()
-        found = ((r, e) for host in hosts for r, e in host.workers.items())
+        agents = self._program.session.agents if self._program.session else ()
+        found = ((r, e) for agent in agents for r, e in agent.workers.items())
         return sorted(WorkerInfo(r, e.pid, e.name or e.machine) for r, e in found)
 
     def wait(self) -> None:

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 import cloudpickle
 
-from skerry.cluster.session import Parcel
+from skerry.cluster.session import Payload
 from skerry.driver import hooks, interrupts, sites
 from skerry.driver.graph import Graph, Node, Value, extract, next_serial, quietest_cut
 from skerry.driver.ledger import Ledger
@@ -53,10 +53,10 @@ class Workers(Protocol):
     @property
     def failure(self) -> str | None: ...
     @property
-    def hosts(self) -> Sequence[Any]: ...
+    def agents(self) -> Sequence[Any]: ...
     def check(self) -> None: ...
     def wait_for_room(self) -> None: ...
-    def submit(self, batch: bytes, parcels: Sequence[Parcel] = ()) -> None: ...
+    def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None: ...
     def wait(self) -> Replies: ...
     def fail(self, reason: str, lasting: bool = False) -> None: ...
     def close(self) -> None: ...
@@ -145,10 +145,10 @@ class Program:
         step: Step,
         operands: Sequence[Value] = (),
         arguments: tuple[Any, ...] = (),
-        parcels: Sequence[Parcel] = (),
+        payloads: Sequence[Payload] = (),
     ) -> None:
         """Send a step that is run for its effect."""
-        self._call(step, operands, arguments, parcels)
+        self._call(step, operands, arguments, payloads)
 
     def ask(
         self, step: Step, operands: Sequence[Value] = (), arguments: tuple[Any, ...] = ()
@@ -244,12 +244,12 @@ class Program:
         step: Step,
         operands: Sequence[Value],
         arguments: tuple[Any, ...],
-        parcels: Sequence[Parcel] = (),
+        payloads: Sequence[Payload] = (),
     ) -> list[Value]:
         node = Node(step, self._nodes(operands), arguments, self.site)
         self.graph.hold(node)
         try:
-            self._flush([node], parcels=parcels)
+            self._flush([node], payloads=payloads)
             return [Value(self, node)] if step.results else []
         finally:
             self.graph.released.append(node)
@@ -269,7 +269,7 @@ class Program:
         required: list[Node],
         optional: list[Node] | None = None,
         everything: bool = False,
-        parcels: Sequence[Parcel] = (),
+        payloads: Sequence[Payload] = (),
     ) -> None:
         self._collect()
         graph, later = self.graph, self.graph.fresh
@@ -297,7 +297,7 @@ class Program:
             if self.session:
                 self.session.wait_for_room()
             with interrupts.held_back():
-                self._send(nodes, found, parcels)
+                self._send(nodes, found, payloads)
         graph.fresh = later
         unread = [nodes[k] for k in found.unread]
         self._unread = list(
@@ -340,7 +340,7 @@ class Program:
         for node in unfit:
             self._flush([node], [])
 
-    def _send(self, nodes: list[Node], found: Schedule, parcels: Sequence[Parcel]) -> None:
+    def _send(self, nodes: list[Node], found: Schedule, payloads: Sequence[Payload]) -> None:
         graph, ledger = self.graph, self.ledger
         names: list[Any] = list(range(self.next_name, self.next_name + found.slots))
         self.next_name += found.slots
@@ -372,7 +372,7 @@ class Program:
             session.last_site = self.site
             try:
                 batch = pickle.dumps(Batch(steps, instructions, (before, after), digests), 5)
-                session.submit(batch, parcels)
+                session.submit(batch, payloads)
             except BaseException as error:  # the workers may now lack part of the stream
                 session.fail(f"the driver was interrupted while sending instructions: {error!r}")
                 raise

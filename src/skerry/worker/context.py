@@ -60,7 +60,7 @@ class Worker:
         self.sequence = self.fingerprint = 0  # of the running instruction
         self.bytes_moved = self.bytes_read = 0
         self.digests: dict[int, bytes] = {}  # of what users' functions made, until the driver asks
-        self.parcels: list[Any] = []  # what came with this batch for this rank alone
+        self.payloads: list[Any] = []  # what came with this batch for this rank alone
         self.reply: Any = None  # goes back to the driver when the batch ends; see `net.values`
         self.on_wait: OnWait | None = None  # a step may set it, and raise from it to give up
         self.spans: list[Any] | None = None  # see `timeline`

@@ -67,7 +67,7 @@ def _allocate(step: steps.Allocate, worker: Worker) -> Handler:
 def _upload(step: steps.Upload, worker: Worker) -> Handler:
     def run(shards: list[Any], _: tuple[Any, ...]) -> Sequence[Local]:
         shards[0].flags.writeable = True
-        for box, data in worker.parcels:
+        for box, data in worker.payloads:
             shards[0][box] = data
         shards[0].flags.writeable = False
         return ()

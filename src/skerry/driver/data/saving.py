@@ -185,5 +185,5 @@ def _aligned(values: Sequence[Value]) -> tuple[Save, list[Value]]:
 
 def _machines(program: Program) -> Machines:
     """Those of the program's own workers, which during a recovery are not yet the mesh's."""
-    agents = program.session.hosts if program.session else ()
+    agents = program.session.agents if program.session else ()
     return {rank: e.name or e.machine for agent in agents for rank, e in agent.workers.items()}

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.cluster.session import Parcel
+from skerry.cluster.session import Payload
 from skerry.driver import hooks, operations, progress, sites
 from skerry.driver.graph import Value
 from skerry.driver.program import Program
@@ -135,14 +135,14 @@ def _fill(value: Value, data: np.ndarray) -> None:
     shards = [(ranks, data[tuple(slice(*s) for s in box)]) for box, ranks in holders.items()]
     queues = [(ranks, shard, tiles(shard.shape, limit)) for ranks, shard in shards]
     while True:
-        parcels: list[Parcel] = []
+        payloads: list[Payload] = []
         for ranks, shard, boxes in queues:
             box: Box | None = next(boxes, None)
             if box is not None:
-                parcels.append((ranks, (box, np.ascontiguousarray(shard[box]))))
-        if not parcels:
+                payloads.append((ranks, (box, np.ascontiguousarray(shard[box]))))
+        if not payloads:
             return
-        value.program.tell(_UPLOAD, [value], parcels=parcels)
+        value.program.tell(_UPLOAD, [value], payloads=payloads)
         value.program.wait()
 
 

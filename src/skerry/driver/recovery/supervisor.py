@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 from skerry.cluster.messages import AgentInfo
-from skerry.cluster.session import RELEASED, FalseStart, Parcel, Session
+from skerry.cluster.session import RELEASED, FalseStart, Payload, Session
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.replay import Replay, SourceGone
@@ -41,8 +41,8 @@ class Supervisor:
         self._restartable = False
 
     @property
-    def hosts(self) -> Sequence[AgentInfo]:
-        return () if self.released else self.current.hosts
+    def agents(self) -> Sequence[AgentInfo]:
+        return () if self.released else self.current.agents
 
     @property
     def failure(self) -> str | None:
@@ -56,11 +56,11 @@ class Supervisor:
         with contextlib.suppress(MeshError):
             self.current.wait_for_room()
 
-    def submit(self, batch: bytes, parcels: Sequence[Parcel] = ()) -> None:
+    def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None:
         self.last_used = time.monotonic()
         try:
             self.current.last_site = self.last_site
-            self.current.submit(batch, parcels)
+            self.current.submit(batch, payloads)
         except MeshError:
             pass
 
