@@ -1,11 +1,13 @@
 """Several people on the same machines, or in the same folder."""
 
+import contextlib
 import os
 import random
 import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -122,3 +124,19 @@ def test_a_writer_that_lost_its_turn_changes_nothing(tmp_path, monkeypatch):
             quick.replace("record", b"new")
         slow.replace("record", b"stale")
     assert quick.read("record") == b"new"
+
+
+def test_writers_who_keep_taking_the_lock_from_one_another_lose_no_update(tmp_path, monkeypatch):
+    def add(word):
+        while True:
+            with contextlib.suppress(Conflict), folder.locked():
+                record = folder.read("record")
+                time.sleep(0.004)  # every turn is too long, as on a slow disk
+                folder.replace("record", record + b" %d" % word)
+                return
+
+    monkeypatch.setattr("skerry.io.store.disks.volume._TURN", 0.002)
+    (folder := Folder(tmp_path)).replace("record", b"")
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(add, range(100)))
+    assert set(map(int, folder.read("record").split())) == set(range(100))

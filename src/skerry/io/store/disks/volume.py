@@ -24,6 +24,7 @@ _WRITERS, _BALLAST, _OTHERS = "writers", "ballast", "folders"
 _LEAST_BALLAST = 64 * KiB
 _HEADROOM = 256 * MiB  # chunks leave this free for all else on the disk, or a hundredth if less
 _TURN = 3.0  # seconds that one writer of records may keep the others waiting
+_LOST_TURN = "this writer was silent for so long that it lost its turn"
 _PIECE = 1 * MiB  # is moved between one sign of progress and the next
 _SLOW_WRITE = 2.0  # seconds
 
@@ -103,7 +104,10 @@ class Folder:
 
         if turn := getattr(self._here, "turn", None):
             self._here.largest = max(self._here.largest, len(data))
-            self._using_ballast(partial(write, f"{turn}/draft"))
+            try:
+                self._using_ballast(partial(write, f"{turn}/draft"))
+            except FileNotFoundError:  # another writer has begun to remove this one's folder
+                raise Conflict(_LOST_TURN) from None
         else:
             write(f"{key}.{secrets.token_hex(4)}.draft")
         _sync((self._root / key).parent)
@@ -162,8 +166,10 @@ class Folder:
         The holder is whoever has the only folder in `writers`, and every replacement is a rename
         out of that folder. So once another has removed it, the old holder can change nothing.
         """
-        turn = self._here.turn = self._take_turn()
-        self._here.largest = 0
+        # If the disk is only slow, writers must not take the lock from one another for ever.
+        losses = getattr(self._here, "losses", 0)
+        turn = self._here.turn = self._take_turn(_TURN * 2**losses)
+        self._here.largest, self._here.losses = 0, losses + 1
         try:
             yield
         finally:
@@ -171,13 +177,14 @@ class Folder:
             try:
                 (self._root / turn).rmdir()
             except FileNotFoundError:
-                raise Conflict("this writer was silent for so long that it lost its turn") from None
+                raise Conflict(_LOST_TURN) from None
+        self._here.losses = 0
         # Even removing an array means writing its record, so a full disk needs room put by.
         with contextlib.suppress(OSError), self._opened(_BALLAST) as fd:
             if os.fstat(fd).st_size < (wanted := _LEAST_BALLAST + 3 * self._here.largest):
                 os.posix_fallocate(fd, 0, wanted)
 
-    def _take_turn(self) -> str:
+    def _take_turn(self, patience: float) -> str:
         self._using_ballast(partial(self.make_folder, _WRITERS))
         writers, seen = self._root / _WRITERS, dict[str, float]()
         while True:
@@ -190,7 +197,7 @@ class Folder:
             for other in others:
                 if other not in seen:
                     advance()
-                if time.monotonic() - seen.setdefault(other, time.monotonic()) > _TURN:
+                if time.monotonic() - seen.setdefault(other, time.monotonic()) > patience:
                     self.remove(f"{_WRITERS}/{other}")
             time.sleep(random.uniform(0.001, 0.004))
 
