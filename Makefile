@@ -71,9 +71,10 @@ hooks: .venv/.extra-release
 # The tests again, counting the lines run in every process. It fails below the floor in pyproject.toml.
 .PHONY: coverage
 coverage: .venv/.extra-release tools
-	$(BIN)/coverage erase
+	rm -rf build/coverage
 	$(subst $(BIN)/pytest,$(BIN)/coverage run -m pytest,$(PYTEST)) -n $(JOBS) $(TESTS)
 	$(BIN)/coverage combine --quiet
+	rm -f build/coverage/data.*  # those left half written by processes that the tests killed
 	$(BIN)/coverage report
 
 .PHONY: release

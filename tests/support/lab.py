@@ -50,6 +50,7 @@ def run_in_lab(function, *arguments):
     command += ["--kill-child", "sh", "-c", '"$@"; exit', "sh", sys.executable, "-u", "-c", code]
     try:
         settings = os.environ | {"TMPDIR": str(folder)}
+        settings.pop("COVERAGE_PROCESS_CONFIG", None)  # other users could not write its files
         ended = subprocess.run(command, stdin=subprocess.DEVNULL, cwd=folder / "work", env=settings)
     finally:
         shutil.rmtree(folder, ignore_errors=True)
