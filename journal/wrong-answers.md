@@ -35,3 +35,9 @@ arguments, and compared. That found one more way to lose the mesh (`ndmin=100`),
 our own fix: once `concatenate` took Python's numbers as weak, so did `append`, where NumPy does not.
 It also left some known differences: about twenty functions give a scalar where NumPy gives an array
 of no dimensions, which shows only through an alias after `+=`.
+
+## The floor on coverage
+
+It is 85%. A large part of the tests (all but those of clusters, transports, fuzzing, chaos, other packages and most of
+the store and of movement) reached 86% of lines, so the whole reaches at least that. Workers are killed
+when a mesh closes, so only those of the meshes that tests share are counted.

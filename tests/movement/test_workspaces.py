@@ -41,7 +41,7 @@ def test_an_operation_keeps_to_the_least_limit_that_accepts_it(call, shape, dtyp
     with sk.Mesh(2, dry_run=True) as dry:
         found = run()
         least = dry.stats().peak_bytes
-    with sk.Mesh(2, memory_limit=least) as mesh:
+    with sk.Mesh(2, memory_limit=least, spill=False) as mesh:
         with Footprint(mesh) as cost:
             found = run().to_numpy()
         assert least / 3 < cost.added < least + 16 * MiB
@@ -51,7 +51,7 @@ def test_an_operation_keeps_to_the_least_limit_that_accepts_it(call, shape, dtyp
 
 def test_an_fft_whose_workspace_cannot_fit_is_refused():
     """It took 966 MiB."""
-    with sk.Mesh((2, 2), memory_limit="200 MiB"):
+    with sk.Mesh((2, 2), memory_limit="200 MiB", spill=False):
         x = sk.ones((4, 6_000_011))
         with pytest.raises(sk.PlanError, match="memory_limit is 200"):
             np.fft.fft(x, axis=1).to_numpy()
