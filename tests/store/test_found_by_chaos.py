@@ -214,8 +214,9 @@ def test_workers_do_not_wait_for_a_silent_bucket_one_after_another(monkeypatch):
             sk.save({"two chunks": rows, "more": sk.asarray(field(1))}, "x")
             monkeypatch.setattr(Store, "pin", pin_then_pause)
             began = time.monotonic()
-            with pytest.raises(sk.StoreError, match="stopped answering"):
-                sk.load("x", placements={"two chunks": (sk.Shard(1),)})
+            for x in sk.load("x", placements={"two chunks": (sk.Shard(1),)}).values():
+                with pytest.raises(sk.StoreError, match="stopped answering"):
+                    x.to_numpy()
             assert time.monotonic() - began < 30
             os.kill(pid, signal.SIGCONT)
             monkeypatch.setattr(Store, "pin", pin)
