@@ -90,7 +90,7 @@ def _rules_of(case, mesh):
 
     def watched(function):
         def call(*args, **kwargs):
-            with hooks.setting(hooks.on_plan, plans.append):
+            with hooks.setting(hooks.on_plan, lambda plan, _: plans.append(plan)):
                 found = function(*args, **kwargs)
                 getattr(found, "placements", None)  # windows are not planned until they are needed
             return watched(found) if callable(found) else found

@@ -13,6 +13,9 @@ or fills a private copy of the result only if it is small.
   a group. Built, and preferred when no shard grows by more than a quarter. No partial is made. In a dry run of 7300
   daily maps into 240 months on 16 workers, under 2% of the array moves.
 
+**One pass.** A mean that skips NaN needs sums and counts, so the kernel can make both. It has no footprint, and
+reads its operand in order, which suits a file of maps.
+
 **Order.** Each group takes its terms in C order within blocks of at least 4,096, and the blocks are combined
 pairwise. Wide rows are added whole and narrow ones by `ufunc.at`, which gives the same bits. So the error
 grows with the length of a block, and then with the logarithm of their number. That is weaker than a plain sum's bound.

@@ -111,3 +111,25 @@ def test_single_precision_does_not_drift_on_a_large_shard(rows):
         assert math.isclose(float(flat.sum()), rows * exact.sum(), rel_tol=2 * eps)
         assert math.isclose(float(flat @ flat), rows * exact @ exact, rel_tol=100 * eps)
         assert math.isclose(float(flat.cumsum()[-1]), rows * exact.sum(), rel_tol=2 * eps)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "sk.sort(x * 2, axis=0)[10]",
+        "(x * 2).cumsum(0).max(0)",
+        "sk.fft.irfft(sk.fft.rfft(x) * 0.5).sum()",
+        "sk.lib.stride_tricks.sliding_window_view(x * 2, 9, 2).mean(-1).max(0)",
+        "sk.searchsorted(np.linspace(0, 1, 50), x).sum()",
+    ],
+)
+def test_whole_lines_and_windows_run_a_tile_at_a_time(line):
+    def run(fuse):
+        with sk.Mesh((1,), fuse=fuse) as mesh:
+            x = sk.random.default_rng(0).random((200, 120, 160))
+            mesh.wait()
+            found = eval(line, {"np": np, "sk": sk, "x": x}).to_numpy()
+            return found.tobytes(), mesh.stats().peak_bytes / x.nbytes
+
+    (fused, peak), (plain, _) = run(True), run(False)
+    assert fused == plain and peak < 1.2

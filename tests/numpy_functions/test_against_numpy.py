@@ -356,7 +356,7 @@ def test_views_of_windows_are_reduced_from_their_source(mesh, view):
     ours, theirs = (
         eval(view, {"w": sliding_window_view(x + 1, 9, 0)}) for x in (sk.asarray(data), data)
     )
-    with hooks.setting(hooks.on_plan, lambda plan: used.extend(d.rule for d in plan.decisions)):
+    with hooks.setting(hooks.on_plan, lambda plan, _: used.extend(d.rule for d in plan.decisions)):
         for function in (np.mean, np.nanmean, np.var, np.nanmax):
             assert_matches(function(ours, -1), function(theirs, -1))
         assert_matches(ours.sum((0, -1), keepdims=True), theirs.sum((0, -1), keepdims=True))

@@ -1,8 +1,10 @@
+import inspect
 import math
 import zlib
 
 import pytest
 
+from skerry.plan.kernel import Kernel
 from skerry.plan.operation import RULES
 from skerry.tools.checking.checker import Checker
 from tests.rules.calls import CALLED, WITHOUT_RULES, public_functions
@@ -69,8 +71,16 @@ WAYS = {
 }
 
 
+def kernels_with_footprints(base=Kernel):
+    for kind in base.__subclasses__():
+        yield from kernels_with_footprints(kind)
+        if kind.footprint is not Kernel.footprint and not inspect.isabstract(kind):
+            yield kind
+
+
 def test_every_rule_and_every_kind_of_candidate_is_forced(meshes):
     wanted, forced = {(rule, way) for rule, own in WAYS.items() for way in own}, set()
+    pieced = set()
     cases = [*CASES, *(call for call in CALLED if call.name.startswith("take_along_axis"))]
     with meshes((3,)).as_default() as mesh:
         for seed in range(60):
@@ -79,6 +89,7 @@ def test_every_rule_and_every_kind_of_candidate_is_forced(meshes):
                 (checker := Checker(mesh, seed)).check(case, most=1, most_plans=1 + bool(seed))
                 used.append(checker.rules)
                 forced |= checker.ways
+                pieced |= set(map(type, checker.footprints))
             # Some ways need particular placements, so the cases of their rules are tried again.
             missing = {rule for rule, _ in wanted - forced}
             unused = set(RULES) - {rule for rule, _ in forced}
@@ -86,5 +97,6 @@ def test_every_rule_and_every_kind_of_candidate_is_forced(meshes):
                 case for case, own in zip(cases, used) if own & missing or (unused and seed < 5)
             ]
     assert not unused and not wanted - forced
+    assert pieced == {*kernels_with_footprints()}
     single = [rule for rule, way in forced if rule not in WAYS and "panels" not in way]
     assert len(single) == len(set(single)), "a rule has kinds of candidate that WAYS does not list"

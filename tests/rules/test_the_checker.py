@@ -6,7 +6,9 @@ from unittest import mock
 import pytest
 
 from skerry.ops import reductions, scans, views
+from skerry.ops.blockwise import Blockwise
 from skerry.ops.reductions import Reduce
+from skerry.plan.kernel import Footprint
 from skerry.plan.partials import PASSES, Passage
 from skerry.tools.checking.checker import Checker
 from tests.rules.cases import CASES
@@ -76,3 +78,17 @@ def test_every_kind_of_streamed_plan_is_run(meshes):
         for name in ("matmul", "outer matmul", "add"):
             checker.check(NAMED[name], most=20)
     assert {"mapped panels", "reduced panels", "folding panels"} <= {way for _, way in checker.ways}
+
+
+@pytest.mark.parametrize(("case", "kernel"), [("cumulative sum", scans.Scan), ("sort", Blockwise)])
+def test_a_footprint_that_cuts_a_line_is_caught(meshes, case, kernel):
+    def wrong(self, operands, result):
+        labels = tuple(range(len(result)))
+        return Footprint((labels,) * len(operands), labels)
+
+    with (
+        meshes((1,)).as_default() as mesh,
+        mock.patch.object(kernel, "footprint", wrong),
+        pytest.raises(AssertionError, match="other bits when it is computed alone"),
+    ):
+        Checker(mesh, seed=0).check(NAMED[case])

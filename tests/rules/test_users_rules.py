@@ -122,3 +122,19 @@ def test_operands_that_do_not_fit_are_refused_at_the_call(mesh):
         tridiagonal(x, x, x, x[1:])
     with pytest.raises(TypeError, match="takes 4 arrays, and got 1"):
         tridiagonal(x)
+
+
+def test_rounding_that_depends_on_the_block_is_caught(meshes):
+    """It is within any tolerance, but the bits would vary with the memory limit."""
+    shifted = sk.register_rule("i->i")(lambda x: (x + len(x)) - len(x))
+    with pytest.raises(AssertionError, match="other bits when it is computed alone"):
+        sk.testing.check_rule(shifted, np.arange(6.0), meshes=[meshes((3,))])
+
+
+def test_it_is_fused_with_what_makes_its_operands():
+    with sk.Mesh((2,)) as mesh:
+        x = sk.random.random((20, 600, 400))
+        mesh.wait()
+        found = tridiagonal(x - 1, 9 + x, x * 2, sk.sqrt(x))
+        mesh.wait()
+        assert mesh.stats().peak_bytes < 1.1 * (x.nbytes + found.nbytes) / 2

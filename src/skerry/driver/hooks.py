@@ -19,8 +19,10 @@ Around = Callable[[Call, tuple[Any, ...], dict[str, Any]], Any]
 around: ContextVar[Around | None] = ContextVar("around", default=None)
 # Is shown each step that moves data before it is issued, and may refuse it.
 on_move: ContextVar[Callable[["Program", "Step"], None] | None] = ContextVar("move", default=None)
-# Is shown the plan of each rule that is applied.
-on_plan: ContextVar[Callable[["Plan"], None] | None] = ContextVar("plan", default=None)
+# Is shown the plan of each rule that is applied, and the arguments for its kernels.
+on_plan: ContextVar[Callable[["Plan", tuple[Any, ...]], None] | None] = ContextVar(
+    "plan", default=None
+)
 # New meshes are dry runs, whatever they ask for.
 only_dry = ContextVar("only_dry", default=False)
 

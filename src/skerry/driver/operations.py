@@ -39,7 +39,7 @@ def apply(
         pickle.dumps(arguments)  # now, on the user's line: an unsendable batch loses the mesh
     plan = plan_for(rule, tuple([x.spec for x in operands]), program.policy, *params)
     if on_plan := _on_plan():
-        on_plan(plan)
+        on_plan(plan, arguments)
     return program.run(plan, operands, arguments)
 
 

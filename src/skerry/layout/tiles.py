@@ -10,6 +10,7 @@ import numpy as np
 Box = tuple[slice, ...]
 
 TILE = 2**15  # elements. Some kernels take their blocks from it, so changing it changes bits.
+LONGEST_LINE = 2 * TILE  # a kernel that needs more than this whole is not run a tile at a time
 
 
 def tiles(shape: Sequence[int], limit: int = TILE) -> Iterator[Box]:

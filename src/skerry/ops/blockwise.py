@@ -1,4 +1,4 @@
-"""The signature rules. Each family of operations shares one."""
+"""Any NumPy function that needs some dimensions whole, and treats the rest as a batch."""
 
 import itertools
 import math
@@ -9,8 +9,8 @@ from typing import Any
 import numpy as np
 
 from skerry.layout import MONOIDS, Spec
-from skerry.layout.tiles import TILE, Box, extent, tiles
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.layout.tiles import LONGEST_LINE, TILE, Box, extent, tiles
+from skerry.plan.kernel import Footprint, Kernel, Shape, TileFunction, Wanted
 from skerry.plan.operation import Labels, Operands, Operation, broadcast_labels, common_shape, rule
 from skerry.plan.policy import Policy
 from skerry.worker import memory
@@ -81,7 +81,9 @@ def labelled(
     monoid: str | None,
 ) -> Operation:
     """register_rule: a user's own labels. Their function comes with each call."""
-    kernel = replace(_blockwise(None, inputs, outputs, (*operands, *results)), monoid=monoid)
+    kernel = replace(
+        _blockwise(None, inputs, outputs, (*operands, *results)), monoid=monoid, is_labelled=True
+    )
     return Operation(f"{name}()", inputs, outputs, results, kernel, monoid)
 
 
@@ -120,6 +122,8 @@ class WithOptions:
     function: Callable[..., Any]
     options: tuple[tuple[str, Hashable], ...]
     workspace: int = 0  # bytes that it takes for each element of its longest operand or result
+    may_raise: bool = True
+    separable: bool = True  # each line's or matrix's bits are the same in any batch
 
     def __call__(self, *operands: Any) -> Any:
         return self.function(*operands, **dict(self.options))
@@ -137,14 +141,39 @@ class Blockwise(Kernel):
     outputs: tuple[Labels, ...]
     scratch: int = 0
     monoid: str | None = None
+    is_labelled: bool = False  # a user has promised that their function treats the batch as one
+
+    @property
+    def may_raise(self) -> bool:
+        """A function may say that no data can make it fail."""
+        return getattr(self.function, "may_raise", True)
 
     @property
     def foreign(self) -> bool:
         return self.function is None
 
+    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint | None:
+        """A gufunc's bits may depend on the size of its batch, as a matrix product's do."""
+        arrays = zip((*self.inputs, *self.outputs), (*operands, result))
+        mapped = {label for label in self.outputs[0] if label is not None}
+        cores = (
+            math.prod(size for label, size in zip(labels, shape) if label not in mapped)
+            for labels, shape in arrays
+            if mapped & {*labels}
+        )
+        separable = getattr(self.function, "separable", not self.foreign or self.is_labelled)
+        fits = mapped and max(cores) <= LONGEST_LINE
+        return Footprint(self.inputs, self.outputs[0]) if separable and fits else None
+
+    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+        return lambda _, blocks, out: self._fill(blocks, [out])
+
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        self._fill(shards, outs := [memory.empty(*result) for result in wanted])
+        return outs
+
+    def _fill(self, shards: list[Local], outs: Sequence[np.ndarray]) -> None:
         function: Any = self.function or shards.pop()
-        outs = [memory.empty(*result) for result in wanted]
         arrays = list(zip((*self.inputs, *self.outputs), (*shards, *outs), strict=True))
         batch, core = {}, 1
         for labels, array in arrays:
@@ -173,7 +202,6 @@ class Blockwise(Kernel):
                 if piece is not pieces[0]:
                     result = MONOIDS[str(self.monoid)].combine(out[place], result)
                 out[place] = result
-        return outs
 
 
 def _select(sides: dict[Hashable, slice], labels: Labels, shape: tuple[int, ...]) -> Box:

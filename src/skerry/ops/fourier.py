@@ -1,6 +1,7 @@
 """Fourier transforms: of whole lines, and the pieces of the four-step method for a long one."""
 
 import math
+import platform
 from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
@@ -17,6 +18,9 @@ from skerry.plan.plans import Offer, Plan
 from skerry.plan.policy import Policy
 
 _SHORTEST = 16  # a line that is worth splitting
+# NumPy transforms some lines side by side in vectors, and the rest alone. Where its compiler may
+# fuse a multiplication with an addition, the two could round differently.
+_SAME_IN_LANES = platform.machine() == "x86_64"
 _COMPLEX = 16  # bytes of the widest element
 
 
@@ -34,7 +38,13 @@ def transform(
 
     The same call transforms the `others` too. If they fit, all are made whole by one move.
     """
-    function = WithOptions(getattr(np.fft, name), (("n", n), ("norm", norm)), _workspace(n))
+    function = WithOptions(
+        getattr(np.fft, name),
+        (("n", n), ("norm", norm)),
+        _workspace(n),
+        may_raise=False,
+        separable=_SAME_IN_LANES,
+    )
     result = Wanted((n // 2 + 1 if name in ("rfft", "ihfft") else n,), dtype)
     lines = batched(operands, policy, name, function, (1,), (result,))
     if 0 < len(others) < len(operands[0].shape) - 1 and lines_fit(

@@ -68,6 +68,7 @@ class Lookup:
     """
 
     side: Side
+    may_raise = False
 
     def __call__(self, *operands: np.ndarray) -> np.ndarray:
         raise NotImplementedError
@@ -80,6 +81,7 @@ class Lookup:
 @dataclass(frozen=True)
 class Position(Lookup):
     side: Side
+    separable: bool = True  # if not, it is never fused
 
     def __call__(self, *operands: np.ndarray) -> np.ndarray:
         table, values = operands

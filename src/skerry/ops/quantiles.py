@@ -61,6 +61,7 @@ class Quantiles:
     skip_nan: bool
     axes: tuple[int, ...]
     dtype: np.dtype
+    may_raise = False
 
     @property
     def workspace(self) -> int:

@@ -8,11 +8,11 @@ from dataclasses import dataclass
 import numpy as np
 
 from skerry.layout import MONOIDS, Dim, DimMap, Spec
-from skerry.layout.tiles import tiles
+from skerry.layout.tiles import LONGEST_LINE, tiles
 from skerry.ops.reductions import Reduce, collapsed
 from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.kernel import Footprint, Kernel, Shape, TileFunction, Wanted
 from skerry.plan.movement import resolved
 from skerry.plan.operation import Operands, Operation, rule
 from skerry.plan.plans import Offer, Plan
@@ -73,11 +73,23 @@ class Scan(Kernel):
     monoid: str
     axis: int
     in_order = overwrites = True
+    may_raise = False
+
+    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint | None:
+        labels = tuple(None if d == self.axis else d for d in range(len(result)))
+        fits = len(result) > 1 and result[self.axis] <= LONGEST_LINE
+        return Footprint((labels,) * len(operands), labels) if fits else None
+
+    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+        return lambda _, blocks, out: self._fill(blocks, out)
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        combine, axis = MONOIDS[self.monoid].combine, self.axis
         out = memory.reused(shards[0], *wanted[0])
-        out = memory.empty(*wanted[0]) if out is None else out
+        self._fill(shards, out := memory.empty(*wanted[0]) if out is None else out)
+        return [out]
+
+    def _fill(self, shards: list[Local], out: np.ndarray) -> None:
+        combine, axis = MONOIDS[self.monoid].combine, self.axis
         # In single precision, a long sum would stop growing.
         work = np.promote_types(out.dtype, float) if out.dtype.kind in "fc" else out.dtype
         carry = stored(shards[1]) if len(shards) > 1 else np.empty(0)
@@ -100,4 +112,3 @@ class Scan(Kernel):
             if box[axis].stop < out.shape[axis]:
                 last = tile[(slice(None),) * axis + (slice(-1, None),)]
                 running[key] = last if work == out.dtype else last.copy()
-        return [out]

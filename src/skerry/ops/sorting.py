@@ -327,6 +327,7 @@ class Sort:
     axis: int
     descending: bool
     positions: bool  # argsort
+    may_raise = False
 
     @property
     def workspace(self) -> int:

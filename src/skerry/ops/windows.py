@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from abc import abstractmethod
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -15,7 +16,7 @@ from skerry.ops.creation import own_positions
 from skerry.ops.views import arrangement
 from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
-from skerry.plan.kernel import Kernel, Shape, Strided, Wanted
+from skerry.plan.kernel import Footprint, Kernel, Shape, Strided, TileFunction, Wanted
 from skerry.plan.movement import resolved
 from skerry.plan.operation import Operands, rule
 from skerry.plan.plans import Plan
@@ -109,7 +110,7 @@ def window_view(operands: Operands, policy: Policy, windowed: Windowed) -> Plan:
 
 @rule
 def window_reduction(
-    operands: Operands, policy: Policy, kernel: "Rolling | RollingMoment", dtype: np.dtype
+    operands: Operands, policy: Policy, kernel: "OverWindows", dtype: np.dtype
 ) -> Plan:
     """A reduction of every sliding window, straight from the array that they are windows of."""
     plan, (x,) = Draft("rolling", operands, policy), operands
@@ -151,39 +152,56 @@ class WindowView(Strided):
 
 
 @dataclass(frozen=True)
-class Rolling(Kernel):
-    """Reduces every window, in about log2(length) passes over each block."""
+class OverWindows(Kernel):
+    """One result for each window, whose bits depend on that window's elements alone."""
 
     windows: Windows
-    combine: np.ufunc
+    may_raise = False
+
+    @abstractmethod
+    def _of(self, block: np.ndarray) -> Any:
+        """The results for all the windows that lie within a contiguous block."""
+
+    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:
+        labels = tuple(range(len(result)))
+        return Footprint((labels,), labels, tuple(enumerate(reach_of(self.windows, len(result)))))
+
+    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+        return lambda _, blocks, out: self._fill(blocks[0], out)
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        out = memory.empty(*wanted[0])
-        for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim)):
-            block = np.ascontiguousarray(read(shards[0], wider), out.dtype)
-            out[box] = _rolled(self.combine, block, self.windows)
+        self._fill(shards[0], out := memory.empty(*wanted[0]))
         return [out]
+
+    def _fill(self, x: Local, out: np.ndarray) -> None:
+        for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim)):
+            out[box] = self._of(np.ascontiguousarray(read(x, wider), out.dtype))
 
 
 @dataclass(frozen=True)
-class RollingMoment(Kernel):
+class Rolling(OverWindows):
+    """Reduces every window, in about log2(length) passes over each block."""
+
+    combine: np.ufunc
+
+    def _of(self, block: np.ndarray) -> Any:
+        return _rolled(self.combine, block, self.windows)
+
+
+@dataclass(frozen=True)
+class RollingMoment(OverWindows):
     """Each window's mean or, given `ddof`, its variance about that mean. For real numbers."""
 
-    windows: Windows
     skip_nan: bool
     ddof: float | None = None
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        out = memory.empty(*wanted[0])
-        for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim)):
-            block = np.ascontiguousarray(read(shards[0], wider), out.dtype)
-            terms, count = block, math.prod(length for _, length in self.windows)
-            if holes := self.skip_nan and (missing := np.isnan(block)).any():
-                terms = np.where(missing, 0, block)
-                count = _rolled(np.add, (~missing).astype(np.min_scalar_type(count)), self.windows)
-            mean = np.divide(_rolled(np.add, terms, self.windows), count, dtype=out.dtype)
-            out[box] = mean if self.ddof is None else self._variance(block, mean, count, holes)
-        return [out]
+    def _of(self, block: np.ndarray) -> Any:
+        terms, count = block, math.prod(length for _, length in self.windows)
+        if holes := self.skip_nan and (missing := np.isnan(block)).any():
+            terms = np.where(missing, 0, block)
+            count = _rolled(np.add, (~missing).astype(np.min_scalar_type(count)), self.windows)
+        mean = np.divide(_rolled(np.add, terms, self.windows), count, dtype=block.dtype)
+        return mean if self.ddof is None else self._variance(block, mean, count, holes)
 
     def _variance(self, block: np.ndarray, mean: np.ndarray, count: Any, holes: Any) -> Any:
         total, gap = mean - mean, np.empty_like(mean)  # NaN where the mean is not finite

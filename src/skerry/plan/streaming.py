@@ -86,8 +86,8 @@ def streamed(
                 maps = _maps(labels, label, gather)
                 panel[index] = _add_panel(plan, slots[index], maps, wanted, turn, policy)
         if not mapped:
-            step_on = Compute(operation.kernel, choice.gives)
-            results = [plan.add(step_on, *panel, *results)]
+            first = plan.add(Compute(operation.kernel, choice.gives), *panel, *results)
+            results = list(range(first, first + len(choice.gives)))
             continue
         gives = [_narrowed(x, own, label, dim) for x, own in zip(choice.gives, operation.outputs)]
         first = plan.add(Compute(operation.kernel, tuple(gives)), *panel)

@@ -67,6 +67,7 @@ CASES = [
     Case("cumulative sum", lambda xp, x: xp.cumulative_sum(x, axis=1), [M]),
     Case("cumulative prod", lambda xp, x: xp.cumulative_prod(x, include_initial=True), [V]),
     Case("matmul", lambda xp, x, y: x @ y, [M, (6, 8)]),
+    Case("short matmul", lambda xp, x, y: x @ y, [(2, 3), (3, 256)], ["f8"], costly=True),
     Case("gram", lambda xp, x: x.T @ x, [(12, 2)]),
     Case("outer matmul", lambda xp, x, y: x @ y, [(12, 2), (2, 12)], ["f8"]),
     Case("batched matmul", lambda xp, x, y: x @ y, [T, (1, 4, 3)], ["f8"]),

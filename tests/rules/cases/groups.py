@@ -3,7 +3,7 @@
 import numpy as np
 
 from skerry import register_rule
-from skerry.api.functions.reducing import reduce_by_group
+from skerry.api.functions.reducing import reduce_by_group, sum_and_count_by_group
 from skerry.layout import MONOIDS
 from skerry.tools.checking.checker import Case
 
@@ -25,6 +25,16 @@ def cityblock(x, y):
     return abs(x[:, None] - y).sum(axis=-1)
 
 
+def counted(codes, count):
+    def case(xp, x):
+        if xp is not np:
+            return sum_and_count_by_group(x, codes, count, 0)
+        terms = np.where(np.isnan(x), 0, x), (~np.isnan(x)).astype(np.intp)
+        return [grouped(np, "sum", own, codes, count, 0) for own in terms]
+
+    return case
+
+
 def distances(xp, x, y):
     return (cityblock.kernel if xp is np else cityblock)(x, y)
 
@@ -32,6 +42,8 @@ def distances(xp, x, y):
 CASES = [
     Case("cityblock", distances, [(4, 6), (5, 6)], ["f8"]),
     Case("resample", lambda xp, x: grouped(xp, "sum", x, MONTHS, 10, 0), [(24, 2)]),
+    Case("monthly means", counted(MONTHS, 10), [(24, 2)], ["f8"]),
+    Case("seasonal means", counted(MONTHS % 4, 4), [(24, 3)], ["f4"]),
     Case("climatology", lambda xp, x: grouped(xp, "max", x, MONTHS % 3, 3, 1), [(2, 24)]),
     Case(
         "groups on the mesh",

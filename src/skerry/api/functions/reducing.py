@@ -104,6 +104,22 @@ def reduce_by_group(
     the last, and numbers each element's group, or is negative for none. The groups take those
     dimensions' place. An empty one gets the monoid's identity.
     """
+    return _by_group(monoid, x, codes, count, axis, dtype, counted=False)[0]
+
+
+@operation
+def sum_and_count_by_group(
+    x: Array, codes: Any, count: int, axis: int | None = None, dtype: _DType = None
+) -> list[Array]:
+    """Each group's sum without its NaNs, and how many terms that has, in one pass over `x`."""
+    return _by_group(
+        "sum", x, codes, count, axis, dtype or np.sum(np.zeros(1, x.dtype)).dtype, True
+    )
+
+
+def _by_group(
+    monoid: str, x: Array, codes: Any, count: int, axis: int | None, dtype: _DType, counted: bool
+) -> list[Array]:
     x, starts = as_array(x), None
     codes = codes if isinstance(codes, Array) else np.asarray(codes)
     axis = x.ndim - codes.ndim if axis is None else normalize_axis_index(axis, x.ndim)
@@ -119,9 +135,10 @@ def reduce_by_group(
             firsts = codes[places].searchsorted(np.arange(count))
             starts = tuple(np.append(places, codes.size)[firsts].tolist())
     monoid, terms, final = prepared(monoid, x._get(), x.dtype if dtype is None else dtype)
-    params = monoid, axis, count, widened(final), starts
-    (found,) = operations.apply(group_reduction, [terms, value_of(codes)], *params)
-    return Array(operations.cast(operations.resolve(found), final))
+    params = monoid, axis, count, widened(final), starts, counted
+    found, *counts = operations.apply(group_reduction, [terms, value_of(codes)], *params)
+    found = operations.cast(operations.resolve(found), final)
+    return [Array(found), *(Array(operations.resolve(own)) for own in counts)]
 
 
 def squared(x: Array) -> Array:

@@ -226,7 +226,11 @@ def unique(
     firsts = full(values.size, x.size, _INTP) if return_index else None
     counts = zeros(values.size, _INTP) if return_counts and not few else None
     for turn in _turns(x) if firsts is not None or counts is not None else ():
-        places = searchsorted(numbers, x[turn]) if inverse is None else inverse[turn]
+        if inverse is None:  # fused, the turns would all be looked up at once
+            search = Position("left", separable=False)
+            places = _look_up(search, [numbers._get()], x[turn]._get(), _INTP)
+        else:
+            places = inverse[turn]
         if firsts is not None:
             ufunc_at(np.minimum, firsts, places, _flat_index(x, turn, places))
         if counts is not None:

@@ -45,7 +45,7 @@ def apply_to_data(rule: Rule, operands: Sequence[Value | np.ndarray], *params: H
     program = operations.program_of([x for x in operands if isinstance(x, Value)])
     plan = plan_for(rule, specs_of(operands), program.policy, *params)
     if on_plan := hooks.on_plan.get():
-        on_plan(plan)
+        on_plan(plan, ())
     values = [
         x if isinstance(x, Value) else upload(program, x, spec.layout)
         for x, spec in zip(operands, plan.specs)

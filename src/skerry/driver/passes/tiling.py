@@ -27,6 +27,7 @@ _KERNEL_CALL, _LOOP_CALL = 32 * KiB, 4 * KiB  # for each tile
 _CARRY = 1.5  # for each byte of a reduction's result that is carried from one tile to the next
 
 _ROWS = 32  # a tile is at most this many runs of memory, so that each is long
+_LARGEST = 8  # unless that would make it more than this many times the usual size
 _ROOMY = 8  # tiles up to this many times the usual size are better than computing margins twice
 _MOST_BUFFERS = 8  # that are thought to be in use at once
 
@@ -362,7 +363,8 @@ def _cut(loops: list[Loop], shapes: Sequence[Need], slabs: list[Loop], tile: int
         reaches = [r for side in need for r in side]
         place = next(k for k, r in enumerate(reaches) if r.loop and r.loop.root is loop)
         run = abs(reaches[place].scale) * math.prod(r.extent for r in reaches[place + 1 :])
-        extent = max(loop.length * tile * (1 + has_margins) / size, tile / _ROWS / run, 1)
+        usual = loop.length * tile / size
+        extent = max(usual * (1 + has_margins), min(tile / _ROWS / run, _LARGEST * usual), 1)
         extent = max(extent, _ROOMY * loop.margin)
         if loop.use is Use.CARRIED:  # which makes each tile one branch of a sum's tree
             loop.extent = min(loop.length, 2 ** round(math.log2(extent)))

@@ -16,8 +16,11 @@ from skerry.driver import hooks
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
 from skerry.plan import engine
+from skerry.plan.kernel import Kernel
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
+from skerry.plan.steps import Compute
+from skerry.tools.checking.footprints import check_footprint
 from skerry.tools.checking.samples import (
     all_placements,
     assert_matches,
@@ -31,6 +34,7 @@ from skerry.tools.checking.samples import (
 TIGHT = Policy(shard_above=0, tiny=0, floor=8)
 _REFUSING = TIGHT._replace(large=64)  # under this one, an operation may have no legal plan
 POLICIES = (Policy(shard_above=0), TIGHT, _REFUSING)
+_TINY_TILE = 4
 _ERRORS = (TypeError, ValueError, OverflowError)
 
 
@@ -46,7 +50,8 @@ def check_rule(
 
     Each trial gives the examples other placements, with uneven and empty shards and with partials,
     and then forces each legal plan in turn. Every result must match the reference, its replicas
-    must be equal, and it must move the bytes that were predicted.
+    must be equal, and it must move the bytes that were predicted. Pieces of a result, computed
+    alone from made-up data, must have the bits that they have in the whole.
 
     Args:
         function: What `sk.register_rule` returned, or any function of arrays on a mesh.
@@ -98,6 +103,7 @@ class Checker:
     def __init__(self, mesh: Mesh, seed: Any) -> None:
         self.mesh, self.rng = mesh, np.random.default_rng(seed)
         self.ways: set[tuple[str, str]] = set()  # each rule and kind of candidate that has been run
+        self.footprints: set[Kernel] = set()  # whose footprints have been checked
         self.runs = 0
 
     @property
@@ -112,6 +118,8 @@ class Checker:
         engine.plan_for.cache_clear()  # the rule may have been changed since they were made
         for dtype, placements in self._settings(case, most):
             policy = POLICIES[self.rng.integers(len(POLICIES))]
+            if self.runs % 2:  # tiles of a few elements, so that these arrays go through stages too
+                policy = policy._replace(tile=_TINY_TILE)
             pairs = [
                 (scattered_array(self.rng, self.mesh, x, own), x)
                 for x, own in zip(case.examples, placements)
@@ -166,7 +174,7 @@ class Checker:
                 try:
                     self._compare(lambda: attempt(api, 0), want, case.exact, signed)
                 except Exception as error:
-                    if not (isinstance(error, PlanError) and policy is _REFUSING):
+                    if not (isinstance(error, PlanError) and policy.large == _REFUSING.large):
                         layouts = ", ".join(str(x._spec.layout) for x, _ in pairs)
                         error.add_note(f"{case.name}, plan {k}, on {layouts} under {policy}")
                         error.add_note("\n".join(dict.fromkeys(map(str, plans))))
@@ -194,9 +202,18 @@ class Checker:
     def _using(self, policy: Policy) -> Iterator[list[Plan]]:
         """Gives the plans that are run in the block."""
         program, plans = self.mesh._program, list[Plan]()
+
+        def note(plan: Plan, arguments: tuple[Any, ...]) -> None:
+            plans.append(plan)
+            for step, slots, *_ in plan.calls:
+                if type(step) is Compute and step.kernel not in self.footprints:
+                    operands = [plan.specs[slot] for slot in slots]
+                    if check_footprint(np.random.default_rng(0), step, operands, arguments):
+                        self.footprints.add(step.kernel)
+
         usual, program.policy = program.policy, policy
         try:
-            with hooks.setting(hooks.on_plan, plans.append):
+            with hooks.setting(hooks.on_plan, note):
                 yield plans
         finally:
             program.policy = usual
