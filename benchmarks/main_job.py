@@ -43,6 +43,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--machines", type=int, help="stand-in machines, each with its own disk")
     parser.add_argument("--cluster", help="a cluster's address")
     parser.add_argument("--store", help="inputs found here are reused; by default, a new folder")
+    parser.add_argument("--memory-limit", help='for each worker, such as "64 MiB"')
     parser.add_argument("--no-check", action="store_true", help="if no machine can hold the job")
     parser.add_argument("--dashboard", action="store_true", help="with the live page being read")
     parser.add_argument("--warm", action="store_true", help="then time a second run, and check it")
@@ -55,7 +56,7 @@ def shape_of(text: str) -> tuple[int, ...]:
 
 
 def open_mesh(options: argparse.Namespace) -> sk.Mesh:
-    given = {key: getattr(options, key) for key in ("machines", "cluster", "store")}
+    given = {key: getattr(options, key) for key in ("machines", "cluster", "store", "memory_limit")}
     return sk.Mesh(shape_of(options.mesh), **{k: v for k, v in given.items() if v is not None})
 
 
@@ -112,6 +113,10 @@ def measure(options: argparse.Namespace) -> None:
 
     print(f"size {options.size}, mesh {options.mesh}, seed {options.seed}: {verdict}")
     print(f"bytes moved {stats.bytes_moved}")
+    if stats.bytes_spilled:
+        print(
+            f"bytes spilled {stats.bytes_spilled}, {stats.bytes_spilled / ensemble:.1f} ensembles"
+        )
     print(f"peak memory {stats.peak_bytes} bytes of arrays on one worker")
     if real:
         print(f"peak memory {real} bytes added by all workers, {real / ensemble:.2f} ensembles")

@@ -78,6 +78,17 @@ class Semaphore:
         self.release()
 
 
+def is_in_memory(folder: str) -> bool:
+    """Whether it is on tmpfs or ramfs."""
+    status = (ctypes.c_long * 32)()  # the kind of file system comes first
+    return not _libc.statfs(os.fsencode(folder), status) and status[0] in (0x01021994, 0x858458F6)
+
+
+def sleep_until_used(clock: int) -> None:
+    """Wait until the thread that has this processor clock runs again."""
+    _libc.clock_nanosleep(clock, 0, _Vector(0, 1), None)
+
+
 def stat_of(pid: int) -> list[str]:
     """The fields of /proc/PID/stat from the run state on. The name before it may have spaces."""
     return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()

@@ -148,7 +148,7 @@ def test_recovery_replays_them_to_the_same_bits():
 
 
 def test_a_dry_run_of_terabytes_is_bounded_and_flagged():
-    with sk.Mesh((16, 32), dry_run=True, memory_limit=40 * GiB) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, memory_limit=40 * GiB, spill=False) as mesh:
         x = sk.ones((14_610, 3_600, 7_200))  # 3 TB
         assert sk.nanquantile(x, [0.1, 0.9], axis=0).shape == (2, 3_600, 7_200)
         assert x[np.arange(14_610) % 365 < 31].shape == (1_250, 3_600, 7_200)

@@ -156,7 +156,7 @@ def test_an_opened_array_can_be_written_to_like_any_other(mesh, tmp_path):
 def test_a_file_larger_than_the_mesh(tmp_path):
     array = zarr.create_array(tmp_path, shape=(400, 512, 512), chunks=(1, 512, 512), dtype="f4")
     array[100:103] = 1
-    with sk.Mesh(2, memory_limit=24e6) as mesh:
+    with sk.Mesh(2, memory_limit=24e6, spill=False) as mesh:
         x = sk.open_zarr(tmp_path)
         assert_array_equal(x[99:104, 5, 5].to_numpy(), [0, 1, 1, 1, 0])
         assert float(x.sum()) == 3 * 512 * 512
@@ -174,7 +174,7 @@ def test_a_stream_decodes_each_chunk_once_and_gives_the_same_bits(tmp_path):
         lambda x: (x * x - 1).sum(axis=(0, 2)).to_numpy(),
         lambda x: sk.to_zarr(sk.exp(x), tmp_path / str(x.mesh.memory_limit)),
     ]
-    with sk.Mesh(2) as roomy, sk.Mesh(2, memory_limit=30e6) as tight:
+    with sk.Mesh(2) as roomy, sk.Mesh(2, memory_limit=30e6, spill=False) as tight:
         for work in passes:
             expected = work(sk.open_zarr(store.root, device=roomy))
             before = len(store.chunks("get"))

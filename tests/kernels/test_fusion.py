@@ -175,9 +175,9 @@ def test_dropped_arrays_never_exist():
 
 def test_refusals_take_fusion_into_account():
     limit = 40 * 2**20
-    assert peak_in_shards(smoothed, memory_limit=limit) < 1.1
+    assert peak_in_shards(smoothed, memory_limit=limit, spill=False) < 1.1
     with pytest.raises(sk.PlanError, match="memory_limit"):
-        peak_in_shards(smoothed, memory_limit=limit, fuse=False)
+        peak_in_shards(smoothed, memory_limit=limit, spill=False, fuse=False)
 
 
 def test_a_formula_does_not_hoard_the_arrays_that_went_into_it():

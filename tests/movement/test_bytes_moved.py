@@ -15,7 +15,7 @@ import skerry as sk
 from skerry.units import GiB
 
 S0, S1, S2, R, P = sk.Shard(0), sk.Shard(1), sk.Shard(2), sk.Replicate(), sk.Partial("sum")
-TIDEWELL = {"shape": (16, 32), "dry_run": True, "memory_limit": 96 * GiB}
+TIDEWELL = {"shape": (16, 32), "dry_run": True, "memory_limit": 96 * GiB, "spill": False}
 
 
 def moved_by(mesh: sk.Mesh, function: Callable[..., Any], *operands: Any) -> int:

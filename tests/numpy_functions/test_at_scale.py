@@ -47,7 +47,7 @@ JOBS = [
 
 @pytest.mark.parametrize(("line", "shape", "shards", "share"), JOBS, ids=[job[0] for job in JOBS])
 def test_a_dry_run_of_terabytes(line, shape, shards, share):
-    with sk.Mesh((16, 32), dry_run=True, memory_limit=32e9) as mesh:
+    with sk.Mesh((16, 32), dry_run=True, memory_limit=32e9, spill=False) as mesh:
         x = sk.ones(shape)
         mesh.wait()
         found = eval(line, {"np": np, "sk": sk, "sliding_window_view": sliding_window_view, "x": x})

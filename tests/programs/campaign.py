@@ -1,7 +1,7 @@
 """Many random programs on several mesh shapes: `python -m tests.programs.campaign --count N`.
 
 Each is checked against NumPy, then run again for the same bits on a twin mesh, with no reads on
-the way or with all that there can be.
+the way or with all that there can be, and with ample memory or a tenth of it.
 """
 
 import argparse
@@ -12,11 +12,20 @@ import sys
 import time
 import traceback
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 
 import skerry as sk
 from skerry.units import GiB
-from tests.support.programs import Program, assert_same_bits, check, generate, run, shrink
+from tests.support.programs import (
+    Program,
+    assert_same_bits,
+    check,
+    generate,
+    run,
+    short_of_memory,
+    shrink,
+)
 
 SHAPES = [(2, 3), (3,), (2, 2), (1, 4), (2, 2, 2), (5,), (1,)]
 _CHUNK = 125
@@ -31,7 +40,9 @@ def examine(meshes: tuple[sk.Mesh, sk.Mesh], program: Program) -> None:
     first, second = meshes
     reads = _read_all if program.seed % 8 == 1 else None
     try:
-        assert_same_bits(check(program, first), run(program, second, reads))
+        expected = check(program, first)
+        with short_of_memory(second, expected) if program.seed % 3 == 0 else nullcontext():
+            assert_same_bits(expected, run(program, second, reads))
     except sk.MeshError:
         first.recover()
         second.recover()

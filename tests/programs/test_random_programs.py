@@ -10,7 +10,7 @@ from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
 import skerry as sk
-from tests.support.programs import assert_same_bits, check, generate, run
+from tests.support.programs import assert_same_bits, check, generate, run, short_of_memory
 
 
 @pytest.mark.parametrize("big", [False, True], ids=["small", "several tiles"])
@@ -30,6 +30,16 @@ def test_programs_match_numpy(meshes, thorough, big):
         check(program, meshes(shape))
 
     matches()
+
+
+def test_a_tenth_of_the_memory_changes_no_bit(meshes, thorough):
+    with sk.Mesh((2, 3)) as other:
+        for seed in range(1000 if thorough else 25):
+            program = generate(seed)
+            ample = run(program, meshes((2, 3)))
+            with short_of_memory(other, ample):
+                assert_same_bits(ample, run(program, other))
+        assert other.stats().bytes_spilled
 
 
 def test_delays_reads_machines_and_fusion_change_no_bit(meshes, thorough):

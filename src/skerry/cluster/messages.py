@@ -53,6 +53,7 @@ class Start(NamedTuple):
     fan_out: int  # agents directly below the driver, and below each agent
     transport: str = "tcp"
     encrypt: bool = True  # array bytes between machines
+    spill: str | None = None  # a folder, or empty for the default
 
 
 class Work(NamedTuple):

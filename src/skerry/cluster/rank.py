@@ -28,6 +28,7 @@ from skerry.net.wire import frame
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
+from skerry.worker.spill import spill
 
 _SPARES_KEPT = 1.0  # seconds of idleness: longer than a read keeps a large mesh waiting
 
@@ -85,7 +86,8 @@ def _serve(
                 worker = Worker(rank, message.mesh, board)
                 worker.transport = _transport(worker, message, settings, listeners, bell)
                 executor = Executor(worker)
-                channel.send(frame(Done(0, {})))
+                free = 0 if message.spill is None else spill.open(message.spill)
+                channel.send(frame(Done(0, {rank: values.encode(free // len(settings.ranks))})))
             elif isinstance(message, Work):
                 worker.payloads = [pickle.loads(data) for _, data in message.payloads]
                 batch = pickle.loads(message.batch)

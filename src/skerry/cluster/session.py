@@ -88,6 +88,7 @@ class Session:
         onlooker: Callable[[], AbstractContextManager[Onlooker]],
         transport: str = "tcp",
         encrypt: bool = True,
+        spill: str | None = None,
     ) -> None:
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
         self._relay, self._onlooker = Relay(deadline), onlooker
@@ -110,14 +111,14 @@ class Session:
         try:
             secret = secrets.token_bytes(32)
             self.agents = tuple(launcher.start(secret, deadline))
-            start = Start(mesh, self.agents, FAN_OUT, transport, encrypt)
+            start = Start(mesh, self.agents, FAN_OUT, transport, encrypt, spill)
             if failure := self._relay.connect(DRIVER, start, secret, lambda: None):
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
             self._relay.broadcast(start)
             self._thread.start()
             try:
-                self.wait()
+                self.disk_per_worker: int = min(self.wait().values())  # free, to spill to
             except MeshError as error:
                 raise FalseStart(*error.args) from None
         except BaseException:

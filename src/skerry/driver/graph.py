@@ -35,6 +35,7 @@ class Node:
     """One value, or one call that has no result or several. Operands have lower serials."""
 
     name: int | None = None  # under which the workers hold it
+    on_disk = False  # and whether it has been spilled
     holds = 0
     seen = False  # it has been computed, and not kept
     rereadable = False  # it comes from the store or a file, so it may be dropped to make room
@@ -109,7 +110,7 @@ class Graph:
         self.fresh: list[Node] = []  # added since the last batch
         self.pending: dict[Node, None] = {}  # all that are held and not stored
         self.stored: dict[Node, None] = {}
-        self.nbytes = 0  # of those, on one worker
+        self.nbytes = self.disk_bytes = 0  # of those, on one worker: in memory, and spilled
         self.drops: list[int] = []  # names that the workers have yet to be told to forget
         self.released: deque[Node] = deque()  # filled by finalisers, from any thread
 
@@ -164,6 +165,12 @@ class Graph:
         if not (self.keeps_lineage or node.rereadable):
             node.operands = node.arguments = ()
 
+    def place(self, node: Node, on_disk: bool) -> None:
+        """Note where a stored node is."""
+        change = node.nbytes * (on_disk - node.on_disk)
+        node.on_disk = on_disk
+        self.nbytes, self.disk_bytes = self.nbytes - change, self.disk_bytes + change
+
     def evict(self, node: Node) -> None:
         """Make a stored node pending again."""
         if node.name is not None:
@@ -176,6 +183,8 @@ class Graph:
     def _forget(self, node: Node) -> None:
         name, nbytes = node.name, node.nbytes
         assert name is not None
+        if node.on_disk:
+            self.place(node, False)
         node.name, self.nbytes = None, self.nbytes - nbytes
         del self.stored[node]
         self.drops.append(name)  # last, so that a Ctrl-C cannot leave a name that workers lack

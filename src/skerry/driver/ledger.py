@@ -2,16 +2,31 @@
 
 import math
 
+from skerry.driver.passes.fitting import SLACK
 from skerry.errors import PlanError
 from skerry.plan.steps import Step
 from skerry.units import format_bytes
 
 
 class Ledger:
-    def __init__(self, limit: int | None) -> None:
+    def __init__(self, limit: int | None, disk: int | None = None) -> None:
         self.limit = limit
-        self.peak = self.moved = self.decoded = 0
+        self.disk = disk  # that each worker may spill to. None if spilling is not allowed
+        self.peak = self.moved = self.decoded = self.spilled = 0
         self.bounds = 0  # how many of the figures that went in were only upper bounds
+
+    def blank(self) -> "Ledger":
+        return Ledger(self.limit, self.disk)
+
+    def can_spill(self, step: Step, large: int) -> bool:
+        """Whether it could run with its results on disk. Spill is no way to give every worker a
+        whole `large` array."""
+        if self.disk is None or self.limit is None or step.scratch > self.limit + SLACK:
+            return False
+        copied = (x for x in step.results if x.layout.size == x.layout.largest)
+        if any(math.prod(x.layout.mesh) > 1 and x.nbytes > max(large, self.limit) for x in copied):
+            return False
+        return sum(x.shard_bytes for x in step.results) <= self.disk
 
     def refusal(self, step: Step, needed: int, held: int) -> PlanError:
         """Why a step cannot run, if a worker that holds `held` now would then hold `needed`."""
@@ -24,6 +39,8 @@ class Ledger:
         if needed - held <= limit:
             advice.append(f"drop or donate {format_bytes(needed - limit)} a worker of other arrays")
         advice.append(f"use {needed / limit:.2g} times the workers or the memory_limit")
+        if self.disk is not None and needed - limit > self.disk // 2:
+            advice.append(f"spill to a disk with more than {format_bytes(self.disk)} for each")
         return PlanError(
             f"{making} needs {format_bytes(needed)} ({needed} bytes) on each worker, of which "
             f"{format_bytes(held)} is held already, and memory_limit is {format_bytes(limit)} "

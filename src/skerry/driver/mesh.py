@@ -49,6 +49,7 @@ class Stats(NamedTuple):
     peak_bytes: int  # the most array memory that any worker has held
     held_bytes: int  # the most that any holds now
     bytes_read: int = 0  # decoded from files and the store so far
+    bytes_spilled: int = 0  # written to the machines' disks so far, for lack of memory
     upper_bound: bool = False  # a dry run met shapes or movement that depend on the data
 
 
@@ -73,10 +74,11 @@ class Mesh:
         queue_timeout: Seconds to wait for a cluster's cores before raising. By default, no limit.
         instruction_set: Pins the loops that NumPy and BLAS use, as "x86-64-v3" does, for the same
             bits on other processors. By default, the best that all the cluster's machines have.
-        memory_limit: Bytes per worker, or text such as "4 GiB". An operation that needs more is
-            refused. A cluster is asked for this much. By default, a worker's share of its machine.
+        memory_limit: Bytes per worker, or text such as "4 GiB". What does not fit is
+            spilled. A cluster is asked for this much. By default, a worker's share of its machine.
             A dry run has no default.
-        spill: False refuses what does not fit in `memory_limit`.
+        spill: A folder on each machine, for arrays that do not fit in memory. By default, a
+            temporary one on a real disk. With False, what does not fit is refused.
         deadline: Seconds of silence after which a worker counts as lost.
         shard_above: Arrays of more bytes than this are sharded by default.
         on_failure: "raise", or "recover" to call `recover()` by itself and carry on.
@@ -134,7 +136,8 @@ class Mesh:
         lease = default_lease(cluster) if lease == "auto" else lease
         self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
         self._supervisor: Supervisor | None = None
-        ledger = Ledger(memory_limit)
+        self._spill = None if spill is False else "" if spill in (None, True) else str(spill)
+        ledger = Ledger(memory_limit, None if spill is False else sys.maxsize)
         self._program = program = Program(self.shape, Policy(int(shard_above)), ledger, fuse)
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
@@ -177,11 +180,19 @@ class Mesh:
         launcher, ledger = self._launcher, self._program.ledger
         launcher.memory_needed = ledger.peak
         session = Session(
-            self.shape, launcher, deadline, sites.describe, progress.job, transport, encrypt
+            self.shape,
+            launcher,
+            deadline,
+            sites.describe,
+            progress.job,
+            transport,
+            encrypt,
+            self._spill,
         )
         _log.info("skerry: the workers are ready (%d of them)", self.size)
         # After a recovery, workers may have to share fewer machines.
         ledger.limit = int(memory_limit or launcher.memory_per_worker)
+        ledger.disk = None if self._spill is None else session.disk_per_worker
         return session
 
     @property
@@ -213,12 +224,19 @@ class Mesh:
             program.compute_all()
             if self.dry_run:
                 own = program.ledger
-                return Stats(own.moved, own.peak, program.graph.nbytes, own.decoded, own.bounds > 0)
-            moved, peak, held, read = zip(*program.ask(_REPORT).values(), strict=True)
+                return Stats(
+                    own.moved,
+                    own.peak,
+                    program.graph.nbytes,
+                    own.decoded,
+                    own.spilled,
+                    own.bounds > 0,
+                )
+            moved, peak, held, read, spilled = zip(*program.ask(_REPORT).values(), strict=True)
             assert self._supervisor and program.checkpoints
-            totals = self._supervisor.count(sum(moved), max(peak), sum(read))
+            totals = self._supervisor.count(sum(moved), max(peak), sum(read), sum(spilled))
             program.checkpoints.waited()
-            return Stats(totals[0], totals[1], max(held), totals[2])
+            return Stats(totals[0], totals[1], max(held), *totals[2:])
 
     @property
     def recoveries(self) -> int:

@@ -1,6 +1,7 @@
 """One mesh's program: calls go into the pending graph, and leave it in batches."""
 
 import contextlib
+import logging
 import math
 import os
 import pickle
@@ -17,15 +18,17 @@ from skerry.driver import hooks, interrupts, sites
 from skerry.driver.graph import Graph, Node, Value, extract, next_serial, quietest_cut
 from skerry.driver.ledger import Ledger
 from skerry.driver.passes import terms
-from skerry.driver.passes.fitting import fit
+from skerry.driver.passes.fitting import SLACK, fit, only_required, spill
 from skerry.driver.passes.memory import Schedule
 from skerry.driver.passes.schedule import schedule
+from skerry.driver.passes.spilling import NEGLIGIBLE
 from skerry.errors import MeshError, PlanError
 from skerry.plan.instructions import Batch, Fault, Instruction
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage, is_streamed
 from skerry.plan.steps import Compute, Generate, Step
+from skerry.units import format_bytes
 from skerry.worker.shards import DIGESTS
 
 if TYPE_CHECKING:
@@ -38,6 +41,7 @@ Replies = dict[int, Any]
 BATCH_LENGTH = 2048
 _MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
 _MOST_UNREAD = 64  # results of files that are kept in mind, to share a later pass
+_log = logging.getLogger("skerry")
 _on_move = hooks.on_move.get
 TWO_MESHES = (
     "these arrays belong to two different meshes; bring one over with "
@@ -122,8 +126,9 @@ class Program:
         nodes = [x.node for x in operands]
         if (limit := self.ledger.limit) is not None and plan.least_memory[0] > limit:
             needed, step = plan.least_memory
-            self.graph.collect()
-            raise self.ledger.refusal(step, self.graph.nbytes + needed, self.graph.nbytes)
+            if not self.ledger.can_spill(step, self.policy.large):
+                self.graph.collect()
+                raise self.ledger.refusal(step, self.graph.nbytes + needed, self.graph.nbytes)
         for step, places in plan.calls:
             given = arguments if type(step) is Compute or type(step) is Generate else ()
             nodes += self._add(step, tuple([nodes[k] for k in places]), given)
@@ -287,17 +292,19 @@ class Program:
         nodes, calls = extract(required + optional, self.policy.tile, began)
         places = frozenset(map(nodes.index, required))
         first = terms.Batch(calls, places, self.policy, self.fuse, everything)
+        if graph.disk_bytes:
+            first = first._replace(on_disk=frozenset(k for k, x in enumerate(nodes) if x.on_disk))
         if self.ledger.limit is not None and self.has_deferred:
             # It is rounded, so that it seldom makes one turn of a loop differ from the last.
             first = first._replace(
                 spare=1 << ((self.ledger.limit - graph.nbytes) // 4).bit_length() >> 1
             )
-        batch, found = self._fitted(first, nodes)
+        batch, found, idle = self._fitted(first, nodes)
         if found.orders or graph.drops:
             if self.session:
                 self.session.wait_for_room()
             with interrupts.held_back():
-                self._send(nodes, found, payloads)
+                self._send(nodes, found, idle, payloads)
         graph.fresh = later
         unread = [nodes[k] for k in found.unread]
         self._unread = list(
@@ -306,21 +313,55 @@ class Program:
         if everything:
             self._report_unfit(nodes, first, batch)
 
-    def _fitted(self, batch: terms.Batch, nodes: list[Node]) -> tuple[terms.Batch, Schedule]:
+    def _fitted(
+        self, batch: terms.Batch, nodes: list[Node]
+    ) -> tuple[terms.Batch, Schedule, list[Node]]:
+        """Also gives the stored nodes that the batch does not read, and that must go to disk."""
         found, limit, graph = schedule(batch), self.ledger.limit, self.graph
         if limit is None or graph.nbytes + found.peak <= limit or not found.orders:
-            return batch, found
-        spare = [x for x in graph.stored if x.rereadable and x not in nodes]
+            return batch, found, []
+        spare = [x for x in graph.stored if x.rereadable and not x.on_disk and x not in nodes]
         rereadable = {k for k, node in enumerate(nodes) if node.rereadable}
         room = limit - graph.nbytes + sum(node.nbytes for node in spare)
-        batch, found = fit(batch, room, rereadable)
-        if found.peak > room and found.orders:
-            raise self._refusal(nodes, found)
+        idle: list[Node] = []
+        if found.peak > room and (spilling := self._spilling(batch, nodes, rereadable, room)):
+            batch, found, idle = spilling
+        else:
+            batch, found = fit(batch, room, rereadable)
+            if found.peak > room and found.orders:
+                raise self._refusal(nodes, found)
+        limit += sum(node.nbytes for node in idle)
         for node in sorted(spare, key=lambda node: -node.nbytes):
             if graph.nbytes + found.peak > limit:
                 with interrupts.held_back():
                     graph.evict(node)
-        return batch, found
+        return batch, found, [node for node in idle if node.name is not None]
+
+    def _spilling(
+        self, wished: terms.Batch, nodes: list[Node], rereadable: set[int], room: int
+    ) -> tuple[terms.Batch, Schedule, list[Node]] | None:
+        """None if it is not allowed, or would not be enough."""
+        graph, limit, disk = self.graph, self.ledger.limit, self.ledger.disk
+        if disk is None or limit is None:
+            return None
+        for each in dict.fromkeys([wished, only_required(wished)]):
+            batch, found = spill(each._replace(limit=limit), rereadable)
+            used = {nodes[k] for k, _ in found.held}
+            others = [
+                x
+                for x in graph.stored
+                if x.nbytes * NEGLIGIBLE > limit and not (x.on_disk or x in used)
+                if x in nodes or not x.rereadable
+            ]
+            excess, idle = found.peak - room, []
+            for node in sorted(others, key=lambda node: -node.nbytes):
+                if excess > 0 and found.orders:
+                    excess -= node.nbytes
+                    idle.append(node)
+            needed = graph.disk_bytes + found.disk + sum(node.nbytes for node in idle)
+            if excess <= SLACK and needed <= disk:
+                return batch, found, idle
+        return None
 
     def _refusal(self, nodes: list[Node], found: Schedule) -> PlanError:
         node, held = nodes[found.fullest[0]], self.graph.nbytes
@@ -340,7 +381,9 @@ class Program:
         for node in unfit:
             self._flush([node], [])
 
-    def _send(self, nodes: list[Node], found: Schedule, payloads: Sequence[Payload]) -> None:
+    def _send(
+        self, nodes: list[Node], found: Schedule, idle: list[Node], payloads: Sequence[Payload]
+    ) -> None:
         graph, ledger = self.graph, self.ledger
         names: list[Any] = list(range(self.next_name, self.next_name + found.slots))
         self.next_name += found.slots
@@ -350,6 +393,13 @@ class Program:
         digests = {names[slot]: nodes[k].digests for k, slot in found.foreign}
         before, graph.drops = graph.drops, []
 
+        for node in idle:
+            graph.place(node, True)
+        spilled = frozenset[Any](
+            [*(x.name for x in idle), *(names[slot] for slot in found.spilled)]
+        )
+        if spilled:
+            self._note_spill(nodes, found, idle)
         self.counted(nodes, found)
         ledger.peak = max(ledger.peak, graph.nbytes + found.peak)
         for step, calls, *_ in found.orders:
@@ -358,6 +408,9 @@ class Program:
             ledger.decoded += step.decoded
         for k, slot in found.kept:
             graph.store(nodes[k], names[slot])
+        for k, slot in (*found.held, *found.kept) if found.spilled else ():
+            if slot in found.spilled:
+                graph.place(nodes[k], True)
         for k in found.passed:
             nodes[k].seen = True
         graph.collect()
@@ -371,13 +424,26 @@ class Program:
             )
             session.last_site = self.site
             try:
-                batch = pickle.dumps(Batch(steps, instructions, (before, after), digests), 5)
+                drops, limit = (before, after), ledger.limit or 0
+                batch = pickle.dumps(Batch(steps, instructions, drops, digests, spilled, limit), 5)
                 session.submit(batch, payloads)
             except BaseException as error:  # the workers may now lack part of the stream
                 session.fail(f"the driver was interrupted while sending instructions: {error!r}")
                 raise
             if self.checkpoints:
                 self.checkpoints.note_batch(len(nodes), len(batch))
+
+    def _note_spill(self, nodes: list[Node], found: Schedule, idle: list[Node]) -> None:
+        ledger = self.ledger
+        if self.session and not ledger.spilled:
+            first = (x.calls[-1] for x in found.orders if not found.spilled.isdisjoint(x.results))
+            _log.warning(
+                "skerry: memory_limit (%s a worker) is too little, so arrays are being spilled to "
+                "disk, starting with\n  %s",
+                format_bytes(ledger.limit or 0),
+                sites.describe(nodes[next(first, found.fullest[0])].site),
+            )
+        ledger.spilled += found.written + sum(x.spec.all_bytes for x in idle)
 
     def counted(self, nodes: list[Node], found: Schedule) -> None:
         """Is shown each batch as it leaves, for `explain`."""

@@ -155,6 +155,12 @@ class Spec(NamedTuple):
     def shard_bytes(self) -> int:
         return self.layout.largest * self.dtype.itemsize
 
+    @property
+    def all_bytes(self) -> int:
+        """On all workers together, with every copy and every term."""
+        layout = self.layout
+        return self.nbytes * math.prod(layout.mesh[a] for a in layout.replicas + layout.partial)
+
     def __repr__(self) -> str:
         return f"{self.dtype}{list(self.shape)} {self.layout.placements}"
 

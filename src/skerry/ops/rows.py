@@ -261,7 +261,7 @@ class Turns:
 def _writable(shards: list[Any], index: int) -> np.ndarray:
     """The operand itself if nothing else can see it, or else a copy."""
     own = memory.reused(shards[index], shards[index].shape, shards[index].dtype)
-    return memory.meter.count(np.array(shards[index], order="C")) if own is None else own
+    return memory.copy(shards[index]) if own is None else own
 
 
 class Rows:

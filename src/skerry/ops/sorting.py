@@ -119,7 +119,7 @@ class SortLines:
         lines, into = (np.moveaxis(x, self.axis, -1)[..., ::way] for x in (shards[0], out))
         for index in np.ndindex(lines.shape[:-1]):
             line = lines[index]
-            run = line if spare and not self.positions else memory.meter.count(line.copy())
+            run = line if spare and not self.positions else memory.copy(line)
             sort_in_place(run)
             buckets = Buckets(group, run, lengths, self.rounds)
             if self.positions:

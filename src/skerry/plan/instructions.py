@@ -18,6 +18,9 @@ class Batch(NamedTuple):
     drops: tuple[list[int], list[int]]  # beforehand and afterwards
     # Results of users' functions: each name's digest on every rank, or None if not yet known.
     digests: dict[int, bytes | None]
+    # Values that are to be on disk. Those that the workers hold already are moved there first.
+    spilled: frozenset[int] = frozenset()
+    limit: int = 0  # bytes of memory for each worker
 
 
 class Fault(NamedTuple):
@@ -33,3 +36,4 @@ class Counters(NamedTuple):
     peak_bytes: int
     held_bytes: int
     bytes_read: int
+    bytes_spilled: int

@@ -1,13 +1,16 @@
 """Runs batches of instructions, and keeps the values and faults that they leave."""
 
+import math
 import pickle
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.errors import MeshError, misuse
+from skerry.plan.exchange import Exchange
 from skerry.plan.instructions import DIGEST, Batch, Fault
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step
@@ -15,6 +18,7 @@ from skerry.worker import memory
 from skerry.worker.context import Slot, Worker
 from skerry.worker.handlers import prepare
 from skerry.worker.lazy import Lazy, Local
+from skerry.worker.spill import pages_of, spill
 from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
 
@@ -50,6 +54,9 @@ class Executor:
             )
             self._steps[key] = _Prepared(step, handler, zlib.crc32(blob))
         self._drop(batch.drops[0])
+        spill.room = partial(memory.unused, batch.limit)
+        for name in sorted(batch.spilled & values.keys()) if batch.spilled else ():
+            self._move_to_disk(name)
         for key, operands, names, arguments, site, donated, drops in batch.instructions:
             step, handler, worker.fingerprint = self._steps[key]
             worker.sequence += 1
@@ -57,13 +64,17 @@ class Executor:
             board[_PROGRESS] += 1
             board[_LEFT] -= 1
             shards = [values[name] for name in operands]
+            for name in set(operands) if spill.mapped else ():
+                if name not in faults and (error := spill.damage(values[name])):
+                    faults[name] = Fault(worker.sequence, site, error)
             carried = [faults.get(name) for name in operands] if faults else []
             self._drop(drops)
             for place in donated:
                 if type(shards[place]) is np.ndarray:
                     shards[place].flags.writeable = True
-            run: Callable[..., tuple[Sequence[Any], Sequence[Fault | None]]]
-            run = self._stage if type(handler) is StageRunner else self._whole
+            run: Any = self._stage if type(handler) is StageRunner else self._whole
+            if batch.spilled and not batch.spilled.isdisjoint(names):
+                run = partial(self._onto_disk, run)
             if worker.spans is not None:
                 run = timed(worker, step.name, run)
             results, found = run(step, handler, shards, arguments, carried)
@@ -122,6 +133,33 @@ class Executor:
         ]
         return list(map(_kept, results)), found
 
+    def _onto_disk(
+        self, run: Any, step: Step, handler: Any, shards: list[Any], *rest: Any
+    ) -> tuple[Sequence[Any], Sequence[Fault | None]]:
+        rank = self._worker.rank
+        sizes = [math.prod(x.layout.local_shape(rank)) * x.dtype.itemsize for x in step.results]
+        with spill.results_of(sizes, step.may_fault or type(step) is Exchange):
+            results, found = run(step, handler, shards, *rest)
+            results = list(map(_sealed, results))
+            if spill.error:
+                fault = Fault(self._worker.sequence, self._worker.board[_SITE], spill.error)
+                found = [own or fault for own in found or [None] * len(results)]
+        return results, found
+
+    def _move_to_disk(self, name: int) -> None:
+        old = self._values[name]
+        with spill.results_of([old.nbytes], True):
+            new = _sealed(old)
+            if spill.error:  # going over the limit is better than losing a finished array
+                return
+        self._values |= {
+            other: new.reshape(value.shape)  # it may have been borrowed
+            for other, value in self._values.items()
+            if type(value) is np.ndarray and memory.owner(value) is memory.owner(old)
+        }
+        del old
+        memory.pool.clear()
+
     def _check(self, name: int, digests: bytes | None) -> None:
         found, worker = (
             DIGEST.pack(zlib.crc32(self._values[name].reshape(-1).view(np.uint8))),
@@ -154,10 +192,17 @@ def _kept(result: Local) -> Any:
     elif type(result) is not np.ndarray:
         return result
     if not ((flags := result.flags).c_contiguous and flags.writeable):
-        result, view = memory.empty(result.shape, result.dtype), result
-        result[...] = view
+        result = memory.copy(result)
     result = memory.meter.count(result).view()
     result.flags.writeable = False
+    return result
+
+
+def _sealed(result: np.ndarray) -> np.ndarray:
+    """A finished result, on disk. A step that made it by other means has it copied there."""
+    result = result if pages_of(result) or not result.size else _kept(memory.copy(result))
+    spill.seal(result)
+    spill.nbytes += result.nbytes
     return result
 
 

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from skerry.layout import MONOIDS
-from skerry.layout.tiles import Box, tiles
+from skerry.layout.tiles import Box, inside, tiles
 from skerry.plan import steps
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
@@ -18,6 +18,7 @@ from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
+from skerry.worker.spill import spill
 from skerry.worker.stages.running import Handler
 from skerry.worker.tree import Gatherer, Tree
 
@@ -69,6 +70,7 @@ def _upload(step: steps.Upload, worker: Worker) -> Handler:
         shards[0].flags.writeable = True
         for box, data in worker.payloads:
             shards[0][box] = data
+            spill.seal(inside(shards[0], box))
         shards[0].flags.writeable = False
         return ()
 
@@ -98,7 +100,11 @@ def _report(step: steps.Report, worker: Worker) -> Handler:
     def run(*_: object) -> Sequence[np.ndarray]:
         memory.pool.clear()
         worker.reply = Counters(
-            worker.bytes_moved, memory.meter.peak, memory.meter.held, worker.bytes_read
+            worker.bytes_moved,
+            memory.meter.peak,
+            memory.meter.held,
+            worker.bytes_read,
+            spill.nbytes,
         )
         return ()
 

@@ -44,10 +44,8 @@ def writable(shard: Local) -> np.ndarray:
     """An operand to be written over: itself if it has been donated, and otherwise a copy."""
     if isinstance(shard, Lazy):
         return shard.store()
-    if (out := memory.reused(shard, shard.shape, shard.dtype)) is None:
-        out = memory.empty(shard.shape, shard.dtype)
-        out[...] = shard
-    return out
+    out = memory.reused(shard, shard.shape, shard.dtype)
+    return memory.copy(shard) if out is None else out
 
 
 class Patchwork(Lazy):

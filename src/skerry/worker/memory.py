@@ -10,6 +10,8 @@ from typing import Any
 
 import numpy as np
 
+from skerry.worker.spill import pages_of, spill
+
 PAGE = mmap.PAGESIZE
 HUGE_PAGE = 2**21
 _LARGE = 2**20
@@ -88,7 +90,7 @@ class MemoryUsage:
 
     def count(self, array: np.ndarray) -> np.ndarray:
         buffer = owner(array)
-        if id(buffer) not in self._blocks:
+        if id(buffer) not in self._blocks and not (spill.mapped and pages_of(buffer)):
             block = self._blocks[id(buffer)] = _Block(buffer, self._freed)
             block.key, block.nbytes, block.pages = id(buffer), 0, buffer.base
             self.adjust(buffer, buffer.nbytes)
@@ -122,6 +124,8 @@ def address(array: np.ndarray) -> int:
 
 def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     nbytes = math.prod(shape) * dtype.itemsize
+    if spill.takes(nbytes):
+        return np.ndarray(shape, dtype, spill.allocate(nbytes))
     if nbytes < _LARGE:
         return meter.count(np.empty(shape, dtype))
     try:
@@ -132,11 +136,23 @@ def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
 
 def untouched(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     """An array that costs memory only as it is written. The caller tells `meter` as it goes."""
+    if spill.takes(math.prod(shape) * dtype.itemsize):
+        return empty(shape, dtype)
     pool.clear()
     array, peak = np.empty(shape, dtype), meter.peak
     meter.adjust(meter.count(array), -array.nbytes)
     meter.peak = peak
     return array
+
+
+def copy(array: np.ndarray) -> np.ndarray:
+    out = empty(array.shape, array.dtype)
+    out[...] = array
+    return out
+
+
+def unused(limit: int) -> int:
+    return limit - meter.held - sum(spare.kept for spare in pool.pages)
 
 
 @contextlib.contextmanager

@@ -8,5 +8,5 @@ To cover a new operation, add one function to `entries.py`.
 """
 
 from tests.support.programs import data_dependent, entries, numpy_entries
-from tests.support.programs.running import assert_same_bits, check, run, shrink
+from tests.support.programs.running import assert_same_bits, check, run, short_of_memory, shrink
 from tests.support.programs.writing import Program, generate

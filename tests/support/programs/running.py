@@ -69,6 +69,18 @@ def check(program: Program, mesh: sk.Mesh) -> Bits:
     return bits
 
 
+@contextlib.contextmanager
+def short_of_memory(mesh: sk.Mesh, results: Bits) -> Iterator[None]:
+    """The mesh's memory is a tenth of what a program's results take."""
+    ledger = mesh._program.ledger
+    limit = ledger.limit
+    ledger.limit = max(1, sum(x.nbytes for x in results.values()) // (10 * mesh.size))
+    try:
+        yield
+    finally:
+        ledger.limit = limit
+
+
 def assert_same_bits(a: Bits, b: Bits, *, nan_payloads: bool = False) -> None:
     assert a.keys() == b.keys()
     for name, x in a.items():

@@ -8,4 +8,5 @@
 4. `cones` gives each value that might be stored the steps that only lead to it.
 5. `fusion` merges cones into stages wherever `tiling` says that it pays.
 6. `memory` orders the stages, finds last uses, and counts what each worker holds.
+7. `spilling` sends values to disk, if the batch has a limit that they would pass.
 """

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
-from skerry.driver.passes import tiling
+from skerry.driver.passes import spilling, tiling
 from skerry.driver.passes.cones import Cones
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.terms import Batch, Kind, Pick, Term
@@ -45,10 +45,29 @@ class Schedule(NamedTuple):
     leftovers: tuple[int, ...]  # slots that nothing reads
     peak: int
     fullest: tuple[int, ...]  # the call at the peak, and then those that are in memory there
+    spilled: frozenset[int]  # slots that go to disk: beforehand if they are held, or as results
+    written: int  # the bytes of those, on all workers
+    disk: int  # the most that they add to one worker's disk
+    crowded: frozenset[int] = frozenset()  # calls that, without spill, are there when it is full
 
 
 def arrange(batch: Batch, calls: Sequence[Term], units: list[Unit], cones: Cones) -> Schedule:
-    units = _sorted(units)
+    units, on_disk = _sorted(units), {calls[k] for k in batch.on_disk}
+    found, excess, lives = _arranged(batch, calls, units, cones, on_disk)
+    if batch.limit is None:
+        return found
+    crowded = frozenset(x.call for x in spilling.crowded(excess, lives))
+    # What is spilled changes what can be written over, so the count is made again.
+    while more := set(spilling.choose(excess, lives, batch.limit)):
+        on_disk.update(more, *(x.results for x in units if not more.isdisjoint(x.results)))
+        found, excess, lives = _arranged(batch, calls, units, cones, on_disk)
+    return found._replace(crowded=crowded)
+
+
+def _arranged(
+    batch: Batch, calls: Sequence[Term], units: list[Unit], cones: Cones, on_disk: set[Term]
+) -> tuple[Schedule, list[int], dict[Term, slice]]:
+    """Also gives what `spilling` asks for, if the batch has a limit."""
     stored = {x for unit in units for x in unit.results}
     kept, staying = _kept(batch, calls, stored)
     lenders = {x: unit.inputs for unit in units for x in unit.results if x.step.borrows}
@@ -62,15 +81,20 @@ def arrange(batch: Batch, calls: Sequence[Term], units: list[Unit], cones: Cones
 
     orders: list[Order] = []
     present = {x for x in last if x.kind is Kind.HELD}
-    level, unread = 0, list[int]()
-    peak, fullest = 0, tuple[int, ...]()
+    moved = [x for x in present if x in on_disk and x.call not in batch.on_disk]
+    spilled, written = set(map(slot, moved)), sum(x.spec.all_bytes for x in moved)
+    disk = most_disk = sum(x.nbytes for x in moved)
+    level, unread = -disk, list[int]()
+    peak, fullest, heights = level, tuple[int, ...](), list[int]()
     for unit in units:
+        spills = not on_disk.isdisjoint(unit.results)
         ending = dict.fromkeys(unit.inputs + unit.lenders)
         dying = [x for x in ending if last[x] is unit and x not in staying]
         free = [
             x
             for x in dying
             if x.nbytes and x not in unit.lenders and not unit.members[-1].step.borrows
+            if (x in on_disk) == spills
         ]
         drops, unread = [*unread, *map(slot, dying)], []
         term, scratch = unit.members[-1], 0
@@ -110,7 +134,11 @@ def arrange(batch: Batch, calls: Sequence[Term], units: list[Unit], cones: Cones
             taken -= step.reuses(
                 [None if x in cones.lazy else x.spec for x in term.operands], freed
             )
-        height = level + taken + step.scratch + scratch
+        if spills:
+            spilled.update(results)
+            written += sum(x.all_bytes for x in step.results)
+            most_disk, taken = max(most_disk, disk + sum(x.shard_bytes for x in step.results)), 0
+        heights.append(height := level + taken + step.scratch + scratch)
         orders.append(
             Order(
                 step, origins, tuple(operands), tuple(results), tuple(donated), tuple(drops), height
@@ -118,11 +146,13 @@ def arrange(batch: Batch, calls: Sequence[Term], units: list[Unit], cones: Cones
         )
         present.update(unit.results)
         if height > peak or not fullest:
-            peak, fullest = max(height, 0), (term.call, *sorted(x.call for x in present))
+            peak, fullest = max(height, peak), (term.call, *sorted(x.call for x in present))
         unused = [x for x in unit.results if x not in last and x not in staying and x.results]
         unread += map(slot, unused)
         present.difference_update(dying + unused)
-        level += sum(x.nbytes for x in unit.results) - sum(x.nbytes for x in dying + unused)
+        for sign, own in ((1, unit.results), (-1, dying + unused)):
+            level += sign * sum(x.nbytes for x in own if x not in on_disk)
+            disk += sign * sum(x.nbytes for x in own if x in on_disk)
 
     held = [(x.call, slot(x)) for x in last if x.kind is Kind.HELD]
     spent = [x.call for x in last if x.kind is Kind.HELD and x not in staying]
@@ -140,9 +170,21 @@ def arrange(batch: Batch, calls: Sequence[Term], units: list[Unit], cones: Cones
     ]
     now = [(k, slot(calls[k])) for k in kept]
     waiting = [k for k, x in enumerate(calls) if x.is_unread and k not in kept]
-    return Schedule(
-        orders, len(slots), held, now, spent, passed, foreign, waiting, tuple(unread), peak, fullest
+    found = Schedule(
+        *(orders, len(slots), held, now, spent, passed, foreign, waiting, tuple(unread)),
+        *(peak, fullest, frozenset(spilled), written, most_disk),
     )
+    if batch.limit is None:
+        return found, [], {}
+    before = [x for x in last if x.kind is Kind.HELD and x.call not in batch.on_disk]
+    room, places = batch.limit - sum(x.nbytes for x in before), dict(zip(units, range(len(units))))
+    firsts = dict.fromkeys(before, 0) | {x: places[unit] for unit in units for x in unit.results}
+    lives = {
+        x: slice(first, len(units) if x in staying else places.get(last.get(x), first) + 1)  # type: ignore[arg-type]
+        for x, first in firsts.items()
+        if x not in on_disk
+    }
+    return found, [height - room for height in heights], lives
 
 
 def _sorted(units: list[Unit]) -> list[Unit]:

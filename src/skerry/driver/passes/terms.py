@@ -41,6 +41,8 @@ class Batch(NamedTuple):
     unkept: frozenset[int] = frozenset()  # live values that stay pending, or become so again
     recomputed: frozenset[int] = frozenset()  # values that each reader computes for itself
     shares: bool = True  # repeated work is done once, which keeps its result for longer
+    on_disk: frozenset[int] = frozenset()  # held values that were spilled by an earlier batch
+    limit: int | None = None  # if given, values are spilled to keep the batch's own within it
 
 
 @dataclass(eq=False)

@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from skerry.cluster.session import Session
 from skerry.driver import sites
 from skerry.driver.graph import Node, Value, ancestors
-from skerry.driver.ledger import Ledger
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.errors import MeshError, PlanError, misuse
@@ -49,7 +48,7 @@ class Replay:
     def run(self, session: Session) -> None:
         """The main program is changed only at the end, so a replay that fails leaves no trace."""
         main = self._main
-        program = Program(main.mesh, main.policy, Ledger(main.ledger.limit), main.fuse)
+        program = Program(main.mesh, main.policy, main.ledger.blank(), main.fuse)
         program.session, program.owner, program.next_name = session, main.owner, main.next_name
         try:
             twins = self._repeat(program)
@@ -65,6 +64,7 @@ class Replay:
             main.graph.evict(node)
         for node, twin in twins.items():
             node.name = twin.node.name
+            main.graph.place(node, twin.node.on_disk)
         main.graph.drops, main.next_name = [], program.next_name
         main.forget_workers()
 

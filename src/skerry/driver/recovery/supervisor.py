@@ -36,7 +36,7 @@ class Supervisor:
         self.last_cause: str | None = None  # of the failure that was last recovered from
         self.last_used = time.monotonic()
         self.on_rest: Callable[[], None] = lambda: None  # the workers have just caught up
-        self._counted, self._carried = (0, 0, 0), (0, 0, 0)
+        self._counted, self._carried = (0, 0, 0, 0), (0, 0, 0, 0)
         self._given_up = self._reported = False
         self._restartable = False
 
@@ -116,10 +116,15 @@ class Supervisor:
             finally:
                 self._restartable = False
 
-    def count(self, moved: int, peak: int, read: int) -> tuple[int, int, int]:
+    def count(self, moved: int, peak: int, read: int, spilled: int) -> tuple[int, int, int, int]:
         """These workers' counters, with the last that were heard from earlier ones."""
         before = self._carried
-        self._counted = before[0] + moved, max(before[1], peak), before[2] + read
+        self._counted = (
+            before[0] + moved,
+            max(before[1], peak),
+            before[2] + read,
+            before[3] + spilled,
+        )
         return self._counted
 
     def release(self) -> None:

@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from skerry.driver.graph import Node, Value
-from skerry.driver.ledger import Ledger
 from skerry.driver.passes.memory import Schedule
 from skerry.driver.passes.terms import Standin
 from skerry.driver.program import Program, Replies
@@ -44,7 +43,7 @@ class Recorder(Program):
     """It plans as any program does, and shares out each schedule among the user's calls."""
 
     def __init__(self, like: Program) -> None:
-        super().__init__(like.mesh, like.policy, Ledger(like.ledger.limit), like.fuse)
+        super().__init__(like.mesh, like.policy, like.ledger.blank(), like.fuse)
         self.entry: Entry | None = None
         self._issued_by: dict[int, Entry] = {}  # by the node's serial
         self._returned_by: dict[int, Entry] = {}

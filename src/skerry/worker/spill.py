@@ -1,0 +1,180 @@
+"""Arrays that live on this machine's disk, as mapped files, so that every kernel works on them.
+
+A spill file never has a name. Nobody else can open it, and the system removes it however the
+worker ends. The worker's own memory holds only the pages that it has touched lately.
+"""
+
+import contextlib
+import mmap
+import os
+import shutil
+import tempfile
+import threading
+import time
+import weakref
+from collections.abc import Callable, Collection, Iterator
+
+import google_crc32c
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+
+from skerry.errors import StoreError
+from skerry.linux import is_in_memory, sleep_until_used
+from skerry.units import MiB, format_bytes
+
+_BLOCK = 2 * MiB  # each has a checksum
+_LEAST_RESIDENT = 8 * MiB  # of spilled pages, which a worker may hold even at its limit
+_LOOK = 0.001  # seconds between the pager's looks
+_SLOW_CHECK, _TRUST = 0.05, 10  # a check that took longer holds for this many times as long
+_MAP_NORESERVE = 0x4000
+
+
+class _File(mmap.mmap):
+    checksums: dict[int, int]  # by block
+    trusted_until = 0.0
+
+
+class _Void(mmap.mmap):
+    """Takes the place of a file that could not be made, and forgets what is written to it. The
+    worker can then play its part in a collective, whose result carries the error."""
+
+
+class Spill:
+    def __init__(self) -> None:
+        self.folder = ""
+        self.nbytes = 0  # written so far
+        self.room: Callable[[], int] = lambda: 0  # the memory that other arrays leave
+        self.error: StoreError | None = None  # of the running instruction
+        self.mapped: dict[int, weakref.ref[mmap.mmap]] = {}
+        self._sizes: Collection[int] = ()
+        self._may_forget = False
+        self._wanted = threading.Event()
+        self._pager: threading.Thread | None = None
+
+    def open(self, folder: str) -> int:
+        """Choose the folder, and return the bytes that are free there."""
+        try:
+            self.folder = os.path.expanduser(folder) or _default_folder()
+            os.makedirs(self.folder, 0o700, exist_ok=True)
+            return shutil.disk_usage(self.folder).free
+        except OSError:
+            return 0
+
+    @contextlib.contextmanager
+    def results_of(self, sizes: Collection[int], may_forget: bool) -> Iterator[None]:
+        """Within it, arrays of these sizes are made on disk, as are any others nearly as large.
+
+        If the disk is full, a step that `may_forget` can lose what it has written and still end.
+        """
+        self._sizes, self._may_forget = sizes, may_forget
+        try:
+            yield
+        finally:
+            if self.error:
+                self._drop_pages(_Void)
+            self._sizes, self.error = (), None
+
+    def takes(self, nbytes: int) -> bool:
+        sizes = self._sizes
+        return bool(sizes and nbytes) and (nbytes in sizes or nbytes >= max(MiB, max(sizes) // 2))
+
+    def allocate(self, nbytes: int) -> mmap.mmap:
+        pages: mmap.mmap
+        try:
+            with tempfile.TemporaryFile(dir=self.folder) as file:
+                # Otherwise a full disk would be found by a write to memory, which is fatal.
+                os.posix_fallocate(file.fileno(), 0, nbytes)
+                pages = _File(file.fileno(), nbytes)
+            pages.checksums = {}
+            # Reading ahead would bring huge pages, of which a strided pass maps too many at once.
+            pages.madvise(mmap.MADV_RANDOM)
+        except OSError as error:
+            self.error = StoreError(
+                f"{format_bytes(nbytes)} could not be spilled to {self.folder}: {error.strerror}. "
+                f"Free some of that disk, or open the mesh with spill= on another"
+            )
+            pages = _Void(-1, nbytes, flags=mmap.MAP_PRIVATE | _MAP_NORESERVE)
+        key, mapped = id(pages), self.mapped
+        mapped[key] = weakref.ref(pages, lambda _: mapped.pop(key))
+        self._wanted.set()
+        if self._pager is None:
+            clock = time.pthread_getcpuclockid(threading.get_ident())
+            self._pager = threading.Thread(target=self._page_out, args=(clock,), daemon=True)
+            self._pager.start()
+        return pages
+
+    def seal(self, written: np.ndarray) -> None:
+        """Take the checksums of the blocks that hold these elements, if they are on disk."""
+        if isinstance(file := pages_of(written), _File):
+            file.checksums.update(_checksums(file, written))
+            file.trusted_until = 0
+            file.madvise(mmap.MADV_NORMAL)
+
+    def damage(self, array: np.ndarray) -> StoreError | None:
+        """What is wrong with an array that is about to be read, if it is on disk."""
+        file, start = pages_of(array), time.monotonic()
+        if not isinstance(file, _File) or start < file.trusted_until:
+            return None
+        for block, found in _checksums(file, array):
+            if found != file.checksums[block]:
+                return StoreError(
+                    f"an array that was spilled to {self.folder} is damaged: its block {block} "
+                    f"fails its checksum. Compute it again, and have that disk checked"
+                )
+        # Many small reads of a large array must not each read all of it.
+        if (took := time.monotonic() - start) > _SLOW_CHECK:
+            file.trusted_until = start + _TRUST * took
+        return None
+
+    def _page_out(self, clock: int) -> None:
+        """A thread, so that it acts within one long call of NumPy's too. Dropping a file's pages
+        from a process loses nothing: the system keeps them, or writes them to the disk."""
+        status = os.open("/proc/self/statm", os.O_RDONLY)
+
+        def resident() -> int:
+            return int(os.pread(status, 256, 0).split()[2]) * mmap.PAGESIZE
+
+        others = resident()  # of programs and libraries
+        while self._wanted.wait():
+            self._wanted.clear()
+            while self.mapped:
+                used = time.clock_gettime(clock)
+                time.sleep(_LOOK)
+                if self.error and self._may_forget:
+                    self._drop_pages(_Void)
+                if resident() - others > max(_LEAST_RESIDENT, self.room() // 2):
+                    self._drop_pages(_File)
+                    others = resident()
+                elif time.clock_gettime(clock) == used:
+                    # Looking on would use the processor, and make a stuck worker seem busy.
+                    sleep_until_used(clock)
+
+    def _drop_pages(self, kind: type[mmap.mmap]) -> None:
+        for reference in list(self.mapped.values()):
+            if isinstance(pages := reference(), kind):
+                pages.madvise(mmap.MADV_DONTNEED)
+
+
+spill = Spill()
+
+
+def pages_of(array: object) -> mmap.mmap | None:
+    """The spill file that holds an array, if one does."""
+    while isinstance(array, np.ndarray):
+        array = array.base
+    return array if isinstance(array, (_File, _Void)) else None
+
+
+def _checksums(file: _File, array: np.ndarray) -> Iterator[tuple[int, int]]:
+    everything = np.frombuffer(file, np.uint8)
+    start, stop = (end - everything.ctypes.data for end in byte_bounds(array))
+    for block in range(start // _BLOCK, -(-stop // _BLOCK)):
+        yield block, google_crc32c.value(everything[block * _BLOCK : (block + 1) * _BLOCK])
+        file.madvise(mmap.MADV_DONTNEED, block * _BLOCK, _BLOCK)
+
+
+def _default_folder() -> str:
+    for folder in (tempfile.gettempdir(), "/var/tmp"):
+        if not is_in_memory(folder):
+            return folder
+    raise FileNotFoundError

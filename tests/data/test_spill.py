@@ -1,0 +1,153 @@
+"""Memory limits speed, and not what can run."""
+
+import logging
+import os
+import resource
+from pathlib import Path
+
+import numpy as np
+import pytest
+import zarr
+
+import skerry as sk
+from skerry.units import GiB, MiB
+
+DAYS = np.arange(730) % 365
+ANALYSES = {
+    "cumsum": lambda x: sk.cumsum(x, axis=0),
+    "argmax": lambda x: sk.argmax(x, axis=0),
+    "quantile": lambda x: sk.quantile(x, [0.1, 0.9], axis=0),
+    "sort": lambda x: sk.sort(x, axis=0),
+    "sort of all": lambda x: sk.sort(sk.reshape(x, (-1,))),
+    "fft": lambda x: sk.fft.rfft(x, axis=0),
+    "roll": lambda x: sk.roll(x, 200, axis=0) - sk.roll(x, 3, axis=2),
+    "rolling": lambda x: sk.lib.stride_tricks.sliding_window_view(x, 31, axis=0).mean(axis=-1),
+    "coarsen": lambda x: sk.reshape(x, (730, 32, 4, 64, 4)).mean(axis=(2, 4)),
+    "anomaly": lambda x: x - sk.reshape(x, (2, 365, 128, 256)).mean(axis=0)[DAYS],
+    "product": lambda x: (flat := sk.reshape(x, (730, -1))) @ flat[:40].T,
+    "polyfit": lambda x: sk.polyfit(np.arange(730.0), sk.reshape(x, (730, -1)), 1),
+    "svd": lambda x: sk.linalg.svd(sk.reshape(x, (-1, 32)), full_matrices=False)[0],
+    "rechunk": lambda x: x.redistribute((sk.Shard(1),)),
+}
+LIMIT = 730 * 128 * 256 * 4 // 2 // 10
+
+
+@pytest.fixture(scope="module")
+def maps(tmp_path_factory):
+    path = tmp_path_factory.mktemp("spill") / "maps"
+    data = np.random.default_rng(0).random((730, 128, 256), np.float32)
+    zarr.create_array(path, data=data, chunks=(5, 128, 256), compressors=None)
+    return path
+
+
+@pytest.fixture(scope="module")
+def pair():
+    with sk.Mesh(2) as ample, sk.Mesh(2, memory_limit=LIMIT) as tight:
+        yield ample, tight
+
+
+def status(mesh, field):
+    found = (Path(f"/proc/{worker.pid}/status").read_text().split() for worker in mesh.workers)
+    return max(1024 * int(words[words.index(f"{field}:") + 1]) for words in found)
+
+
+def spill_files(mesh, folder):
+    links = (x for worker in mesh.workers for x in Path(f"/proc/{worker.pid}/fd").iterdir())
+    return [x for x in links if os.readlink(x).startswith(str(folder))]
+
+
+def noise(seed, rows=2048):
+    """An array that cannot be made again."""
+    return sk.asarray(np.random.default_rng(seed).random((rows, 1024)))
+
+
+@pytest.mark.parametrize("name", ANALYSES)
+def test_ten_times_the_memory_gives_the_same_bits(pair, maps, name):
+    ample, tight = (ANALYSES[name](sk.open_zarr(maps, device=mesh)).to_numpy() for mesh in pair)
+    assert ample.tobytes() == tight.tobytes()
+
+
+def test_real_memory_stays_within_the_limit():
+    with sk.Mesh(2, memory_limit="16 MiB") as mesh:
+        float(sk.sum(sk.arange(2.0**20) * 2))  # the compiler is not array memory
+        before = status(mesh, "VmRSS")
+        x = sk.reshape(sk.arange(40 * 2.0**20), (640, -1))
+        y = sk.sort(-x.redistribute((sk.Shard(0),)), axis=0).redistribute((sk.Shard(0),))
+        assert float(y[0, 0]) == -639 * 2**16
+        stats = mesh.stats()
+        assert stats.bytes_spilled >= x.nbytes
+        assert stats.peak_bytes <= 16 * MiB
+        assert status(mesh, "VmHWM") - before <= (16 + 64) * MiB
+
+
+def test_stored_arrays_make_way_and_the_first_spill_is_logged(tmp_path, caplog):
+    with sk.Mesh(2, memory_limit="20 MiB", spill=tmp_path) as mesh:
+        arrays = [noise(seed) for seed in range(4)]
+        stats = mesh.stats()
+        assert stats.held_bytes <= 20 * MiB
+        assert stats.bytes_spilled == 2 * arrays[0].nbytes
+        assert [x.stat().st_mode & 0o77 for x in spill_files(mesh, tmp_path)] == [0] * 4
+        assert not list(tmp_path.iterdir())  # so that no crash can leave anything behind
+        for seed, x in enumerate(arrays):
+            assert (x.to_numpy() == np.random.default_rng(seed).random(x.shape)).all()
+        del arrays, x
+        mesh.wait()
+        assert not spill_files(mesh, tmp_path)
+    (record,) = [x for x in caplog.records if x.levelno == logging.WARNING]
+    assert "test_spill.py" in record.getMessage()
+
+
+def test_a_dry_run_predicts_the_spill(maps):
+    def spilled(**options):
+        with sk.Mesh(2, memory_limit=LIMIT, **options) as mesh:
+            kept = ANALYSES["rechunk"](sk.cumsum(sk.open_zarr(maps), axis=2))
+            return mesh.stats().bytes_spilled / kept.nbytes
+
+    assert spilled() == spilled(dry_run=True) >= 1
+
+
+def test_damage_never_becomes_a_value(tmp_path):
+    with sk.Mesh(2, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        x = noise(0)
+        mesh.wait()
+        with spill_files(mesh, tmp_path)[-1].open("r+b") as file:
+            file.seek(5 * MiB)
+            file.write(b"rot")
+        for read in (x.to_numpy, x.T.sum().item):
+            with pytest.raises(sk.StoreError, match="fails its checksum"):
+                read()
+        assert float(noise(1).max()) < 1
+
+
+def test_a_full_disk_costs_only_the_result(tmp_path):
+    with sk.Mesh(2, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        x = noise(0)
+        total = float(x.sum())
+        pid, size = mesh.workers[1].pid, resource.RLIMIT_FSIZE
+        before = resource.prlimit(pid, size)
+        resource.prlimit(pid, size, (MiB, before[1]))
+        with pytest.raises(sk.StoreError, match="could not be spilled"):
+            x.redistribute((sk.Shard(1),)).to_numpy()
+        assert float(x.sum()) == total
+        resource.prlimit(pid, size, before)
+        assert (x.redistribute((sk.Shard(1),)) == x).all()
+
+
+def test_what_no_disk_can_hold_is_refused():
+    with sk.Mesh(2, memory_limit="1 GiB") as mesh:
+        x = sk.empty((2**23, 2**23), placements=(sk.Shard(0),))
+        with pytest.raises(sk.PlanError, match="spill to a disk with more"):
+            x.redistribute((sk.Shard(1),))
+        assert mesh.stats().bytes_spilled == 0
+    with sk.Mesh((16, 32), dry_run=True, memory_limit=96 * GiB), pytest.raises(sk.PlanError):
+        sk.ones((50, 50, 8640, 17280)).redistribute((sk.Replicate(),) * 2)
+
+
+def test_a_lost_workers_spill_is_computed_again(maps):
+    with sk.Mesh(2, memory_limit=LIMIT, on_failure="recover") as mesh:
+        x = ANALYSES["rechunk"](sk.open_zarr(maps) + 1)
+        before = x.to_numpy()
+        os.kill(mesh.workers[1].pid, 9)
+        assert (x.to_numpy() == before).all()
+        assert mesh.recoveries == 1
+        assert mesh.stats().held_bytes <= LIMIT
