@@ -71,9 +71,9 @@ def test_real_memory_stays_within_the_limit():
     with sk.Mesh(2, memory_limit="16 MiB") as mesh:
         float(sk.sum(sk.arange(2.0**20) * 2))  # the compiler is not array memory
         before = status(mesh, "VmRSS")
-        x = sk.reshape(sk.arange(40 * 2.0**20), (640, -1))
+        x = sk.arange(160.0)[:, None] + sk.arange(2.0**18)
         y = sk.sort(-x.redistribute((sk.Shard(0),)), axis=0).redistribute((sk.Shard(0),))
-        assert float(y[0, 0]) == -639 * 2**16
+        assert float((y + x[::-1]).max()) == 0
         stats = mesh.stats()
         assert stats.bytes_spilled >= x.nbytes
         assert stats.peak_bytes <= 16 * MiB

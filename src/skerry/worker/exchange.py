@@ -17,6 +17,7 @@ from skerry.worker.head_start import AHEAD, HeadStart
 from skerry.worker.lazy import Local, writable
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
+from skerry.worker.spill import spill
 
 
 class Exchanger:
@@ -111,6 +112,7 @@ class Exchanger:
         populate: bool = False,
     ) -> int:
         """Send and receive one chunk of each piece that is due. Returns the bytes newly written."""
+        spill.trim()
         if self._head_start:
             self._head_start.before_round(index, partial(self._messages, shards[0]))
         sends, receives, terms = [], [], []

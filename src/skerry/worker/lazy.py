@@ -8,6 +8,7 @@ import numpy as np
 
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles
 from skerry.worker import memory
+from skerry.worker.spill import spill
 
 
 class Lazy(ABC):
@@ -29,6 +30,7 @@ Local = np.ndarray | Lazy
 
 
 def read(shard: Local, box: Box) -> np.ndarray:
+    spill.trim()
     return shard.read(box) if isinstance(shard, Lazy) else inside(shard, box)
 
 

@@ -49,7 +49,8 @@ class Spill:
         self._sizes: Collection[int] = ()
         self._may_forget = False
         self._wanted = threading.Event()
-        self._pager: threading.Thread | None = None
+        self._status = -1  # the file that tells how much is resident
+        self._others = 0  # how much of that is programs and libraries
 
     def open(self, folder: str) -> int:
         """Choose the folder, and return the bytes that are free there."""
@@ -79,6 +80,11 @@ class Spill:
         return bool(sizes and nbytes) and (nbytes in sizes or nbytes >= max(MiB, max(sizes) // 2))
 
     def allocate(self, nbytes: int) -> mmap.mmap:
+        if self._status < 0:
+            self._status = os.open("/proc/self/statm", os.O_RDONLY)
+            self._others = self._resident()
+            clock = time.pthread_getcpuclockid(threading.get_ident())
+            threading.Thread(target=self._page_out, args=(clock,), daemon=True).start()
         pages: mmap.mmap
         try:
             with tempfile.TemporaryFile(dir=self.folder) as file:
@@ -97,10 +103,6 @@ class Spill:
         key, mapped = id(pages), self.mapped
         mapped[key] = weakref.ref(pages, lambda _: mapped.pop(key))
         self._wanted.set()
-        if self._pager is None:
-            clock = time.pthread_getcpuclockid(threading.get_ident())
-            self._pager = threading.Thread(target=self._page_out, args=(clock,), daemon=True)
-            self._pager.start()
         return pages
 
     def seal(self, written: np.ndarray) -> None:
@@ -126,26 +128,29 @@ class Spill:
             file.trusted_until = start + _TRUST * took
         return None
 
+    def trim(self) -> None:
+        """Drop the spilled pages from this process if it holds too many. That loses nothing: the
+        system keeps them, or writes them to the disk. It is called between tiles and rounds."""
+        if not self.mapped:
+            return
+        if self.error and self._may_forget:
+            self._drop_pages(_Void)
+        if self._resident() - self._others > max(_LEAST_RESIDENT, self.room() // 2):
+            self._drop_pages(_File)
+            self._others = self._resident()
+
+    def _resident(self) -> int:
+        return int(os.pread(self._status, 256, 0).split()[2]) * mmap.PAGESIZE
+
     def _page_out(self, clock: int) -> None:
-        """A thread, so that it acts within one long call of NumPy's too. Dropping a file's pages
-        from a process loses nothing: the system keeps them, or writes them to the disk."""
-        status = os.open("/proc/self/statm", os.O_RDONLY)
-
-        def resident() -> int:
-            return int(os.pread(status, 256, 0).split()[2]) * mmap.PAGESIZE
-
-        others = resident()  # of programs and libraries
+        """A thread trims too, since one long call of NumPy's may go through a whole array."""
         while self._wanted.wait():
             self._wanted.clear()
             while self.mapped:
                 used = time.clock_gettime(clock)
                 time.sleep(_LOOK)
-                if self.error and self._may_forget:
-                    self._drop_pages(_Void)
-                if resident() - others > max(_LEAST_RESIDENT, self.room() // 2):
-                    self._drop_pages(_File)
-                    others = resident()
-                elif time.clock_gettime(clock) == used:
+                self.trim()
+                if time.clock_gettime(clock) == used:
                     # Looking on would use the processor, and make a stuck worker seem busy.
                     sleep_until_used(clock)
 

@@ -17,6 +17,7 @@ from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local, Patchwork
 from skerry.worker.loops import cache
+from skerry.worker.spill import spill
 from skerry.worker.stages.boxes import Boxes
 from skerry.worker.stages.calls import KernelCall, LoopCall
 from skerry.worker.stages.lowering import CONSTANT_BYTES, Lowered, lower
@@ -132,6 +133,7 @@ class _Run:
         first, step = memory.address(frames), frames.strides[0]
         addresses, blocks, loops = memory.address(self._addresses), self.memory, self._form.loops
         for index in range(start % _FRAMES, (stop - 1) % _FRAMES + 1):
+            spill.trim()
             row, frame = frames[index].tolist(), first + index * step
             for call in self._form.lowered.calls:
                 if isinstance(call, KernelCall):
