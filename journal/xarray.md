@@ -1,12 +1,9 @@
 # How xarray is plugged in
 
-## One chunk for each dimension
+## Chunks
 
-xarray reads `.chunks` for three checks that exist for Dask's sake: core dimensions must be one
-chunk, variables must agree along a dimension, and Zarr's chunks must be even and lie within ours.
-Reporting the real cuts fails all three on ordinary programs. One chunk for each dimension passes
-them, and is true in the sense that matters: nothing ever needs rechunking. It leaves xarray's
-default of writing that one chunk to Zarr, which is replaced.
+We first reported one chunk for each dimension. That gave wrong answers, and [chunks are now
+labels](chunks-as-labels.md).
 
 ## flox
 
@@ -14,10 +11,22 @@ With flox installed, xarray hands it any chunked array, and flox takes ours for 
 
 - `use_flox=False` for everyone would slow the same program's Dask and NumPy data.
 - Meeting flox's NumPy path through our protocols would flatten, mask and sort the whole array.
-- Chosen: tell xarray that our objects do not suit flox. It then takes each group by an integer
-  index and reduces it. On a file that reads one group at a time, so it streams with no new kernel.
+- At first we told xarray that our objects do not suit flox. It then takes each group by an integer
+  index and reduces it, as it still does without flox.
+- Now flox's `groupby_reduce` leads to our group-by rule. For a mean of 3650 x 180 x 360 `float32` on
+  four workers of a busy machine, best of three, in seconds:
 
-That means wrapping a few of xarray's private functions. Each wrapper acts only on our arrays, and
+| By | In memory: each group | rule | From Zarr: each group | rule |
+|---|---|---|---|---|
+| Month of the year | 0.35 | 0.30 | 1.12 | 0.97 |
+| Day of the year | 1.35 | 1.21 | 2.86 | 1.35 |
+| Each of 120 months | 1.46 | 0.27 | 2.00 | 0.78 |
+| 22 regions of the map | 0.35 | 0.98 | 0.87 | 1.54 |
+
+The rule loses on regions, whose rows are single elements. We took it for resampling, and because
+only it can group by labels that are on the mesh.
+
+All this means wrapping a few of xarray's private functions. Each wrapper acts only on our arrays, and
 each has a test. We first installed them when `.chunks` was first read, on the guess that xarray
 reads it before anything else. It does not: a program's first `groupby` still went to flox, and its
 first pointwise selection raised. They are now installed as soon as both libraries are imported.

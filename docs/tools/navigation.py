@@ -7,7 +7,8 @@ from docutils import nodes
 # A page that is not named here is listed under "More", and a name with no page is passed over.
 SECTIONS = {
     "Start here": "../README tutorial pictures from-dask from-dtensor ../examples/README",
-    "Analysing": "data xarray numpy-functions indexing-and-sorting saving your-own-rule local-map",
+    "Analysing": "data xarray packages numpy-functions indexing-and-sorting saving "
+    "your-own-rule local-map",
     "Seeing what it does": "placements explain watching memory",
     "Running it": "deployment clusters own-disks transports security recovery troubleshooting",
     "The promises": "reliability accuracy failures scaling",

@@ -77,7 +77,8 @@ def test_onset_dates_through_xarray(mesh, downloads, tmp_path):  # noqa: F811
 
     found = analysed(sst.chunk(time=10, chunked_array_type="skerry"))
     assert all(isinstance(own.data, sk.Array) for own in found.values())
-    found.to_zarr(tmp_path / "out")
+    narrow = {"units": "days since 2001-01-01", "dtype": "i2", "_FillValue": -1}
+    found.to_zarr(tmp_path / "out", encoding={"peak": narrow})
     assert max(downloads, default=0) <= 1
     xr.testing.assert_equal(found.compute(), analysed(sst))
     xr.testing.assert_equal(xr.open_zarr(tmp_path / "out").compute(), analysed(sst))

@@ -154,6 +154,7 @@ def test_blocks_run_on_the_workers(mesh, field):
         "x.where(x > 0).mean('lon').T",
         "x.weighted(x.lat).sum('lat')",
         "xr.unify_chunks(x, x.chunk(time=5))[0]",
+        "x.groupby('time.month') - x.groupby('time.month').mean()",
         "xr.full_like(x, 1)",
         "xr.apply_ufunc(np.vecdot, x, x, input_core_dims=[['lon']] * 2, dask='parallelized')",
     ],
@@ -277,3 +278,9 @@ def test_no_function_strips_a_wrapper(mesh):
     assert not stripped, " ".join(stripped)
     with pytest.raises(TypeError, match="such as units"):
         x[0] = UNITS.Quantity(np.ones(4), "m")
+
+
+def test_fewer_blocks_than_workers_are_not_refused():
+    with sk.Mesh((4, 4), dry_run=True):
+        x = sk.zeros((300, 1000, 1000)).rechunk((100, -1, -1))
+        assert x.map_blocks(np.cumsum, axis=0).chunks == x.chunks

@@ -164,7 +164,7 @@ with sk.Mesh(2, shard_above=0):
     x = xr.DataArray(sk.arange(12.0).reshape(6, 2), {{"k": ("t", [0, 1] * 3)}}, ("t", "y"))
     found = x.groupby("k").mean()
     assert isinstance(found.data, sk.Array) and found.values.tolist() == [[4, 5], [6, 7]]
-    assert xr.get_options()["use_flox"] and sys.modules.get("flox") is None
+    assert xr.get_options()["use_flox"] and bool(sys.modules.get("flox")) == ({flox!r} != "absent")
 """
     subprocess.run([sys.executable, "-c", script], check=True)
 

@@ -5,6 +5,7 @@ import flox.xarray
 import numpy as np
 import pandas as pd
 import pytest
+from xarray.groupers import BinGrouper
 
 from tests.packages.support import check, examples, field
 
@@ -55,6 +56,9 @@ OWN = flox.Aggregation("ptp", numpy=last_over_first, chunk=None, combine=None, f
         "quantiles": lambda x: reduce(x, x.time.dt.year, func="quantile", q=[0.1, 0.5]),
         "own aggregation": lambda x: reduce(x.fillna(0), x.time.dt.year, func=OWN),
         "all dimensions": lambda x: reduce(x, x.time.dt.year, func="var", dim=...),
+        "xarray's, by the data": lambda x: (
+            x.assign_coords(t=x.variable).groupby(t=BinGrouper(np.arange(-3.0, 3))).mean()
+        ),
         "xarray's, by two": lambda x: x.groupby(["time.year", "region"]).mean(),
         "xarray's cumsum": lambda x: x.groupby("time.year").cumsum(),
         "scan": lambda x: [

@@ -1,5 +1,6 @@
 """Functions that give an array's chunks a meaning. See `chunks` for what those are."""
 
+import functools
 import inspect
 import itertools
 from collections.abc import Callable, Hashable, Mapping, Sequence
@@ -19,6 +20,8 @@ from skerry.api.functions.manipulation import concat, permute_dims, reshape
 from skerry.api.functions.padding import pad
 from skerry.api.functions.taking import take
 from skerry.api.times import WithConstants, apply_gufunc
+from skerry.errors import PlanError
+from skerry.layout import Shard
 
 Names = tuple[Hashable, ...]
 Grid = Mapping[Hashable, Lengths]
@@ -238,16 +241,26 @@ def _over(call: _Blocks, arrays: Sequence[Array], spans: dict[Hashable, range]) 
         ",".join(f"({','.join(f'n{n}' for n in shape)})" for shape in side)
         for side in (cores, padded)
     )
-    found = apply_gufunc(
+    run = functools.partial(
+        apply_gufunc,
         call,
         signature,
-        *args,
         vectorize=True,
         output_dtypes=[own.dtype for own in call.results],
         output_sizes={f"n{n}": n for shape in padded for n in shape},
         cut=cut,
         padded=padded,
     )
+    try:
+        found = run(*args)
+    except PlanError:
+        if not cut:
+            raise
+        # There are fewer blocks than workers, and it was the user who asked for that imbalance.
+        along = max(range(len(cut)), key=lambda k: len(spans[cut[k]]))
+        spread = [Shard(along)] * len(arrays[0].mesh.shape)
+        placed = (x.redistribute(spread) if x.shape[along] > 1 else x for x in args[: len(arrays)])
+        found = run(*placed, *args[len(arrays) :])
     found = found if len(outputs) > 1 else [found]
     return [_rejoined(x, own, cut) for x, own in zip(found, outputs, strict=True)]
 
@@ -265,6 +278,12 @@ def _in_halves(
         concat(pair, axis=dims.index(name)) if name in dims else pair[0]
         for pair, (dims, _) in zip(zip(*halves), call.results, strict=True)
     ]
+
+
+def as_batch(x: Array, chunks: Sequence[Lengths]) -> Array:
+    """The chunks in C order along a new first axis, each padded to the shape of the largest."""
+    batch = _split(x, dict(enumerate(chunks)), tuple(range(x.ndim)))
+    return reshape(batch, (-1, *map(max, chunks)))
 
 
 def _is_regular(lengths: Lengths) -> bool:
@@ -303,4 +322,4 @@ def _rejoined(x: Array, sides: Grid, cut: Names) -> Array:
     return x
 
 
-publish(globals(), but=["Result", "per_block", "shared_chunks"])
+publish(globals(), but=["Result", "as_batch", "per_block", "shared_chunks"])

@@ -253,7 +253,9 @@ def _indexed(call: _Call, shape: Shape) -> _Found:
     if new := len(shape) - len(found):
         # As in NumPy, index arrays that are apart put their dimensions first.
         at = places[0] if places[-1] - places[1] == len(places) - 2 else 0
-        found[at:at] = [_merged(chosen, shape[at])] if new == len(chosen) == 1 else [None] * new
+        own = [_merged(chosen, shape[at])] if new == len(chosen) == 1 else [None] * new
+        indices = [_sides(k) for k in key if isinstance(k, Handle) and k._spec.dtype.kind != "b"]
+        found[at:at] = [a or b for a, b in zip(_broadcast(indices, shape[at : at + new]), own)]
     return found
 
 

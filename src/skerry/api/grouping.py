@@ -1,4 +1,4 @@
-"""Reductions by group, for the adapters. Every one of them is built on `_combine`."""
+"""Statistics by group, for the adapters. Every one of them is built on the group-by rule."""
 
 from typing import Any
 
@@ -6,6 +6,8 @@ import numpy as np
 
 from skerry.api import namespace
 from skerry.api.array import Array
+from skerry.api.calls import operation
+from skerry.api.functions.reducing import reduce_by_group
 
 sk: Any = namespace
 
@@ -13,6 +15,7 @@ sk: Any = namespace
 STATISTICS = ("count", "sum", "prod", "min", "max", "any", "all", "mean", "var", "std")
 
 
+@operation
 def reduce_groups(
     x: Array, codes: Any, count: int, statistic: str, ddof: int = 0, dtype: Any = None
 ) -> Array:
@@ -21,49 +24,42 @@ def reduce_groups(
     `codes` numbers each element's group, or is -1 for none. It may be ours or NumPy's. An empty
     group's result means nothing, except for `count`, `sum` and `prod`.
     """
-    name = statistic.removeprefix("nan")
+    # Callers have transposed the grouped dimensions to the end. The rule is much faster on whole
+    # rows as they lie in memory, so that is undone.
+    first, strides = x.ndim - codes.ndim, x._mimic().strides
+    order = sorted(range(first + 1), key=lambda d: -abs(strides[d]))
+    axis = order.index(first)
+    spread = [*order[:axis], *range(first, x.ndim), *order[axis + 1 :]]
+    found = _statistic(sk.permute_dims(x, spread), codes, count, axis, statistic, ddof, dtype)
+    return sk.permute_dims(found, np.argsort(order).tolist())
+
+
+def _statistic(
+    x: Array, codes: Any, count: int, axis: int, statistic: str, ddof: int, dtype: Any
+) -> Array:
+    name, after = statistic.removeprefix("nan"), x.shape[axis + codes.ndim :]
     skipping = x.dtype.kind in "fc" and (name != statistic or name == "count")
 
-    def total(how: str, terms: Array, neutral: Any) -> Array:
+    def total(monoid: str, terms: Array, neutral: Any, dtype: Any = None) -> Array:
         terms = sk.where(sk.isnan(x), np.array(neutral, terms.dtype), terms) if skipping else terms
-        return _combine(how, terms, codes, count)
+        return reduce_by_group(monoid, terms, codes, count, axis, dtype)
 
     def counts() -> Array:
         if skipping:
-            return _combine("sum", (~sk.isnan(x)).astype(np.intp), codes, count)
-        ones = sk.ones(x.shape[x.ndim - codes.ndim :], np.intp, device=x.mesh)
-        return _combine("sum", ones, codes, count)
+            return reduce_by_group("sum", ~sk.isnan(x), codes, count, axis, np.intp)
+        sizes = reduce_by_group("sum", sk.ones(codes.shape, np.intp), codes, count)
+        return sizes.reshape(count, *[1] * len(after))
 
     if name == "count":
-        return sk.broadcast_to(counts(), (*x.shape[: x.ndim - codes.ndim], count)).copy()
-    if name in ("any", "all"):
-        return _combine("max" if name == "any" else "min", x != 0, codes, count)
-    if name in ("min", "max"):
-        return total(name, x, _identity(name, x.dtype))
-    if name in ("sum", "prod"):
-        wide = np.sum(np.zeros(1, x.dtype), dtype=dtype).dtype
-        return total(name, x.astype(wide, copy=False), _identity(name, wide))
-    terms, number = x.astype(np.result_type(x.dtype, np.float64), copy=False), counts()
-    mean = total("sum", terms, 0) / number
+        return sk.broadcast_to(counts(), (*x.shape[:axis], count, *after)).copy()
+    if name not in ("mean", "var", "std"):
+        neutral = {"prod": 1, "min": np.inf, "max": -np.inf}.get(name, 0)
+        widest = np.zeros(1, x.dtype).sum(dtype=dtype).dtype
+        return total(name, x, neutral, widest if name in ("sum", "prod") else None)
+    wide, number = np.result_type(x.dtype, np.float64), counts()
+    mean = total("sum", x, 0, wide) / number
     if name == "mean":
         return mean
-    squares = abs(terms - sk.take(mean, np.maximum(codes, 0), axis=-1)) ** 2
+    squares = abs(x - sk.take(mean, np.maximum(codes, 0), axis=axis)) ** 2
     variance = sk.where(number > ddof, total("sum", squares, 0) / (number - ddof), np.nan)
     return variance if name == "var" else sk.sqrt(variance)
-
-
-def _identity(how: str, dtype: np.dtype) -> Any:
-    if how in ("sum", "prod") or dtype.kind == "b":
-        return how in ("prod", "min")
-    if dtype.kind in "fc":
-        return np.inf if how == "min" else -np.inf
-    return np.iinfo(dtype).max if how == "min" else np.iinfo(dtype).min
-
-
-def _combine(how: str, x: Array, codes: Any, count: int) -> Array:
-    """The "sum", "prod", "min" or "max" of each group, in the dtype of `x`."""
-    ufunc: Any = {"sum": np.add, "prod": np.multiply, "min": np.minimum, "max": np.maximum}[how]
-    shape = (*x.shape[: x.ndim - codes.ndim], count + 1)  # the last is for the code -1
-    found = sk.full(shape, _identity(how, x.dtype), x.dtype, device=x.mesh)
-    ufunc.at(found, (..., codes), x)
-    return found[..., :count].copy()

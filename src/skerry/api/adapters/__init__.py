@@ -11,6 +11,7 @@ _ADAPTERS = {
     "xarray": ("xarray_adjustments", "xarray_blocks"),
     "dask.array": ("for_dask",),
     "flox": ("for_flox",),
+    "icechunk.xarray": ("for_icechunk",),
     "scipy.linalg": ("for_scipy_linalg",),
     "scipy.sparse": ("for_scipy_sparse",),
     "sparse": ("for_sparse",),
@@ -20,6 +21,7 @@ _ADAPTERS = {
     "xgcm": ("for_xgcm",),
     "xskillscore": ("for_xskillscore",),
     "xrft": ("for_xrft",),
+    "zarr": ("for_zarr",),
 }
 
 

@@ -8,14 +8,12 @@ import functools
 import inspect
 from typing import Any
 
-import dask
 import dask.array as da
 import numpy as np
 
 from skerry.api.adapters.wrapping import Function, sk, wraps
+from skerry.api.adapters.writing import store
 from skerry.api.array import Array
-from skerry.api.chunks import labels_of
-from skerry.api.files import write_into
 from skerry.api.linalg.truncated import randomized_svd, thin_svd
 
 # These say how Dask should build its graph.
@@ -55,21 +53,6 @@ def _mode(boundary: Any) -> Any:
     if isinstance(boundary, tuple):
         return tuple(map(_mode, boundary))
     return {"none": None, "periodic": "wrap", "nearest": "edge"}.get(boundary, boundary)
-
-
-def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **kwargs: Any) -> Any:
-    """With `compute=False`, the caller wants a delayed call of Dask's that will write."""
-    if isinstance(sources, Array):
-        sources, targets = [sources], [targets]
-    if not isinstance(regions, list):
-        regions = [regions] * len(sources)
-    sources = [x.rechunk(labels_of(x)) for x in sources]  # later writes to `x` must not show
-
-    def write() -> None:
-        for x, target, region in zip(sources, targets, regions, strict=True):
-            write_into(x, target, (*(region or ()), *[slice(None)] * x.ndim)[: x.ndim])
-
-    return write() if kwargs.get("compute", True) else dask.delayed(write)()
 
 
 def _to_zarr(arr: Array, url: Any, component: Any = None, region: Any = None, **kw: Any) -> Any:

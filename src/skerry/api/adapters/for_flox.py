@@ -163,6 +163,10 @@ def _comes_naturally(func: str, result: Any) -> bool:
 def _special_results(dtype: np.dtype, func: str, options: Any) -> tuple[np.dtype, Any, Any]:
     """flox's own dtype, and results for an empty group and one of NaNs. None if it has none."""
 
+    if func in ("any", "all") and (fill := options.get("fill_value")) is not None:
+        dtype = np.result_type(bool, fill)  # flox's plain engine refuses to widen these
+        return dtype, dtype.type(fill), None
+
     def tried(last: Any, groups: int) -> Any:
         sample = np.array([1] * max(3, options["min_count"]) + [last], dtype)
         labels = np.array([0] * (len(sample) - 1) + [int(last != last)])
@@ -182,7 +186,8 @@ def _special_results(dtype: np.dtype, func: str, options: Any) -> tuple[np.dtype
 
 def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options: Any) -> Array:
     quantiles = np.shape((options.get("finalize_kwargs") or {}).get("q", 0))
-    engine = "flox" if quantiles else None
+    # Its other engines compile for seconds on each worker.
+    engine = "flox" if str(func).removeprefix("nan") in ("median", "quantile") else "numpy"
     given = options | {"func": func, "expected_groups": pd.RangeIndex(count), "engine": engine}
     call = functools.partial(_reduce_lines, reduced=reduced, options=given)
     with warnings.catch_warnings(action="ignore"):

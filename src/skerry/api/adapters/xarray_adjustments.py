@@ -17,6 +17,7 @@ from skerry.api.adapters.wrapping import Function, arrays_in, mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.chunks import labels_of
 from skerry.api.files import chunks_to_write
+from skerry.api.wrappers import is_wrapper
 
 # Set while a package applies, with dask="allowed", a function that cannot take our arrays.
 needs_numpy = ContextVar("needs_numpy", default=False)
@@ -28,8 +29,9 @@ def _on(mesh: Any) -> dict[str, Any]:
 
 @wraps("xarray.core.utils:contains_only_chunked_or_numpy")
 def _suits_flox(original: Function, obj: Any) -> bool:
-    """flox would take our arrays for NumPy's, and flatten and gather them."""
-    return False
+    """flox leads to our group-by rule. It knows nothing of units, though a quantity has chunks."""
+    variables = obj.variables.values() if isinstance(obj, xarray.Dataset) else [obj.variable]
+    return original(obj) and not any(is_wrapper(type(own._data)) for own in variables)
 
 
 @wraps("xarray.namedarray.parallelcompat:get_chunked_array_type")
@@ -185,18 +187,24 @@ def _index_labels(original: Function, indexable: Any, indexer: Any) -> Any:
 @wraps("xarray.core.duck_array_ops:einsum")
 def _einsum(original: Function, *args: Any, **kwargs: Any) -> Any:
     """xarray would refuse sparse weights beside our array, or hand both to opt_einsum."""
+    kwargs.pop("order", None)
     return sk.einsum(*args, **kwargs)
 
 
 @wraps("xarray.core.accessor_dt:_get_date_field")
 def _date_field(original: Function, values: Any, name: str, dtype: Any) -> Any:
     """`.dt.dayofyear` and its like would gather the dates for pandas."""
-    if np.dtype(dtype).kind not in "biuf" or name == "isocalendar":
-        return original(np.asarray(values), name, dtype)
+    if np.dtype(dtype).kind not in "biuf":
+        return original(np.asarray(values), name, dtype)  # names stay on the driver
     # With a date missing, pandas gives floats. A dtype cannot depend on the block, so ask first.
     dtype = float if np.dtype(dtype).kind != "b" and np.isnat(values).any() else dtype
-    field = functools.partial(xarray.core.accessor_dt._access_through_series, name=name)
-    return times.apply_gufunc(field, "()->()", values, output_dtypes=dtype)
+    access: Any = xarray.core.accessor_dt._access_through_series
+
+    def field(*index: int) -> Any:
+        call = lambda block: access(block, name)[(*index, ...)]  # noqa: E731
+        return times.apply_gufunc(call, "()->()", values, output_dtypes=dtype)
+
+    return sk.stack([field(k) for k in range(3)]) if name == "isocalendar" else field()
 
 
 @wraps("xarray.core.accessor_dt:_round_field")

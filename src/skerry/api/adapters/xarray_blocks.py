@@ -22,16 +22,12 @@ as_one_block = ContextVar("as_one_block", default=False)
 def _map_blocks(
     original: Any, func: Any, obj: Any, args: Any = (), kwargs: Any = None, template: Any = None
 ) -> Any:
-    if not isinstance(args, Sequence):
-        raise TypeError("args must be a sequence (for example, a list or tuple).")
-    if not isinstance(kwargs := {} if kwargs is None else kwargs, Mapping):
-        raise TypeError("kwargs must be a mapping (for example, a dict)")
-    if template is not None and not isinstance(template, _LABELLED):
-        raise TypeError(f"template must be a DataArray or Dataset, not {type(template).__name__}")
+    kwargs = {} if kwargs is None else kwargs
     if mesh_of(obj) is None or as_one_block.get():
         return original(func, obj, args, kwargs, template)
+    original(lambda *_, **__: None, None, args, kwargs, template)  # for its errors
     if mesh_of(dict(kwargs)) is not None:
-        raise TypeError("Cannot pass arrays on a mesh in kwargs. Pass them in args, or load them.")
+        raise TypeError("an array on a mesh cannot go in kwargs; put it in args, or load it")
 
     given = [obj, *args]
     places = [k for k, x in enumerate(given) if isinstance(x, _LABELLED)]
@@ -44,7 +40,7 @@ def _map_blocks(
     for x, dims in operands:
         for name, own in zip(dims, x.chunks, strict=True):
             if len(own) > 1 and own != grid[name]:
-                raise ValueError(f"Chunk sizes along dimension {name!r} are not equal.")
+                raise ValueError(f"the arguments' chunks differ along {name!r}; call unify_chunks")
 
     if (
         all(len(own) == 1 for own in grid.values())
@@ -56,13 +52,15 @@ def _map_blocks(
         model = _Parts(_inferred(func, given, kwargs))
         sizes = {name: grid.get(name, (n,)) for name, n in model.sizes.items()}
         known = {n: v for k in places[::-1] for n, v in given[k].coords.variables.items()}
-        model.variables |= {name: known[name] for name in model.coords if name in known}
+        for name in known.keys() & set(model.coords):
+            attrs, model.variables[name] = model.variables[name].attrs, known[name].copy(deep=False)
+            model.variables[name].attrs = attrs
         indexes = {n: i for k in places[::-1] for n, i in given[k].xindexes.items()}
         model.indexes = {name: indexes.get(name, own) for name, own in model.indexes.items()}
     else:
         model = _Parts(template)
         if not template.chunksizes:
-            raise ValueError("Provided template has no chunked arrays. Give it chunks.")
+            raise ValueError("the template must have chunks, one for each block of the input")
         sizes = {name: (n,) for name, n in model.sizes.items()} | dict(template.chunksizes)
     # Coordinates come from the template, as the labels that stay on the driver must.
     names = [
@@ -100,11 +98,11 @@ def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[st
         found = func(*(empty(x) if isinstance(x, _LABELLED) else x for x in given), **kwargs)
     except Exception as error:
         raise ValueError(
-            "Cannot infer object returned from running user provided function. "
-            "Please supply the 'template' kwarg to map_blocks."
+            "the function failed when it was tried on empty arrays; pass template= to say what "
+            "it returns"
         ) from error
     if not isinstance(found, _LABELLED):
-        raise TypeError(f"Function must return an xarray DataArray or Dataset, not {type(found)}")
+        raise TypeError(f"the function returned a {type(found)}, not a DataArray or Dataset")
     return found
 
 
@@ -174,12 +172,12 @@ class _OneBlock:
         args = [x.block(box, arrays) if isinstance(x, _Parts) else x for x in self.given]
         found = _Parts(self.func(*args, **self.kwargs))
         if odd := self.expected ^ set(found.variables):
-            raise ValueError(f"The function's result and the template differ in variables {odd}.")
+            raise ValueError(f"the function's result and the template differ in variables {odd}")
         box = _box(self.result_grid, position)
         for name, whole in self.indexes.items():
             if not found.variables[name].equals(own := whole.isel(box, missing_dims="ignore")):
                 raise ValueError(
-                    f"Expected index {name!r} to be {own!r}. Received {found.variables[name]!r}."
+                    f"a block's {name!r} is {found.variables[name].values}, and not {own.values}"
                 )
         return [found.variables[name].transpose(*dims).values for name, dims in self.names.items()]
 

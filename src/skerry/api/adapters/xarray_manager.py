@@ -5,22 +5,22 @@ every operation moves what it needs.
 """
 
 import functools
-import importlib
 import math
 from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
+import pandas as pd
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
 from skerry.api import adapters, times
-from skerry.api.adapters import xarray_files, xarray_ufuncs
+from skerry.api.adapters import writing, xarray_files, xarray_ufuncs
 from skerry.api.adapters.wrapping import sk
 from skerry.api.array import Array
 from skerry.api.blocks import shared_chunks
 from skerry.api.chunks import AUTO_BYTES, normalized
-from skerry.api.files import from_file, write_into
+from skerry.api.files import from_file
 from skerry.api.wrappers import is_wrapper
 
 _MOST_TIMES = 2**20
@@ -52,12 +52,13 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         adapters.install()
         lazy = type(data).__name__ == "ImplicitToExplicitIndexingAdapter"
         kind = getattr(data.dtype, "kind", "O")
-        # Names stay on the driver, and so does a time axis or its bounds.
-        small = data.ndim < 2 or (lazy and math.prod(data.shape) < _MOST_TIMES)
+        # Names stay on the driver, and so does a file's time axis, with its bounds.
+        in_memory = isinstance(xarray_files.innermost(data), (np.ndarray, pd.Index))
+        small = not in_memory and math.prod(data.shape) < _MOST_TIMES
         if kind not in "biufcmM" or (kind in "mM" and small):
             return data.array if lazy else data
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
-        if isinstance(xarray_files.innermost(data), np.ndarray):
+        if in_memory:
             return sk.asarray(np.asarray(data), device=mesh, placements=placements).rechunk(chunks)
         if not lazy and is_wrapper(type(data)):
             raise TypeError(f"chunk the array before wrapping it in a {type(data).__name__}")
@@ -104,6 +105,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if dtype is not None and np.dtype(dtype).kind not in "biufcmM":
             return func(*(np.asarray(x) if isinstance(x, Array) else x for x in args), **kwargs)
         arrays = [x for x in args if isinstance(x, Array)]
+        if dtype is not None and np.dtype(dtype).kind in "iu" and times.time_dtype(args[0]):
+            dtype = np.int64  # whatever is stated, NaT is encoded as its least value, to be masked
         constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
         call = times.WithConstants(functools.partial(func, **kwargs), constants)
         signature = ",".join(["()"] * len(arrays)) + "->()"
@@ -133,22 +136,12 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         return sk.expand_dims(found, axes) if keepdims else found
 
     def shuffle(self, x: Array, indexer: list[list[int]], axis: int, chunks: Any) -> Array:
-        return x[(slice(None),) * axis + (np.concatenate(indexer),)]
+        """Each group becomes one chunk."""
+        found = x[(slice(None),) * axis + (np.concatenate(indexer),)]
+        return found.rechunk({axis: [len(group) for group in indexer if len(group)]})
 
     def store(self, sources: Any, targets: Any, **kwargs: Any) -> Any:
-        """With `compute=False`, xarray wants a delayed call of Dask's that will write."""
-        if isinstance(sources, Array):
-            sources, targets = [sources], [targets]
-        regions = kwargs.get("regions") or [None] * len(sources)
-        sources = [x.rechunk({}) for x in sources]  # later writes to `x` must not show
-
-        def write() -> None:
-            for x, target, region in zip(sources, targets, regions, strict=True):
-                write_into(x, target, region or (slice(None),) * x.ndim)
-
-        if kwargs.get("compute", True):
-            return write()
-        return importlib.import_module("dask").delayed(write)()
+        return writing.store(sources, targets, **kwargs)
 
     def get_auto_chunk_size(self) -> int:
         return AUTO_BYTES

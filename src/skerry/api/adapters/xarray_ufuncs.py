@@ -53,7 +53,9 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
     call = _Restored(times.WithConstants(func, constants), tables)
     signature = f"{','.join(cores)}->{','.join(outputs)}"
 
-    if not options.get("vectorize") and not _is_ufunc(func):
+    if options.get("vectorize"):
+        call.dtypes = options.get("output_dtypes")
+    elif not _is_ufunc(func):
         if not re.search(r"\w", signature):
             return _without_cores(call, arrays, len(outputs), options)
         options["output_dtypes"] = _real_dtypes(call, arrays, cores, options.get("output_dtypes"))
@@ -68,6 +70,7 @@ def _is_ufunc(func: Any) -> bool:
 class _Restored:
     function: Any
     tables: dict[int, np.ndarray]
+    dtypes: Any = None  # to cast the results to, as `np.vectorize` does
 
     @property
     def __name__(self) -> str:
@@ -75,7 +78,13 @@ class _Restored:
 
     def __call__(self, *blocks: Any) -> Any:
         tables = self.tables
-        return self.function(*(tables[k][x] if k in tables else x for k, x in enumerate(blocks)))
+        found = self.function(*(tables[k][x] if k in tables else x for k, x in enumerate(blocks)))
+        if self.dtypes is None:
+            return found
+        several = isinstance(found, tuple)
+        pairs = zip(found if several else [found], np.ravel(self.dtypes), strict=True)
+        cast = tuple(np.asarray(x).astype(dtype)[()] for x, dtype in pairs)
+        return cast if several else cast[0]
 
 
 def _tried(call: Function, samples: Sequence[np.ndarray]) -> list[np.ndarray] | None:

@@ -1,4 +1,5 @@
-"""How long a NetCDF 3 file must be. The netCDF library reads zeros past the end of a short one."""
+"""Where a NetCDF 3 file keeps its variables, and so how long it must be. The netCDF library reads
+zeros past the end of a short one."""
 
 import math
 import os
@@ -6,13 +7,24 @@ from collections.abc import Iterator
 from typing import BinaryIO
 
 _ITEM_SIZES = dict(enumerate([1, 1, 2, 4, 4, 8, 1, 2, 4, 8, 8], 1))  # by a type's code
+_LONGEST_NAME = 256
+MAGICS = (b"CDF\1", b"CDF\2", b"CDF\5")
+
+
+def place_of(path: str, variable: str) -> tuple[int, int | None]:
+    """The offset of a variable, and the bytes from one record to the next if it has records."""
+    with open(path, "rb") as file:
+        header = _Header(file, file.read(4))
+        header.end()
+    start, recorded = header.starts[variable]
+    return start, header.stride if recorded else None
 
 
 def check_length(path: str) -> None:
     """Raises `ValueError` if the file has been cut short. Other formats pass."""
     with open(path, "rb") as file:
         magic, length = file.read(4), os.fstat(file.fileno()).st_size
-        if magic in (b"CDF\1", b"CDF\2", b"CDF\5") and length < (end := _Header(file, magic).end()):
+        if magic in MAGICS and length < (end := _Header(file, magic).end()):
             raise ValueError(f"it is cut short: it has {length} bytes of {end}")
 
 
@@ -20,6 +32,8 @@ class _Header:
     def __init__(self, file: BinaryIO, magic: bytes) -> None:
         self._file = file
         self._count, self._offset = {1: (4, 4), 2: (4, 8), 5: (8, 8)}[magic[3]]  # their widths
+        self.starts: dict[str, tuple[int, bool]] = {}  # and whether it has records; set by `end`
+        self.stride = 0
 
     def end(self) -> int:
         """Of the last element of any variable."""
@@ -27,26 +41,29 @@ class _Header:
         dimensions = [self._number(self._count) for _ in self._named_items()]
         self._skip_attributes()
         ends, recorded = [0], []
-        for _ in self._named_items():
+        for name in self._named_items():
             rank = self._number(self._count)
             shape = [dimensions[self._number(self._count)] for _ in range(rank)]
             self._skip_attributes()
             size = _ITEM_SIZES[self._number(4)] * math.prod(filter(None, shape))
             self._number(self._count)  # its size too, but that overflows
             end = self._number(self._offset) + size
+            self.starts[name] = end - size, 0 in shape
             if 0 in shape:  # which marks the unlimited dimension
                 recorded.append((end, size))
             else:
                 ends.append(end)
         # Each record has a slab of every such variable, padded unless there is only one.
-        stride = sum(_padded(size) if len(recorded) > 1 else size for _, size in recorded)
-        return max(ends + [end + (records - 1) * stride for end, _ in recorded if records])
+        self.stride = sum(_padded(size) if len(recorded) > 1 else size for _, size in recorded)
+        return max(ends + [end + (records - 1) * self.stride for end, _ in recorded if records])
 
-    def _named_items(self) -> Iterator[None]:
+    def _named_items(self) -> Iterator[str]:
         self._number(4)  # the kind of list
         for _ in range(self._number(self._count)):
-            self._skip(1)  # the name
-            yield
+            length = self._number(self._count)
+            name = self._file.read(min(length, _LONGEST_NAME))
+            self._file.seek(_padded(length) - len(name), os.SEEK_CUR)
+            yield name.decode(errors="replace")
 
     def _skip_attributes(self) -> None:
         for _ in self._named_items():

@@ -3,7 +3,7 @@
 import math
 import os
 import sys
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -49,6 +49,37 @@ class NetcdfFile(File):
         if self._dataset is not None:
             self._dataset.close()
             self._dataset = None
+
+
+class Extent(NamedTuple):
+    """Where the bytes of a variable without chunks are. `stride` is along its first dimension."""
+
+    start: int
+    stride: int
+    dtype: np.dtype
+
+    def is_one_run(self, shape: tuple[int, ...]) -> bool:
+        return self.stride == math.prod(shape[1:]) * self.dtype.itemsize
+
+
+def extent(path: str, variable: str) -> Extent | None:
+    """Of a variable in a file that we have just made, or None if that cannot be told."""
+    with _open(path) as dataset:
+        found = dataset[variable.lstrip("/")]
+        shape, dtype, is_classic = found.shape, found.dtype, "NETCDF3" in dataset.file_format
+    row = math.prod(shape[1:]) * dtype.itemsize
+    if is_classic:
+        start, stride = classic.place_of(path, variable.lstrip("/"))
+        return Extent(start, stride or row, dtype.newbyteorder(">"))
+    try:
+        import h5py
+    except ImportError:
+        return None
+    with h5py.File(path) as file:
+        stored = file.get(variable.lstrip("/"))  # one named for a dimension may be kept elsewhere
+        same = stored is not None and (stored.shape, stored.dtype.name) == (shape, dtype.name)
+        offset = stored.id.get_offset() if same else None
+        return None if offset is None else Extent(offset, row, stored.dtype)
 
 
 def open_netcdf(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:
