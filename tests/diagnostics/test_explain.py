@@ -1,3 +1,4 @@
+import gc
 import threading
 
 import numpy as np
@@ -26,6 +27,7 @@ def test_why_shows_the_plans_of_one_line(mesh):
 
 def test_it_predicts_the_bytes_that_workers_then_count_and_runs_nothing(mesh, capsys):
     x, w = sk.asarray(DATA), sk.asarray(DATA.T)
+    gc.collect()  # earlier tests' arrays on this mesh must not be freed in the middle
     before, issued = mesh.stats(), mesh._program.next_name
     found = sk.explain(job, x, w)
     assert (mesh.stats(), mesh._program.next_name) == (before, issued)

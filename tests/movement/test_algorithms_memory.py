@@ -73,3 +73,26 @@ def test_assignment_by_an_index_that_is_split_both_ways(roomy: sk.Mesh) -> None:
     expected = np.zeros(side**2, int)
     expected[data.ravel()] = np.arange(side**2)
     assert (x.to_numpy() == expected).all()
+
+
+SIDE = 4096
+ALONG_THE_SPLIT_AXIS = {
+    "sort": lambda xp, x: xp.sort(x, axis=0),
+    "argsort": lambda xp, x: xp.argsort(x, axis=0),
+    "rfft": lambda xp, x: xp.fft.rfft(x, axis=0),
+    "gufunc": lambda xp, x: (
+        np.sort(x, 0) if xp is np else sk.apply_gufunc(np.sort, "(n)->(n)", x, axis=0)
+    ),
+    "permutation": lambda xp, x: x[np.random.default_rng(0).permutation(SIDE)],
+}
+
+
+@pytest.mark.parametrize("name", ALONG_THE_SPLIT_AXIS)
+def test_a_result_takes_the_place_of_an_operand_that_is_dropped(roomy: sk.Mesh, name: str) -> None:
+    data, function = np.random.default_rng(0).random((SIDE, SIDE)), ALONG_THE_SPLIT_AXIS[name]
+    x = sk.asarray(data, placements=[sk.Shard(0)] * 2)
+    shard = shard_bytes(x)
+    with Footprint(roomy) as cost:
+        x = function(sk, x)
+    assert cost.added < 0.75 * shard
+    np.testing.assert_allclose(x.to_numpy(), function(np, data), rtol=0, atol=1e-9)

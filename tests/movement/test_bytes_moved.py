@@ -162,3 +162,10 @@ def test_results_stay_where_they_were_computed():
         assert mesh.stats().bytes_moved == before
         kept.append(sk.fft.irfft2(sk.fft.rfft2(residual)))
         assert 0 < mesh.stats().bytes_moved - before < x.nbytes
+
+
+def test_a_move_that_has_been_paid_for_is_used_again():
+    with sk.Mesh((4, 4), dry_run=True) as mesh:
+        x = sk.random.random((1000, 720, 1440), placements=[sk.Shard(0)] * 2)
+        kept = sk.sort(x, axis=0), sk.argsort(x, axis=0)  # noqa: F841
+        assert 0 < mesh.stats().bytes_moved < x.nbytes

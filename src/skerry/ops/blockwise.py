@@ -10,7 +10,7 @@ import numpy as np
 
 from skerry.layout import MONOIDS, Spec
 from skerry.layout.tiles import LONGEST_LINE, TILE, Box, extent, tiles
-from skerry.plan.kernel import Footprint, Kernel, Shape, TileFunction, Wanted
+from skerry.plan.kernel import Footprint, Kernel, Shape, TileFunction, Wanted, lies_over
 from skerry.plan.operation import Labels, Operands, Operation, broadcast_labels, common_shape, rule
 from skerry.plan.policy import Policy
 from skerry.worker import memory
@@ -18,6 +18,7 @@ from skerry.worker.lazy import Local, read_contiguous
 
 _BLOCK = 4 * TILE  # elements that a function is given at once, unless one line has more
 _TERMS = TILE // 8  # elements of each reduction that it is given at once
+_NEARLY = 0.75  # results this large beside an operand may take its place
 _LINES_PER_SHARD = 8  # with fewer, whole lines could not be shared out evenly
 
 
@@ -142,6 +143,7 @@ class Blockwise(Kernel):
     scratch: int = 0
     monoid: str | None = None
     is_labelled: bool = False  # a user has promised that their function treats the batch as one
+    releases: bool = False
 
     @property
     def may_raise(self) -> bool:
@@ -163,16 +165,44 @@ class Blockwise(Kernel):
         )
         separable = getattr(self.function, "separable", not self.foreign or self.is_labelled)
         fits = mapped and max(cores) <= LONGEST_LINE
-        return Footprint(self.inputs, self.outputs[0]) if separable and fits else None
+        return (
+            Footprint(self.inputs, self.outputs[0])
+            if separable and fits and not self.releases
+            else None
+        )
+
+    def replacing(
+        self, place: int, operands: Sequence[Spec], results: Sequence[Spec]
+    ) -> Kernel | None:
+        """In a stage if the result has the operand's form, or else by freeing it block by block."""
+        is_staged = self.footprint([x.shape for x in operands], results[0].shape)
+        if is_staged and lies_over(operands[place], results):
+            return self
+        batch = tuple(label for label in self.outputs[0] if label is not None)
+        in_order = not self.monoid and all(
+            own == (*batch, *[None] * (len(own) - len(batch)))
+            for own in (self.inputs[0], *self.outputs)
+        )
+        made = sum(x.shard_bytes for x in results)
+        fills = made >= _NEARLY * operands[0].shard_bytes
+        return replace(self, releases=True) if not place and in_order and fills else None
 
     def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
         return lambda _, blocks, out: self._fill(blocks, [out])
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
-        self._fill(shards, outs := [memory.empty(*result) for result in wanted])
+        x: Any = shards[0]
+        frees = self.releases and memory.is_donated(x) and x.flags.c_contiguous
+        outs = [(memory.untouched if frees else memory.empty)(*result) for result in wanted]
+        self._fill(shards, outs, memory.Releaser(x, outs) if frees else None)
         return outs
 
-    def _fill(self, shards: list[Local], outs: Sequence[np.ndarray]) -> None:
+    def _fill(
+        self,
+        shards: list[Local],
+        outs: Sequence[np.ndarray],
+        releaser: memory.Releaser | None = None,
+    ) -> None:
         function: Any = self.function or shards.pop()
         arrays = list(zip((*self.inputs, *self.outputs), (*shards, *outs), strict=True))
         batch, core = {}, 1
@@ -202,6 +232,8 @@ class Blockwise(Kernel):
                 if piece is not pieces[0]:
                     result = MONOIDS[str(self.monoid)].combine(out[place], result)
                 out[place] = result
+            if releaser:
+                releaser.advance(math.prod(extent(boxes[0])))
 
 
 def _select(sides: dict[Hashable, slice], labels: Labels, shape: tuple[int, ...]) -> Box:

@@ -56,11 +56,12 @@ def gather(
     dims: tuple[int, ...],
     place: int,
     cuts: tuple[int, ...] | None,
+    once: bool = False,
 ) -> Iterator[Offer]:
     """`x[indices]` and take: from a copy of a small table, or by asking each row's owner.
 
     The operands after the first index `dims`, and their own dimensions go at `place`. `cuts` is
-    from `ascending_cuts`.
+    from `ascending_cuts`, and `once` from `is_permutation`.
     """
     x, *indices = operands
     assert isinstance(x, Spec)
@@ -80,7 +81,7 @@ def gather(
         slots = [plan.align(plan.resolve(0), layout), *_fitted(plan, len(indices), own)]
         route, scratch = route_for(here, there, ByIndex(), x.dtype, policy, local)
         moved, found = most_moved(route, here, x.dtype), Spec(here.layout, x.dtype)
-        task = Pull(route, True)
+        task = Pull(route, True, once and place == 0)
         return plan.returning(plan.task(task, slots, found, most_moved=moved, scratch=scratch))
 
     copied = _copied(x, dims, lead, room(policy, result, x))
@@ -152,6 +153,13 @@ def ascending_cuts(
         return None
     cut = Dim.cut(dim.axes, np.searchsorted(index, dim.cuts).tolist())
     return cut.cuts if cut.longest <= max(dim.longest, 1.5 * cut.size / cut.parts) else None
+
+
+def is_permutation(x: Spec, dims: tuple[int, ...], indices: Sequence[Any]) -> bool:
+    """Whether the driver can see that each row of `x` is wanted just once."""
+    index = indices[0]
+    is_rows = dims == (0,) and isinstance(index, np.ndarray) and index.shape == x.shape[:1]
+    return is_rows and len(x.shape) > 1 and bool(np.bincount(index).max(initial=0) == 1)
 
 
 def takes_whole_lines(x: Spec, indices: Spec, policy: Policy, axis: int) -> bool:

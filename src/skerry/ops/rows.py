@@ -23,6 +23,8 @@ from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read
 
+_PAGES_IN_ROW = 4  # the pages at a row's ends are shared, and cannot be freed with it
+
 
 class Pairing(Protocol):
     def __call__(self, shards: Sequence[Any], there: Sequence[Dim], limit: int) -> Iterator[Batch]:
@@ -148,24 +150,33 @@ class Pull:
 
     route: Route
     fresh: bool  # the array here is new, and every row of it is paired
+    once: bool = False  # no row there is wanted twice, so a donated one is freed once it is sent
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
-        route = self.route
+        route, frees = self.route, self.once and _has_long_rows(shards[0])
         if self.fresh:
-            out = memory.empty(route.here.layout.local_shape(worker.rank), shards[0].dtype)
+            shape = route.here.layout.local_shape(worker.rank)
+            out = (memory.untouched if frees else memory.empty)(shape, shards[0].dtype)
         else:
             out = _writable(shards, 0)
         source, *operands = shards[not self.fresh :]
-        if self._is_one_call(source, operands):
+        if not frees and self._is_one_call(source, operands):
             self._take(worker, source, operands[0], out)
             return [out]
         here, there = Rows(out, route.here.dims), Rows(source, route.there.dims)
         for batch, waves in route.rounds(worker, operands, merge=True):
+            sent: list[np.ndarray] = []
             for box in tiles(here.shape, route.width):
-                found = np.empty((len(batch.there), *extent(box)), out.dtype)
+                found, sent = np.empty((len(batch.there), *extent(box)), out.dtype), []
                 for wave in waves:
-                    wave.back(there.get(wave.forward(batch.there), box), found)
+                    wave.back(there.get(rows := wave.forward(batch.there), box), found)
+                    sent += [rows] * frees
                 here.set(batch.here, box, found if batch.copies is None else found[batch.copies])
+            if frees:
+                memory.meter.adjust(out, len(batch.there) * (size := source[0].nbytes))
+                for row in np.concatenate(sent).tolist():
+                    start = memory.address(source) + row * size
+                    memory.give_back(source, start, start + size)
         return [out]
 
     def _is_one_call(self, source: np.ndarray, operands: list[np.ndarray]) -> bool:
@@ -339,3 +350,9 @@ def locate(dims: Sequence[Dim], indices: Sequence[np.ndarray]) -> tuple[Any, np.
 def _cuts(factor: Factor) -> tuple[np.ndarray, bool]:
     even = all(cut == k * factor.size // factor.parts for k, cut in enumerate(factor.cuts))
     return np.array(factor.cuts), even
+
+
+def _has_long_rows(shard: np.ndarray) -> bool:
+    """Whether it has been donated, and freeing a row would free most of that row's memory."""
+    is_own = memory.is_donated(shard) and shard.flags.c_contiguous and len(shard) > 0
+    return is_own and shard[0].nbytes >= _PAGES_IN_ROW * memory.PAGE

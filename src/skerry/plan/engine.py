@@ -11,6 +11,7 @@ from skerry.errors import PlanError
 from skerry.layout import Layout, Spec
 from skerry.layout.defaults import spread_dims
 from skerry.plan.choices import Choice, choices
+from skerry.plan.kernel import Kernel
 from skerry.plan.movement import Route, resolved, route
 from skerry.plan.operation import Operands, Operation, Rule
 from skerry.plan.plans import Decision, Offer, Offers, Plan
@@ -123,15 +124,35 @@ class Candidate:
             return streamed(self.operation, self.operands, self.choice, self.stream, self.policy)
         plan = Plan(self.operation.name, self.operands)
         slots = [plan.chain(steps, slot) for slot, steps in enumerate(self.routes)]
-        first = plan.add(Compute(self.operation.kernel, self.gives), *slots)
+        first = plan.add(Compute(self._replacing or self.operation.kernel, self.gives), *slots)
         return plan.returning(*range(first, first + len(self.gives)))
 
     @cached_property
-    def _copies(self) -> list[int]:
+    def _moved(self) -> list[int]:
         """The memory that moving each operand takes. A view's operand becomes its result."""
         if self.operation.kernel.view:
             return [0] * len(self.routes)
         return [max((step.holds[0] for step in steps), default=0) for steps in self.routes]
+
+    @cached_property
+    def _replacing(self) -> Kernel | None:
+        """A kernel whose results take the place of the largest moved operand, if that is needed,
+        and is enough, to do without panels."""
+        moved = self._moved
+        if not sum(moved) - max(moved) <= self._room < sum(moved) or self._oversized:
+            return None
+        need = self.needs[place := moved.index(max(moved))]
+        if max(moved) != need.shard_bytes or _is_whole(need):
+            return None
+        return self.operation.kernel.replacing(place, self.needs, self.gives)
+
+    @cached_property
+    def _copies(self) -> list[int]:
+        """What moving each operand adds to the memory of the results."""
+        found = list(self._moved)
+        if self._replacing:
+            found[found.index(max(found))] = 0
+        return found
 
     @cached_property
     def _room(self) -> int:

@@ -6,6 +6,8 @@ from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple
 
 import numpy as np
 
+from skerry.layout import Spec
+
 if TYPE_CHECKING:
     from skerry.worker.lazy import Local
 
@@ -53,6 +55,11 @@ class Kernel(ABC):
     overwrites: ClassVar[bool] = False  # its result can take the place of its first operand
 
     @property
+    def releases(self) -> bool:
+        """Whether it frees a donated first operand as fast as it fills its results."""
+        return False
+
+    @property
     def scratch(self) -> int:
         """Bytes that it needs while it runs, besides its results and a few tiles."""
         return 0
@@ -79,6 +86,15 @@ class Kernel(ABC):
         """Given whole arrays' shapes. Without one, it runs alone and on whole shards."""
         return None
 
+    def replacing(
+        self, place: int, operands: Sequence[Spec], results: Sequence[Spec]
+    ) -> "Kernel | None":
+        """A form whose results take the memory of one operand, if that is given up to it.
+
+        A moved operand always is, so it can then be moved whole, and not a panel at a time.
+        """
+        return None
+
     def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
         """What a stage calls for each tile of shards of these shapes."""
 
@@ -98,6 +114,11 @@ class Pointwise(Kernel):
         inputs = tuple(broadcast_labels(shape, result) for shape in operands)
         return Footprint(inputs, tuple(range(len(result))))
 
+    def replacing(
+        self, place: int, operands: Sequence[Spec], results: Sequence[Spec]
+    ) -> Kernel | None:
+        return self if lies_over(operands[place], results) else None
+
 
 class Strided(Kernel):
     """A view in which each dimension steps along one of the operand's, or along none."""
@@ -112,3 +133,8 @@ def broadcast_labels(shape: Shape, result: Shape) -> tuple[int | None, ...]:
     """Label an operand's dimensions by the result's, aligned at the right."""
     first = len(result) - len(shape)
     return tuple(d if size == result[d] else None for d, size in enumerate(shape, first))
+
+
+def lies_over(operand: Spec, results: Sequence[Spec]) -> bool:
+    """Whether a stage could write the only result over the operand."""
+    return [(x.layout, x.nbytes) for x in results] == [(operand.layout, operand.nbytes)]

@@ -8,6 +8,9 @@ from typing import Any
 from skerry.layout import Spec
 from skerry.plan.kernel import Kernel
 from skerry.plan.views import Transpose
+from skerry.units import MiB
+
+_RELEASE_LAG = 6 * MiB  # results grow by blocks and huge pages, ahead of what is freed
 
 
 class Step:
@@ -88,6 +91,9 @@ class Compute(Step):
         return type(self.kernel).__name__.lower()
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
+        if self.kernel.releases:
+            made = sum(x.shard_bytes for x in self.results)
+            return max(0, min(made, donated.get(0, 0)) - _RELEASE_LAG - self.scratch)
         k = len(operands) - 1 if self.kernel.accumulates else 0
         fits = (self.kernel.accumulates or self.kernel.overwrites) and k in donated
         return donated[k] if fits and operands[k] == self.results[0] else 0

@@ -194,6 +194,26 @@ def is_donated(array: object) -> bool:
     return isinstance(array, np.ndarray) and array.flags.writeable
 
 
+class Releaser:
+    """Frees a contiguous operand from its start, while `untouched` results are filled in step."""
+
+    def __init__(self, operand: np.ndarray, results: Sequence[np.ndarray]) -> None:
+        self._operand, self._results = operand, results
+        self._read, self._freed = 0, address(operand)
+
+    def advance(self, elements: int) -> None:
+        size, before = self._operand.size, self._read
+        self._read += elements
+        for result in self._results if size else ():
+            meter.adjust(
+                result, result.nbytes * self._read // size - result.nbytes * before // size
+            )
+        stop = (address(self._operand) + self._read * self._operand.itemsize) // PAGE * PAGE
+        if stop > self._freed:
+            give_back(self._operand, self._freed, stop)
+            self._freed = stop
+
+
 class Scratch:
     """Room for a stage's tiles, which the next stage gets while it is still in the cache."""
 

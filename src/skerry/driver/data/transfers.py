@@ -62,7 +62,8 @@ def take(
 ) -> Value:
     """See `indexing.gather`. An index from NumPy has been checked, and counts from the front."""
     cuts = indexing.ascending_cuts(x.spec, dims, indices)
-    return apply_to_data(indexing.gather, [x, *indices], dims, place, cuts)
+    once = indexing.is_permutation(x.spec, dims, indices)
+    return apply_to_data(indexing.gather, [x, *indices], dims, place, cuts, once)
 
 
 def raise_errors_of(values: Sequence[Value]) -> None:
