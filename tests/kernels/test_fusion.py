@@ -1,6 +1,8 @@
 """Fusion is a matter of speed and memory alone: it never changes a bit."""
 
 import itertools
+import math
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -16,6 +18,7 @@ from skerry.worker.functions import Cast, is_exact
 from skerry.worker.handlers import prepare
 from skerry.worker.loops import ir
 from skerry.worker.stages.running import StageRunner
+from tests.support.loops import compiled_loops
 from tests.support.programs import assert_same_bits, generate, run
 
 DTYPES = ["?", "i1", "u2", "i4", "u8", "i8", "f4", "f8"]
@@ -82,10 +85,18 @@ def test_casts_and_scalars_give_numpys_bits(both_ways):
     assert both_ways(lambda: formula(np.less, x, 1000)).all()
 
 
+@pytest.fixture(params=[False, True], ids=["numpy", "compiled"])
+def loops(request, mesh, shape):
+    """Each shard has a few tiles, or a small one would not be taken by a stage at all."""
+    policy = mesh._program.policy._replace(tile=math.prod(shape) // 20)
+    with compiled_loops(mesh, request.param), mock.patch.object(mesh._program, "policy", policy):
+        yield
+
+
 @pytest.mark.parametrize(
     "shape", [(70_001,), (301, 277), (9, 5000, 3), (3, 1, 40, 45, 1), (7, 2, 3)]
 )
-def test_loops_follow_any_strides_and_halos(mesh, shape):
+def test_loops_follow_any_strides_and_halos(mesh, shape, loops):
     rng = np.random.default_rng(shape)
 
     def operand(kind):
@@ -209,3 +220,27 @@ def test_reductions_that_share_a_pass_keep_their_own_bits(mesh):
     together = summaries(x, lambda: None)
     assert together == summaries(x, mesh.wait)
     np.testing.assert_allclose(np.frombuffer(together[1]), (data * 3).std(0).ravel())
+
+
+def test_scalars_that_print_alike_are_told_apart(mesh):
+    data = np.arange(90_000.0).reshape(300, 300)
+    x = sk.asarray(data)
+    assert_numpys_bits((sk.copysign(x, np.nan) - sk.copysign(x, -np.nan)).to_numpy(), 2 * data)
+    assert sk.all(sk.arange(10) < 10**5000), "Python refuses to print this one"
+
+
+@pytest.mark.parametrize(
+    "turn",
+    [
+        lambda xp, x: xp.roll(xp.roll(x, 1, 0), 1, 1),
+        lambda xp, x: xp.concat([x[:, 1::2], x[:, ::2]], axis=1),
+    ],
+    ids=["rolls", "shuffles"],
+)
+def test_a_long_chain_of_views_is_computed(mesh, turn):
+    """The rolls never ended, and the shuffles' strides overflowed."""
+    data = np.arange(360_000).reshape(600, 600)
+    x = sk.asarray(data, placements=(sk.Shard(0), sk.Shard(0)))
+    for _ in range(400):
+        x, data = turn(sk, x), turn(np, data)
+    assert np.array_equal(x.to_numpy(), data)

@@ -7,6 +7,7 @@ itself held and reads it.
 """
 
 import itertools
+import marshal
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache, partial
@@ -239,7 +240,9 @@ def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node],
             step = Standin.for_window(step, are_stored, tile) or step
         kind = 0
         if arguments := node.arguments:
-            key = repr(arguments) if _NUMBERS.issuperset(map(type, arguments)) else node
+            # Their bytes tell apart what `==` or `repr` would not: the signs of zero and of NaN.
+            are_numbers = _NUMBERS.issuperset(map(type, arguments))
+            key = marshal.dumps(arguments, 2) if are_numbers else node
             kind = classes.setdefault(key, len(classes) + 1)
         operands = tuple([places[x] for x in node.operands])
         places[node] = len(calls)

@@ -188,7 +188,7 @@ class Program:
         assert self.session
         replies = self.session.wait()
         if self._undigested:
-            self._flush([Node(DIGESTS, (), (), self.site)], optional=[])
+            self._flush([Node(DIGESTS, (), tuple(self._undigested), self.site)], optional=[])
             by_rank = [reply for _, reply in sorted(self.session.wait().items())]
             for name, node in self._undigested.items():
                 node.digests = b"".join(own[name] for own in by_rank)

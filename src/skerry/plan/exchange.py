@@ -64,6 +64,7 @@ class Exchange(Step):
 
     lazy = False  # its result is several boxes of the sources, and perhaps a halo
     is_mostly_local = False  # so a stage can read it as a view
+    patches: tuple[int, ...] = ()  # about how many boxes of each source that view has on one worker
 
     def __post_init__(self) -> None:
         ((target, dtype),) = self.results
@@ -73,11 +74,11 @@ class Exchange(Step):
         self.moved, self.most_received = int(received.sum()), int(received.max())
         shard = max(target.largest, *(s.layout.largest for s in self.sources)) * dtype.itemsize
         if self.in_place and self._is_boxes():
-            patches = sum(  # a halo's map has a segment for each worker, who sees only its own
+            self.patches = tuple(  # a halo's map has a segment for each worker, who sees its own
                 math.prod(min(2, len(m.segments)) for m in source.maps if m)
                 for source in self.sources
             )
-            whole = self.sources[0].layout if self.onto else target
+            patches, whole = sum(self.patches), self.sources[0].layout if self.onto else target
             mostly_here = 2 * self.most_received <= whole.largest * dtype.itemsize
             self.is_mostly_local = mostly_here and 0 < patches <= _MOST_PATCHES
             self.view = not (self.moved or self.onto) and patches == 1

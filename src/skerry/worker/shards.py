@@ -21,8 +21,9 @@ def _nothing(worker: Worker, shards: list[Any]) -> None:
     return None
 
 
-def _digests(worker: Worker, shards: list[Any]) -> None:
-    worker.reply, worker.digests = worker.digests, {}
+def _digests(worker: Worker, shards: list[Any], *names: int) -> None:
+    """They are kept until the next question, as a Ctrl-C may make the driver ask again."""
+    worker.reply = worker.digests = {name: worker.digests[name] for name in names}
 
 
 DIGESTS = Task(_digests, replies=True)

@@ -15,6 +15,7 @@ from skerry.plan.steps import Compute, Step
 from skerry.plan.views import Reshape
 
 NARROW = 4  # a view with under this fraction of its operand's elements is a selection
+_MOST_PATCHES = 1024  # in a view of views. Each shift of a shift may double them
 
 
 class Call(NamedTuple):
@@ -93,6 +94,7 @@ class Term:
 
     access: Access | None = None
     live = seen = passing = is_unread = goal = required = recomputed = False
+    patches = 1  # at most how many strided boxes a worker needs to address it
     index = 0  # its place, in an order in which operands come first
 
     def __init__(
@@ -112,7 +114,7 @@ class Term:
         if self.kind is Kind.HELD or max([self.elements, *(x.elements for x in operands)]) <= small:
             return
         if is_view(self.step):
-            self.kind = Kind.VIEW
+            self.kind, self.patches = Kind.VIEW, _patches(self.step, operands)
         elif len(self.results) == 1 and type(step) is not Pick:
             self.access = access(self.step, tuple([x.spec for x in operands]))
             self.kind = Kind.KERNEL if self.access else Kind.WHOLE
@@ -213,8 +215,16 @@ def new_term(step: Step | Spec, operands: list[Term], call: int, small: int) -> 
         if large and (not step.onto or operands[0].is_staged):
             halo, view = as_view(step)
             fetched = [Term(halo, operands[: len(step.sources)], call, small)] if step.moved else []
-            return Term(view, operands + fetched, call, 0)
+            if (term := Term(view, operands + fetched, call, 0)).patches <= _MOST_PATCHES:
+                return term
     return Term(step, operands, call, small)
+
+
+def _patches(view: Step, operands: Sequence[Term]) -> int:
+    if type(view) is not Patches:
+        return operands[0].patches if operands else 1
+    counts = *view.exchange.patches, *[1] * view.exchange.onto
+    return sum([count * x.patches for count, x in zip(counts, operands)])
 
 
 @lru_cache(maxsize=4096)
