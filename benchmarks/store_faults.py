@@ -38,6 +38,7 @@ def check(log: Path, shape: tuple[int, ...]) -> int:
         if last["returned"]:
             raise SystemExit(f"WRONG: save {last['returned']} has vanished") from None
         return last["began"]
+    found["number"].mesh.wait()  # for the whole load
     seconds, number = time.perf_counter() - start, int(found["number"])
     if not last["returned"] <= number <= last["began"]:
         raise SystemExit(f"WRONG: loaded {number}, after {last}")

@@ -71,6 +71,12 @@ def seconds(action: Callable[[], object]) -> float:
     return time.perf_counter() - start
 
 
+def load(name: str) -> None:
+    """`sk.load` returns before anything is read."""
+    x = sk.load(name)
+    x.mesh.wait()
+
+
 def phases(folder: Path, write: Callable[[], object], read: Callable[[], object]) -> list[float]:
     os.sync()
     written = seconds(write)
@@ -104,7 +110,7 @@ def compare(options: argparse.Namespace, root: Path) -> None:
             write, read = (partial(pool.map, f, names, 1) for f in (write_files, read_files))
             plain.append([scale * t for t in phases(raw, write, read)])
             shutil.rmtree(raw)
-            ours.append(phases(root, partial(sk.save, x, name), partial(sk.load, name)))
+            ours.append(phases(root, partial(sk.save, x, name), partial(load, name)))
             if not sk.all(sk.load(name) == x):
                 raise SystemExit("WRONG: the load differs from what was saved")
             sk.save({}, name)

@@ -1,10 +1,13 @@
 """benchmarks/reanalysis.py, unchanged and with no hints, against NumPy."""
 
+import math
+
 import numpy as np
 import pytest
 import reanalysis
 
 import skerry as sk
+from tests.support.programs import assert_same_bits
 
 
 def results_of(xp, size):
@@ -36,3 +39,19 @@ def test_default_placements(thorough):
     shape, size = ((4, 8), "small") if thorough else ((2, 3), (6, 2, 128, 200))
     with sk.Mesh(shape):
         assert_matches_numpy(results_of(sk, size), size)
+
+
+def test_little_memory_changes_no_bit(tmp_path):
+    """The caller holds the loaded inputs, so they must be dropped and later read again."""
+    size, found = (16, 4, 256, 512), []
+    shard = 8 * math.prod(size) // 2
+    for limit in (None, int(1.4 * shard)):
+        with sk.Mesh(2, store=tmp_path.as_uri(), memory_limit=limit, spill=False) as mesh:
+            if limit is None:
+                sk.save(reanalysis.inputs(sk, size, seed=1), "inputs")
+            inputs = sk.load("inputs")
+            results = reanalysis.run(sk, **inputs)
+            found.append({name: results.pop(name).to_numpy() for name in list(results)})
+            found[-1] |= {f"input {name}": x.to_numpy() for name, x in inputs.items()}
+            assert limit is None or mesh.stats().peak_bytes <= limit
+    assert_same_bits(*found, nan_payloads=True)

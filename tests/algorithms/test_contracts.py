@@ -147,23 +147,31 @@ def test_recovery_replays_them_to_the_same_bits():
         assert [y.to_numpy().tobytes() for y in results] == before
 
 
+def planned_shape(x: sk.Array) -> tuple[int, ...]:
+    """Nothing is planned for an array that has been dropped."""
+    x.mesh.wait()
+    return x.shape
+
+
 def test_a_dry_run_of_terabytes_is_bounded_and_flagged():
     with sk.Mesh((16, 32), dry_run=True, memory_limit=40 * GiB, spill=False) as mesh:
         x = sk.ones((14_610, 3_600, 7_200))  # 3 TB
-        assert sk.nanquantile(x, [0.1, 0.9], axis=0).shape == (2, 3_600, 7_200)
-        assert x[np.arange(14_610) % 365 < 31].shape == (1_250, 3_600, 7_200)
-        assert (sk.median(x).shape, sk.histogram(x, 50)[0].shape) == ((), (50,))
+        assert planned_shape(sk.nanquantile(x, [0.1, 0.9], axis=0)) == (2, 3_600, 7_200)
+        assert planned_shape(x[np.arange(14_610) % 365 < 31]) == (1_250, 3_600, 7_200)
+        assert (planned_shape(sk.median(x)), planned_shape(sk.histogram(x, 50)[0])) == ((), (50,))
         x[x < 0] = 0
         assert not mesh.stats().upper_bound
 
         line = x.reshape(-1).redistribute((S0, S0))
         del x
-        assert line[sk.argsort(line)].shape == sk.searchsorted(line, line).shape == line.shape
+        assert planned_shape(line[sk.argsort(line)]) == line.shape
+        assert planned_shape(sk.searchsorted(line, line)) == line.shape
         assert mesh.stats().upper_bound  # of the bytes moved
         with pytest.warns(sk.UpperBoundWarning, match="test_contracts.py"):
-            assert line[line > 0].shape == sk.unique_values(line).shape == line.shape
-            assert sk.nonzero(line)[0].shape == line.shape
-            assert sk.unique(line.astype("u1")).shape == (256,)
+            assert planned_shape(line[line > 0]) == line.shape
+            assert planned_shape(sk.unique_values(line)) == line.shape
+            assert planned_shape(sk.nonzero(line)[0]) == line.shape
+            assert planned_shape(sk.unique(line.astype("u1"))) == (256,)
         assert mesh.stats().peak_bytes < 4 * line.nbytes / 512
         with pytest.raises(sk.PlanError, match="minlength"):
             sk.bincount(line.astype(int))

@@ -111,8 +111,9 @@ def test_pytorch_167106_a_local_batched_product_moves_nothing(mesh):
 def test_jax_21562_a_reshard_does_not_replicate():
     with sk.Mesh((4, 2), dry_run=True) as mesh:
         x = sk.ones((1024,) * 3, placements=(Shard(2), Shard(0)))
-        x.redistribute((Shard(1), Shard(1)))
-        assert mesh.stats().peak_bytes <= 2.1 * x.nbytes / 8
+        mesh.wait()
+        y = x.redistribute((Shard(1), Shard(1)))
+        assert y.nbytes / 8 < mesh.stats().peak_bytes <= 2.1 * x.nbytes / 8
 
 
 def test_pytorch_115310_an_uneven_gather(mesh):

@@ -31,7 +31,8 @@ def test_the_page_follows_a_run_a_failure_and_a_recovery(page, tmp_path):
         expect(page.locator("#state")).to_have_text("idle", **PATIENCE)
         expect(page.locator("#memory .grid div")).to_have_count(4)
         x = sk.ones((400, 400), placements=(sk.Replicate(), sk.Shard(0)))
-        x.redistribute((sk.Replicate(), sk.Shard(1)))
+        turned = x.redistribute((sk.Replicate(), sk.Shard(1)))
+        assert mesh.stats().bytes_moved > turned.nbytes / 2
         moved = sk.units.format_bytes(mesh.stats().bytes_moved)
         expect(page.locator("#traffic small")).to_contain_text(f"{moved} so far", **PATIENCE)
         expect(page.locator("#memory small")).to_contain_text(re.compile(r"most [\d.]+ MiB"))

@@ -127,3 +127,24 @@ def test_a_long_loop_stays_flat(fresh: sk.Mesh, name: str, thorough: bool) -> No
     assert blocks_later - blocks < 1000  # one object left by each turn would reach this
     assert cost.added < 2 * MiB
     assert is_numbered(x)
+
+
+def test_an_array_that_fits_can_be_saved(tmp_path) -> None:
+    """Its shard is 60% of the limit, and its cuts are not those of the saved chunks."""
+    with sk.Mesh((2, 2), memory_limit=150 * MiB, store=tmp_path.as_uri(), spill=False) as mesh:
+        x = sk.random.default_rng(0).random((365, 180, 720))
+        total = float(x.sum())
+        sk.save(x, "a")
+        assert mesh.stats().peak_bytes <= 150 * MiB
+        del x
+        assert float(sk.load("a").sum()) == total
+
+
+def test_one_element_can_be_written() -> None:
+    with sk.Mesh((2, 2), memory_limit=50 * MiB, spill=False) as mesh:
+        x = sk.random.default_rng(0).random((4000, 4000))  # 31 MiB a worker
+        mesh.wait()
+        expected = x[:2].to_numpy()
+        x[0, 0] = expected[0, 0] = 7
+        assert (x[:2].to_numpy() == expected).all()
+        assert mesh.stats().peak_bytes < 1.1 * shard_bytes(x)

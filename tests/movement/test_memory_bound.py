@@ -169,7 +169,7 @@ OPERATIONS: dict[str, Callable[[sk.Array, sk.Array], sk.Array]] = {
     "argmax": lambda a, _: sk.argmax(a),
     "cumsum": lambda a, _: sk.cumsum(a, axis=0),
     "flat cumsum": lambda a, _: sk.cumsum(a),
-    "reshape": lambda a, _: a.T.reshape(3 * 1400, -1),
+    "reshape": lambda a, _: a.T.reshape(3 * 700, -1),
     "concat": lambda a, b: sk.concat([a, b]),
     "setitem": assign,
     "flip": lambda a, _: a[::-1],

@@ -51,8 +51,8 @@ def test_large_is_judged_against_the_shards(shape):
     with sk.Mesh(shape, dry_run=True) as mesh:
         x = sk.zeros((7300, 3600, 7200), sk.float32, placements=[sk.Shard(0)] * 2)
         assert x.sum(axis=0).placements == (sk.Partial("sum"),) * 2
-        x.mean(axis=0)
-        assert mesh.stats().bytes_moved < x.nbytes / 5
+        mean = x.mean(axis=0)
+        assert mean.nbytes < mesh.stats().bytes_moved < x.nbytes / 5
 
 
 def test_no_modules_import_each_other():
