@@ -90,6 +90,7 @@ def measure(options: argparse.Namespace) -> None:
         idle = resident(mesh, "VmRSS") if options.cluster is None else 0
         with timed("load"):
             inputs = sk.load(name_of(options, "inputs"))
+            mesh.wait()
         with timed("run"):
             results = reanalysis.run(sk, **inputs)
             mesh.wait()
@@ -105,6 +106,7 @@ def measure(options: argparse.Namespace) -> None:
         total = sum(times.values())
         if options.warm:
             inputs = sk.load(name_of(options, "inputs"))
+            mesh.wait()
             with timed("warm run"):
                 results = reanalysis.run(sk, **inputs)
                 mesh.wait()

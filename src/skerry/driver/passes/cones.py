@@ -22,6 +22,10 @@ from skerry.driver.passes.terms import (
 )
 
 _FEW_STEPS, _FEW_ARRAYS = 12, 2  # a formula of no more is computed again by each reader
+_MOST_SHOWN, _MOST_PATCHES = (
+    2.5,
+    48,
+)  # of one view: computed elements for each of its own, and boxes
 _LITTLE = 0.5  # so is any step of which no more is needed
 
 
@@ -36,7 +40,7 @@ class Cones(NamedTuple):
 
 
 def cut(terms: Sequence[Term], batch: Batch) -> Cones:
-    forced: set[Term] = set()
+    forced = _piled_up(terms)
     while True:
         cones = _cones(terms, _anchors(terms, batch, forced), batch.fuse)
         # A file must be read in order, which not every cone allows.
@@ -50,6 +54,23 @@ def cut(terms: Sequence[Term], batch: Batch) -> Cones:
         if not unreadable:
             return cones
         forced |= unreadable
+
+
+def _piled_up(terms: Sequence[Term]) -> set[Term]:
+    """Views that show too much. A run of assignments would otherwise keep every value assigned."""
+    found, piles = set[Term](), dict[Term, tuple[int, int]]()
+    for term in terms:
+        if term.kind is Kind.VIEW and not term.goal:
+            own = [piles.get(x, (x.elements if x.kind is Kind.KERNEL else 0, 1)) for x in term.data]
+            shown = sum(
+                min(elements, term.elements) if len(own) == 1 else elements for elements, _ in own
+            )
+            patches = sum(count for _, count in own)
+            if len(own) > 1 and (shown > _MOST_SHOWN * term.elements or patches > _MOST_PATCHES):
+                found.add(term)
+            else:
+                piles[term] = shown, patches
+    return found
 
 
 def _keeps_order(root: Term, cone: Cone, is_lazy: bool, batch: Batch) -> bool:

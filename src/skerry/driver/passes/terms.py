@@ -214,6 +214,8 @@ def new_term(step: Step | Spec, operands: list[Term], call: int, small: int) -> 
         # An assignment of a stored value is best done on its own, as it writes only the window.
         if large and (not step.onto or operands[0].is_staged):
             halo, view = as_view(step)
+            if step.onto and _window(operands[-1]) == step.sources[0].maps:
+                operands = [operands[0], operands[-1].data[-1]]  # it hides all of that assignment
             fetched = [Term(halo, operands[: len(step.sources)], call, small)] if step.moved else []
             if (term := Term(view, operands + fetched, call, 0)).patches <= _MOST_PATCHES:
                 return term
@@ -225,6 +227,14 @@ def _patches(view: Step, operands: Sequence[Term]) -> int:
         return operands[0].patches if operands else 1
     counts = *view.exchange.patches, *[1] * view.exchange.onto
     return sum([count * x.patches for count, x in zip(counts, operands)])
+
+
+def _window(term: Term) -> object:
+    """Where it was assigned to, if it is an assignment that is read as a view."""
+    step = term.step
+    if type(step) is Patches and step.exchange.onto and not term.live:
+        return step.exchange.sources[0].maps
+    return None
 
 
 @lru_cache(maxsize=4096)

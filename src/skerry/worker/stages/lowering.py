@@ -20,6 +20,7 @@ from skerry.worker.stages.patches import Block, Patch
 SCRATCH, CONSTANTS, FIRST_INPUT = 0, 1, 2
 CONSTANT_BYTES = 32  # the widest dtype's
 
+_MOST_PATCHES = 128  # a view of more is copied, so that views of it stay simple
 _LINE = 64  # bytes
 _MOST_LINES, _MOST_STREAMS = 512, 24  # in one loop; more take long to compile, or to prefetch
 
@@ -109,6 +110,8 @@ class Lowered:
         step, operands = self._stage.members[number]
         if is_view(step):
             self._views[slot] = self._view(slot)
+            if len(self._views[slot]) > _MOST_PATCHES and slot not in self._boxes.own:
+                self._views[slot] = self._flattened(slot, self._boxes.needed[slot])
         elif type(step) is Compute and isinstance(step.kernel, Pointwise) and step.kernel.typed:
             self._join_loop(slot, step.kernel, operands)
         else:
