@@ -10,8 +10,11 @@ or fills a private copy of the result only if it is small.
 - Labels: the grouped dimensions are reduced, and the groups are a new whole dimension. Built. The engine
   then chooses between a partial and moving the array, as for any reduction, and the labels may be on the workers.
 - If the driver can see that the groups are consecutive, as for resampling, move each cut to the nearest start of
-  a group. Built, and preferred when no shard grows by more than a quarter. No partial is made. In a dry run of 7300
-  daily maps into 240 months on 16 workers, under 2% of the array moves.
+  a group. Built first, and it moved under 2% of 7300 daily maps. But to move slivers of a file, the workers had to
+  store it, so a yearly mean of a file larger than memory was refused.
+- For such groups, leave the array alone. A group belongs to the part in which it starts, and the next part sends
+  back its total for the rest of that group. Built in its place. It moves one row of the result for each cut, and
+  is offered if a group starts in every part.
 
 **One pass.** A mean that skips NaN needs sums and counts, so the kernel can make both. It has no footprint, and
 reads its operand in order, which suits a file of maps.

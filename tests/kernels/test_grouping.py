@@ -4,9 +4,10 @@ import math
 
 import numpy as np
 import pytest
+import zarr
 
 import skerry as sk
-from skerry.api.functions.reducing import reduce_by_group
+from skerry.api.functions.reducing import reduce_by_group, sum_and_count_by_group
 from skerry.ops.grouping import GroupReduce
 from skerry.plan.kernel import Wanted
 
@@ -34,8 +35,21 @@ def test_a_group_out_of_bounds_is_an_error(mesh):
         reduce_by_group("sum", sk.ones(6), sk.arange(6), 5).to_numpy()
 
 
-def test_resampling_along_a_split_axis_moves_only_slivers():
+def test_resampling_along_a_split_axis_moves_one_row_for_each_cut():
     with sk.Mesh((4, 4), dry_run=True) as mesh:
         x = sk.zeros((7300, 360, 720), "f4", placements=[sk.Shard(0)] * 2)
         found = reduce_by_group("sum", x, np.arange(7300) * 240 // 7300, 240, 0)
-        assert found.placements == x.placements and mesh.stats().bytes_moved < x.nbytes / 50
+        assert found.placements == x.placements and mesh.stats().bytes_moved == 15 * 360 * 720 * 4
+
+
+def test_a_file_larger_than_memory_is_resampled_in_one_pass(tmp_path):
+    data = np.random.default_rng(0).random((1460, 100, 100))
+    data[::7, 3] = np.nan
+    zarr.create_array(tmp_path, data=data, chunks=(10, 100, 100), compressors=None)
+    codes = np.arange(1460) // 163
+    with sk.Mesh((2,), memory_limit="30 MiB", spill=False) as mesh:
+        x = sk.open_zarr(tmp_path, placements=[sk.Shard(0)])
+        sums, counts = sum_and_count_by_group(x, codes, 9, 0)
+        means = (sums / counts).to_numpy()
+        assert mesh.stats().bytes_read == data.nbytes
+    np.testing.assert_allclose(means, [np.nanmean(data[codes == k], 0) for k in range(9)])

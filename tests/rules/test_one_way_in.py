@@ -10,7 +10,7 @@ import pytest
 import skerry as sk
 
 SOURCE = Path(sk.__file__).parent
-ISSUING = {"emit", "store", "store_all", "ask"}
+ISSUING = {"emit", "tell", "ask", "compute"}
 LAYOUTS = {"Layout", "Dim", "Factor", "DimMap", "Spec", "default_layout", "scattered", "spread"}
 RECUTTING = {"dims", "cuts", "with_dim", "with_dims", "with_partial", "rebalanced"}
 
@@ -33,7 +33,7 @@ def test_only_the_driver_issues_instructions():
     programs = [(at, name[-1]) for at, name in outside if "program" in "".join(name[-2:-1])]
     programs += [(at, name[-1]) for at, name in outside if name[0] == "running()"]
     assert not [at for at, method in programs if method in {*ISSUING, "run"}]
-    assert not [at for at, name in outside if name[-1] == "emit"]
+    assert not [at for at, name in outside + calls("tools") if name[-1] == "emit"]
 
 
 def test_the_api_builds_no_layout_and_no_step():
@@ -57,7 +57,6 @@ def test_large_is_judged_against_the_shards(shape):
 
 def test_no_modules_import_each_other():
     graph = grimp.build_graph("skerry", exclude_type_checking_imports=True, cache_dir=None)
-    ours = [name for name in graph.modules if not name.startswith("skerry.worker.fused")]
     graphlib.TopologicalSorter(
-        {n: graph.find_modules_directly_imported_by(n) for n in ours}
+        {n: graph.find_modules_directly_imported_by(n) for n in graph.modules}
     ).prepare()

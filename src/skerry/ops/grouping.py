@@ -6,11 +6,12 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from skerry.layout import MONOIDS, Dim, Layout, Spec
+from skerry.layout import MONOIDS, Dim, DimMap, Layout, Spec
 from skerry.layout.tiles import TILE, Box, extent, tiles
-from skerry.ops.creation import own_positions
+from skerry.ops.creation import Positions, grid
 from skerry.ops.lookups import combine_at
 from skerry.plan.drafts import Draft
+from skerry.plan.exchange import Exchange, Source
 from skerry.plan.kernel import Kernel, Wanted
 from skerry.plan.operation import Operands, Operation, rule
 from skerry.plan.plans import Offer, Plan
@@ -19,7 +20,6 @@ from skerry.plan.steps import Generate
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, stored, writable
 
-_UNEVEN = 1.25  # how much longer a shard may become, so that no group is split
 _BLOCK = 4096  # terms that are taken one after another. Blocks are then combined pairwise
 _TERMS_PER_GROUP = 8  # a block has at least so many, so that its own result costs little
 _WIDE = 512  # from this many elements, a row is worth a call of its own
@@ -36,7 +36,7 @@ def group_reduction(
     starts: tuple[int, ...] | None,
     counted: bool = False,
 ) -> Iterator[Offer]:
-    """group-by and resample: on shards recut between groups, or else into a partial.
+    """group-by and resample: where each group starts, or else into a partial.
 
     The second operand spans dimensions from `axis` on, and numbers each element's group, or is
     negative for none. `count` groups take those dimensions' place. If the driver knows that the
@@ -47,7 +47,7 @@ def group_reduction(
     ndim, spanned = len(x.shape), len(codes.shape)
     kernel = GroupReduce(monoid, axis, spanned, count, counted)
     dtypes = (dtype, np.dtype(np.intp))[: 1 + counted]
-    if starts and (plan := _recut(operands, policy, kernel, dtypes, starts)):
+    if starts and (plan := _in_place(operands, policy, kernel, dtypes, starts)):
         yield plan
     labels = tuple(range(ndim))
     output = (*labels[:axis], None, *labels[axis + spanned :])
@@ -57,33 +57,73 @@ def group_reduction(
     yield Operation("group", inputs, outputs, results, kernel, monoid, reduced_at_once=True)
 
 
-def _recut(
+def _in_place(
     operands: Operands,
     policy: Policy,
     kernel: "GroupReduce",
     dtypes: Sequence[np.dtype],
     starts: tuple[int, ...],
 ) -> Plan | None:
-    """Each cut moves to the nearest start of a group, so only slivers move, and no partial."""
-    plan, axis = Draft("groups between cuts", operands, policy), kernel.axis
+    """A group belongs to the part in which it starts. Each later part also reduces the rest of the
+    group before its own, and sends that one row back. The operand itself never moves."""
+    plan, axis = Draft("groups where they start", operands, policy), kernel.axis
     layout = plan.layout(x := plan.resolve(0))
-    dim, edges = layout.dims[axis], np.array([0, *starts[1:], layout.shape[axis]])
-    if not dim.plain or dim.parts == 1:
+    rows = layout.dims[axis]
+    if not rows.plain or rows.parts == 1:
         return None
-    inner = [int(np.abs(edges - cut).argmin()) for cut in dim.cuts[1:-1]]
-    groups = Dim.cut(dim.axes, (0, *inner, len(starts)))
-    rows = Dim.cut(dim.axes, edges[list(groups.cuts)].tolist())
-    if rows.longest > _UNEVEN * dim.longest or groups.longest > rows.longest:
+    inner = np.searchsorted([0, *starts[1:]], rows.cuts[1:-1]).tolist()
+    owned = Dim.cut(rows.axes, (0, *inner, len(starts)))
+    if min(owned.lengths) == 0 or owned.longest > rows.longest:
         return None
-    own = Spec(Layout(layout.mesh, [groups]), np.dtype(np.intp))
+    met = Dim.cut(rows.axes, (0, *(cut + p for p, cut in enumerate(owned.cuts[1:]))))
+    numbers = Spec(Layout(layout.mesh, [met]), np.dtype(np.intp))
     slots = [
-        plan.align(x, layout.with_dim(axis, rows)),
+        x,
         plan.align(1, Layout(layout.mesh, [rows])),
-        plan.add(Generate(own_positions, (own,))),
+        plan.add(Generate(GroupNumbers(met.cuts), (numbers,))),
     ]
-    results = [Spec(layout.with_dim(axis, groups), dtype) for dtype in dtypes]
-    first = plan.compute(replace(kernel, numbered=True), slots, *results)
-    return plan.returning(*range(first, first + len(results)))
+    local = [Spec(layout.with_dim(axis, met), dtype) for dtype in dtypes]
+    first = plan.compute(replace(kernel, numbered=True), slots, *local)
+
+    rests = layout.with_dim(axis, Dim.cut(rows.axes, (*range(rows.parts), rows.parts - 1)))
+    back = DimMap((range(cut, cut + 1), range(p, p + 1)) for p, cut in enumerate(met.cuts[1:-1]))
+    source = Source(
+        local[0].layout, tuple(back if d == axis else None for d in range(len(layout.dims)))
+    )
+    results = []
+    for slot, dtype in enumerate(dtypes, first):
+        rest = plan.add(Exchange((source,), (Spec(rests, dtype),), policy.floor), slot)
+        result = Spec(layout.with_dim(axis, owned), dtype)
+        results.append(plan.compute(JoinGroups(kernel.monoid, axis), [slot, rest], result))
+    return plan.returning(*results)
+
+
+@dataclass(frozen=True)
+class GroupNumbers:
+    """Generates the groups that each part meets. All but the first repeat the one before them."""
+
+    cuts: tuple[int, ...]
+
+    def __call__(self, positions: Positions) -> np.ndarray:
+        (index,) = grid(positions)
+        return index - np.searchsorted(self.cuts[1:], index, "right")
+
+
+@dataclass(frozen=True)
+class JoinGroups(Kernel):
+    """Drops the row that this part has sent back, and combines its last with any sent to it."""
+
+    monoid: str
+    axis: int
+    may_raise = False
+
+    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+        out = memory.empty(*wanted[0])
+        own, rest, into = (np.moveaxis(x, self.axis, 0) for x in (*map(stored, shards), out))
+        into[...] = own[len(own) - len(into) :]
+        if len(rest):
+            MONOIDS[self.monoid].combine(into[-1:], rest, out=into[-1:])
+        return [out]
 
 
 @dataclass(frozen=True)
@@ -152,7 +192,7 @@ class GroupReduce(Kernel):
         if codes.min() < 0:
             tile, codes = tile.compress(codes >= 0, axis), codes[codes >= 0]
         lines = [np.arange(side.start, side.stop) for side in (*before, *after)]
-        grid = np.ix_(*lines[:axis], codes, *lines[axis:])
-        places = sum(index * math.prod(out.shape[d + 1 :]) for d, index in enumerate(grid))
+        indices = np.ix_(*lines[:axis], codes, *lines[axis:])
+        places = sum(index * math.prod(out.shape[d + 1 :]) for d, index in enumerate(indices))
         terms = np.ascontiguousarray(tile, out.dtype)
         combine_at(combine, out.reshape(-1), np.reshape(places, -1), terms.reshape(-1))
