@@ -129,6 +129,15 @@ def test_fitting_gives_up_what_is_only_live_and_never_what_is_required(dry):
         assert (found.peak <= room * SHARD) == (room > 1)
 
 
+def test_a_reduction_is_stored_though_its_readers_are_asked_to_compute_it(dry):
+    """A reader took the first tile's part of each sum for the whole."""
+    y = stored(dry).sum(axis=1) + 1
+    batch = batch_of(dry, y)
+    found = schedule.schedule(batch._replace(recomputed=frozenset(range(len(batch.calls)))))
+    lazy = [stage.members[-1].step.name for stage in steps(found, Stage) if stage.lazy]
+    assert "reduce" not in lazy
+
+
 def test_a_loop_is_planned_once_and_few_schedules_are_remembered(dry, monkeypatch):
     monkeypatch.setattr(schedule, "MOST_CALLS", 100)
     monkeypatch.setattr(schedule, "known", {})

@@ -42,6 +42,8 @@ class Stage(Step):
     def __post_init__(self) -> None:
         self.decoded = sum(member.step.decoded for member in self.members)
         self.results = tuple(self.specs[sink.slot] for sink in self.sinks[: len(self.over)])
+        if self.lazy:  # a reader runs one tile for each box, so no loop may cut a reduction
+            assert len(self.sinks[0].loops) == len(self.results[0].shape)
 
     @property
     def specs(self) -> list[Spec]:

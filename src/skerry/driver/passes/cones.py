@@ -126,6 +126,8 @@ def _anchors(terms: Sequence[Term], batch: Batch, forced: set[Term]) -> set[Term
 
 def _can_be_lazy(term: Term, reader: Term, forced: set[Term], batch: Batch) -> bool:
     """Whether a whole step can do without `term` being stored. A view's base then has to be."""
+    if term.access and term.access.reduced:  # its boxes are finished only after several tiles
+        return False
     if reader.step.reads_lazy and batch.fuse:
         return True
     if term.kind is not Kind.VIEW:
