@@ -124,6 +124,7 @@ PROGRAMS ?= 100000
 .PHONY: programs
 programs: setup
 	$(BIN)/python -m tests.programs.campaign --count $(PROGRAMS)
+	$(BIN)/python -m tests.programs.campaign --count $$(( $(PROGRAMS) / 10 )) --staged
 
 # The memory bound for every pair of placements, a piece of over 2 GiB, and long loops.
 movement: setup

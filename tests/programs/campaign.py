@@ -2,15 +2,20 @@
 
 Each is checked against NumPy, then run again for the same bits on a twin mesh, with no reads on
 the way or with all that there can be, and with ample memory or a tenth of it.
+With `--staged` they are those of `staged.py`, and the twin also has short batches and is harmed.
 """
 
 import argparse
+import contextlib
+import logging
 import multiprocessing
 import os
 import resource
 import sys
+import tempfile
 import time
 import traceback
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import nullcontext
 from functools import partial
@@ -26,20 +31,31 @@ from tests.support.programs import (
     short_of_memory,
     shrink,
 )
+from tests.support.programs.staged import examine_staged, generate_staged
 
 SHAPES = [(2, 3), (3,), (2, 2), (1, 4), (2, 2, 2), (5,), (1,)]
 _CHUNK = 125
 
 
-def twins(shape: tuple[int, ...]) -> tuple[sk.Mesh, sk.Mesh]:
+@contextlib.contextmanager
+def twins(shape: tuple[int, ...], staged: bool) -> Iterator[tuple[sk.Mesh, sk.Mesh]]:
     """Two meshes that differ in all that must not change a bit."""
-    return sk.Mesh(shape, fuse=False), sk.Mesh(shape, machines=min(2, max(shape)))
+    options = {"machines": min(2, max(shape)), "on_failure": "recover" if staged else "raise"}
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        sk.Mesh(shape, fuse=False, store=f"file://{folder}/first") as first,
+        sk.Mesh(shape, store=f"file://{folder}/second", **options) as second,
+    ):
+        yield first, second
 
 
-def examine(meshes: tuple[sk.Mesh, sk.Mesh], program: Program) -> None:
+def examine(meshes: tuple[sk.Mesh, sk.Mesh], staged: bool, program: Program) -> None:
     first, second = meshes
     reads = _read_all if program.seed % 8 == 1 else None
     try:
+        if staged:
+            examine_staged(first, second, program)
+            return
         expected = check(program, first)
         with short_of_memory(second, expected) if program.seed % 3 == 0 else nullcontext():
             assert_same_bits(expected, run(program, second, reads))
@@ -54,30 +70,36 @@ def _read_all(arrays: dict[str, sk.Array]) -> None:
         x.to_numpy()
 
 
-def failures_among(seeds: range) -> list[str]:
+def failures_among(staged: bool, seeds: range) -> list[str]:
+    logging.getLogger("skerry").setLevel(logging.ERROR)
     shape, found = SHAPES[seeds.start // _CHUNK % len(SHAPES)], []
-    meshes = twins(shape)
-    for seed in seeds:
-        try:
-            program = generate(seed)
-        except MemoryError as error:
-            found.append(f"The generator needs mending for seed {seed}: {error}")
-            continue
-        try:
-            examine(meshes, program)
-        except Exception as error:
-            error.__notes__ = [note.partition("\n")[0] for note in getattr(error, "__notes__", [])]
-            story = "".join(traceback.format_exception(error, limit=-2))[-1200:]
-            found.append(f"On {shape}:\n{shrink(program, partial(examine, meshes))}\n{story}")
-    for mesh in meshes:
-        mesh.close()
+    with twins(shape, staged) as meshes:
+        test = partial(examine, meshes, staged)
+        for seed in seeds:
+            try:
+                program = generate_staged(seed) if staged else generate(seed)
+            except MemoryError as error:
+                found.append(f"The generator needs mending for seed {seed}: {error}")
+                continue
+            if story := _failure(test, program):
+                found.append(f"On {shape}:\n{shrink(program, test)}\n{story}")
     return found
+
+
+def _failure(test: Callable[[Program], None], program: Program) -> str | None:
+    try:
+        test(program)
+    except Exception as error:
+        error.__notes__ = [note.partition("\n")[0] for note in getattr(error, "__notes__", [])]
+        return "".join(traceback.format_exception(error, limit=-2))[-1200:]
+    return None
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--count", type=int, default=100_000)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--staged", action="store_true")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
     options = parser.parse_args()
     seeds, start, failed = range(options.first, options.first + options.count), time.time(), 0
@@ -86,7 +108,9 @@ def main() -> None:
     # A line with an absurd result must raise, and not take the whole machine's memory.
     resource.setrlimit(resource.RLIMIT_DATA, (2 * GiB, 2 * GiB))
     with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
-        for done, failures in enumerate(pool.map(failures_among, chunks), 1):
+        for done, failures in enumerate(
+            pool.map(partial(failures_among, options.staged), chunks), 1
+        ):
             failed += len(failures)
             for failure in failures:
                 print(failure, flush=True)

@@ -10,7 +10,9 @@ from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
 import skerry as sk
+from tests.programs.campaign import twins
 from tests.support.programs import assert_same_bits, check, generate, run, short_of_memory
+from tests.support.programs.staged import examine_staged, generate_staged
 
 
 @pytest.mark.parametrize("big", [False, True], ids=["small", "several tiles"])
@@ -62,3 +64,13 @@ def test_delays_reads_machines_and_fusion_change_no_bit(meshes, thorough):
             assert_same_bits(calm, run(program, other, disturb), nan_payloads=True)
         for timer in timers:
             timer.join()
+
+
+@pytest.mark.parametrize("shape", [(3,), (2, 2)], ids=str)
+def test_stages_batches_memory_and_kills_change_no_bit(shape, thorough):
+    with twins(shape, staged=True) as meshes:
+        fitted = [
+            examine_staged(*meshes, generate_staged(seed))
+            for seed in range(len(shape), 600 if thorough else 16, 2)
+        ]
+    assert any(fitted)

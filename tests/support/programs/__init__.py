@@ -4,7 +4,8 @@
     bits = check(program, mesh)                 # line by line against NumPy
     assert_same_bits(bits, run(program, other)) # no reads on the way, so fusion has its chance
 
-To cover a new operation, add one function to `entries.py`.
+To cover a new operation, add one function to `entries.py`. `staged.py` writes programs of
+another kind, for the passes.
 """
 
 from tests.support.programs import data_dependent, entries, numpy_entries

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import random
+import tempfile
 from collections.abc import Callable, Iterator
 from typing import Any
 from unittest import mock
@@ -195,9 +196,25 @@ def _scope_on(mesh: sk.Mesh, program: Program) -> Iterator[Scope]:
         x = data(seed, shape, dtype)
         return sk.asarray(x, placements=placements(seed, x) if seed % 5 > 1 else None)
 
+    def loaded(x: sk.Array, seed: int) -> sk.Array:
+        sk.save(x, "random")
+        return sk.load("random", placements=placements(seed, x) if seed % 2 else None)
+
+    def opened(x: sk.Array, seed: int) -> sk.Array:
+        path, rng = folders.enter_context(tempfile.TemporaryDirectory()), random.Random(seed)
+        sk.to_zarr(x, f"{path}/x", chunks=tuple(rng.randint(n // 4 + 1, n + 1) for n in x.shape))
+        return sk.open_zarr(f"{path}/x")
+
     scope = numpy_scope() | {"xp": sk, "new": new, "intersect1d": sk.intersect1d, "isin": sk.isin}
     scope["moved"] = lambda x, seed: x.redistribute(placements(seed, x))
-    with mesh.as_default(), mock.patch.object(mesh._program, "policy", program.policy):
+    scope["mapped"] = lambda f, x: sk.apply_gufunc(f, "()->()", x, output_dtypes=x.dtype)
+    scope |= {"loaded": loaded, "opened": opened}
+    with (
+        mesh.as_default(),
+        mock.patch.object(mesh._program, "policy", program.policy),
+        contextlib.ExitStack() as folders,
+    ):
+        folders.callback(scope.clear)  # a line's lambda has it for globals, and a plan keeps that
         yield scope
 
 

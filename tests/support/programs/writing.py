@@ -203,6 +203,8 @@ def _isin(x: np.ndarray, y: np.ndarray) -> np.ndarray:
 
 def numpy_scope() -> dict[str, Any]:
     helpers = {"data": data, "new": data, "moved": lambda x, _: x.copy(), "added": lambda x: x}
+    helpers |= dict.fromkeys(("loaded", "opened"), helpers["moved"])
+    helpers |= {"windows": np.lib.stride_tricks.sliding_window_view, "mapped": lambda f, x: f(x)}
     return {"np": np, "xp": np, "intersect1d": _intersect1d, "isin": _isin} | helpers
 
 
