@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -89,6 +90,28 @@ def test_a_source_that_was_replaced_is_still_there_for_a_recovery(tmp_path):
         mesh.recover()
         assert np.array_equal(x.to_numpy(), np.full(10**5, 2.0))
         assert np.array_equal(computed.to_numpy(), np.sqrt(np.arange(1e5)))
+
+
+@pytest.mark.parametrize("moment", ["_aligned", "_commit"])  # before our commit, and just after it
+def test_a_save_that_another_replaces_at_once_is_not_relied_on(tmp_path, monkeypatch, moment):
+    def overtaken(*args):
+        monkeypatch.undo()
+        result = original(*args)
+        with ThreadPoolExecutor(1) as elsewhere:
+            elsewhere.submit(sk.save, theirs, "state").result()
+        return result
+
+    original = getattr(saving, moment)
+    with sk.Mesh(1, store=tmp_path):
+        theirs = sk.zeros(10**6)
+        with sk.Mesh(2, store=tmp_path, on_failure="recover") as mesh:
+            sk.save(sk.arange(1e6), "state")
+            x = sk.load("state") + 1
+            monkeypatch.setattr(saving, moment, overtaken)
+            sk.save(x, "state")
+            lose(mesh)
+            assert np.array_equal(x.to_numpy(), np.arange(1e6) + 1)
+            assert mesh.recoveries == 1
 
 
 def test_a_source_that_was_destroyed_is_refused(tmp_path):

@@ -68,11 +68,20 @@ def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
 
     def attempt(pinned: bool) -> list[Source]:
         version = _commit(program, name, values)
-        pin = store.pin(version, _check(program)) if pinned else None
+        pin = _pin_if_current(program, version) if pinned else None
         fetches = (partial(_fetch, version, label, x.layout) for label, x in values.items())
         return [Source(fetch, name=name, pin=pin) for fetch in fetches]
 
     program.checkpoints.saving(name, list(values.values()), attempt)
+
+
+def _pin_if_current(program: Program, version: Version) -> Pin | None:
+    """Another driver may have replaced it already, and then the lineage must be kept instead."""
+    try:
+        pin = store_of(program).pin(version.name, _check(program))
+    except StoreError:  # the save is committed, whatever has become of the store since
+        return None
+    return pin if pin.version.folder == version.folder else None
 
 
 def shelve(new_name: Callable[[], str], value: Value) -> Source:

@@ -59,22 +59,22 @@ class Holder:
         self._held = set[str]()
         self._thread: threading.Thread | None = None
 
-    def pin(self, catalog: Catalog, what: str | Version) -> Pin:
-        version = catalog.find(what) if isinstance(what, str) else what
+    def pin(self, catalog: Catalog, name: str) -> Pin:
+        version = catalog.find(name)
         for _ in range(_RESTARTS):
             pin = Pin(self._store, version, self)
             self._hold(pin.name)
             # A store that may only be read takes no pins. Its chunks still cannot be mistaken.
-            if not catalog.pin([pin.name]) or not isinstance(what, str):
+            if not catalog.pin([pin.name]):
                 return pin
             try:
-                if (version := catalog.find(what)).folder == pin.version.folder:
+                if (version := catalog.find(name)).folder == pin.version.folder:
                     return pin
             except NotSavedError:
                 pin.release()
                 raise
         raise StoreError(
-            f"cannot load {what!r}: it was saved over {_RESTARTS} times while it was being found; "
+            f"cannot load {name!r}: it was saved over {_RESTARTS} times while it was being found; "
             f"save it less often, or under a new name each time"
         )
 

@@ -72,10 +72,10 @@ class Store:
         with self.catalog(check) as catalog:
             return catalog.find(name)
 
-    def pin(self, what: str | Version, check: Check = bool) -> Pin:
-        """Hold a version, or a name's current one, so that it stays readable."""
+    def pin(self, name: str, check: Check = bool) -> Pin:
+        """Hold a name's current version, so that it stays readable."""
         with self.catalog(check) as catalog:
-            return self._holder.pin(catalog, what)
+            return self._holder.pin(catalog, name)
 
     def source(
         self, version: Version, label: Label, machines: Machines, check: Check = bool
