@@ -12,6 +12,7 @@ import zarr
 import skerry as sk
 from skerry.driver.data import saving
 from skerry.driver.recovery import checkpoints, lineage, policy
+from skerry.io.store import places
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -112,6 +113,46 @@ def test_a_save_that_another_replaces_at_once_is_not_relied_on(tmp_path, monkeyp
             lose(mesh)
             assert np.array_equal(x.to_numpy(), np.arange(1e6) + 1)
             assert mesh.recoveries == 1
+
+
+def unwatched(monkeypatch, store, machines):
+    """A mesh whose store is neither repaired nor looked at in the background."""
+    monkeypatch.setattr(places.StandIns, "watch", lambda _: None)
+    return sk.Mesh(3, machines=machines, store=store, on_failure="recover")
+
+
+@pytest.mark.parametrize("looks_in_vain", [0, 1])
+def test_a_recovery_outlasts_the_disks_servers(tmp_path, monkeypatch, looks_in_vain):
+    data, look = np.arange(1e6), places.Store.look_for_disks
+    with unwatched(monkeypatch, tmp_path, 3) as mesh:
+        sk.save(sk.asarray(data), "state")
+        saved = sk.load("state") + 1
+        sk.save(saved, "state")
+        loaded = sk.load("state") * 2
+        mesh.wait()
+        looks = iter([bool] * looks_in_vain)
+        monkeypatch.setattr(places.Store, "look_for_disks", lambda own: next(looks, look)(own))
+        for server in mesh._store._servers.values():
+            server.kill()
+            server.wait()
+        lose(mesh, 1, tmp_path)
+        assert np.array_equal(saved.to_numpy(), data + 1)
+        assert np.array_equal(loaded.to_numpy(), 2 * data + 2)
+
+
+def test_a_load_is_read_again_from_a_disk_that_was_away_at_first(tmp_path, monkeypatch):
+    data, store, away = np.arange(1e6), tmp_path / "store", tmp_path / "away"
+    with unwatched(monkeypatch, store, 3):
+        sk.save(sk.asarray(data), "input")
+    (store / "machine-2").rename(away)
+    with unwatched(monkeypatch, store, 2) as mesh:
+        x = sk.load("input")
+        y = x * 2
+        mesh.wait()
+        away.rename(store / "machine-2")
+        lose(mesh, 0, store)
+        assert np.array_equal(y.to_numpy(), 2 * data)
+        assert np.array_equal(x.to_numpy(), data)
 
 
 def test_a_source_that_was_destroyed_is_refused(tmp_path):

@@ -45,6 +45,7 @@ class Node:
     digests: bytes | None = None  # of each rank's shard, if the user's own function made it
     sources: tuple[Any, ...] = ()  # other ways to get it; see `recovery.lineage`
     pin: Any = None  # keeps what it reads in the store
+    renew: "Callable[[Program], Step] | None" = None  # makes its step again, for new workers
 
     def __init__(
         self, step: Step, operands: tuple["Node", ...], arguments: tuple[Any, ...], site: int
@@ -64,7 +65,8 @@ class Node:
     def cut(self) -> None:
         assert self.name is not None
         self.is_cut, self.rereadable, self.operands, self.arguments = True, False, (), ()
-        self.step, self.pin = Standin.of(self.step.results, transposes=self.step.transposes), None
+        self.step = Standin.of(self.step.results, transposes=self.step.transposes)
+        self.pin = self.renew = None
 
 
 class Value:

@@ -190,6 +190,8 @@ class Mesh:
             self._spill,
         )
         _log.info("skerry: the workers are ready (%d of them)", self.size)
+        if self._store and self._supervisor:  # disks go and come with their machines
+            self._store.look_for_disks()
         # After a recovery, workers may have to share fewer machines.
         ledger.limit = int(memory_limit or launcher.memory_per_worker)
         ledger.disk = None if self._spill is None else session.disk_per_worker

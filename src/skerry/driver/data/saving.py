@@ -4,8 +4,9 @@ import math
 import warnings
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
+from typing import Any
 
 import numpy as np
 
@@ -122,7 +123,9 @@ def load(
 
     pin, sources = program.checkpoints.restartable(find) if program.checkpoints else find()
     return {
-        label: _restore(program, x, choose(label, x.saved.shape, np.dtype(x.saved.dtype)), pin)
+        label: _restore(
+            program, label, x, choose(label, x.saved.shape, np.dtype(x.saved.dtype)), pin
+        )
         for label, x in sources.items()
     }
 
@@ -135,7 +138,7 @@ def _imagine(program: Program, spec: Spec) -> Value:
 
 
 def _restore(
-    program: Program, source: chunks.Source, layout: Layout, pin: Pin | None = None
+    program: Program, label: Label, source: chunks.Source, layout: Layout, pin: Pin | None = None
 ) -> Value:
     """One saved array in exactly this layout. If it has gone, the value carries a `StoreError`."""
     stage, dtype = reading_layout(layout, source.saved.chunk), np.dtype(source.saved.dtype)
@@ -145,16 +148,25 @@ def _restore(
     scratch = chunks.READ_BUFFERS * source.saved.file_size + buffered * dtype.itemsize
     step = Load(read, (result,), moved * dtype.itemsize, scratch, True, decoded=result.nbytes)
     (value,) = program.emit(step)
-    value.node.pin = pin
+    if pin:
+        value.node.pin, value.node.renew = pin, partial(_renewed, step, read, pin, label)
     value = operations.redistribute(value, layout)
     value.node.rereadable = True
     return value
 
 
+def _renewed(
+    step: Load, read: Callable[..., Any], pin: Pin, label: Label, program: Program
+) -> Load:
+    """The same load, with the disks and the ranks where they are now."""
+    source = pin.source(label, _machines(program), _check(program))
+    return replace(step, function=partial(read, source=source))
+
+
 def _fetch(version: Version, label: Label, layout: Layout, program: Program) -> Value:
     """An array of a version that was loaded or saved earlier, for a recovery."""
     source = store_of(program).source(version, label, _machines(program), _check(program))
-    value = _restore(program, source, layout)
+    value = _restore(program, label, source, layout)
     program.ask(CHECK, [value])
     return value
 

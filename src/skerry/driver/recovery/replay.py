@@ -9,6 +9,7 @@ from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.errors import MeshError, PlanError, misuse
+from skerry.io.store.chunks import Unanswered
 from skerry.worker.shards import CHECK
 
 _FORGOTTEN = (
@@ -50,6 +51,9 @@ class Replay:
         main = self._main
         program = Program(main.mesh, main.policy, main.ledger.blank(), main.fuse)
         program.session, program.owner, program.next_name = session, main.owner, main.next_name
+        for node in ancestors([*main.graph.stored, *main.graph.pending], lambda _: False):
+            if node.renew:
+                node.step = node.renew(program)
         try:
             twins = self._repeat(program)
             program.compute(list(twins.values()))
@@ -101,10 +105,17 @@ def _fetched(source: Source, program: Program) -> Value:
         value = source.fetch(program)
     except (MeshError, PlanError):
         raise
+    except Unanswered as error:
+        raise _for_now(error) from None
     except Exception as error:
         raise SourceGone(source, f"cannot be read again: {error}") from error
     value.node.rereadable = False
     return value
+
+
+def _for_now(error: Unanswered) -> MeshError:
+    """Nothing has been lost, so this is worth another attempt."""
+    return MeshError(f"the mesh cannot be recovered yet, since {error}")
 
 
 def _check_files(program: Program, values: Sequence[Value]) -> None:
@@ -113,6 +124,8 @@ def _check_files(program: Program, values: Sequence[Value]) -> None:
         program.ask(CHECK, values)
     except MeshError:
         raise
+    except Unanswered as error:
+        raise _for_now(error) from None
     except OSError as error:
         raise misuse(f"the mesh cannot be recovered, as a source has gone: {error}") from error
     except Exception:

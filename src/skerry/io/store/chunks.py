@@ -263,7 +263,7 @@ class _Reader:
             f"\n  {disk}: {'the copy is damaged' if disk in damaged else errors[disk]}"
             for disk in sorted(errors, key=lambda d: isinstance(errors[d], FileNotFoundError))[:8]
         )
-        if all(isinstance(error, TimeoutError) for error in errors.values()):
+        if all(isinstance(error, (TimeoutError, ConnectionError)) for error in errors.values()):
             raise Unanswered(f"the store has stopped answering{lines}")
         raise StoreError(
             f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "

@@ -68,6 +68,11 @@ class Store:
             yield Catalog(fleet, self.copies, self.person)
             self._absent = frozenset(self._known.keys() - fleet.addresses.keys() | fleet.silent)
 
+    def look_for_disks(self) -> None:
+        """Learn of those that have come back or moved, for the sources that are made next."""
+        with contextlib.suppress(StoreError):
+            self._known = self._known | {disk.name: disk for disk in self.addresses()}
+
     def find(self, name: str, check: Check = bool) -> Version:
         with self.catalog(check) as catalog:
             return catalog.find(name)
