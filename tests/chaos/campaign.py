@@ -18,7 +18,7 @@ from tests.chaos.lane import KINDS, Plan
 
 _ROOT = Path(__file__).parents[2]
 _SHORT_DEADLINE = 4.0
-_LANES = *["local"] * 8, *["mpi", "s3", "cluster"] * 2, "cluster-mpi"
+_LANES = *["local"] * 8, *["mpi", "s3", "cluster"] * 2, "cluster-mpi", "slurm"
 # The shell is process 1 in there, and adopts the orphans. When it ends, the kernel ends the rest.
 ISOLATED = "unshare", "-nmpf" + "r" * bool(os.getuid()), "--mount-proc", "--kill-child"
 # A session of its own, or the kernel hangs up on a paused driver if the shell that began it all
@@ -48,6 +48,7 @@ def main() -> int:
     add("--lanes", nargs="+", default=_LANES, choices=KINDS, metavar="KIND", help=" ".join(KINDS))
     add("--faults", type=int, default=500, help="that strike, at least, in all")
     add("--overlap", type=float, default=0.3, help="the odds of a second fault on top of one")
+    add("--drivers", type=int, default=3, choices=(2, 3), help="in a lane; the third spills")
     add("--seed", type=int, default=secrets.randbelow(10**6))
     add("--only", nargs="+", default=(), metavar="HARM", help="names from harms.py")
     add("--folder", type=Path, help="for the records; by default a new one, which is kept")
@@ -55,9 +56,9 @@ def main() -> int:
     folder = options.folder or Path(tempfile.mkdtemp(prefix="skerry-chaos-"))
     print(f"seed {options.seed}, records in {folder}", flush=True)
     # Every cluster, and one in three of the others, has the default deadline.
-    shared = options.seed, options.faults, options.only, options.overlap
+    shared = options.seed, options.faults, options.only, options.overlap, options.drivers
     plans = [
-        Plan(kind, _SHORT_DEADLINE if k % 3 and "cluster" not in kind else None, *shared)
+        Plan(kind, _SHORT_DEADLINE if k % 3 and not KINDS[kind][0].is_cluster else None, *shared)
         for k, kind in enumerate(options.lanes)
     ]
     return checker.report(run(plans, folder.absolute()))

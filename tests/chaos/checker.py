@@ -4,6 +4,7 @@ python -m tests.chaos.checker FOLDER...
 """
 
 import math
+import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
@@ -20,7 +21,11 @@ _FLOOR = 4 * 2**20  # of buffers, from docs/memory.md
 _REFUSALS = "MeshError", "StoreError", "NotSavedError"
 _UNKNOWN = {"hit": (), "doomed": (), "until": math.inf}  # of a fault
 _UNKNOWN |= dict.fromkeys(("confined", "harmless", "readable"), False)
-_REPLACED = "replaced or removed"  # recovery may refuse an array whose saved version has gone
+_COSTS_COPIES = "empty_disk", "old_disk", "corrupt_chunks", "swap_chunks", "lose_two_disks"
+_LOST_CHUNK = re.compile(
+    r"no sound copy of chunk \w+-([0-9a-f]{16})-"
+)  # its save began then, in ns
+_SAVES, _LOADS = ("save", "update"), ("load", "hold")
 
 
 class Violation(NamedTuple):
@@ -76,8 +81,20 @@ class History:
         begin, end = call.span
         return [fault for fault in self.faults if fault["time"] < end and begin < fault["until"]]
 
-    def of(self, job: str) -> list[Call]:
-        return [call for call in self.calls if call.begin["job"] == job]
+    def of(self, *jobs: str) -> list[Call]:
+        return [call for call in self.calls if call.begin["job"] in jobs]
+
+    def is_worn_out(self, call: Call) -> bool:
+        """Whether it needed a version that had been saved over, and had since lost two disks.
+
+        Only a pin keeps such a version, and docs/saving.md says that nobody repairs it.
+        """
+        found = _LOST_CHUNK.search(call.end.get("message", ""))
+        if not found or call.begin["job"] in _LOADS:
+            return False
+        saved = int(found[1], 16) / 1e9
+        faults = [f for f in self.faults if saved < f["until"] and f["time"] < call.span[1]]
+        return len({f["machine"] for f in faults if f["harm"] in _COSTS_COPIES}) > 1
 
     def delays(self) -> Iterator[tuple[Event, str, float]]:
         """For each mesh that a fault doomed or failed, the seconds until its driver was told."""
@@ -148,13 +165,13 @@ def repeatable(histories: Sequence[History]) -> Iterator[str]:
 def saved(history: History) -> Iterator[str]:
     """A load gives a version that someone saved, and none older than one known to be there."""
     saves, known = defaultdict(list), defaultdict(lambda: math.inf)
-    for call in history.of("save"):
+    for call in history.of(*_SAVES):
         saves[call.begin["name"]].append(call)
-    for call in (*history.of("save"), *history.of("load")):  # its save returned, or it was loaded
+    for call in history.of(*_SAVES, *_LOADS):  # its save returned, or it was loaded
         if call.succeeded:
             token = (call.begin | call.end)["token"]
             known[token] = min(known[token], call.span[1])
-    for load in history.of("load"):
+    for load in history.of(*_LOADS):
         begin, end = load.span
         own = saves[load.begin["name"]]
         returned = [save for save in own if known[save.begin["token"]] < begin]
@@ -202,6 +219,8 @@ def no_false_alarm(history: History) -> Iterator[str]:
     """Only the library's own errors, and only while something is wrong."""
     for call in history.calls:
         raised, faults = call.end.get("raised"), history.during(call)
+        if history.is_worn_out(call):
+            continue
         if raised not in (None, "KeyboardInterrupt", *_REFUSALS):
             yield f"not one of the library's errors: {call}\n{call.end.get('trace')}"
         elif (call.noticed or raised in _REFUSALS[:2]) and all(f["harmless"] for f in faults):
@@ -219,10 +238,7 @@ def recovers(history: History) -> Iterator[str]:
     for call in history.calls:
         job, faults = call.begin["job"], history.during(call)
         promised = job == "recover" or (call.begin["automatic"] and job != "open")
-        excused = any(fault["beyond"] for fault in faults)
-        # Another driver may save over what is being loaded, and "raise" makes no checkpoints.
-        unguarded = job == "load" or not call.begin["automatic"]
-        excused |= unguarded and _REPLACED in call.end.get("message", "")
+        excused = any(fault["beyond"] for fault in faults) or history.is_worn_out(call)
         if promised and call.end.get("raised") == "MeshError" and not excused:
             yield f"it did not recover: {call}"
 
@@ -284,6 +300,8 @@ def summary(histories: Sequence[History]) -> str:
     lines += [f"{what}: {max(own, default=0):.2f}, of {len(own)}" for what, own in worst.items()]
     lines.append(f"finished: {dict(Counter(c.begin['job'] for c in calls if c.succeeded))}")
     lines.append(f"raised: {dict(Counter(filter(None, (c.end.get('raised') for c in calls))))}")
+    worn = sum(history.is_worn_out(call) for history in histories for call in history.calls)
+    lines.append(f"refused for a replaced version that had lost two disks: {worn}")
     lines.append(f"recovered unasked: {sum(call.noticed and call.succeeded for call in calls)}")
     return "\n".join(lines)
 

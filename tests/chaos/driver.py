@@ -24,27 +24,31 @@ from typing import Any
 import skerry as sk
 from skerry.errors import NotSavedError
 from tests.chaos import jobs
+from tests.chaos.model import Model
 from tests.chaos.record import Writer
 
 SHARED_NAMES = "shared/a", "shared/b"  # every driver saves over these
 _LONGEST_REST = 0.5
+_ROOMY = 2**30  # a memory limit under which nothing is spilled
 _PUBLIC_ERRORS = NotSavedError, sk.StoreError, sk.MeshError
 
 
 class Driver:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.rng = options, random.Random(f"{options.seed} {time.time()}")
-        self.settings = {"shard_above": 0, "memory_limit": 2**30} | json.loads(options.mesh)
+        self.settings = {"shard_above": 0, "memory_limit": _ROOMY} | json.loads(options.mesh)
         self.automatic = self.settings.get("on_failure") == "recover"
         self.write = Writer(options.folder / f"{options.name}.jsonl", driver=options.name)
         self.mesh: sk.Mesh | None = None
         self.residents: jobs.Residents | None = None
+        self.model = Model(options.name)
         self.inside = self.stopping = False
         self.turns = itertools.count()
         self.workers: list[Any] = []
         self.lasting: list[str] = []  # names that are saved once, and never again
         with socket.socket(type=socket.SOCK_DGRAM) as route:
-            route.connect((re.split("[,:]", self.settings.get("cluster", "127.0.0.1"))[0], 9))
+            near = options.near or self.settings.get("cluster", "127.0.0.1")
+            route.connect((re.split("[,:]", near)[0], 9))
             self.address = route.getsockname()[0]  # as the workers know this machine
 
     def overhear(self, record: logging.LogRecord) -> bool:
@@ -83,9 +87,11 @@ class Driver:
             trace = "".join(traceback.format_exception(error))[-2500:]
             kind = next((x for x in _PUBLIC_ERRORS if isinstance(error, x)), type(error))
             self.write("end", raised=kind.__name__, message=str(error)[:900], trace=trace)
+            if kind is sk.StoreError and isinstance(getattr(job, "__self__", None), Model):
+                self.model = Model(self.options.name)  # its arrays may carry that error for good
             return type(error)("")  # its traceback would keep the job's arrays alive
         self.write("end", raised=None, **found)
-        if job is jobs.save and arguments["name"] not in SHARED_NAMES:
+        if job is jobs.save and arguments["name"] not in (*SHARED_NAMES, jobs.FIELD):
             self.lasting.append(arguments["name"])
         self.note_workers()
         return None
@@ -94,11 +100,12 @@ class Driver:
         self.mesh = sk.Mesh(**self.settings)
 
     def close(self, mesh: sk.Mesh, found: jobs.Found) -> None:
-        self.mesh = self.residents = None
+        self.mesh, self.residents, self.model = None, None, Model(self.options.name)
         mesh.close()
 
     def settle(self, mesh: sk.Mesh, found: jobs.Found, seed: int) -> None:
         self.residents = jobs.Residents(mesh, seed, self.options.name, self.options.files)
+        self.model = Model(self.options.name)
 
     def attempt(self, job: Callable[..., Any], **arguments: Any) -> None:
         """Do a job, and after a failure whatever it takes to have a mesh again."""
@@ -125,6 +132,8 @@ class Driver:
             self.note_workers()
             if self.residents:
                 self.attempt(self.residents.read)
+            if self.mesh:
+                self.attempt(self.model.review)
 
     def prepare(self) -> None:
         while not (self.mesh and self.residents):
@@ -141,14 +150,20 @@ class Driver:
             return jobs.save, {"name": f"lasting/{seed}", "token": seed}
         if next(self.turns) % 3 == 0:  # a lane waits for a load before it goes on
             return jobs.load, {"name": rng.choice([shared, *self.lasting]), "seed": seed}
+        has_field, is_roomy = self.model.has_field, self.settings["memory_limit"] == _ROOMY
         choices = [
             (10, jobs.random_program, {"seed": seed}),
+            (1.5, jobs.random_program, {"seed": seed, "big": True}),
+            (1, jobs.save, {"name": jobs.FIELD, "token": seed}),
+            (2 if has_field else 10, self.model.hold, {"name": jobs.FIELD, "seed": seed}),
+            (2 * has_field, self.model.update, {"name": jobs.FIELD, "token": seed}),
+            (8 * has_field, self.model.advance, {"seed": seed}),
             (2, jobs.partials, {"seed": seed}),
             (1, jobs.too_big, {"seed": seed}),
             (6, self.residents.step, {"seed": seed}),
             (6, jobs.save, {"name": shared, "token": seed}),
             (2, jobs.load, {"name": shared, "seed": seed}),
-            (0.8, jobs.redistribution, moved),
+            (0.8 * is_roomy, jobs.redistribution, moved),
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
             (0.3, self.settle, {"seed": seed}),
             (0.05, self.close, {}),
@@ -166,7 +181,7 @@ class Driver:
             began, (job, arguments) = time.monotonic(), self.choose()
             self.attempt(job, **arguments)
             time.sleep(min(_LONGEST_REST, self.options.rest * (time.monotonic() - began)))
-        for name in (*SHARED_NAMES, *self.lasting):
+        for name in (*SHARED_NAMES, jobs.FIELD, *self.lasting):
             self.prepare()
             self.attempt(jobs.load, name=name, seed=0)
         if self.mesh:
@@ -181,6 +196,7 @@ if __name__ == "__main__":
     parser.add_argument("--mesh", required=True, help="sk.Mesh's arguments, as JSON; two axes")
     parser.add_argument("--seed", type=int, default=0, help="of the main job's inputs")
     parser.add_argument("--files", help="a folder that every worker sees, for Zarr files")
+    parser.add_argument("--near", help="any worker's address, if `cluster` is not one")
     parser.add_argument("--shard-mib", type=int, default=12, help="in a large redistribution")
     parser.add_argument(
         "--scale", type=int, default=1, help="of saves. Give all drivers the number of machines"

@@ -69,7 +69,7 @@ def kill_worker_and_its_successor(at: Target) -> Iterator[Effect]:
     old = set(driver.children(recursive=True))
     signal_all(victims := at.worker(), signal.SIGKILL)
     time.sleep(at.rng.uniform(0.5, 3))
-    new = [p for p in set(driver.children(recursive=True)) - old if runs(p, "cluster.host")]
+    new = [p for p in set(driver.children(recursive=True)) - old if runs(p, "cluster.agent")]
     signal_all(new[:1], signal.SIGKILL)
     yield at.one_mesh([*victims, *new[:1]])  # the first may have come as the mesh was closing
 
@@ -132,9 +132,10 @@ def cut_drivers(at: Target) -> Iterator[Effect]:
 
 
 def kill_daemon(at: Target) -> Iterator[Effect]:
-    """One of Ray's processes, the gateway or a disk's server. The node must put it right."""
-    _, *own = at.world.processes(at.machine)
-    daemons = [p for p in own if any(runs(p, x) for x in ("gcs_server", "raylet", "node.run_"))]
+    """One of Ray's or Slurm's processes, or a disk's server. The node must put it right."""
+    assert isinstance(at.world, Cluster)
+    own = at.world.processes(at.machine)
+    daemons = [p for p in own if any(runs(p, x) for x in at.world.daemons)]
     signal_all(victims := at.rng.sample(daemons, 1), signal.SIGKILL)
     yield Effect(victims, repair=True, seconds=at.deadline + 10)
 

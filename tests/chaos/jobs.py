@@ -18,6 +18,8 @@ Found = dict[str, Any]
 PLACEMENTS = sk.Shard(0), sk.Shard(1), sk.Replicate()
 _PRIME = 2147483647
 _ENSEMBLE = 6, 3, 50, 77
+FIELD = "shared/field"  # its versions have one shape, and are too large for a copy on the driver
+_FIELD_SHAPE = 1320, 401
 
 
 def digest(arrays: dict[str, Any]) -> str:
@@ -38,9 +40,12 @@ def pattern(xp: Any, token: int, shape: tuple[int, int]) -> Any:
     return xp.reshape(rows * 7919 * shape[1] + token, (-1, 1)) + columns * 7919
 
 
-def random_program(mesh: sk.Mesh, found: Found, seed: int) -> None:
-    """Once line by line against NumPy, and once with no reads on the way."""
-    program = programs.generate(seed)._replace(policy=programs.writing.POLICIES[0])
+def random_program(mesh: sk.Mesh, found: Found, seed: int, big: bool | None = None) -> None:
+    """Once line by line against NumPy, and once with no reads on the way.
+
+    Only a `big` one has shards of several tiles, and so goes through stages.
+    """
+    program = programs.generate(seed, big=big)._replace(policy=programs.writing.POLICIES[0])
     try:
         found["want"] = digest(programs.check(program, mesh))
     except AssertionError as error:
@@ -138,8 +143,12 @@ def too_big(mesh: sk.Mesh, found: Found, seed: int) -> None:
     found["got"] = digest({"": x + 1})
 
 
-def _contents(xp: Any, token: int, scale: int) -> dict[str, Any]:
-    big = pattern(xp, token, (120 * scale + token % 97, 400 + token % 211))
+def contents(xp: Any, name: str, token: int, scale: int) -> dict[str, Any]:
+    shape = _FIELD_SHAPE if name == FIELD else (120 * scale + token % 97, 400 + token % 211)
+    return derived(xp, pattern(xp, token, shape), token)
+
+
+def derived(xp: Any, big: Any, token: int) -> dict[str, Any]:
     return {
         "big": big,
         "real": big[::3] / 7,
@@ -149,14 +158,15 @@ def _contents(xp: Any, token: int, scale: int) -> dict[str, Any]:
 
 
 def save(mesh: sk.Mesh, found: Found, name: str, token: int, scale: int) -> None:
-    sk.save(_contents(sk, token, scale), name)
+    sk.save(contents(sk, name, token, scale), name)
 
 
 def load(mesh: sk.Mesh, found: Found, name: str, seed: int, scale: int) -> None:
     placements = tuple(random.Random(seed).choices(PLACEMENTS, k=mesh.ndim))
     arrays = sk.load(name, placements={"big": placements})
     token = int(arrays["token"])
-    found |= {"got": digest(arrays), "want": digest(_contents(np, token, scale)), "token": token}
+    want = contents(np, name, token, scale)
+    found |= {"got": digest(arrays), "want": digest(want), "token": token}
 
 
 class Residents:

@@ -17,7 +17,7 @@ from skerry.tools import cli
 from tests.chaos import harms
 from tests.chaos.checker import PATIENCE, PROMISE
 from tests.chaos.record import Event, Writer
-from tests.chaos.worlds import Bucket, Cluster, World
+from tests.chaos.worlds import Bucket, Cluster, Slurm, World
 from tests.support.processes import is_alive
 
 KINDS = {
@@ -26,6 +26,12 @@ KINDS = {
     "s3": (Bucket, "tcp"),
     "cluster": (Cluster, "tcp"),
     "cluster-mpi": (Cluster, "mpi"),
+    "slurm": (Slurm, "tcp"),
+}
+_DRIVERS = {
+    "raise": {"on_failure": "raise"},
+    "recover": {"on_failure": "recover"},
+    "spill": {"on_failure": "recover", "memory_limit": 4 * 2**20},
 }
 
 
@@ -36,6 +42,7 @@ class Plan(NamedTuple):
     faults: int  # in all the lanes together
     only: tuple[str, ...] = ()  # these harms in this order, instead of the deck
     overlap: float = 0.0  # the odds that a second fault falls on top of one
+    drivers: int = 2
 
 
 class Blow(NamedTuple):
@@ -53,10 +60,10 @@ class Lane:
 
     def run(self) -> None:
         plan, world = self.plan, self.world
-        for mode, shape in zip(("raise", "recover"), self.rng.sample(world.shapes, 2)):
-            mesh = {"shape": shape, "on_failure": mode, "transport": KINDS[plan.kind][1]}
+        for name, shape in zip(_DRIVERS, self.rng.sample(world.shapes, plan.drivers)):
+            mesh = _DRIVERS[name] | {"shape": shape, "transport": KINDS[plan.kind][1]}
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
-            world.add_driver(mode, mesh, f"--seed={plan.seed}")
+            world.add_driver(name, mesh, f"--seed={plan.seed}")
         going = self.await_loads(0)
         for number, harm in enumerate(self.deal()):
             if not going or self.faults_so_far() >= plan.faults:

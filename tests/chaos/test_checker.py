@@ -106,6 +106,28 @@ def test_a_mesh_that_was_not_doomed_must_hear_of_its_failure_in_time_too():
     assert broken(parts) == {"never_hangs"}
 
 
+def test_a_recovery_may_miss_a_version_only_after_two_disks_have_lost_copies_of_it():
+    parts = sound()
+    parts["recover"][1] |= {"raised": "MeshError", "message": _lost(saved=5)}
+    parts["fault"][0] |= {"harm": "old_disk", "machine": 0}
+    assert broken(parts) == {"recovers"}
+    earlier = parts["fault"][0] | {"fault": 1, "time": 6.2, "machine": 1}
+    parts["earlier"] = [earlier, {"kind": "settled", "time": 6.5, "fault": 1}]
+    assert not broken(parts)
+    parts["recover"][1]["message"] = _lost(saved=7)
+    assert broken(parts) == {"recovers"}
+
+
+def test_a_load_must_be_recovered_though_its_name_was_saved_over():
+    parts, failure = sound(), {"raised": "MeshError", "message": "it was replaced or removed"}
+    parts["unharmed"] = call("load", 11, 12, {"name": "x"}, driver="b", **failure)
+    assert broken(parts) == {"recovers"}
+
+
+def _lost(saved):
+    return f"no sound copy of chunk ab-{saved * 10**9:016x}-cd/big/c.0 is left"
+
+
 def test_a_version_that_has_been_loaded_may_not_go_back_though_its_save_failed():
     parts = sound()
     parts["failure"] = call("save", 9, 27, {"name": "x", "token": 3}, raised="MeshError")

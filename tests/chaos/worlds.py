@@ -4,7 +4,9 @@ import contextlib
 import itertools
 import json
 import os
+import secrets
 import shutil
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -12,12 +14,15 @@ from typing import Any
 
 import psutil
 
+from skerry.io.store.standalone import PORT
 from tests.chaos.record import Reader
-from tests.support import network
+from tests.support import network, slurm
 from tests.support.clusters import family, has, wait_for
 from tests.support.processes import is_alive
 
 _DISK_SIZE = "160M"
+_CLI = sys.executable, "-m", "skerry"
+_ROOM = "--cores=6", "--memory=12GiB"  # so that three machines can hold every mesh
 _S3_PORT = 5000
 # One request at a time, since moto checks a write's condition and makes the write in two steps.
 _S3_SERVER = f"""
@@ -107,7 +112,8 @@ class World:
         found = []
         for pid, name in last["workers"]:
             with contextlib.suppress(psutil.NoSuchProcess):
-                if (machine is None or str(name) == str(machine)) and is_alive(pid):
+                is_there = machine is None or str(name).removeprefix("machine-") == str(machine)
+                if is_there and is_alive(pid):
                     found.append(psutil.Process(pid))
         return found
 
@@ -168,25 +174,30 @@ class Cluster(World):
     machines = 4
     shapes = (2, 2), (2, 3), (1, 3)
     is_cluster = True
+    daemons: tuple[str, ...] = "gcs_server", "raylet", "node.run_"
 
     def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
         super().__init__(folder, stack)
         os.environ["SKERRY_SECRET_FILE"] = str(folder / "secret")
         self._hosts = stack.enter_context(network.machines(self.machines))
-        self._heads = ",".join(address for address, _ in self._hosts[:2])
-        self.mesh = {"cluster": self._heads, "machines": 3}
-        self.store_words = ["--cluster", self._heads]
         self._nodes: dict[int, subprocess.Popen[bytes]] = {}
+        self._configure()
         for machine in range(self.machines):
             self.start(machine)
         self.wait_until_whole()
 
+    def _configure(self) -> None:
+        self._heads = ",".join(address for address, _ in self._hosts[:2])
+        self.mesh = {"cluster": self._heads, "machines": 3}
+        self.store_words = ["--cluster", self._heads]
+
     def start(self, machine: int) -> None:
         words = f"--head={self._heads}", f"--data={self.disks[machine].link}", f"--name={machine}"
-        inside, room = self._hosts[machine][1], ("--cores=4", "--memory=8GiB")
+        self._nodes[machine] = self._on(machine, *_CLI, "node", *words, *_ROOM)
+
+    def _on(self, machine: int, *command: str) -> subprocess.Popen[bytes]:
         named = "unshare", "-u", "sh", "-c", f'hostname machine-{machine}; exec "$@"', "sh"
-        command = *inside, *named, sys.executable, "-m", "skerry", "node", *words, *room
-        self._nodes[machine] = subprocess.Popen(command)
+        return subprocess.Popen([*self._hosts[machine][1], *named, *command])
 
     def processes(self, machine: int) -> list[psutil.Process]:
         return family(self._nodes[machine])
@@ -218,6 +229,73 @@ class Cluster(World):
 
     def wait_until_whole(self) -> None:
         wait_for(self._heads, has(*map(str, range(self.machines))))
+
+
+class Slurm(Cluster):
+    """A real Slurm, whose controller is beside the drivers, and `skerry store serve` on each node.
+
+    The drivers are the store's guests. A node restarts its own daemons, as systemd would.
+    """
+
+    daemons = "slurmd -D", "slurmstepd", "store serve"
+    _AGAIN = "sh", "-c", 'while :; do eval "$COMMAND"; sleep 1; done'
+
+    def _configure(self) -> None:
+        (folder := self.folder / "slurm").mkdir()
+        os.environ["SLURM_CONF"] = str(folder / "slurm.conf")
+        os.environ["PATH"] += ":/usr/sbin"
+        places = {f"machine-{k}": address for k, (address, _) in enumerate(self._hosts)}
+        nodes = (f"NodeName={k} NodeAddr={x} CPUs=6 RealMemory=16000\n" for k, x in places.items())
+        controller = f"{socket.gethostname().partition('.')[0]}(10.9.0.254)"
+        config = slurm.CONFIG.format(controller=controller, folder=folder)
+        (folder / "slurm.conf").write_text(f"{config}ReturnToService=2\n{''.join(nodes)}")
+        subprocess.Popen(slurm.munge_command(folder))
+        slurm.until((folder / "munge.socket").exists)
+        subprocess.Popen(["slurmctld", "-D"])
+
+        (secret := self.folder / "secret").touch(0o600)
+        secret.write_text(secrets.token_hex(32))
+        self._disks = ",".join(f"{name}={address}" for name, address in places.items())
+        self.store_words = [f"disks://{self._disks}"]
+        self.mesh = {"cluster": "slurm", "machines": 3, "store": self.store_words[0]}
+        self._guest = self.folder / "credentials"
+        self._guest.touch(0o600)
+        self._guest.write_bytes(subprocess.check_output([*_CLI, "store", "admit", "ann"]))
+
+    def start_driver(self, name: str) -> None:
+        guest = os.environ | {"SKERRY_STORE_CREDENTIALS": str(self._guest)}
+        self.drivers[name] = subprocess.Popen([*self._commands[name], "--near=10.9.0.1"], env=guest)
+
+    def start(self, machine: int) -> None:
+        name, data = f"machine-{machine}", self.disks[machine].link
+        serve = f"{' '.join(_CLI)} store serve --disks={self._disks} --name={name} --data={data}"
+        for command in serve, f"slurmd -D -N {name}":
+            os.environ["COMMAND"] = command  # on the shell's own line, it would pass for the daemon
+            self._on(machine, *self._AGAIN)
+
+    def processes(self, machine: int) -> list[psutil.Process]:
+        """Slurm's steps leave their parents, so a machine's processes are told by their network."""
+        holder, found = int(self._hosts[machine][1][-1].removeprefix("-t")), []
+        for process in psutil.process_iter():
+            with contextlib.suppress(OSError):
+                if os.path.samefile(f"/proc/{process.pid}/ns/net", f"/proc/{holder}/ns/net"):
+                    found += [process] * (process.pid != holder)
+        return found
+
+    def disk_servers(self) -> list[psutil.Process]:
+        return [p for p in psutil.process_iter() if runs(p, "store serve")]
+
+    def wait_until_whole(self) -> None:
+        def is_whole() -> bool:
+            states = subprocess.run(["sinfo", "-hN", "-pall", "-o%t"], capture_output=True).stdout
+            ready = [state for state in states.split() if state in (b"idle", b"mix", b"alloc")]
+            with contextlib.suppress(OSError):
+                for address, _ in self._hosts:
+                    socket.create_connection((address, PORT), 1).close()
+                return len(ready) == self.machines
+            return False
+
+        slurm.until(is_whole, 120)
 
 
 def runs(process: psutil.Process, text: str) -> bool:

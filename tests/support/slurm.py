@@ -12,9 +12,9 @@ import psutil
 from tests.support.lab import ALICE, BOB, LOGIN, Lab, script
 
 NODES, CORES, MEMORY = ("n1", "n2", "n3"), 2, 2000  # in MiB
-_CONFIG = """\
+CONFIG = """\
 ClusterName=test
-SlurmctldHost=n{login}(10.88.0.{login})
+SlurmctldHost={controller}
 SlurmUser=root
 AuthInfo=socket={folder}/munge.socket
 StateSaveLocation={folder}/state
@@ -44,6 +44,14 @@ def until(condition, patience=90):
     return found
 
 
+def munge_command(folder):
+    """Makes a key for Slurm's authentication service, and says how to start that."""
+    (folder / "munge.key").touch(0o600)
+    (folder / "munge.key").write_bytes(secrets.token_bytes(128))
+    files = (f"--{kind}-file={folder}/munge.{kind}" for kind in ("key", "pid", "seed", "log"))
+    return "munged", "-F", "--force", f"--socket={folder}/munge.socket", *files
+
+
 class Slurm:
     def __init__(self):
         self.lab, folder = Lab(nodes=False), Path("slurm").absolute()
@@ -55,12 +63,9 @@ class Slurm:
             f"NodeName={name} NodeAddr=10.88.0.{k} CPUs={CORES} RealMemory={MEMORY}\n"
             for k, name in enumerate(NODES, 1)
         )
-        config = _CONFIG.format(login=LOGIN, folder=folder)
+        config = CONFIG.format(controller=f"n{LOGIN}(10.88.0.{LOGIN})", folder=folder)
         (folder / "slurm.conf").write_text(config + "".join(nodes))
-        (folder / "munge.key").touch(0o600)
-        (folder / "munge.key").write_bytes(secrets.token_bytes(128))
-        files = (f"--{kind}-file={folder}/munge.{kind}" for kind in ("key", "pid", "seed", "log"))
-        self._start(LOGIN, "munged", "-F", "--force", f"--socket={folder}/munge.socket", *files)
+        self._start(LOGIN, *munge_command(folder))
         until((folder / "munge.socket").exists)
         self.start_controller()
         self.daemons = {x: self._start(k, "slurmd", "-D", "-N", x) for k, x in enumerate(NODES, 1)}
