@@ -4,6 +4,7 @@ import gc
 import sys
 from collections.abc import Callable, Iterator
 
+import numpy as np
 import pytest
 from footprint import Footprint, is_numbered, numbered, shard_bytes
 
@@ -138,6 +139,23 @@ def test_an_array_that_fits_can_be_saved(tmp_path) -> None:
         assert mesh.stats().peak_bytes <= 150 * MiB
         del x
         assert float(sk.load("a").sum()) == total
+
+
+@pytest.mark.parametrize(
+    "summary",
+    [
+        lambda xp, x: xp.median(xp.roll(x, 1, 1), axis=0),
+        lambda xp, x: xp.sum(x.T.reshape(2048, -1), axis=0),
+    ],
+    ids=["roll", "reshape"],
+)
+def test_a_view_that_must_be_gathered_is_gathered_a_tile_at_a_time(roomy, summary) -> None:
+    """Each tile copied a whole shard, which no schedule had counted."""
+    x = numbered((640, 32768), (S1, S1))
+    with Footprint(roomy) as cost:
+        found = summary(sk, x)
+    assert cost.added < shard_bytes(x) / 2
+    assert np.array_equal(found, summary(np, np.arange(float(x.size)).reshape(x.shape)))
 
 
 def test_one_element_can_be_written() -> None:

@@ -226,7 +226,8 @@ def _patches(view: Step, operands: Sequence[Term]) -> int:
     if type(view) is not Patches:
         return operands[0].patches if operands else 1
     counts = *view.exchange.patches, *[1] * view.exchange.onto
-    return sum([count * x.patches for count, x in zip(counts, operands)])
+    own = sum([count * x.patches for count, x in zip(counts, operands)])
+    return own + bool(view.exchange.moved)  # and the halo
 
 
 def _window(term: Term) -> object:

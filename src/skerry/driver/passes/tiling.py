@@ -11,7 +11,7 @@ from enum import IntEnum
 from functools import lru_cache
 from typing import NamedTuple
 
-from skerry.driver.passes.terms import Kind, Term
+from skerry.driver.passes.terms import Kind, Term, is_relabelling, is_reshape
 from skerry.layout import Dim, DimMap
 from skerry.layout.overlap import overlap
 from skerry.plan.kernel import Pointwise, Strided
@@ -115,7 +115,7 @@ def choose(
     # Most members of a large stage need the same, so they are weighed together.
     work: dict[Need, float] = {}
     for term in members:
-        if term.kind is Kind.KERNEL or term in own:
+        if term.kind is Kind.KERNEL or term in own or _is_gathered(term, inside):
             step = term.step
             weight = _FILE if step.is_file else _COSTLY_STEP if step.costly else _STEP
             work[needs[term]] = work.get(needs[term], 0) + weight
@@ -257,8 +257,9 @@ def _asked(term: Term, need: Need) -> list[Need]:
             long = iter(r for r in reaches if r.size > 1)
             for d in before:
                 sides[d] = (next(long),) if lengths[d] > 1 else sides[d]
-        elif len(reaches) == 1:  # a stretch of the merged dimension takes whole rows
-            scale = reaches[0].scale / max(1, math.prod(sizes[1:]))
+        elif reaches and before:  # a stretch of the first new dimension takes whole rows
+            inner = math.prod(r.size for r in reaches[1:])
+            scale = reaches[0].scale * inner / max(1, math.prod(sizes[1:]))
             sides[before[0]] = (Reach(reaches[0].loop, sizes[0], scale),)
     return [tuple(sides)]
 
@@ -383,9 +384,22 @@ def _is_compiled(term: Term) -> bool:
     return type(step) is Compute and isinstance(step.kernel, Pointwise) and bool(step.kernel.typed)
 
 
+def _is_gathered(view: Term, inside: set[Term]) -> bool:
+    """Whether a view is copied for a reader that needs it as one block. Compiled loops do not."""
+    if view.kind is not Kind.VIEW:
+        return False
+    return any(
+        view.patches > 1 and not _is_compiled(x)
+        if x.kind is Kind.KERNEL
+        else is_reshape(x.step) and not is_relabelling(x) and not is_reshape(view.step)
+        for x in view.readers
+        if x in inside
+    )
+
+
 def _is_buffered(term: Term, inside: set[Term], stored: Collection[Term]) -> bool:
     if term.kind is not Kind.KERNEL or term in stored:
-        return False
+        return _is_gathered(term, inside)
     return not all(map(_is_compiled, (term, *(x for x in term.readers if x in inside))))
 
 
