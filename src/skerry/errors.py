@@ -16,6 +16,11 @@ def misuse(message: str) -> MeshError:
     return error
 
 
+class Cancelled(BaseException):
+    """Unwinds work that has been cancelled. It is no `Exception`, so that handlers of failures let
+    it pass. It never reaches the user, who gets `concurrent.futures.CancelledError`."""
+
+
 class PlanError(RuntimeError):
     """An operation was refused before it ran. The mesh and its arrays are still usable."""
 

@@ -49,23 +49,22 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
         if hook := _hook():
             return hook(bracketed, args, kwargs)
         program = _find_program(args) or program_for((), kwargs)
-        with program.lock:
-            program.begin(sites.site_of(sys._getframe(1)))
-            try:
-                _running.program, program.in_operation = program, True
-                result = function(*args, **kwargs)
-                _settle(result, name, (*args, *kwargs.values()) if kwargs else args)
-                if chunks.in_use:
-                    chunks.inherit(function, args, kwargs, result)
-                return result
-            except BaseException as error:
-                _forget_locals(error)
-                # Ctrl-C can upset a lock in `threading`, whose complaint would then hide it.
-                if type(error) is RuntimeError and type(error.__context__) is KeyboardInterrupt:
-                    raise error.__context__ from None
-                raise
-            finally:
-                _running.program, program.in_operation = None, False
+        try:
+            with program.lock:
+                program.begin(sites.site_of(sys._getframe(1)))
+                try:
+                    _running.program, program.in_operation = program, True
+                    result = function(*args, **kwargs)
+                    _settle(result, name, (*args, *kwargs.values()) if kwargs else args)
+                    if chunks.in_use:
+                        chunks.inherit(function, args, kwargs, result)
+                    return result
+                finally:
+                    _running.program, program.in_operation = None, False
+        except BaseException as error:
+            _forget_locals(error)
+            program.interrupted(error)
+            raise
 
     return bracketed
 

@@ -20,6 +20,8 @@ from skerry.cluster.messages import (
     FROM_ABOVE,
     AgentInfo,
     AgentSettings,
+    Cancel,
+    Entered,
     Failed,
     Heartbeat,
     Start,
@@ -36,10 +38,12 @@ from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, w
 from skerry.net.transport import Endpoint
 from skerry.net.watchdog import TICK, Ticker, Watchdog, is_unanswered
 from skerry.net.wire import frame, read_message
+from skerry.worker import interrupts
 from skerry.worker.context import Slot
 from skerry.worker.loops import compiler
 
 _GRACE = 2.0  # seconds for a worker to raise its error before it is killed
+_NUDGE = 0.02  # seconds between signals to a worker whose work has been cancelled
 
 
 class Agent:
@@ -51,6 +55,7 @@ class Agent:
         self._parent_watchdog = Watchdog(settings.deadline, slack=3 * TICK)
         self._transport = ""
         self._grace: Watchdog | None = None  # runs from the first failure
+        self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
         can_copy, endpoints = can_read_memory(), {}
         self._compiler = compiler.start()
         gc.freeze()  # so that collecting garbage does not copy the pages that workers share
@@ -102,7 +107,8 @@ class Agent:
         relay.poller.register(0, select.EPOLLIN)
         relay.poller.register(self._acceptor, select.EPOLLIN)
         while True:
-            for fd, _ in relay.poller.poll(min(ticker.remaining(), self._memory.remaining())):
+            timeout = min(ticker.remaining(), self._memory.remaining(), self._nudge())
+            for fd, _ in relay.poller.poll(timeout):
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
                 elif fd == 0:
@@ -145,8 +151,29 @@ class Agent:
             if isinstance(message, Start) and (failure := self._connect(message)):
                 self._tell(failure)
                 return Stop(failure.reason)
+            if isinstance(message, Cancel):
+                self._cancel(message)
             self._relay.broadcast(message)
         return None
+
+    def _cancel(self, cancel: Cancel) -> None:
+        self._cancelled = list(self._monitors.values())
+        for monitor in self._cancelled:
+            monitor.board[Slot.LIMIT] = cancel.limit
+            monitor.board[Slot.CANCELLED] = cancel.through
+        if cancel.limit < 0:
+            time.sleep(0.001)  # boards have no locks, so this lets each side see the other's writes
+            self._tell(Entered(max(own.board[Slot.ENTERED] for own in self._cancelled)))
+
+    def _nudge(self) -> float:
+        """Interrupt workers at cancelled work of their own. Returns how soon to do so again."""
+        self._cancelled = [
+            own for own in self._cancelled if own.board[Slot.BATCH] <= own.board[Slot.CANCELLED]
+        ]
+        for monitor in self._cancelled:
+            if 0 < monitor.board[Slot.ALONE] <= monitor.board[Slot.CANCELLED]:
+                os.kill(monitor.pid, interrupts.SIGNAL)
+        return _NUDGE if self._cancelled else TICK
 
     def _connect(self, start: Start) -> Failed | None:
         self._transport = start.transport

@@ -57,6 +57,8 @@ class Start(NamedTuple):
 
 
 class Work(NamedTuple):
+    """With an empty `batch` it ends a cancellation, and each rank replies with its inventory."""
+
     number: int
     batch: bytes  # pickled, like the payloads: a worker runs its driver's code in any case
     payloads: list[tuple[frozenset[int], bytes]]  # each for some ranks only
@@ -67,6 +69,22 @@ class Done(NamedTuple):
 
     number: int
     replies: dict[int, bytes]  # by rank, as `net.values` encodes them. Only the driver reads them
+
+
+class Cancel(NamedTuple):
+    """It overtakes the work that it cancels, as agents write it on their workers' boards.
+
+    It is sent twice: to find the last collective that any rank has entered, and to say which it is.
+    """
+
+    through: int  # this batch, and all before it
+    limit: int = -1
+
+
+class Entered(NamedTuple):
+    """Each agent's answer to the first `Cancel`."""
+
+    sequence: int  # of the last collective that one of its workers has entered
 
 
 class Reading(NamedTuple):
@@ -119,5 +137,5 @@ class Stop(NamedTuple):
     reason: str = ""  # empty for an orderly close
 
 
-FROM_ABOVE = Start | Work | Heartbeat | Stop
-FROM_BELOW = Done | Heartbeat | Failed
+FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel
+FROM_BELOW = Done | Heartbeat | Failed | Entered

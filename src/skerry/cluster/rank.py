@@ -25,6 +25,7 @@ from skerry.net.mpi.pings import Responder
 from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
+from skerry.worker import interrupts
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
@@ -86,8 +87,13 @@ def _serve(
                 worker = Worker(rank, message.mesh, board)
                 worker.transport = _transport(worker, message, settings, listeners, bell)
                 executor = Executor(worker)
+                interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(message.spill)
                 channel.send(frame(Done(0, {rank: values.encode(free // len(settings.ranks))})))
+            elif isinstance(message, Work) and not message.batch:
+                board[Slot.BATCH] = message.number
+                replies = {rank: values.encode(executor.inventory())}
+                channel.send(frame(Done(message.number, replies)))
             elif isinstance(message, Work):
                 worker.payloads = [pickle.loads(data) for _, data in message.payloads]
                 batch = pickle.loads(message.batch)
@@ -95,7 +101,8 @@ def _serve(
                 board[Slot.FILED], board[Slot.BATCH] = 0, message.number
                 executor.run(batch)
                 board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
-                replies = {} if worker.reply is None else {rank: values.encode(worker.reply)}
+                is_silent = worker.reply is None or worker.has_abandoned
+                replies = {} if is_silent else {rank: values.encode(worker.reply)}
                 channel.send(frame(Done(message.number, replies)))
                 worker.payloads, worker.reply, replies = [], None, {}
             message = batch = None  # its payloads may be large

@@ -10,6 +10,7 @@ from skerry.cluster.messages import (
     FROM_BELOW,
     AgentInfo,
     Done,
+    Entered,
     Failed,
     Heartbeat,
     Start,
@@ -100,7 +101,7 @@ class Relay:
                 room = select.EPOLLOUT if channel.unsent else 0
                 self.poller.modify(channel.sock, select.EPOLLIN | room)
 
-    def hear(self, child: Child) -> Iterator[Done | Failed]:
+    def hear(self, child: Child) -> Iterator[Done | Failed | Entered]:
         """Serve a child's socket, and give what must go up the tree. Raises if it is gone."""
         if child.channel.unsent:
             self.send(child.channel)

@@ -13,7 +13,9 @@ from skerry.cluster.deadlocks import Deadlocks
 from skerry.cluster.messages import (
     DRIVER,
     AgentInfo,
+    Cancel,
     Done,
+    Entered,
     Failed,
     Reading,
     Start,
@@ -21,7 +23,7 @@ from skerry.cluster.messages import (
     Work,
 )
 from skerry.cluster.relay import Child, Relay
-from skerry.errors import MeshError
+from skerry.errors import Cancelled, MeshError
 from skerry.net import values, watchdog
 from skerry.net.watchdog import TICK, Ticker, Watchdog
 from skerry.net.wire import Garbled
@@ -107,6 +109,8 @@ class Session:
         self.lasting = False  # the failure would happen again
         self._failed_idle = False  # no line was running, so errors name the one that hears of it
         self.last_site = 0  # the newest line sent, for a failure that knows of none
+        self._cancelled_at: float | None = None  # until `resume`, nothing is sent or awaited
+        self._entered: list[int] = []  # the agents' answers to a `Cancel`
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
         try:
             secret = secrets.token_bytes(32)
@@ -139,6 +143,13 @@ class Session:
         behind = min(self.readings, key=lambda reading: reading.position, default=None)
         return behind.site if behind and behind.state else self.last_site
 
+    def dismiss(self) -> None:
+        """End workers that are of no more use, but keep their machines for the next."""
+        self._launcher.note_failure(None)
+        self.close(RELEASED)
+        self.failure, self.lasting = RELEASED, False
+        self.resume()
+
     def give_up(self) -> None:
         """Close after a replay that failed, so that the next start is still a recovery."""
         self._launcher.note_failure(None)
@@ -151,13 +162,51 @@ class Session:
         packed = [(frozenset(ranks), pickle.dumps(data, 5)) for ranks, data in payloads]
         with self._lock:
             self.check()
-            self._sent += 1
-            self._relay.broadcast(Work(self._sent, batch, packed))
+            if self._cancelled_at is None:
+                self._sent += 1
+                self._relay.broadcast(Work(self._sent, batch, packed))
 
     def wait(self) -> dict[int, Any]:
         """Wait for everything sent, and return the ranks' replies to the last batch."""
         self._wait_until(self._sent)
-        replies, self._replies = self._replies, {}
+        with self._lock:
+            self._check_cancelled()
+            replies, self._replies = self._replies, {}
+        return self._decoded(replies)
+
+    def cancel(self) -> None:
+        """Abandon all that has been sent. It returns at once, and may be called from any thread."""
+        with self._lock:
+            if self.failure is None and self._cancelled_at is None:
+                self._cancelled_at, self._entered = watchdog.now(), []
+                self._relay.broadcast(Cancel(self._sent))
+                self._sent += 1
+                self._relay.broadcast(Work(self._sent, b"", []))
+                self._ring()
+
+    def inventories(self, grace: float) -> dict[int, Any] | None:
+        """What the ranks have left. None if they have not stopped within `grace` of `cancel`."""
+        assert self._cancelled_at is not None
+        while self.busy:
+            self.check()
+            if watchdog.now() > self._cancelled_at + grace:
+                return None
+            self._bell.acquire(timeout=_GLANCE)
+        with self._lock:
+            return self._decoded(self._replies)
+
+    def resume(self) -> None:
+        self._cancelled_at, self._replies = None, {}
+
+    @property
+    def is_cancelled(self) -> bool:
+        return self._cancelled_at is not None
+
+    def _check_cancelled(self) -> None:
+        if self._cancelled_at is not None:
+            raise Cancelled
+
+    def _decoded(self, replies: dict[int, bytes]) -> dict[int, Any]:
         try:
             return {rank: values.decode(reply) for rank, reply in replies.items()}
         except Garbled as error:
@@ -211,6 +260,7 @@ class Session:
         until = watchdog.now() + _GLANCE
         while True:
             with self._lock:
+                self._check_cancelled()
                 self.check()
                 if self._finished >= number:
                     return True
@@ -250,6 +300,10 @@ class Session:
                     self._finished, self._replies = message
                     self._progress.feed()
                     self._ring()
+                elif isinstance(message, Entered):
+                    self._entered.append(message.sequence)
+                    if len(self._entered) == len(self.agents):
+                        self._relay.broadcast(Cancel(self._sent - 1, max(self._entered)))
                 else:
                     self._report(message)
         except OSError as error:

@@ -1,4 +1,5 @@
-"""Running a notebook's cell again replaces the meshes that it opened.
+"""Running a notebook's cell again replaces the meshes that it opened, and interrupting one
+cancels their work.
 
 Nothing else would end their workers: the notebook keeps its old outputs, and so their arrays.
 """
@@ -6,6 +7,8 @@ Nothing else would end their workers: the notebook keeps its old outputs, and so
 import logging
 import sys
 from typing import TYPE_CHECKING, Any
+
+from skerry.driver import current
 
 if TYPE_CHECKING:
     from skerry.driver.mesh import Mesh
@@ -51,6 +54,10 @@ class Cells:
     def _finished(self, result: Any) -> None:
         if result is not None:
             self._cell_of.update(dict.fromkeys(self._new, _name(result.info)))
+            # The interrupt may have come in the cell's own code, where the library cannot see it.
+            if isinstance(result.error_in_exec, KeyboardInterrupt):
+                for mesh in current.all_open():
+                    mesh._program.cancel()
         self._new, self._earlier = [], []
 
 

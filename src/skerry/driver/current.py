@@ -39,7 +39,11 @@ def innermost() -> "Mesh | None":
     return entered[-1] if entered else None
 
 
+def all_open() -> list["Mesh"]:
+    """Oldest first, leaving out those of a process that this one was forked from."""
+    return [mesh for mesh, pid in list(_open.items()) if pid == os.getpid()]
+
+
 def newest() -> "Mesh | None":
-    """The newest open mesh, leaving out those of a process that this one was forked from."""
-    own = [mesh for mesh, pid in list(_open.items()) if pid == os.getpid()]
+    own = all_open()
     return own[-1] if own else None

@@ -37,6 +37,7 @@ class Node:
 
     name: int | None = None  # under which the workers hold it
     on_disk = False  # and whether it has been spilled
+    last_name = -1  # under which they were last told to drop it
     holds = 0
     seen = False  # it has been computed, and not kept
     rereadable = False  # it comes from the store or a file, so it may be dropped to make room
@@ -116,6 +117,7 @@ class Graph:
         self.nbytes = self.disk_bytes = 0  # of those, on one worker: in memory, and spilled
         self.drops: list[int] = []  # names that the workers have yet to be told to forget
         self.released: deque[Node] = deque()  # filled by finalisers, from any thread
+        self.cancelled_at = -1  # a serial; older nodes are computed only when they are needed
 
     def add(
         self, step: Step, operands: tuple[Node, ...], arguments: tuple[Any, ...], site: int
@@ -183,12 +185,21 @@ class Graph:
                 for operand in node.operands:
                     self.hold(operand)
 
+    def hand_over(self, twin: Node, node: Node) -> None:
+        """Store a pending node under the name of an equal one, which is never used again."""
+        assert twin.name is not None
+        self.store(node, twin.name)
+        self.place(node, twin.on_disk)
+        self.place(twin, False)
+        twin.name, twin.operands, self.nbytes = None, (), self.nbytes - twin.nbytes
+        del self.stored[twin]
+
     def _forget(self, node: Node) -> None:
         name, nbytes = node.name, node.nbytes
         assert name is not None
         if node.on_disk:
             self.place(node, False)
-        node.name, self.nbytes = None, self.nbytes - nbytes
+        node.name, node.last_name, self.nbytes = None, name, self.nbytes - nbytes
         del self.stored[node]
         self.drops.append(name)  # last, so that a Ctrl-C cannot leave a name that workers lack
         if node.step.borrows:

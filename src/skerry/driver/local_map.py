@@ -38,6 +38,8 @@ def run(
     step = Task(tasks.run, (nothing,), replies=True)
     replies, held = program.ask_and_keep(step, values, (call, timeout))
     values.clear()
+    # If it is ever run again, that will be in a batch whose reply is for something else.
+    held[0].node.step, held[0].node.arguments = Task(tasks.run, (nothing,)), (call, timeout, False)
     try:
         return _adopted(program, replies, held, wanted)
     finally:  # it is no array, so a checkpoint must not find it, even through a logged traceback
@@ -63,7 +65,7 @@ def _adopted(
         _fail(program, f"placements were given for {len(wanted)} results", dict(enumerate(counts)))
     specs = [_spec(program, own, p) for own, p in zip(zip(*outcomes), wanted, strict=True)]
     digests = b"".join(outcome.digest for own in outcomes for outcome in own)
-    results = program.emit(Task(tasks.adopt, tuple(specs)), held, (digests,))
+    results = program.emit(Task(tasks.adopt, tuple(specs), alone=True), held, (digests,))
     program.compute(results)
     return results
 

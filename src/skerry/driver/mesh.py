@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from functools import partial
 from importlib import import_module
 from typing import Literal, NamedTuple, Self
@@ -27,7 +27,7 @@ from skerry.driver.program import Program
 from skerry.driver.recovery.cleanup import CheckpointCleanup
 from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.errors import MeshError
+from skerry.errors import Cancelled, MeshError
 from skerry.io.store.cluster import choose_store
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
@@ -167,6 +167,7 @@ class Mesh:
         shelve = partial(saving.shelve, self._cleanup.new_name) if store else None
         program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve)
         program.graph.keeps_lineage, program.retrying = True, self._supervisor.retrying
+        program.cancel = self._supervisor.cancel
         threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
         atexit.register(self.close)
         current.opened(self)
@@ -215,13 +216,13 @@ class Mesh:
         return sorted(WorkerInfo(r, e.pid, e.name or e.machine) for r, e in found)
 
     def wait(self) -> None:
-        """Return once everything issued has finished."""
+        """Return once everything issued has finished, but for what has been cancelled."""
         self.stats()
 
     def stats(self) -> Stats:
         """Wait, then give the workers' own counts. A dry run gives the predicted ones."""
         program = self._program
-        with program.lock:
+        with program.locked():
             program.begin(sites.site_of(sys._getframe()))
             program.compute_all()
             if self.dry_run:
@@ -251,11 +252,28 @@ class Mesh:
         It does nothing to a mesh that has not failed. If an array cannot be recomputed, it raises
         `MeshError` and names the line that made it.
         """
-        with self._program.lock:
+        with self._program.locked():
             if self._program.closed:
                 self._program.check()
+            if settle := self._program.settle:
+                settle()
             if self._supervisor:
                 self._supervisor.recover()
+
+    def cancel(self) -> None:
+        """Abandon unfinished work, as Ctrl-C does, and return when the workers have stopped.
+
+        Finished arrays stay, and the others are computed when they are next needed. It may be
+        called from any thread: one that is waiting for the mesh gets
+        `concurrent.futures.CancelledError`. See docs/failures.md.
+        """
+        program = self._program
+        program.cancel()
+        if program.lock._is_owned():  # type: ignore[attr-defined]
+            return  # this is a signal's handler, and the call that it interrupted must end first
+        with contextlib.suppress(CancelledError), program.locked():
+            if (settle := program.settle) and not program.closed:
+                settle()
 
     def release(self) -> bool:
         """Checkpoint the live arrays and end the workers, until the mesh is next used.
@@ -263,7 +281,7 @@ class Mesh:
         Returns False, and keeps the workers, if some array could not then be had again.
         """
         program = self._program
-        with program.lock:
+        with program.locked():
             if self._supervisor and self._supervisor.released:
                 return True
             self.wait()  # which also notes the workers' counters
@@ -323,7 +341,8 @@ class Mesh:
 
     def _send_when_idle(self) -> None:
         while not self._closing.wait(_IDLE):
-            with contextlib.suppress(MeshError):  # the analyst hears of it at the next operation
+            # The analyst hears of it at the next operation.
+            with contextlib.suppress(MeshError, Cancelled, CancelledError):
                 self._program.flush_if_idle()
                 self._release_if_wanted()
 

@@ -9,6 +9,7 @@ import threading
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import CancelledError
 from typing import TYPE_CHECKING, Any, Protocol
 
 import cloudpickle
@@ -22,7 +23,7 @@ from skerry.driver.passes.fitting import SLACK, fit, only_required, spill
 from skerry.driver.passes.memory import Schedule
 from skerry.driver.passes.schedule import schedule
 from skerry.driver.passes.spilling import NEGLIGIBLE
-from skerry.errors import MeshError, PlanError
+from skerry.errors import Cancelled, MeshError, PlanError
 from skerry.plan.instructions import Batch, Fault, Instruction
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
@@ -80,6 +81,11 @@ class Program:
         self.session: Workers | None = None  # a dry run has none
         self.checkpoints: CheckpointPolicy | None = None
         self.retrying: Callable[[Callable[[], Any]], Any] = lambda work: work()
+        # For `recovery.cancelling`: how to start a cancellation, how to end one if there is one,
+        # and how to get the pending nodes that it has left with no operands.
+        self.cancel: Callable[[], None] = lambda: None
+        self.settle: Callable[[], None] | None = None
+        self.fill_gaps: Callable[[list[Node], list[Node]], list[Node]] | None = None
         self.before_next: list[Callable[[], None]] = []  # must wait until no operation is running
         self.callbacks: deque[Callable[[], None]] = deque()  # from finalisers, in any thread
         self.lock = threading.RLock()
@@ -98,6 +104,8 @@ class Program:
 
     def begin(self, site: int) -> None:
         self.site = site
+        if (settle := self.settle) and not self.closed:
+            settle()
         if self.closed or (self.session is not None and self.session.failure is not None):
             self.check()
         while self.before_next:
@@ -107,6 +115,27 @@ class Program:
         if len(self.graph.fresh) >= BATCH_LENGTH:
             self._send_older_half()
         self._began = next_serial()
+
+    def interrupted(self, error: BaseException) -> None:
+        """To be called with whatever is about to leave the library. It may raise another."""
+        if isinstance(error, Cancelled):
+            raise CancelledError("this was cut short by mesh.cancel(), or by Ctrl-C") from None
+        # Ctrl-C can upset a lock in `threading`, whose complaint would then hide it.
+        if type(error) is RuntimeError and type(error.__context__) is KeyboardInterrupt:
+            self.cancel()
+            raise error.__context__ from None
+        if isinstance(error, KeyboardInterrupt):
+            self.cancel()
+
+    @contextlib.contextmanager
+    def locked(self) -> Iterator[None]:
+        """For a call of the user's that is not an operation."""
+        try:
+            with self.lock:
+                yield
+        except BaseException as error:
+            self.interrupted(error)
+            raise
 
     def check(self) -> None:
         if self.closed and self._pid != os.getpid():
@@ -202,14 +231,17 @@ class Program:
     def compute_all(self) -> None:
         """Start on every live array that fits. Raises if one could never be read."""
         self._collect()
-        self._flush([], list(self.graph.pending), everything=True)
+        wanted = [node for node in self.graph.pending if node.serial > self.graph.cancelled_at]
+        self._flush([], wanted, everything=True)
 
     def flush_if_idle(self) -> None:
         """Called now and then from another thread, so that work starts without being waited for."""
         if self.lock.acquire(blocking=False):
             try:
                 graph = self.graph
-                if self._idle_at == self._began and (
+                if (settle := self.settle) and not self.closed:
+                    settle()
+                elif self._idle_at == self._began and (
                     graph.fresh or graph.released or self.callbacks
                 ):
                     self.flush()
@@ -229,6 +261,14 @@ class Program:
     def forget_workers(self) -> None:
         """The workers are new, and know no steps."""
         self._keys, self._undigested = {}, {}
+
+    def forget_unfinished(self, digests: list[dict[int, bytes]]) -> None:
+        """After a cancellation, given each rank's digests. Some batches may never have left."""
+        for name, node in self._undigested.items():
+            if digests and all(name in own for own in digests):
+                node.digests = b"".join(own[name] for own in digests)
+        self._unread = []
+        self.forget_workers()
 
     def _add(
         self, step: Step, operands: tuple[Node, ...], arguments: tuple[Any, ...]
@@ -287,6 +327,9 @@ class Program:
                 *self._unread,
                 *graph.fresh[: len(graph.fresh) - len(later)],
             ]
+        if self.fill_gaps:
+            optional = self.fill_gaps(required, [node for node in optional if node.holds])
+            self.graph.collect()
         required = [node for node in required if node.name is None]
         optional = [node for node in optional if node.holds and node.name is None]
         nodes, calls = extract(required + optional, self.policy.tile, began)

@@ -3,6 +3,8 @@
 import struct
 from typing import Any, NamedTuple
 
+import numpy as np
+
 # The step's key, the operands' names, the results' names, the arguments, the user's line, the
 # places of the operands that are donated to it, and the names to drop once it has its operands.
 # A stage's arguments are its members' arguments, and their lines.
@@ -29,6 +31,14 @@ class Fault(NamedTuple):
     sequence: int
     site: int
     error: Exception
+
+
+class Inventory(NamedTuple):
+    """What one rank has left after a cancellation."""
+
+    names: np.ndarray  # of the values that it has computed in full, and not given up
+    in_memory: np.ndarray  # those of them whose shards have not been spilled
+    digests: dict[int, bytes]
 
 
 class Counters(NamedTuple):

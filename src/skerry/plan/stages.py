@@ -37,7 +37,7 @@ class Stage(Step):
     lazy: bool = False  # its one result is not stored, but computed as the next step reads it
     any_tiles: bool = False  # then that step's own blocks would do as tiles
 
-    may_fault = True
+    may_fault = alone = True
 
     def __post_init__(self) -> None:
         self.decoded = sum(member.step.decoded for member in self.members)

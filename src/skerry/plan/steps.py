@@ -44,6 +44,7 @@ class Step:
     shareable = False  # two equal calls may be run as one
     may_raise = False  # the data may make it fail
     foreign = False  # it runs the user's own code
+    alone = False  # no other rank takes part, so each may abandon it without agreement
 
     # What the driver hears of it.
     may_fault = False  # it is local, so an error in it can be carried by its results
@@ -73,7 +74,7 @@ class Compute(Step):
     kernel: Kernel
     results: tuple[Spec, ...]
 
-    may_fault = True
+    may_fault = alone = True
 
     def __post_init__(self) -> None:
         kernel = self.kernel
@@ -110,7 +111,7 @@ class Generate(Step):
     results: tuple[Spec, ...]
     uniform: bool = False
 
-    produces = may_fault = costly = True
+    produces = may_fault = costly = alone = True
 
     def __post_init__(self) -> None:
         self.view = self.uniform
@@ -121,6 +122,7 @@ class Allocate(Step):
     """An array for `Upload` to fill."""
 
     results: tuple[Spec, ...]
+    alone = True
 
 
 @dataclass(eq=False)
@@ -128,6 +130,7 @@ class Upload(Step):
     """Write the payloads that came with this batch into the operand, which nothing has yet read."""
 
     results = ()
+    alone = True
 
 
 @dataclass(eq=False)
@@ -137,7 +140,7 @@ class Download(Step):
     source: Spec
     tile: int  # elements
     results = ()
-    replies = True
+    replies = alone = True
 
 
 @dataclass(eq=False)
@@ -156,6 +159,7 @@ class Task(Step):
     replies: bool = False
     moved_is_bound: bool = False
     overwrites: bool = False  # its result can take the place of its first operand
+    alone: bool = False
 
     @property
     def name(self) -> str:
@@ -171,4 +175,4 @@ class Report(Step):
     """Reply with this worker's counters."""
 
     results = ()
-    replies = True
+    replies = alone = True

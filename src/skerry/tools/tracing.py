@@ -9,6 +9,7 @@ import os
 import sys
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from typing import Any
 
 from skerry.driver import hooks, sites
@@ -55,7 +56,7 @@ def record_trace(
         return
     # Opened first, so that a bad path is not found out after the run.
     with (gzip.open if os.fspath(path).endswith(".gz") else open)(path, "wt") as file:
-        with program.lock:
+        with program.locked():
             program.begin(0)
             program.tell(_BEGIN, (), (frozenset(chosen),))
         began, by_rank = time.time_ns(), {}
@@ -65,9 +66,11 @@ def record_trace(
             mesh.wait()
         finally:
             try:
-                with program.lock:
-                    if sys.exc_info()[0] is KeyboardInterrupt:  # the workers may be busy for long
-                        program.tell(Task(timeline.begin), (), ((),))
+                with program.locked():
+                    if sys.exc_info()[0] is KeyboardInterrupt or program.settle:
+                        program.cancel()
+                        stop = partial(program.tell, Task(timeline.begin), (), ((),))
+                        program.before_next.append(stop)  # once the workers are listening again
                     else:
                         by_rank = program.ask(_END)
             except MeshError:

@@ -8,13 +8,15 @@ from typing import Any
 
 import numpy as np
 
+from skerry.errors import Cancelled
 from skerry.net import values
 from skerry.net.transport import Message, OnWait, Tag, Transport
-from skerry.plan.instructions import Counters, Fault
+from skerry.plan.instructions import Counters, Fault, Inventory
 
 # These are defined below `net`, so they cannot say for themselves that they may be replies.
 values.record(Counters)
 values.record(Fault)
+values.record(Inventory)
 
 
 class State(IntEnum):
@@ -40,9 +42,15 @@ class Slot(IntEnum):
     FILED = 13  # bytes that this batch has saved or loaded
     # These are for the driver, under MPI. See `Pings`.
     TURNS, CALLEE, CALL = 14, 15, 16
+    # These are for cancelling. The agent writes the first two. See `Executor`.
+    CANCELLED = 17  # the last batch that has been
+    LIMIT = 18  # the last collective that any rank has entered, or -1 until that is known
+    ENTERED = 19  # the last that this one has
+    ALONE = 20  # the batch of the running instruction, if no other rank takes part in that
 
 
 _STATE, _SINCE, _IDLED, _WAITED = map(int, (Slot.STATE, Slot.SINCE, Slot.IDLED, Slot.WAITED))
+_BATCH, _CANCELLED = int(Slot.BATCH), int(Slot.CANCELLED)
 
 
 def enter(board: memoryview, state: State) -> None:
@@ -64,6 +72,27 @@ class Worker:
         self.reply: Any = None  # goes back to the driver when the batch ends; see `net.values`
         self.on_wait: OnWait | None = None  # a step may set it, and raise from it to give up
         self.spans: list[Any] | None = None  # see `timeline`
+        self.has_abandoned = False  # some instruction, so nothing that it has made since is right
+
+    def is_cancelled(self) -> bool:
+        return 0 < self.board[_BATCH] <= self.board[_CANCELLED]
+
+    def cancellation_point(self) -> None:
+        """Raises `Cancelled`, unless other ranks would be left waiting. The step must then go on,
+        but may leave its results unfinished."""
+        if self.is_cancelled():
+            self.has_abandoned = True
+            if self.board[Slot.ALONE]:
+                raise Cancelled
+            self.last_collective()
+
+    def last_collective(self) -> int:
+        """Wait until all have agreed where to stop. None of them starts real work after that, so
+        it no longer matters what they are sent."""
+        while (limit := self.board[Slot.LIMIT]) < 0:
+            self.board[Slot.BEATS] += 1
+            time.sleep(0.001)
+        return limit
 
     def transfer(self, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         if sends or receives:

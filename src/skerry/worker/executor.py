@@ -1,5 +1,6 @@
 """Runs batches of instructions, and keeps the values and faults that they leave."""
 
+import gc
 import math
 import pickle
 import zlib
@@ -9,9 +10,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.errors import MeshError, misuse
+from skerry.errors import Cancelled, MeshError, misuse
 from skerry.plan.exchange import Exchange
-from skerry.plan.instructions import DIGEST, Batch, Fault
+from skerry.plan.instructions import DIGEST, Batch, Fault, Inventory
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step
 from skerry.worker import memory
@@ -23,6 +24,7 @@ from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
 
 _SITE, _PROGRESS, _LEFT = int(Slot.SITE), int(Slot.PROGRESS), int(Slot.LEFT)
+_BATCH, _ENTERED, _ALONE = int(Slot.BATCH), int(Slot.ENTERED), int(Slot.ALONE)
 
 
 class _Prepared(NamedTuple):
@@ -37,6 +39,10 @@ class Executor:
 
     A stored shard is contiguous, shares its memory with no other, and is read-only. It becomes
     writable only for an instruction that the driver has donated it to.
+
+    When work is cancelled, ranks are at different instructions. Each drops what it is doing alone,
+    but goes through every collective that any rank has entered, with blanks for what it has
+    skipped. Whatever it makes from then on is void, and is left out of its inventory.
     """
 
     def __init__(self, worker: Worker) -> None:
@@ -44,9 +50,14 @@ class Executor:
         self._steps: dict[int, _Prepared] = {}
         self._values: dict[int, Any] = {}
         self._faults: dict[int, Fault] = {}
+        self._void: list[int] = []
 
     def run(self, batch: Batch) -> None:
         worker, values, faults, board = self._worker, self._values, self._faults, self._worker.board
+        end = worker.sequence + len(batch.instructions)
+        if worker.is_cancelled() and worker.sequence >= worker.last_collective():
+            worker.sequence, worker.has_abandoned = end, True
+            return
         for key, blob in batch.steps.items():
             step = pickle.loads(blob)
             handler = (
@@ -63,6 +74,14 @@ class Executor:
             board[_SITE] = site
             board[_PROGRESS] += 1
             board[_LEFT] -= 1
+            # This is written before the look at the board, and the agent does the reverse.
+            if not (step.alone or worker.has_abandoned):
+                board[_ENTERED] = worker.sequence
+            if worker.is_cancelled():
+                worker.has_abandoned = True
+                if worker.sequence > worker.last_collective():
+                    worker.sequence = end
+                    return
             shards = [values[name] for name in operands]
             for name in set(operands) if spill.mapped else ():
                 if name not in faults and (error := spill.damage(values[name])):
@@ -77,15 +96,34 @@ class Executor:
                 run = partial(self._onto_disk, run)
             if worker.spans is not None:
                 run = timed(worker, step.name, run)
-            results, found = run(step, handler, shards, arguments, carried)
+            try:
+                if step.alone:
+                    board[_ALONE] = board[_BATCH]
+                    worker.cancellation_point()
+                results, found = run(step, handler, shards, arguments, carried)
+            except Cancelled:
+                worker.has_abandoned = True
+                results, found = self._blanks(step), ()
+            board[_ALONE] = 0
             values.update(zip(names, results, strict=True))
+            if worker.has_abandoned:
+                self._void += names
             if found:
                 faults.update((name, own) for name, own in zip(names, found) if own)
-            for name in names if batch.digests else ():
+            for name in names if batch.digests and not worker.has_abandoned else ():
                 if name in batch.digests:
                     self._check(name, batch.digests[name])
             del shards, results
         self._drop(batch.drops[1])
+
+    def inventory(self) -> Inventory:
+        """End a cancellation."""
+        self._drop(self._void)
+        self._void, self._worker.has_abandoned = [], False
+        gc.collect()  # the tracebacks of abandoned steps may hold shards
+        names = np.fromiter(self._values, np.int64)
+        in_memory = [getattr(x, "size", 1) and not pages_of(x) for x in self._values.values()]
+        return Inventory(names, names[np.array(in_memory, bool)], self._worker.digests)
 
     def _whole(
         self, step: Step, handler: Any, shards: list[Any], arguments: Any, carried: list[Any]

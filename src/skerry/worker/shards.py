@@ -26,6 +26,6 @@ def _digests(worker: Worker, shards: list[Any], *names: int) -> None:
     worker.reply = worker.digests = {name: worker.digests[name] for name in names}
 
 
-DIGESTS = Task(_digests, replies=True)
+DIGESTS = Task(_digests, replies=True, alone=True)
 # Like any step that replies, this reports an error that its operands carry.
-CHECK = Task(_nothing, replies=True)
+CHECK = Task(_nothing, replies=True, alone=True)

@@ -42,7 +42,8 @@ class Repeated(Deferred):
             operations.align(self.table, needs.layout),
             (self.spec.layout, self.dim, self.index),
         )
-        return self.attached(program.emit(Repeat(_repeat, (self.spec,)), [table], arguments)[0])
+        step = Repeat(_repeat, (self.spec,), alone=True)
+        return self.attached(program.emit(step, [table], arguments)[0])
 
     def placed(self, layout: Layout) -> Value | None:
         if not layout.plain or layout.partial:

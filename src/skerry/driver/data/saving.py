@@ -201,7 +201,8 @@ def _aligned(values: Sequence[Value]) -> tuple[Save, list[Value]]:
         operations.align(operations.resolve(x), grid.layout) for x, grid in zip(values, grids)
     ]
     chunk = max(math.prod(grid.chunk) * x.dtype.itemsize for x, grid in zip(values, grids))
-    return Save(chunks.write, scratch=chunks.BUFFERS * chunk, replies=True, may_fault=True), blocks
+    scratch = chunks.BUFFERS * chunk
+    return Save(chunks.write, scratch=scratch, replies=True, may_fault=True, alone=True), blocks
 
 
 def _machines(program: Program) -> Machines:

@@ -45,6 +45,7 @@ def write(value: Value, target: Any, region: tuple[range, ...]) -> None:
         blocks.write_shard,
         scratch=3 * block,
         may_fault=True,
+        alone=True,
         replies=bool(program.session),
         in_order=rows or grain[0] == 1,
     )

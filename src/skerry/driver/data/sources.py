@@ -78,7 +78,9 @@ class Opened:
         slab = min(
             spec.shard_bytes, spec.shard_bytes * (*file.grain, 1)[0] // max(1, rows) + blocks.BLOCK
         )
-        step = Read(blocks.read_shard, (spec,), 0, 3 * block, True, decoded=decoded, slab=slab)
+        step = Read(
+            blocks.read_shard, (spec,), 0, 3 * block, True, alone=True, decoded=decoded, slab=slab
+        )
         return self.program.emit(step, (), (spec, self.pickled, window, stamps))[0]
 
     def has_room_for(self, layout: Layout) -> bool:

@@ -80,7 +80,7 @@ class Replay:
         for node in self.nodes:
             program.begin(node.site)
             if source := self._source(node):
-                value = _fetched(source, program)
+                value = fetched(source, program)
                 twins[node] = value.node
                 graph.hold(value.node)
                 del value
@@ -100,7 +100,7 @@ class Replay:
         return next((source for source in node.sources if source not in self._gone), None)
 
 
-def _fetched(source: Source, program: Program) -> Value:
+def fetched(source: Source, program: Program) -> Value:
     try:
         value = source.fetch(program)
     except (MeshError, PlanError):

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import pickle
+import threading
 import time
 import traceback
 from collections.abc import Callable, Sequence
@@ -10,7 +11,9 @@ from typing import Any, TypeVar
 
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, FalseStart, Payload, Session
+from skerry.driver import interrupts
 from skerry.driver.program import Program
+from skerry.driver.recovery.cancelling import roll_back
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
@@ -19,6 +22,7 @@ from skerry.plan.instructions import Batch
 _T = TypeVar("_T")
 
 ATTEMPTS = 5  # automatic recoveries in a row, with nothing achieved between them
+GRACE = 10.0  # seconds for workers to leave cancelled work, before they are replaced
 _NOTHING = pickle.dumps(Batch({}, [], ([], []), {}))
 _log = logging.getLogger("skerry")
 
@@ -39,6 +43,7 @@ class Supervisor:
         self._counted, self._carried = (0, 0, 0, 0), (0, 0, 0, 0)
         self._given_up = self._reported = False
         self._restartable = False
+        self._newest, self._cancelling = self.current, threading.RLock()
 
     @property
     def agents(self) -> Sequence[AgentInfo]:
@@ -65,7 +70,11 @@ class Supervisor:
             pass
 
     def wait(self) -> dict[int, Any]:
-        replies = self.current.wait()
+        try:
+            replies = self.current.wait()
+        except KeyboardInterrupt:  # so that a save's writers stop before its draft is cleared away
+            self.cancel()
+            raise
         self.last_used = time.monotonic()
         if self.automatic:
             self._before_next(self.on_rest)
@@ -131,6 +140,53 @@ class Supervisor:
         """End the workers. They come back when next needed."""
         self.current.close(RELEASED)
 
+    def cancel(self) -> None:
+        """Tell the workers to stop. It returns at once, and may be called from any thread."""
+        with interrupts.held_back(), self._cancelling:
+            if not self._program.closed:
+                self._program.settle = self._settle
+                self._newest.cancel()  # which may be in the middle of a replay
+
+    def _settle(self) -> None:
+        """Wait for the workers to stop, or end them. Whatever they lack is then pending again."""
+        session, left = self.current, None
+        with self._cancelling:
+            session.cancel()
+        if session.is_cancelled:
+            with contextlib.suppress(MeshError):
+                left = session.inventories(GRACE)
+        if self._program.closed:
+            return
+        if left is None and session.failure is None:
+            self._check_replaceable()
+        if left is None and session.is_cancelled:
+            cause = session.failure or f"they did not stop within {GRACE:g} s"
+            _log.warning("skerry: replacing the workers of cancelled work, after: %s", cause)
+            session.dismiss()
+        roll_back(self._program, [own for _, own in sorted((left or {}).items())])
+        with interrupts.held_back(), self._cancelling:
+            session.resume()
+            self._program.settle = None
+        if session.failure is None:
+            with self._program.aside():
+                self._program.flush()  # which frees what only some ranks have
+
+    def _check_replaceable(self) -> None:
+        try:
+            Replay(self._program, {})
+        except MeshError as error:
+            lost = str(error).splitlines()[1:-1]
+            raise MeshError(
+                "\n".join(
+                    [
+                        "the workers have not yet left the work that was cancelled. They cannot "
+                        "be replaced without losing live arrays, which depend on",
+                        *lost,
+                        "Try again later, or first delete every array that came from there",
+                    ]
+                )
+            ) from None
+
     def recover(self) -> None:
         if not self._answers():
             self._revive(lambda: None)
@@ -177,7 +233,9 @@ class Supervisor:
             session = None
             try:
                 replay = Replay(program, gone)
-                session = self._start()
+                session = self._newest = self._start()
+                if program.settle:
+                    session.cancel()
                 replay.run(session)
                 self.current, outer, self._restartable = session, self._restartable, True
                 try:

@@ -104,6 +104,9 @@ class Unread(Lazy):
             file = self._open()
             try:
                 for box in blocks(window, file.grain, self.dtype.itemsize):
+                    if self._worker.is_cancelled():
+                        self._worker.cancellation_point()
+                        break
                     self._block(file, tuple(p[s] for p, s in zip(window, box)), inside(out, box))
             finally:
                 file.close()
@@ -161,6 +164,7 @@ def write_shard(
     own = tuple(p[side] for p, side in zip(region, spec.layout.box(worker.rank), strict=True))
     with memory.recycling():
         for box in blocks(own, array.shards or array.chunks, spec.dtype.itemsize):
+            worker.cancellation_point()
             block = read(shard, box)
             try:
                 array[tuple(_span(p[side]) for p, side in zip(own, box))] = block

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.errors import MeshError, StoreError
+from skerry.errors import Cancelled, MeshError, StoreError
 from skerry.io.store.disks.courier import HEDGES, Courier, courier_for
 from skerry.io.store.disks.fleet import in_parallel
 from skerry.io.store.disks.link import DiskAddress
@@ -277,15 +277,18 @@ def _for_each(worker: Worker, function: Callable[[Any], None], tasks: Sequence[A
 
     def attempt(task: Any) -> None:
         try:
-            if not failures:
+            if not (failures or worker.is_cancelled()):
                 function(task)
         except OSError as error:
             failures.append(error)
+        except Cancelled:
+            pass
         advance()
 
     def advance() -> None:
         worker.board[Slot.PROGRESS] += 1
 
     in_parallel(attempt, tasks, THREADS, advance)
+    worker.cancellation_point()
     if failures:
         raise failures[0]

@@ -12,12 +12,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
-from skerry.errors import MeshError, misuse
+from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.spmd.comm import Comm, numeric
 from skerry.worker.spmd.roll_call import Call, RollCall
+
+_ABANDONED = Call("was cancelled")
 
 
 @values.record
@@ -34,9 +36,13 @@ class _Held(NamedTuple):
     outcomes: list[Outcome]
 
 
-def run(worker: Worker, shards: list[Any], call: bytes, timeout: float) -> list[_Held]:
+def run(
+    worker: Worker, shards: list[Any], call: bytes, timeout: float, replies: bool = True
+) -> list[_Held]:
     """`call` is the pickled function, and its arguments that are not shards, by position."""
-    RollCall(worker).take(Call("began"))  # a rank that is behind on earlier work is not late
+    # A rank that is behind on earlier work is not late. One that has abandoned it has no shards.
+    if _ABANDONED in RollCall(worker).take(_ABANDONED if worker.has_abandoned else Call("began")):
+        raise Cancelled
     comm = Comm(worker, timeout)
     try:
         function, others = pickle.loads(call)
@@ -61,8 +67,10 @@ def run(worker: Worker, shards: list[Any], call: bytes, timeout: float) -> list[
         np.seterr(all="ignore")  # as the library's own kernels expect, whatever the function set
     comm._meet(Call("returned from the function"), math.inf)
     comm._failure = misuse("a comm was used after its local_map had ended")
-    worker.reply = [Outcome(x.shape, x.dtype, _digest(x)) for x in results]
-    return [_Held(results, worker.reply)]
+    outcomes = [Outcome(x.shape, x.dtype, _digest(x)) for x in results]
+    if replies:
+        worker.reply = outcomes
+    return [_Held(results, outcomes)]
 
 
 def adopt(worker: Worker, shards: list[Any], digests: bytes) -> list[np.ndarray]:

@@ -132,7 +132,9 @@ class _Run:
         frames = _frames(self._form, start // _FRAMES)
         first, step = memory.address(frames), frames.strides[0]
         addresses, blocks, loops = memory.address(self._addresses), self.memory, self._form.loops
+        cancellation_point = self._runner.worker.cancellation_point
         for index in range(start % _FRAMES, (stop - 1) % _FRAMES + 1):
+            cancellation_point()
             spill.trim()
             row, frame = frames[index].tolist(), first + index * step
             for call in self._form.lowered.calls:

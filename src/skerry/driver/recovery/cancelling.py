@@ -1,0 +1,95 @@
+"""The graph after a cancellation: what every rank still holds is stored, and the rest is pending.
+
+The driver counts a value as stored when its batch leaves. So this is where it takes that back.
+"""
+
+from functools import partial
+
+from skerry.driver import interrupts, sites
+from skerry.driver.graph import Node, ancestors, next_serial
+from skerry.driver.program import Program
+from skerry.driver.recovery.replay import SourceGone, fetched
+from skerry.errors import PlanError
+from skerry.plan.instructions import Inventory
+
+_FORGOTTEN = (
+    "was saved over since, or outgrew the lineage that is kept (with store=, such arrays are "
+    "checkpointed instead)"
+)
+
+
+def roll_back(program: Program, by_rank: list[Inventory]) -> None:
+    """With no inventories, the workers are gone, and so is every value. It may be done twice."""
+    graph, names = program.graph, [set(own.names.tolist()) for own in by_rank]
+    intact = set.intersection(*names) if names else set()
+    in_memory = set[int]().union(*(own.in_memory.tolist() for own in by_rank))
+    with interrupts.held_back():
+        graph.collect()
+        for node in [node for node in graph.stored if node.name not in intact]:
+            graph.evict(node)
+        # The instruction that would have dropped an operand may never have started.
+        for node in list(graph.pending):
+            if node.last_name in intact and not node.step.borrows:
+                graph.store(node, node.last_name)
+        graph.collect()
+        for node in graph.stored:  # a move to disk may have been cancelled too
+            graph.place(node, bool(node.nbytes and node.name not in in_memory))
+        graph.drops = list(set[int]().union(*names) - {node.name for node in graph.stored})
+        graph.fresh, graph.cancelled_at = [], next_serial()
+        program.forget_unfinished([own.digests for own in by_rank])
+        gaps = [node for node in graph.pending if node.is_cut or node.sources]
+        program.fill_gaps = partial(_fill_gaps, program, gaps)
+
+
+def _fill_gaps(
+    program: Program, gaps: list[Node], required: list[Node], optional: list[Node]
+) -> list[Node]:
+    """Fetch what these need from checkpoints, saves and the driver's copies, as a replay would.
+
+    Returns the optional nodes that can be computed. Raises if a required one cannot.
+    """
+    gaps[:] = [node for node in gaps if node.holds and node.name is None]
+    if not gaps:
+        program.fill_gaps = None
+        return optional
+    gone: dict[Node, str] = {}
+
+    def needed() -> list[Node]:
+        return ancestors(
+            required + optional, lambda x: x.name is not None or bool(x.sources and x not in gone)
+        )
+
+    while wanted := [x for x in needed() if x.name is None and x.sources and x not in gone]:
+        for node in wanted:
+            if reason := _fetch(program, node):
+                gone[node] = reason
+
+    lost: dict[Node, Node] = {}  # each with the node that cannot be had
+    for node in needed():
+        causes = [node] if node.is_cut else [lost[x] for x in node.operands if x in lost]
+        if causes and node.name is None:
+            lost[node] = causes[0]
+    for cause in (lost[node] for node in required if node in lost):
+        raise PlanError(
+            f"this array's computation was cancelled, and cannot be done again: it depends on the "
+            f"array made at {sites.describe(cause.site)}\n  which {gone.get(cause, _FORGOTTEN)}. "
+            f"The mesh and its other arrays are unharmed"
+        )
+    return [node for node in optional if node not in lost]
+
+
+def _fetch(program: Program, node: Node) -> str | None:
+    """Store a pending node from the first of its sources that works, or say why none does."""
+    reason = None
+    for source in node.sources:
+        try:
+            with program.aside():
+                twin = fetched(source, program)
+                program.compute([twin])
+        except SourceGone as error:
+            reason = error.reason
+        else:
+            with interrupts.held_back():
+                program.graph.hand_over(twin.node, node)
+            return None
+    return reason

@@ -1,0 +1,274 @@
+"""Ctrl-C and `mesh.cancel()` stop the work, and cost no array its values."""
+
+import contextlib
+import os
+import random
+import signal
+import threading
+import time
+from concurrent.futures import CancelledError
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.driver.recovery import lineage, supervisor
+
+ROWS = (sk.Shard(0),)
+DATA = np.arange(160_000.0).reshape(400, 400)
+
+
+def gated(x, folder, stubborn=False):
+    """`x + 1`, whose first block is not done while `folder` has no file named "open"."""
+
+    def function(block):
+        if block[0, 0] == 0:
+            (folder / "reached").touch()
+            while not (folder / "open").exists():
+                if stubborn:
+                    signal.signal(signal.SIGURG, signal.SIG_IGN)  # as deaf as a loop in C
+        return block + 1
+
+    return sk.apply_gufunc(function, "(i)->(i)", x, output_dtypes=float)
+
+
+@contextlib.contextmanager
+def cut_short(folder, mesh=None):
+    """Cancel from another thread, or else press Ctrl-C, once a rank is at the gate."""
+
+    def act():
+        while not (folder / "reached").exists():
+            time.sleep(0.01)
+        (folder / "reached").unlink()
+        with contextlib.suppress(sk.MeshError):
+            mesh.cancel() if mesh else os.kill(os.getpid(), signal.SIGINT)
+
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    thread = threading.Thread(target=act, daemon=True)
+    try:
+        with pytest.raises(CancelledError if mesh else KeyboardInterrupt):
+            thread.start()
+            yield
+        thread.join()
+    finally:
+        signal.signal(signal.SIGINT, before)
+
+
+def counted(x, folder):
+    """A copy of `x` that leaves a file for each time that its first block is computed."""
+
+    def function(block):
+        if block[0, 0] == 0:
+            (folder / f"run-{time.time_ns()}").touch()
+        return block
+
+    return sk.apply_gufunc(function, "(i)->(i)", x, output_dtypes=float)
+
+
+@pytest.mark.parametrize("by_thread", [False, True])
+def test_an_endless_function_is_left_and_its_array_is_computed_when_needed(tmp_path, by_thread):
+    with sk.Mesh((4,), machines=2, shard_above=0) as mesh:
+        good = counted(sk.asarray(DATA, placements=ROWS), tmp_path)
+        mesh.wait()
+        workers = mesh.workers
+        # The other ranks get as far as the transposition, and wait there.
+        bad = gated(good * 2, tmp_path)
+        bad = (bad.T + bad) * 3
+        with cut_short(tmp_path, mesh if by_thread else None):
+            float(bad.sum())
+        mesh.wait()
+        assert (good.to_numpy() == DATA).all() and mesh.workers == workers
+        assert mesh.stats().held_bytes == DATA.nbytes // 4
+        assert not (tmp_path / "reached").exists()
+        (tmp_path / "open").touch()
+        assert (bad.to_numpy() == (DATA.T * 2 + DATA * 2 + 2) * 3).all()
+        assert len(list(tmp_path.glob("run-*"))) == 1
+
+
+@pytest.mark.parametrize("origin", ["asarray", "load", "save", "local_map"])
+def test_an_array_that_was_written_over_comes_back_from_where_it_began(tmp_path, origin):
+    with sk.Mesh((4,), shard_above=0, store=f"file://{tmp_path}/store") as mesh:
+        x = sk.asarray(DATA, placements=ROWS)
+        if origin in ("load", "save"):
+            sk.save(x, "x")
+        if origin == "load":
+            x = sk.load("x", placements=ROWS)
+        if origin == "local_map":
+            x = sk.local_map(lambda comm, own: own + 0, x, placements=ROWS)
+        mesh.wait()
+        x *= 2
+        x = gated(x, tmp_path)
+        x += 5
+        with cut_short(tmp_path):
+            mesh.wait()
+        mesh.wait()  # or the function might see the gate open before it has been interrupted
+        (tmp_path / "open").touch()
+        assert float(x[-1, -1]) == DATA[-1, -1] * 2 + 6
+        assert (x.to_numpy() == DATA * 2 + 6).all()
+
+
+def test_what_cannot_be_computed_again_raises_and_harms_nothing_else(tmp_path, monkeypatch):
+    monkeypatch.setattr(lineage, "MOST_BYTES", DATA.nbytes // 2)
+    with sk.Mesh((2,), shard_above=0, on_failure="recover") as mesh:
+        lost, kept = (sk.asarray(DATA + k, placements=ROWS) for k in (0, 2))
+        lost = gated(lost * 2, tmp_path)
+        with cut_short(tmp_path):
+            float(lost.sum())
+        mesh.wait()
+        (tmp_path / "open").touch()
+        later = lost + 1
+        assert (kept.to_numpy() == DATA + 2).all()
+        for x in (lost, later):
+            with pytest.raises(sk.PlanError, match=r"cancelled(.|\n)*sk\.asarray\(DATA \+ k"):
+                x.to_numpy()
+        mesh.wait()
+        assert mesh.recoveries == 0
+
+
+def test_an_operand_is_kept_if_its_last_use_never_began(tmp_path, monkeypatch):
+    monkeypatch.setattr(lineage, "MOST_BYTES", DATA.nbytes // 2)
+    with sk.Mesh((2,), shard_above=0) as mesh:
+        first, x = sk.asarray(DATA, placements=ROWS), sk.asarray(DATA, placements=ROWS)
+        x = x * gated(first, tmp_path).max()
+        with cut_short(tmp_path):
+            mesh.wait()
+        mesh.wait()  # or the function might see the gate open before it has been interrupted
+        (tmp_path / "open").touch()
+        assert (x.to_numpy() == DATA * (DATA.max() + 1)).all()
+
+
+def test_workers_that_will_not_stop_are_replaced(tmp_path, monkeypatch):
+    monkeypatch.setattr(supervisor, "GRACE", 0.5)
+    with sk.Mesh((2,), shard_above=0) as mesh:
+        good = sk.asarray(DATA, placements=ROWS) * 2
+        bad, workers = gated(good, tmp_path, stubborn=True), mesh.workers
+        with cut_short(tmp_path, mesh):
+            float(bad.sum())
+        assert (good.to_numpy() == DATA * 2).all()
+        assert not any(os.path.exists(f"/proc/{own.pid}") for own in workers)
+        (tmp_path / "open").touch()
+        assert (bad.to_numpy() == DATA * 2 + 1).all()
+
+
+def test_workers_are_not_replaced_at_the_cost_of_a_finished_array(tmp_path, monkeypatch):
+    monkeypatch.setattr(supervisor, "GRACE", 0.5)
+    monkeypatch.setattr(lineage, "MOST_BYTES", DATA.nbytes // 2)
+    with sk.Mesh((2,), shard_above=0):
+        only_copy = sk.asarray(DATA, placements=ROWS)
+        bad = gated(only_copy, tmp_path, stubborn=True)
+        with cut_short(tmp_path):
+            float(bad.sum())
+        with pytest.raises(sk.MeshError, match=r"not yet left(.|\n)*only_copy = sk\.asarray"):
+            only_copy.to_numpy()
+        (tmp_path / "open").touch()
+        for _ in range(600):
+            with contextlib.suppress(sk.MeshError):
+                assert (only_copy.to_numpy() == DATA).all()
+                break
+            time.sleep(0.05)
+        assert (bad.to_numpy() == DATA + 1).all()
+
+
+def test_a_cancelled_save_commits_nothing_and_a_file_gets_no_blanks(tmp_path):
+    with sk.Mesh((4,), machines=2, shard_above=0, store=tmp_path / "store") as mesh:
+        x = sk.asarray(DATA, placements=ROWS)
+        sk.save({"a": x, "b": x}, "both")
+        new = gated(x, tmp_path)
+        new = new + new.T
+        with cut_short(tmp_path, mesh):
+            sk.save({"a": x + 7, "b": new}, "both")
+        assert all((own.to_numpy() == DATA).all() for own in sk.load("both").values())
+        with cut_short(tmp_path, mesh):
+            sk.to_zarr(new, tmp_path / "z")
+        assert not any(path.is_file() for path in tmp_path.glob("z/**/*"))
+        (tmp_path / "open").touch()
+        sk.save({"a": x + 7, "b": new}, "both")
+        assert (sk.load("both")["b"].to_numpy() == DATA + DATA.T + 2).all()
+
+
+def turn(xp, x, k):
+    """Stages in place, halos, transpositions, reductions, and movement that the data decides."""
+    x = (xp.roll(x, 1, axis=0) * 3 + xp.roll(x, -1, axis=1) + k) % 1009
+    x += x.T % 7
+    x[k % 50] = 5
+    if k % 3 == 0:
+        x = (x + xp.cumsum(x, axis=0) + x.max(axis=0)) % 1009
+    if k % 5 == 0:
+        x = x + xp.sort(x.reshape(-1)).reshape(x.shape) + xp.take(x, x[0] % len(x), axis=0)
+    return x
+
+
+@pytest.mark.parametrize("on_failure", ["raise", "recover"])
+def test_cancelling_at_random_moments_changes_no_answer(tmp_path, on_failure, thorough):
+    rng, data = random.Random(0), np.arange(360_000).reshape(600, 600) % 1009
+    wanted = [data]
+    for k in range(12):
+        wanted.append(turn(np, wanted[-1], k))
+    options = {"store": tmp_path, "on_failure": on_failure, "machines": 2, "shard_above": 0}
+    with sk.Mesh((2, 2), **options) as mesh:
+        workers, cuts = mesh.workers, 0
+        for _ in range(200 if thorough else 15):
+            x, kept, saved = sk.asarray(data), {}, rng.randrange(20)
+            timer = threading.Timer(rng.uniform(0, 0.25), mesh.cancel)
+            timer.start()
+            try:
+                for k in range(12):
+                    x = turn(sk, x, k)
+                    if rng.random() < 0.3 or k == 11:
+                        kept[k + 1] = x
+                    if k == saved:
+                        sk.save({"x": x, "k": sk.asarray(k + 1)}, "state")
+                mesh.wait()
+            except CancelledError:
+                cuts += 1
+            timer.join()
+            for k in rng.sample(list(kept), len(kept)):
+                assert (kept[k].to_numpy() == wanted[k]).all()
+            with contextlib.suppress(FileNotFoundError):
+                state = sk.load("state")
+                assert (state["x"].to_numpy() == wanted[int(state["k"])]).all()
+            x = kept = state = None
+            assert mesh.stats().held_bytes == 0
+        assert cuts and mesh.workers == workers
+
+
+def test_spilled_arrays_are_cancelled_at_random_moments_too(tmp_path, thorough):
+    rng, data = random.Random(0), np.arange(4_000_000).reshape(2000, 2000)
+    with sk.Mesh((2,), memory_limit="64 MiB", spill=tmp_path) as mesh:
+        workers, first = mesh.workers, sk.arange(data.size).reshape(data.shape)
+        for _ in range(40 if thorough else 3):
+            kept, timer = [first], threading.Timer(rng.uniform(0, 0.4), mesh.cancel)
+            timer.start()
+            with contextlib.suppress(CancelledError):
+                for k in range(6):
+                    kept.append(kept[-1].T + 1)
+                    if k % 2:
+                        mesh.wait()
+            timer.join()
+            for k in rng.sample(range(len(kept)), len(kept)):
+                assert (kept[k].to_numpy() == (data.T if k % 2 else data) + k).all()
+            assert mesh.stats().held_bytes <= mesh.memory_limit
+        assert mesh.stats().bytes_spilled and mesh.workers == workers
+
+
+def test_a_local_map_is_never_given_blanks(tmp_path):
+    """It is run again after the first cancellation, behind a function that is cut short."""
+
+    def function(comm, own):
+        if not own.all():
+            (tmp_path / "blank").touch()
+        return own + 1
+
+    with sk.Mesh((2,), shard_above=0) as mesh:
+        workers, gate = mesh.workers, tmp_path / "open"
+        gate.touch()
+        x = sk.local_map(function, gated(sk.asarray(DATA), tmp_path), placements=ROWS)
+        gate.unlink()
+        (tmp_path / "reached").unlink()
+        x = gated(x - 2, tmp_path)
+        for _ in range(2):
+            with cut_short(tmp_path, mesh):
+                float(x.sum())
+        gate.touch()
+        assert (x.to_numpy() == DATA + 1).all()
+        assert mesh.workers == workers and not (tmp_path / "blank").exists()
