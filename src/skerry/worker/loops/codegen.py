@@ -16,6 +16,13 @@ _BITS = {f"{kind}_{op}": op for kind in ("bitwise", "logical") for op in ("and",
 _ORDER = {"less": "lt", "less_equal": "le", "greater": "gt", "greater_equal": "ge"}
 
 
+def register_bytes() -> int:
+    """The width of this processor's vectors. Only the compiler's process may ask."""
+    from llvmlite.binding import get_host_cpu_features
+
+    return 64 if get_host_cpu_features().get("avx512f") else 32
+
+
 def element(dtype: str, in_memory: bool = False) -> str:
     if dtype == "?":
         return "i8" if in_memory else "i1"
@@ -71,6 +78,17 @@ class Writer:
             f"{name}.done:",
         ]
         self._block = f"{name}.done"
+
+    def row(self, length: str, vectors: int = 1) -> Iterator[list[tuple[str, str | None]]]:
+        """Loops along a row, some vectors at a time, giving each one's index and mask.
+
+        What is left at the end has a loop of its own, since masks are slow on many processors.
+        """
+        whole = self.integer("and", length, -vectors * self.lanes)
+        with self.loop(0, whole, vectors * self.lanes) as index:
+            yield [(self.integer("add", index, k * self.lanes), None) for k in range(vectors)]
+        with self.loop(whole, length, self.lanes) as index:
+            yield [(index, self.first_lanes(self.integer("sub", length, index)))]
 
     def let(self, expression: str) -> str:
         name = f"%v{next(self._names)}"

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skerry.worker.loops.codegen import Writer
+from skerry.worker.loops.codegen import Writer, register_bytes
 from skerry.worker.loops.ir import Line
 
 
@@ -31,7 +31,8 @@ class FusedLoop(NamedTuple):
 
     def assembly(self) -> str:
         ndim = self.ndim
-        w = Writer(min(32, 64 // max(np.dtype(line.dtype).itemsize for line in self.lines)))
+        widest = max(np.dtype(line.dtype).itemsize for line in self.lines)
+        w = Writer(min(32, register_bytes() // widest))
         count, column = w.words("%table", 2)
         tile = w.words(w.offset("%a", column, 8), 2 * ndim)
         width = 2 * ndim + len(self.walks) * (ndim + 3)

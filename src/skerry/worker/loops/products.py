@@ -10,11 +10,12 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.worker.loops import cache
-from skerry.worker.loops.codegen import Writer
+from skerry.worker.loops.codegen import Writer, register_bytes
 from skerry.worker.loops.trees import places, tidy
 from skerry.worker.memory import address
 
-_ROWS, _VECTORS = 4, 4  # the block of the result that stays in registers
+# The block of the result that stays in registers. Processors with wider ones have twice as many.
+_ROWS, _VECTORS = 4, {32: 2, 64: 4}
 
 
 def multiply(a: np.ndarray, b: np.ndarray, out: np.ndarray) -> None:
@@ -39,32 +40,31 @@ class ShortProduct(NamedTuple):
 
     def assembly(self) -> str:
         dtype, size = self.dtype, np.dtype(self.dtype).itemsize
-        w = Writer(64 // size)
+        w, vectors = Writer(register_bytes() // size), _VECTORS[register_bytes()]
         stack, rows, terms, columns, a_down, a_across, b_down, out_down = w.words("%table", 8)
+        last = w.integer("sub", rows, 1)
         with w.loop(0, stack) as item:
             starts = w.words(w.offset(w.offset("%table", 64), item, 24), 3)
             a, b, out = map(w.offset, ("%a", "%b", "%c"), starts)
-            with w.loop(0, columns, _VECTORS * w.lanes) as j, w.loop(0, rows, _ROWS) as i:
-                across = [w.integer("add", j, k * w.lanes) for k in range(_VECTORS)]
-                masks = [w.first_lanes(w.integer("sub", columns, own)) for own in across]
-                # Past the last row, that row is done again, which is simpler than leaving it out.
-                last = w.integer("sub", rows, 1)
-                down = [w.integer("smin", w.integer("add", i, k), last) for k in range(_ROWS)]
-                lefts = [w.offset(a, own, a_down) for own in down]
-                totals = [[w.vector(dtype), "zeroinitializer"] for _ in range(_ROWS * _VECTORS)]
-                with w.loop(0, terms, carried=totals) as k:
-                    row = w.offset(b, k, b_down)
-                    ys = [w.load(w.offset(row, at, size), dtype, m) for at, m in zip(across, masks)]
-                    for r, left in enumerate(lefts):
-                        x = w.splat_at(w.offset(left, k, a_across), dtype)
-                        for total, y in zip(totals[r * _VECTORS :], ys):
-                            term = w.step("multiply", dtype, dtype, x, y)
-                            total[1] = w.step("add", dtype, dtype, total[1], term)
-                for r, own in enumerate(down):
-                    row = w.offset(out, own, out_down)
-                    for (_, last), at, mask in zip(totals[r * _VECTORS :], across, masks):
-                        last = w.step("tidy", dtype, dtype, last)
-                        w.store(last, w.offset(row, at, size), dtype, mask)
+            for across in w.row(columns, vectors):
+                with w.loop(0, rows, _ROWS) as i:
+                    # Past the last row, that row is done again, which is simpler than skipping it.
+                    down = [w.integer("smin", w.integer("add", i, k), last) for k in range(_ROWS)]
+                    lefts = [w.offset(a, own, a_down) for own in down]
+                    totals = [[w.vector(dtype), "zeroinitializer"] for _ in down for _ in across]
+                    with w.loop(0, terms, carried=totals) as k:
+                        row = w.offset(b, k, b_down)
+                        ys = [w.load(w.offset(row, at, size), dtype, mask) for at, mask in across]
+                        for r, left in enumerate(lefts):
+                            x = w.splat_at(w.offset(left, k, a_across), dtype)
+                            for total, y in zip(totals[r * len(across) :], ys):
+                                term = w.step("multiply", dtype, dtype, x, y)
+                                total[1] = w.step("add", dtype, dtype, total[1], term)
+                    for r, own in enumerate(down):
+                        row = w.offset(out, own, out_down)
+                        for (_, found), (at, mask) in zip(totals[r * len(across) :], across):
+                            found = w.step("tidy", dtype, dtype, found)
+                            w.store(found, w.offset(row, at, size), dtype, mask)
         return w.text()
 
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.worker.loops import cache
-from skerry.worker.loops.codegen import Writer, element
+from skerry.worker.loops.codegen import Writer, element, register_bytes
 from skerry.worker.memory import address
 
 _RADIX = 8  # a pass of the compiled loop does three levels of the tree
@@ -106,7 +106,7 @@ class TreeSum(NamedTuple):
 
     def assembly(self) -> str:
         size = np.dtype(self.dtype).itemsize
-        w = Writer(64 // size)
+        w = Writer(register_bytes() // size)
         lines, terms, stride, width = w.words("%table", 4)
         passes = w.word("%table", 4)
         row = w.integer("mul", width, size)
@@ -129,21 +129,18 @@ class TreeSum(NamedTuple):
         self, w: Writer, start: str, count: str, apart: str, width: str, into: str, row: str
     ) -> None:
         size, nothing = np.dtype(self.dtype).itemsize, f"splat ({element(self.dtype)} -0.0)"
+        last = w.integer("sub", count, 1)
         with w.loop(0, count, _RADIX) as first:
             terms = [w.integer("add", first, k) for k in range(_RADIX)]
-            starts = [w.offset(start, w.integer("smin", k, count), apart) for k in terms]
+            # A term past the last reads the last again, and then counts for nothing.
+            starts = [w.offset(start, w.integer("smin", k, last), apart) for k in terms]
             there = [w.splat(w.let(f"icmp slt i64 {k}, {count}"), "i1") for k in terms]
             target = w.offset(into, w.integer("udiv", first, _RADIX), row)
-            with w.loop(0, width, w.lanes) as j:
-                mask = w.first_lanes(w.integer("sub", width, j))
+            for ((j, mask),) in w.row(width):
+                level = [w.load(w.offset(own, j, size), self.dtype, mask) for own in starts]
                 level = [
-                    w.load(
-                        w.offset(own, j, size),
-                        self.dtype,
-                        w.step("logical_and", "?", "?", mask, present),
-                        otherwise=nothing,
-                    )
-                    for own, present in zip(starts, there)
+                    w.step("where", self.dtype, self.dtype, present, term, nothing)
+                    for present, term in zip(there, level)
                 ]
                 while len(level) > 1:
                     level = [self._add(w, a, b) for a, b in zip(level[::2], level[1::2])]
