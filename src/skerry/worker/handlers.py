@@ -9,6 +9,7 @@ import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.layout.tiles import Box, inside, tiles
+from skerry.net.mailbox import Slot
 from skerry.plan import steps
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
@@ -69,7 +70,10 @@ def _upload(step: steps.Upload, worker: Worker) -> Handler:
     def run(shards: list[Any], _: tuple[Any, ...]) -> Sequence[Local]:
         shards[0].flags.writeable = True
         for box, data in worker.payloads:
-            shards[0][box] = data
+            if type(data) is not Slot:
+                shards[0][box] = data
+            else:
+                worker.reply = data.read(inside(shards[0], box))
             spill.seal(inside(shards[0], box))
         shards[0].flags.writeable = False
         return ()
@@ -82,9 +86,11 @@ def _download(step: steps.Download, worker: Worker) -> Handler:
     first_copy = step.source.layout.is_first_copy(worker.rank)
 
     def run(shards: list[Any], arguments: tuple[Any, ...]) -> Sequence[Local]:
-        (index,) = arguments
+        index, first = arguments
         for box in itertools.islice(tiles(shards[0].shape, step.tile), index, index + first_copy):
-            worker.reply = box, read_contiguous(shards[0], box)
+            tile = read_contiguous(shards[0], box)
+            slot = first and first._replace(offset=worker.rank * step.tile * tile.itemsize)
+            worker.reply = box, None if slot and slot.write(tile) else tile
         return ()
 
     return run

@@ -1,5 +1,7 @@
 """Data between the driver and the workers: `asarray` one way, and `to_numpy` the other."""
 
+import contextlib
+import itertools
 import math
 import warnings
 from collections.abc import Hashable, Sequence
@@ -15,7 +17,8 @@ from skerry.driver.graph import Value
 from skerry.driver.program import Program
 from skerry.errors import MeshError, PlanError, UpperBoundWarning
 from skerry.layout import Layout, Spec
-from skerry.layout.tiles import Box, inside, tiles
+from skerry.layout.tiles import Box, extent, inside, tiles
+from skerry.net.mailbox import Mailbox
 from skerry.ops import indexing, placing
 from skerry.plan.engine import plan_for
 from skerry.plan.kernel import Wanted
@@ -98,16 +101,25 @@ def download(value: Value) -> np.ndarray:
         (value,) = operations.apply(placing.readable, [value])
     step, layout = _download(value.spec), value.layout
     out = np.empty(value.shape, value.dtype)
-    index, missing = 0, out.size
+    program, index, missing = value.program, 0, out.size
+    mailbox = _mailbox(value.spec)
 
     def read_next() -> int:
-        nonlocal index
-        replies, index = value.program.ask(step, [value], (index,)), index + 1
+        nonlocal index, mailbox
+        agents = program.session and program.session.agents
+        replies = program.ask(step, [value], (index, mailbox and mailbox.slot(0)))
+        if mailbox and program.session and program.session.agents is not agents:
+            mailbox = _mailbox(value.spec)  # a worker that was replaced might still write to it
+            return 0
+        index, count = index + 1, 0
         if missing and not replies:
             raise MeshError("no worker sent the rest of this array, which is a bug in Skerry")
         for rank, (box, tile) in replies.items():
+            if tile is None and mailbox:
+                tile = mailbox.array(rank, extent(box), out.dtype)
             inside(out, layout.box(rank))[box] = tile
-        return sum([tile.size for _, tile in replies.values()])
+            count += tile.size
+        return count
 
     missing -= read_next()  # which first waits for the value to be computed
     if missing:
@@ -135,16 +147,35 @@ def _fill(value: Value, data: np.ndarray) -> None:
     limit = _tile_size(value.spec)
     shards = [(ranks, data[tuple(slice(*s) for s in box)]) for box, ranks in holders.items()]
     queues = [(ranks, shard, tiles(shard.shape, limit)) for ranks, shard in shards]
-    while True:
+    mailbox = _mailbox(value.spec)
+
+    def send(turn: list[tuple[list[int], Box, np.ndarray]]) -> bool:
         payloads: list[Payload] = []
-        for ranks, shard, boxes in queues:
-            box: Box | None = next(boxes, None)
-            if box is not None:
-                payloads.append((ranks, (box, np.ascontiguousarray(shard[box]))))
-        if not payloads:
-            return
+        for ranks, box, tile in turn:
+            if mailbox:
+                mailbox.array(ranks[0], tile.shape, value.dtype)[...] = tile
+            sent = mailbox.slot(ranks[0]) if mailbox else np.ascontiguousarray(tile)
+            payloads.append((ranks, (box, sent)))
         value.program.tell(_UPLOAD, [value], payloads=payloads)
-        value.program.wait()
+        was_read = value.program.wait()
+        return not mailbox or all(was_read.get(r) is True for ranks, _ in payloads for r in ranks)
+
+    while turn := [
+        (ranks, box, shard[box])
+        for ranks, shard, boxes in queues
+        for box in itertools.islice(boxes, 1)
+    ]:
+        if not send(turn):
+            mailbox = None
+            send(turn)
+
+
+def _mailbox(spec: Spec) -> Mailbox | None:
+    """One with a slot for each rank, unless the array is too small to gain by it."""
+    with contextlib.suppress(OSError):
+        if spec.nbytes > MiB:
+            return Mailbox(math.prod(spec.layout.mesh), _tile_size(spec) * spec.dtype.itemsize)
+    return None
 
 
 def _pick(positions: list[range], data: np.ndarray) -> np.ndarray:
