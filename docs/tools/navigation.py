@@ -13,7 +13,9 @@ SECTIONS = {
     "Running it": "deployment clusters own-disks transports security recovery troubleshooting",
     "The promises": "reliability accuracy failures scaling",
     "Reference": "api api-numpy commands array-api rules ../CHANGELOG",
-    "Contributing": "../CONTRIBUTING architecture glossary adding-an-operation writing-docs journal",
+    "Contributing": (
+        "../CONTRIBUTING architecture glossary adding-an-operation writing-docs journal"
+    ),
 }
 
 
