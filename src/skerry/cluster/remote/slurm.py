@@ -235,7 +235,10 @@ class SlurmJob:
         text = f"Slurm job {self._id} is {name.lower()}"
         text += f" ({reason})" * (reason != "None")
         text += f": {_REASONS[reason]}" if reason in _REASONS else ""
-        return Waiting(text + f". Slurm expects it to start at {start}" * start[:1].isdigit())
+        # An estimate that has passed is moved on at every look, and would only fill the log.
+        soon = time.strftime("%Y-%m-%dT%H:%M", time.localtime(time.time() + 60))
+        is_later = start[:1].isdigit() and start[:16] > soon
+        return Waiting(text + f". Slurm expects it to start at {start[:16]}" * is_later)
 
     def _starting(self) -> Waiting | Granted | Ended:
         request, quiet = self._request, time.monotonic() - self._heard
