@@ -26,10 +26,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from scale_common import log
-from skerry.driver.recovery.janitor import CHECKPOINTS
 
 import skerry as sk
 from skerry.cluster.remote.finding import Finder
+from skerry.driver.recovery.cleanup import CHECKPOINTS
 from skerry.io.store.cluster import choose_store
 
 PRIME = 1_000_003
