@@ -58,3 +58,60 @@ after the first caller that hung up at once. A holder now waits until Ray is not
 
 **No private function is patched.** Ray swaps 127.0.0.1 for an outside address, and its switch against that forbids a second node. A follower takes the
 address that faces its head, though, and `LOCALHOST` in capitals is not swapped. `[::ffff:127.0.0.1]` did not connect, nor did `LOCALHOST` with gRPC's own resolver. A test checks what `skerry up` listens on.
+
+## Old against new, on real machines
+
+Eight virtual machines of 4 cores, with the drivers and Slurm's controller on a ninth of 8. Slurm was 22.05, with its default scheduler and no control
+groups. The network is slower than a real one, the processors vary, and each figure is from one run unless it says otherwise. "Old" is commit a94d961.
+
+**Start-up,** in seconds from calling `Mesh` to a first sum, on an idle cluster. Each is the median of five.
+
+| | Old | Ray | Slurm |
+|---|---|---|---|
+| 1 worker | 0.54 | 1.46 | 0.55 |
+| 32 workers | 0.88 | 1.67 | 0.60 |
+
+*Wrong guess:* that Slurm would be the slow one. It is Ray that lost most of a second, and we have not found out where.
+
+**Forty drivers,** by `benchmarks/forty_drivers.py CLUSTER --seconds 120 --seed 1`. On Slurm each was its own Unix user (`--users`), and checkpoints went to disk servers on the nodes.
+
+| | Old | Ray | Slurm |
+|---|---|---|---|
+| Jobs, and those that were right | 741, 741 | 676, 676 | 359, 359 |
+| Jobs an hour | 21,510 | 19,680 | 9,960 |
+| Share of the cores that was held | 0.88 | 0.79 | 0.77 |
+| A small job's wait: median, 95th percentile, worst | 0.9, 5.1, 12.8 s | 1.4, 6.2, 13.2 s | 7.6, 23.6, 29.2 s |
+| Large jobs, and their median and worst waits | 9: 12, 54 s | 6: 30, 77 s | 11: 8, 14 s |
+| The runaway was stopped at, of its share | 3.57 of 3.33 GiB | 3.57 of 3.33 GiB | 3.12 of 2.91 GiB |
+
+In all three, the killed, the runaway, the idle and the suspended driver harmed nobody, and no checkpoint was left. Slurm serves in order, so large jobs wait less and small ones more.
+The new columns also have a new way of computing, so jobs an hour do not measure the launcher alone.
+
+**Faults.** Three copies of `benchmarks/faults.py --size 6x3x150x310` ran side by side, one on each engine, and met the same faults. On Ray the mesh had a worker on each machine. On Slurm
+it had seven, and a spare. Seconds from the fault to the `MeshError`, and then to the end of `recover()`:
+
+| | Old | Ray | Slurm |
+|---|---|---|---|
+| A worker is killed | 0.2, 1.4 | 0.2, 0.8 | 0.2, 0.8 |
+| A worker is stopped | 15.2, 1.4 | 15.5, 1.3 | 15.4, 1.2 |
+| A machine is paused | 16.8, 1.9 | 16.8, 4.3 | 16.3, 0.8 |
+| A machine is cut off | 16.7, 1.5 | 16.6, 4.8 | 16.2, 0.7 |
+| A machine loses power | 16.6, 1.2 | 1.1, 2.6 | 0.6, 1.0 |
+| A cut between two machines | 16.7, 1.3 | 17.7, 2.5 | 17.9, 0.7 |
+| The same, one way | 16.7, 1.0 | 17.6, 2.2 | 17.6, 1.1 |
+| Ray's head, which is also the job's first node, is paused | 16.4, 17.5 | 19.3, 13.2 | 16.1, 0.9 |
+| Ray's next head loses power | 0.3, 5.5 | 0.4, 6.2 | 1.0, 1.0 |
+| The driver is cut off for 26 s | 16.2, 13.5 | 19.5, 9.9 | 16.5, 11.4 |
+| ... and the last agent has ended its workers | 18.3 | 18.6 | 18.8 |
+| A machine is paused as the mesh starts | 20 | 21 | 21 |
+| The driver is killed, and the last agent has ended | 0.2 | 0.2 | 0.2 |
+| Slurm's controller is dead for 35 s | | | No error; 39 runs finished meanwhile |
+
+A machine that loses power is noticed at once only if something happens to be sent to it. Every recovery worked. The 416, 389 and 346 runs of the job each gave one set of bits, the same
+for old and new on Ray. These faults were run before values were computed in stages. Not run on these machines: a cut in MPI's fabric, damaged bytes, ranks that all wait, and Slurm ending the job.
+
+**Still weak.**
+
+- For minutes after a node dies, Slurm still hands it out. A new mesh then fails in 11 to 20 s, naming the node, and tries another only under `on_failure="recover"`. A job that had such a node
+  stayed "completing" for over a minute after the node was back, and a new job that needed all eight waited 71 to 109 s in three of four cases.
+- Nothing here has been run on more than eight machines.

@@ -108,7 +108,7 @@ class Notebook:
         for line in sys.stdin:
             try:
                 exec(eval(line), cells)
-            except Exception as error:
+            except (Exception, KeyboardInterrupt) as error:
                 print(f"{type(error).__name__}: {error}")
             print("done.")
     """
