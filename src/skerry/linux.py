@@ -90,8 +90,8 @@ def sleep_until_used(clock: int) -> None:
 
 
 def stat_of(pid: int) -> list[str]:
-    """The fields of /proc/PID/stat from the run state on. The name before it may have spaces."""
-    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    """The fields of /proc/PID/stat from the run state on. The name before it may be any bytes."""
+    return Path(f"/proc/{pid}/stat").read_text(errors="replace").rpartition(")")[2].split()
 
 
 def is_readable(sock: socket.socket | IO[Any], within: float) -> bool:

@@ -1,6 +1,7 @@
 """What is only slow, idle or interrupted must not fail a mesh."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import psutil
 import pytest
 
 import skerry as sk
+from skerry.cluster.monitor import ProcessTree
 from tests.support import faults, network
 from tests.support.processes import script
 
@@ -118,6 +120,7 @@ with sk.Mesh((2, 2), machines=2, shard_above=0, deadline={DEADLINE}):
 
 def test_ctrl_c_leaves_the_mesh_right_or_clearly_failed(tmp_path):
     text = """
+import shutil
 import signal
 from tests.support import faults
 with sk.Mesh((2, 2), machines=2, shard_above=0) as mesh:
@@ -152,3 +155,10 @@ with sk.Mesh((2, 2), machines=2, shard_above=0) as mesh:
         time.sleep(0.2)
         driver.send_signal(signal.SIGINT)
         assert driver.wait(10) == -signal.SIGINT
+
+
+def test_a_neighbour_whose_name_is_not_text_upsets_no_agent(tmp_path):
+    """An agent lists every process, and on a shared node most are other people's."""
+    (program := tmp_path / os.fsdecode(b"odd\xff")).symlink_to(shutil.which("cat"))
+    with subprocess.Popen([program], stdin=subprocess.PIPE) as neighbour:
+        assert neighbour.pid in ProcessTree().descendants(os.getpid())
