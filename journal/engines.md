@@ -54,7 +54,8 @@ A recovery with no spare removes its group and asks for another, with fewer core
 **Ray can lose cores for good.** A group that is removed while a raylet is reserving its bundles keeps them (Ray's issue 64693). Fuzzing the head found it: two of four cores were gone
 after the first caller that hung up at once. A holder now waits until Ray is not placing its group. That narrows the race to the gap between two calls, and does not close it.
 
-**What was lost.** Our queue let a large mesh reserve cores. Ray starts whatever fits. That suits one team; people who must take turns have Slurm.
+**What was lost.** Our queue let a large mesh reserve cores. Ray starts whatever fits. On one busy computer, with nearly five times its cores asked for, a mesh of two cores waited over a minute behind meshes of one. So the forty drivers' two idlers now
+get their cores before the rest begin; the figures below are from before that change. Ray's way suits one team; people who must take turns have Slurm.
 
 **No private function is patched.** Ray swaps 127.0.0.1 for an outside address, and its switch against that forbids a second node. A follower takes the
 address that faces its head, though, and `LOCALHOST` in capitals is not swapped. `[::ffff:127.0.0.1]` did not connect, nor did `LOCALHOST` with gRPC's own resolver. A test checks what `skerry up` listens on.
@@ -114,4 +115,5 @@ for old and new on Ray. These faults were run before values were computed in sta
 
 - For minutes after a node dies, Slurm still hands it out. A new mesh then fails in 11 to 20 s, naming the node, and tries another only under `on_failure="recover"`. A job that had such a node
   stayed "completing" for over a minute after the node was back, and a new job that needed all eight waited 71 to 109 s in three of four cases.
+- Once, in a run of the forty drivers on one overloaded computer, an agent ended with no fault injected. Its mesh recovered, and three more runs did not repeat it. The cause is unknown.
 - Nothing here has been run on more than eight machines.
