@@ -398,3 +398,16 @@ def test_a_netcdf_variable_may_share_its_name_with_a_dimension(mesh, tmp_path, d
         dataset.createDimension("x", 6)
         dataset.createVariable("x", "f8", dimensions, chunksizes=[2] * data.ndim)[:] = data
     assert np.array_equal(sk.open_netcdf(tmp_path / "a.nc", "x").to_numpy(), data)
+
+
+def test_placements_do_not_depend_on_whether_a_file_is_in_memory(mesh, tmp_path):
+    """A copy of a window was a window only if it had to be read from the file."""
+    data = np.random.default_rng(0).random((60, 90))
+    sk.to_zarr(sk.asarray(data), tmp_path / "x", chunks=(10, 10))
+    found = []
+    for is_held in (False, True):
+        x = sk.open_zarr(tmp_path / "x")
+        if is_held:
+            mesh._program.compute([x._value])
+        found.append([x[1:].copy()[:20]._spec, x[:, :-1].astype(float)[:20]._spec])
+    assert found[0] == found[1]

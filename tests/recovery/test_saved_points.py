@@ -254,3 +254,15 @@ def test_other_peoples_files_are_read_again_unless_they_have_changed(tmp_path):
         lose(mesh)
         with pytest.raises(sk.MeshError, match="has changed since it was opened"):
             mesh.recover()
+
+
+def test_a_checkpoint_changes_no_later_bit():
+    """It forgot that the array was a view, so its copy still counted as transposed."""
+    rng, found = np.random.default_rng(0), []
+    data, weights = rng.standard_normal((2, 70, 3))
+    with sk.Mesh(1) as mesh:
+        for is_checkpointed in (False, True):
+            turned = sk.asarray(data).T
+            assert not is_checkpointed or mesh.release()
+            found.append((turned.copy() @ sk.asarray(weights)).to_numpy().tobytes())
+    assert found[0] == found[1]

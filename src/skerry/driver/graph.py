@@ -66,7 +66,8 @@ class Node:
     def cut(self) -> None:
         assert self.name is not None
         self.is_cut, self.rereadable, self.operands, self.arguments = True, False, (), ()
-        self.step = Standin.of(self.step.results, transposes=self.step.transposes)
+        step = self.step  # later plans go by these of its traits, so they must outlast it
+        self.step = Standin.of(step.results, transposes=step.transposes, view=step.view)
         self.pin = self.renew = None
 
 
@@ -99,8 +100,9 @@ class Value:
 
     @property
     def dense(self) -> bool:
-        """Whether it has memory of its own, or will have."""
-        return not self.node.step.view
+        """Whether it has memory of its own, or will have. A window of a file counts as having it
+        even while it is a view of a larger one, since that depends on what memory allowed."""
+        return self.deferred is not None or not self.node.step.view
 
     @property
     def is_transposed(self) -> bool:

@@ -63,13 +63,18 @@ class Standin(Step):
     scratch: int = 0
     onto: bool = False
     transposes: bool = False
+    view: bool = False
 
     @staticmethod
     @lru_cache(maxsize=1024)
     def of(
-        results: tuple[Spec, ...], scratch: int = 0, onto: bool = False, transposes: bool = False
+        results: tuple[Spec, ...],
+        scratch: int = 0,
+        onto: bool = False,
+        transposes: bool = False,
+        view: bool = False,
     ) -> "Standin":
-        return Standin(results, scratch, onto, transposes)
+        return Standin(results, scratch, onto, transposes, view)
 
     @classmethod
     def for_window(cls, step: Exchange, are_stored: bool, tile: int) -> "Standin | None":
