@@ -22,7 +22,8 @@ t.T[::-2, 1]; t[2, 3]; t[n % 2 == 0]; t[[3, 0]]; t.reshape(-1); t.copy(); np.rol
 np.concatenate([t, t.astype('M8[s]')]); np.stack([t, DATES]); np.broadcast_to(t, (2, 5, 7))
 np.take(t, n % 5, axis=0); np.pad(d, 1); np.full_like(t, EPOCH); np.zeros_like(d)
 np.ones_like(t, bool); t.min(0); t.max(0); np.nanmin(t, 0); np.nanmax(t); t.argmax(0); t.argmin(1)
-np.sort(t); np.argsort(t); d.sum(0); d.mean(1); d.cumsum(1); np.diff(t)
+np.sort(t); np.argsort(t); d.sum(0); d.mean(1); d.cumsum(1); np.diff(t); np.isin(t, DATES[1])
+t > pd.Timestamp('2002'); t + pd.Timedelta('1D'); t == pd.Timestamp(DATES[0, 0])
 """
 
 

@@ -33,6 +33,8 @@ LIKE_DASK = [
     "x[1:, ::-2, None, 3]",
     "x[..., 5:0:-3]",
     "x[:, 3:3]",
+    "x[:: 10**30]",
+    "x @ CUBE[0, 0].tolist()",
     "x[[0, 1, 3, 4]]",
     "np.flip(x, 2)",
     "np.concatenate([x, x[:, :3]], 1)",
@@ -226,8 +228,7 @@ UNITS = pint.UnitRegistry(force_ndarray_like=True)
     ],
 )
 def test_units_survive_xarray(mesh, downloads, text):
-    # Pint prints its magnitude in every AttributeError, and printing reads a smaller array.
-    data, other = np.random.default_rng(2).normal(size=(2, 6, 10_001))
+    data, other = np.random.default_rng(2).normal(size=(2, 6, 7))
     data[data > 1] = np.nan
 
     def evaluated(array):

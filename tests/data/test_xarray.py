@@ -144,6 +144,35 @@ def test_the_time_of_the_maximum_is_a_label_on_the_driver(mesh, plain, path, dow
     assert max(downloads) == found.size
 
 
+def test_booleans_with_gaps_are_floats(mesh, plain, path, downloads):
+    """xarray makes objects of NumPy's."""
+
+    def gappy(x):
+        warm = x > 0.5
+        return warm.where(x.lat > 0), warm.shift(time=1), warm.reindex(lon=[-30.0, 0])
+
+    found = gappy(xr.open_zarr(path, **SKERRY).wind)
+    assert not downloads
+    for ours, theirs in zip(found, gappy(plain.wind), strict=True):
+        xr.testing.assert_identical(ours.compute(), theirs.astype(float))
+
+
+def test_assigning_at_a_time_of_each_places_own(mesh, plain, path, downloads):
+    found, expected = xr.open_zarr(path, **SKERRY).wind, plain.wind.copy()
+    for x in (found, expected):
+        x[{"time": x.argmax("time")}] = -x.max("time")
+        x[{"lon": track([0, 3]), "lat": track([1, 1])}] = 7
+    assert max(downloads, default=0) <= 1
+    xr.testing.assert_equal(found.compute(), expected)
+
+
+def test_equal_coordinates_are_compared_on_the_mesh(mesh, path, downloads):
+    a, b = (xr.open_zarr(path, **SKERRY).set_coords("depth") for _ in range(2))
+    assert isinstance(xr.merge([a.sst, b.wind], compat="no_conflicts").depth.data, sk.Array)
+    assert "depth" in (a.sst + b.wind).coords and max(downloads) == 1
+    assert "depth" not in (a.sst + b.wind.assign_coords(depth=b.depth + 1)).coords
+
+
 def test_a_climatology_held_in_numpy(mesh, plain, path):
     found = by_month(xr.open_zarr(path, **SKERRY).sst) - by_month(plain.sst).mean()
     assert isinstance(found.data, sk.Array)

@@ -1,5 +1,8 @@
 """What code written for Dask does with an array that has chunks."""
 
+import subprocess
+import sys
+
 import cftime
 import dask.array as da
 import numpy as np
@@ -29,6 +32,8 @@ def smooth(block):
         "da.map_overlap(smooth, x, depth=1, boundary='periodic')",
         "da.map_overlap(smooth, x, depth={0: 1}, boundary='none', meta=np.empty(0))",
         "x.map_overlap(smooth, 1, 'nearest')",
+        "da.blockwise(np.dot, 'i', x, 'ij', x[0], 'j', concatenate=True)",
+        "da.blockwise(np.repeat, 'ij', x, 'ij', 2, None, axis=0, adjust_chunks={'i': 8})",
         "da.linalg.svd(x)[1]",
         "da.linalg.svd_compressed(x, 2, n_power_iter=2)[1]",
         "abs(da.linalg.tsqr(x)[1])",
@@ -41,6 +46,12 @@ def test_dasks_functions_keep_our_arrays_on_the_mesh(mesh, downloads, text):
     expected = eval(text, globals(), {"x": da.from_array(DATA, (4, -1))})
     assert isinstance(expected, da.Array)
     np.testing.assert_allclose(found.compute(), expected.compute())
+
+
+def test_apply_along_axis_reads_one_line(mesh, downloads):
+    found = da.apply_along_axis(np.sort, 0, sk.asarray(DATA), dtype=float, shape=(12,))
+    assert downloads == [12]
+    np.testing.assert_array_equal(found.compute(), np.sort(DATA, 0))
 
 
 def test_store_is_written_by_the_workers(mesh, downloads, tmp_path):
@@ -107,3 +118,13 @@ def test_our_functions_take_what_a_data_array_holds(mesh, downloads):
     found = sk.fft.fftshift(xr.DataArray(sk.asarray(DATA)))
     assert not downloads
     np.testing.assert_array_equal(found.to_numpy(), np.fft.fftshift(DATA))
+
+
+def test_a_package_is_adapted_once_it_is_whole_whatever_loads_it(tmp_path):
+    """pytest loads all of zarr's modules with one loader, and here does so after we have begun."""
+    (tmp_path / "first.py").write_text("import skerry\nskerry.Mesh\n")
+    (tmp_path / "test_it.py").write_text(
+        "import zarr\ndef test(): assert zarr.Array.__setitem__.__wrapped__\n"
+    )
+    command = [sys.executable, "-m", "pytest", "-p", "first", "-W", "error::RuntimeWarning"]
+    subprocess.run(command, cwd=tmp_path, check=True)

@@ -39,8 +39,7 @@ def quantity(value, units):
 )
 def test_pint_xarray(mesh, downloads, example):
     def inputs(on):
-        # Pint prints its magnitude in every AttributeError, and printing reads a smaller array.
-        u, v = (field(seed, time=14, lat=102, lon=720) for seed in (0, 1))
+        u, v = (field(seed, time=14, lat=6, lon=8) for seed in (0, 1))
         u = on(u.where(u < 2).assign_attrs(units="m/s"), time=7)
         return u.pint.quantify(), on(v, time=7).pint.quantify("cm/s")
 

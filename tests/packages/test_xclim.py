@@ -4,7 +4,7 @@ import numpy as np
 import xarray as xr
 import xclim
 from xclim import atmos, ensembles
-from xclim.compute import run_length, stats
+from xclim.compute import fire, run_length, stats
 from xclim.core.calendar import percentile_doy
 
 from tests.packages.support import check, examples, field
@@ -55,6 +55,7 @@ def by_blocks(ds):
             run_length.first_run(ds.tas > 290, 3, coord=True),
             run_length.first_run(ds.tas > 290, 3, coord="dayofyear"),
         ),
+        "compiled by Numba": lambda ds: fire.griffiths_drought_factor(ds.pr, ds.pr),
         "percentiles": percentile,
         "return levels": lambda ds: stats.frequency_analysis(
             ds.tas, mode="max", t=10, dist="gumbel_r", freq="QS"

@@ -32,7 +32,7 @@ XY = ["y", "x"]
 )
 def test_xrft(mesh, downloads, example):
     def inputs(on):
-        return [on(field(seed, t=6, y=16, x=20), t=2) for seed in (0, 1)]
+        return [on(field(seed, t=6, y=16, x=20), t=2, y=5) for seed in (0, 1)]
 
     # Truncating an isotropic spectrum drops some of its four bins.
     check(lambda on: example(*inputs(on)), downloads, most=4, atol=1e-7)

@@ -91,7 +91,7 @@ def seeded(function, *args, **options):
 def test_xskillscore(mesh, downloads, example):
     def inputs(on):
         o = field(time=20, lat=6, lon=8)
-        return on(o, lat=2), on(field(1, member=5, time=20, lat=6, lon=8) + o, lat=2)
+        return on(o, lat=5), on(field(1, member=5, time=20, lat=6, lon=8) + o, lat=5)
 
     check(lambda on: example(*inputs(on)), downloads, most=8)  # the edges of bins become labels
 

@@ -3,7 +3,7 @@
 import functools
 import inspect
 import itertools
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -15,7 +15,7 @@ from skerry.api import chunks as labels
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.chunks import Lengths
-from skerry.api.functions.creation import arange
+from skerry.api.functions.creation import arange, asarray
 from skerry.api.functions.manipulation import concat, permute_dims, reshape
 from skerry.api.functions.padding import pad
 from skerry.api.functions.taking import take
@@ -101,14 +101,46 @@ def map_blocks(
     call = _Positioned(
         WithConstants(func, constants), kwargs, dims if _takes_block_id(func) else None
     )
-    if dtype is None and meta is not None:
-        dtype = meta.dtype
-    elif dtype is None:
-        with np.errstate(all="ignore"):
-            ones = [np.ones((1,) * x.ndim, x.dtype) for x in arrays]
-            dtype = np.asarray(call(dict.fromkeys(grid, 0), *ones)[0]).dtype
-    result = Result(tuple(dims), np.dtype(dtype))
+    result = Result(tuple(dims), _dtype_of(call, arrays, dtype, meta))
     return per_block(call, operands, grid, [result], dict(zip(dims, lengths, strict=True)))[0]
+
+
+def blockwise(
+    func: Callable[..., Any],
+    out_ind: Iterable[Hashable],
+    *pairs: Any,
+    dtype: DTypeLike | None = None,
+    adjust_chunks: Mapping[Hashable, Any] | None = None,
+    new_axes: Mapping[Hashable, Any] | None = None,
+    concatenate: bool | None = None,
+    meta: Any = None,
+    align_arrays: bool = True,
+    name: str | None = None,
+    token: str | None = None,
+    **kwargs: Any,
+) -> Array:
+    """Dask's `blockwise`: `pairs` are each argument and its dimensions' names, or None for none."""
+    given, dims = list(zip(pairs[::2], pairs[1::2], strict=True)), tuple(out_ind)
+    operands = [(asarray(x), tuple(names)) for x, names in given if names is not None]
+    constants = {k: x for k, (x, names) in enumerate(given) if names is None}
+    grid = shared_chunks(operands)
+    if (gone := grid.keys() - set(dims)) and not concatenate:
+        raise NotImplementedError("on a mesh, blockwise needs concatenate=True to drop a dimension")
+    grid |= {own: (sum(grid[own]),) for own in gone}
+    sizes = grid | {own: tuple(np.ravel(n).tolist()) for own, n in (new_axes or {}).items()}
+    for own, new in (adjust_chunks or {}).items():
+        lengths = list(map(new, sizes[own])) if callable(new) else new
+        sizes[own] = tuple(np.broadcast_to(lengths, len(sizes[own])).tolist())
+    call = _Positioned(WithConstants(func, constants), kwargs, None)
+    result = Result(dims, _dtype_of(call, [x for x, _ in operands], dtype, meta))
+    return per_block(call, operands, grid, [result], {own: sizes[own] for own in dims})[0]
+
+
+def _dtype_of(call: "_Positioned", arrays: Sequence[Array], dtype: Any, meta: Any) -> np.dtype:
+    if dtype is not None or meta is not None:
+        return np.dtype(meta.dtype if dtype is None else dtype)
+    with np.errstate(all="ignore"):
+        return np.asarray(call({}, *(np.ones((1,) * x.ndim, x.dtype) for x in arrays))[0]).dtype
 
 
 def _takes_block_id(func: Callable[..., Any]) -> bool:
@@ -322,4 +354,4 @@ def _rejoined(x: Array, sides: Grid, cut: Names) -> Array:
     return x
 
 
-publish(globals(), but=["Result", "as_batch", "per_block", "shared_chunks"])
+publish(globals(), but=["Result", "as_batch", "blockwise", "per_block", "shared_chunks"])

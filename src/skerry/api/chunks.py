@@ -26,6 +26,7 @@ Labels = tuple[Lengths | None, ...]
 Shape = tuple[int, ...]
 
 AUTO_BYTES = 128 * MiB
+_ELEMENTWISE = {name for name, x in vars(np).items() if isinstance(x, np.ufunc) and not x.signature}
 # Until some array has labels, an operation does not look for them.
 in_use = False
 
@@ -122,6 +123,13 @@ def inherit(function: Callable[..., Any], args: Any, kwargs: dict[str, Any], res
     operands = [*_arrays(args), *_arrays(kwargs.values())]
     if not any(getattr(x, "_labels", None) for x in operands):
         return
+    first = operands[0]
+    if function.__name__ in _ELEMENTWISE and type(result) is type(first) and not kwargs:
+        own, shape = getattr(first, "_labels", None), first.shape
+        alike = all(x.shape == shape and getattr(x, "_labels", own) is own for x in operands)
+        if alike and result.shape == shape and not any(result is x for x in operands):
+            result._labels = own  # the usual case, as quickly as it can be told
+            return
     call = _Call(function, args, kwargs, operands)
     rule = _RULES.get(function.__name__, _by_axis)
     for x in _arrays([result]):
@@ -171,7 +179,8 @@ _Found = Iterable[Lengths | None]
 
 
 def _sides(x: Any) -> list[_Side]:
-    return list(zip(labels_of(x), np.shape(x), strict=True))
+    shape = np.shape(x)
+    return list(zip(labels_of(x) or [None] * len(shape), shape, strict=True))
 
 
 def _merged(sides: Iterable[_Side], size: int) -> Lengths | None:
@@ -263,6 +272,8 @@ def _sliced(lengths: Lengths | None, size: int, side: slice) -> Lengths | None:
     chosen = range(size)[side]
     if not lengths or chosen == range(size):
         return lengths
+    if len(chosen) < 2:
+        return (len(chosen),)
     rising = chosen if chosen.step > 0 else chosen[::-1]
     before = -((rising.start - np.cumsum((0, *lengths))) // rising.step)
     counts = np.diff(before.clip(0, len(rising)))

@@ -7,6 +7,7 @@ Those functions import `Array`, so it cannot import them. Type checkers see `Met
 # `self` is an `Array`, which is not a supertype of `Methods`.
 # mypy: disable-error-code="misc"
 
+import datetime
 import operator
 from collections.abc import Callable, Sequence
 from types import FunctionType
@@ -39,7 +40,8 @@ def _is_operand(x: Any) -> bool:
     """Sparse matrices take part in products. Dask's arrays appear where a package has chunked some
     small array of its own, and are put on the mesh."""
     kind = type(x)
-    return isinstance(x, OPERANDS) or is_sparse(kind) or kind.__module__ == "dask.array.core"
+    usual = isinstance(x, (*OPERANDS, datetime.date, datetime.timedelta))
+    return usual or is_sparse(kind) or kind.__module__ == "dask.array.core"
 
 
 def _operators(function: Callable[..., Any]) -> tuple[_Operator, _Operator, _Operator]:
@@ -89,7 +91,7 @@ def _equality(function: Callable[..., Any], ufunc: np.ufunc) -> _Operator:
         kind = type(other)
         if isinstance(other, (str, bytes)):
             return compare(self, np.nan)  # nothing equals NaN either
-        if isinstance(other, OPERANDS):
+        if isinstance(other, OPERANDS) or (self.dtype.kind in "mM" and _is_operand(other)):
             return compare(self, other)
         if hasattr(kind, "__array_ufunc__") or hasattr(kind, "__array_priority__"):
             return NotImplemented

@@ -4,6 +4,7 @@ A call that involves times comes here before it starts, and becomes calls on the
 workers and the store never see these dtypes, and a function that is not listed here is refused.
 """
 
+import datetime
 import functools
 import re
 from collections.abc import Callable, Sequence
@@ -64,8 +65,17 @@ def time_dtype(x: Any) -> np.dtype | None:
     """The dtype of an array or scalar of times, or the dtype that `x` names if it is one."""
     if (isinstance(x, str) and _NAMED.fullmatch(x)) or x is np.datetime64 or x is np.timedelta64:
         return np.dtype(x)
-    dtype = getattr(x, "dtype", x)
+    dtype = getattr(_as_numpys(x), "dtype", x)
     return dtype if isinstance(dtype, np.dtype) and dtype.kind in "mM" else None
+
+
+def _as_numpys(x: Any) -> Any:
+    """Python's or pandas' date or duration, as NumPy's. Anything else stays as it is."""
+    if not isinstance(x, (datetime.date, datetime.timedelta)):
+        return x
+    if hasattr(x, "to_numpy"):
+        return x.to_numpy()
+    return np.datetime64(x) if isinstance(x, datetime.date) else np.timedelta64(x)
 
 
 def _taker(function: Function, found: Sequence[Any]) -> Function | None:
@@ -90,7 +100,7 @@ def _ticks(x: Any, dtype: np.dtype) -> Any:
         return (x if x.dtype == dtype else x.astype(dtype)).ticks  # type: ignore[attr-defined]
     if isinstance(x, (str, type, np.dtype)):
         return np.int64
-    return np.asarray(x, dtype).view(np.int64)[()]
+    return np.asarray(_as_numpys(x), dtype).view(np.int64)[()]
 
 
 def _as_times(found: Any, dtype: np.dtype) -> Any:
@@ -156,7 +166,7 @@ def _blank(name: str, call: Function, dtypes: Any, like: Any, dtype: Any = None,
 
 def _each(function: Function, *args: Any, out: Any = None, **options: Any) -> Any:
     """Apply one of NumPy's elementwise functions. NumPy itself gives the dtypes, or the error."""
-    args = tuple(np.asarray(x) if isinstance(x, (list, tuple)) else x for x in args)
+    args = tuple(np.asarray(x) if isinstance(x, (list, tuple)) else _as_numpys(x) for x in args)
     arrays = {k: x for k, x in enumerate(args) if np.ndim(x) or isinstance(x, Array)}
     constants = {k: x for k, x in enumerate(args) if k not in arrays}
     if not arrays:
@@ -196,6 +206,14 @@ def _ordered(name: str, call: Function, dtypes: Any, *args: Any, **kwargs: Any) 
     found = call(*keys, **kwargs)
     indices = "arg" in name or name in ("searchsorted", "digitize")
     return found if indices else TimeArray(found + shift, dtype)
+
+
+def _among(
+    name: str, call: Function, dtypes: Any, x: Any, chosen: Any, invert: bool = False
+) -> Any:
+    x, chosen = _ticks((x, chosen), np.result_type(*dtypes))
+    found = call(x, chosen) & (x != _NAT)
+    return ~found if invert else found
 
 
 def _summed(name: str, call: Function, dtypes: Any, x: Any, axis: Any = None, **kw: Any) -> Array:
@@ -301,6 +319,7 @@ _FUNCTIONS: dict[str, Any] = {
         _elementwise: "array_ufunc where clip",
         _ordered: "min amin max amax nanmin nanmax argmin argmax sort argsort searchsorted "
         "digitize",
+        _among: "isin",
         _summed: "sum mean cumsum",
         _differences: "diff",
         _applied: "apply_gufunc",

@@ -4,7 +4,9 @@ import contextlib
 import io
 import itertools
 import pickle
+import pkgutil
 import random
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -85,7 +87,17 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, obj: Any) -> Any:
         if isinstance(obj, (np.random.BitGenerator, random.Random)):
             self.generators.append(obj)
+        if type(obj).__module__.startswith("numba.") and (name := _imported_as(obj)):
+            # Numba would compile it again, and a copy of a cached generalised ufunc crashes.
+            return pkgutil.resolve_name, (name,)
         return super().reducer_override(obj)
+
+
+def _imported_as(function: Any) -> str | None:
+    module, name = getattr(function, "__module__", "__main__"), getattr(function, "__name__", "")
+    by_value = module == "__main__" or module in cloudpickle.list_registry_pickle_by_value()
+    known = not by_value and getattr(sys.modules.get(module), name, None) is function
+    return f"{module}:{name}" if known else None
 
 
 @dataclass(frozen=True)

@@ -12,6 +12,7 @@ _ADAPTERS = {
     "dask.array": ("for_dask",),
     "flox": ("for_flox",),
     "icechunk.xarray": ("for_icechunk",),
+    "pint": ("for_pint",),
     "scipy.linalg": ("for_scipy_linalg",),
     "scipy.sparse": ("for_scipy_sparse",),
     "sparse": ("for_sparse",),
@@ -26,12 +27,15 @@ _ADAPTERS = {
 
 
 def install() -> None:
-    """Adapt each library now if it has been imported, and otherwise as soon as it is."""
+    """Adapt each library now if it has been imported, and otherwise as soon as it is.
+
+    It is called again as data is opened, in case another import hook has got ahead of ours.
+    """
     if not any(isinstance(finder, _AfterImport) for finder in sys.meta_path):
         sys.meta_path.insert(0, _AfterImport())
-        for library in _ADAPTERS:
-            if sys.modules.get(library):
-                _adapt(library)
+    for library in _ADAPTERS:
+        if sys.modules.get(library):
+            _adapt(library)
 
 
 def _adapt(library: str) -> None:
@@ -46,11 +50,21 @@ class _AfterImport:
         others = (finder for finder in sys.meta_path if finder is not self)
         spec: Any = next(filter(None, (own.find_spec(name, path, target) for own in others)), None)
         if spec and spec.loader:
-            execute = spec.loader.exec_module
-
-            def then_adapt(module: ModuleType) -> None:
-                execute(module)
-                _adapt(name)
-
-            spec.loader.exec_module = then_adapt
+            spec.loader = _ThenAdapt(spec.loader)
         return spec
+
+
+class _ThenAdapt:
+    """Stands in for a loader until the module runs. The loader itself may serve other modules."""
+
+    def __init__(self, loader: Any) -> None:
+        self._loader = loader
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._loader, name)
+
+    def exec_module(self, module: ModuleType) -> None:
+        assert module.__spec__
+        module.__loader__ = module.__spec__.loader = self._loader
+        self._loader.exec_module(module)
+        _adapt(module.__spec__.name)

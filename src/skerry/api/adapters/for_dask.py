@@ -14,6 +14,7 @@ import numpy as np
 from skerry.api.adapters.wrapping import Function, sk, wraps
 from skerry.api.adapters.writing import store
 from skerry.api.array import Array
+from skerry.api.blocks import blockwise
 from skerry.api.linalg.truncated import randomized_svd, thin_svd
 
 # These say how Dask should build its graph.
@@ -24,6 +25,10 @@ def _by_name(ours: Function, original: Function, /, *args: Any, **kwargs: Any) -
     chunks = kwargs.pop("chunks", None)
     found = ours(*args, **{key: x for key, x in kwargs.items() if key not in _IGNORED})
     return found if chunks is None else found.rechunk(chunks)
+
+
+def _along_axis(*args: Any, dtype: Any = None, shape: Any = None, **kwargs: Any) -> Array:
+    return sk.apply_along_axis(*args, **kwargs)
 
 
 def _from_array(x: Array, chunks: Any = None, *args: Any, **kwargs: Any) -> Array:
@@ -81,6 +86,8 @@ def _whole(original: Function, /, *args: Any, ours: Function, **kwargs: Any) -> 
 
 
 _UNLIKE: dict[str, Function] = {
+    "dask.array:apply_along_axis": _along_axis,
+    "dask.array:blockwise": blockwise,
     "dask.array:from_array": _from_array,
     "dask.array:map_blocks": sk.map_blocks,
     "dask.array:map_overlap": _map_overlap,

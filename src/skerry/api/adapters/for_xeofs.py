@@ -3,7 +3,7 @@
 from typing import Any
 
 from skerry.api.adapters.wrapping import Function, setting, wraps
-from skerry.api.adapters.xarray_adjustments import needs_numpy
+from skerry.api.adapters.xarray_adjustments import dask_mode
 from skerry.api.linalg.truncated import randomized_svd, thin_svd
 
 
@@ -25,4 +25,4 @@ def _plain(original: Function, self: Any, X: Any, func: Any, kwargs: Any) -> Any
 
 
 # It applies one of SciPy's distributions.
-wraps("xeofs.utils.optional.statistics:_compute_pvalues")(setting(needs_numpy))
+wraps("xeofs.utils.optional.statistics:_compute_pvalues")(setting(dask_mode, "parallelized"))

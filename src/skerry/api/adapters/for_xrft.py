@@ -17,3 +17,11 @@ def _window(original: Function, da: Any, *args: Any, **kwargs: Any) -> Any:
     ones = xr.DataArray(np.broadcast_to(1.0, [da.sizes[d] for d in dims]), coords, dims)
     window, _ = original(ones, *args, **kwargs)
     return window, da * window
+
+
+@wraps("xrft.detrend:detrend", "xrft.xrft:_detrend")
+def _detrend(original: Function, da: Any, dim: Any, *args: Any, **kwargs: Any) -> Any:
+    """It refuses a dimension that has several chunks. Ours are only labels."""
+    dims = da.dims if dim is None else [dim] if isinstance(dim, str) else dim
+    found = original(da.chunk(dict.fromkeys(dims, -1)), dim, *args, **kwargs)
+    return found.chunk(da.variable.chunksizes)

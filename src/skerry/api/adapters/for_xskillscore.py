@@ -1,4 +1,4 @@
-"""The two of xskillscore's scores that need help."""
+"""The few of xskillscore's functions that need help."""
 
 from typing import Any
 
@@ -6,10 +6,12 @@ import numpy as np
 import xarray as xr
 
 from skerry.api.adapters.wrapping import Function, mesh_of, setting, sk, wraps
-from skerry.api.adapters.xarray_adjustments import needs_numpy
+from skerry.api.adapters.xarray_adjustments import dask_mode
 
 # It assigns our arrays into one of NumPy's.
-wraps("xskillscore:Contingency.gerrity_score", always=True)(setting(needs_numpy))
+wraps("xskillscore:Contingency.gerrity_score", always=True)(setting(dask_mode, "parallelized"))
+# It squeezes its blocks, and so fails on any that has a side of length one.
+wraps("xskillscore.core.resampling:resample_iterations_idx")(setting(dask_mode, "allowed"))
 
 
 @wraps("xskillscore.core.probabilistic:rank_histogram")

@@ -31,7 +31,7 @@ def arrays_in(x: Any) -> Iterator[Array]:
     elif type(x) is dict:
         yield from arrays_in(list(x.values()))
     elif is_wrapper(type(x)):
-        yield from arrays_in(getattr(x, "_magnitude", None))
+        yield from arrays_in(getattr(x, "__dict__", {}).get("_magnitude"))
     elif any(kind.__module__.startswith("xarray.") for kind in type(x).__mro__):
         for name in ("_variables", "_variable", "_data", "_original_obj", "array", "_key"):
             if hasattr(type(x), name) or name in getattr(x, "__dict__", ()):
@@ -44,11 +44,11 @@ def mesh_of(*things: Any) -> Any:
     return next((x.mesh for x in arrays_in(things)), None)
 
 
-def setting(variable: ContextVar[bool]) -> Function:
+def setting(variable: ContextVar[Any], value: Any = True) -> Function:
     """A wrapper that makes the call as it is, with `variable` set."""
 
     def wrapper(original: Function, /, *args: Any, **kwargs: Any) -> Any:
-        token = variable.set(True)
+        token = variable.set(value)
         try:
             return original(*args, **kwargs)
         finally:

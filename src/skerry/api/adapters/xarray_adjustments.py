@@ -19,8 +19,8 @@ from skerry.api.chunks import labels_of
 from skerry.api.files import chunks_to_write
 from skerry.api.wrappers import is_wrapper
 
-# Set while a package applies, with dask="allowed", a function that cannot take our arrays.
-needs_numpy = ContextVar("needs_numpy", default=False)
+# Set while a package gives `apply_ufunc` a `dask=` that does not suit our arrays.
+dask_mode: ContextVar[str | None] = ContextVar("dask_mode", default=None)
 
 
 def _on(mesh: Any) -> dict[str, Any]:
@@ -75,8 +75,8 @@ def _any_chunks(original: Function, func: Any, *args: Any, **kwargs: Any) -> Any
     """A function gets its core dimensions whole, however they are chunked. And an array that a
     package has chunked for itself, and so made Dask's, joins ours."""
     args = tuple(_from_dask(x, mesh_of(args)) for x in args)
-    if needs_numpy.get():
-        kwargs["dask"] = "parallelized"
+    if mode := dask_mode.get():
+        kwargs["dask"] = mode
     if kwargs.get("dask") == "parallelized":
         given = kwargs.get("dask_gufunc_kwargs") or {}
         kwargs["dask_gufunc_kwargs"] = {**given, "allow_rechunk": True}
@@ -123,11 +123,22 @@ def _pointwise(original: Function, self: Any, indexer: Any) -> Any:
     """Selection along a ship's track, which the Array API's adapter refuses."""
     if not isinstance(self.array, Array):
         return original(self, indexer)
-    key = indexer.tuple
-    arrays = [d for d, side in enumerate(key) if not isinstance(side, slice)]
-    slices = [d for d in range(len(key)) if d not in arrays]
-    x = sk.permute_dims(self.array, arrays + slices)  # xarray wants the arrays' dimensions first
-    return x[tuple(key[d] for d in arrays + slices)]
+    x, key = _arrays_first(self.array, indexer.tuple)
+    return x[key]
+
+
+@wraps("xarray.core.indexing:ArrayApiIndexingAdapter._vindex_set")
+def _assign_pointwise(original: Function, self: Any, indexer: Any, value: Any) -> None:
+    if not isinstance(self.array, Array):
+        return original(self, indexer, value)
+    x, key = _arrays_first(self.array, indexer.tuple)
+    x[key] = value
+
+
+def _arrays_first(x: Array, key: tuple[Any, ...]) -> tuple[Array, tuple[Any, ...]]:
+    """xarray wants the dimensions of the index arrays first, wherever those stand in the key."""
+    order = sorted(range(len(key)), key=lambda d: isinstance(key[d], slice))
+    return sk.permute_dims(x, order), tuple(key[d] for d in order)
 
 
 @wraps("xarray.core.indexing:ArrayApiIndexingAdapter._oindex_set")
@@ -182,6 +193,33 @@ def _index_labels(original: Function, indexable: Any, indexer: Any) -> Any:
         return original(xarray.core.indexing.as_indexable(table), indexer)
     sides = (np.asarray(side)[()] if isinstance(side, Array) else side for side in indexer.tuple)
     return original(indexable, type(indexer)(tuple(sides)))
+
+
+@wraps("xarray.core.dtypes:result_type")
+def _shared_dtype(original: Function, *args: Any, **kwargs: Any) -> Any:
+    """To mask booleans with NaN, xarray makes objects of them. On a mesh they become floats."""
+    found = original(*args, **kwargs)
+    kinds = (
+        {np.result_type(getattr(x, "dtype", type(x))).kind for x in args} if found == "O" else ""
+    )
+    return np.dtype(float) if kinds and set(kinds) <= set("biuf") else found
+
+
+@wraps("xarray.core.duck_array_ops:astype")
+def _booleans_with_gaps(original: Function, data: Any, dtype: Any, **kwargs: Any) -> Any:
+    """And so they do before a shift, a pad or a rolling window."""
+    masking = isinstance(data, Array) and data.dtype == bool and np.dtype(dtype) == "O"
+    return original(data, np.dtype(float) if masking else dtype, **kwargs)
+
+
+@wraps("xarray.core.duck_array_ops:lazy_array_equiv")
+def _same_coordinates(original: Function, arr1: Any, arr2: Any) -> bool | None:
+    """Unless it is told that two operands' coordinates are equal, xarray loads them to compare."""
+    found: bool | None = original(arr1, arr2)
+    if found is None and isinstance(arr1, Array) and isinstance(arr2, Array):
+        same = arr1._value is not None and arr1._value is arr2._value
+        return same or bool(((arr1 == arr2) | ((arr1 != arr1) & (arr2 != arr2))).all()) or None
+    return found
 
 
 @wraps("xarray.core.duck_array_ops:einsum")

@@ -18,7 +18,7 @@ from skerry.api import adapters, times
 from skerry.api.adapters import writing, xarray_files, xarray_ufuncs
 from skerry.api.adapters.wrapping import sk
 from skerry.api.array import Array
-from skerry.api.blocks import shared_chunks
+from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, normalized
 from skerry.api.files import from_file
 from skerry.api.wrappers import is_wrapper
@@ -111,6 +111,9 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         call = times.WithConstants(functools.partial(func, **kwargs), constants)
         signature = ",".join(["()"] * len(arrays)) + "->()"
         return times.apply_gufunc(call, signature, *arrays, output_dtypes=dtype)
+
+    def blockwise(self, func: Any, out_ind: Any, *args: Any, **kwargs: Any) -> Any:
+        return blockwise(func, out_ind, *args, **kwargs)
 
     def reduction(
         self,
