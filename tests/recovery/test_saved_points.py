@@ -219,6 +219,21 @@ def test_a_full_lineage_is_cut_by_a_checkpoint(tmp_path, monkeypatch):
     assert not names(mesh), "checkpoints go with their mesh"
 
 
+def test_a_full_lineage_is_not_cut_to_a_save_that_may_be_replaced(tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoints, "_SMALL", 0)
+    monkeypatch.setattr(lineage, "MOST_NODES", 100)
+    with sk.Mesh(2, store=tmp_path, on_failure="recover") as mesh:
+        first = x = sk.arange(1e5) * 2
+        mesh.wait()
+        sk.save(first, "state")
+        for _ in range(300):
+            x = x + 1
+        mesh.wait()
+        sk.save(x, "state")
+        lose(mesh)
+        assert np.array_equal(first.to_numpy(), np.arange(1e5) * 2)
+
+
 def test_an_upload_too_large_for_the_lineage_is_checkpointed(tmp_path, monkeypatch):
     monkeypatch.setattr(lineage, "MOST_BYTES", 2**20)
     data = np.arange(1e6)

@@ -93,17 +93,14 @@ class CheckpointPolicy:
     def release(self) -> bool:
         """End the workers, if every live value can then be had again whatever others do."""
 
-        def is_safe(node: Node) -> bool:
-            return any(source.name is None or source.pin for source in node.sources)
-
         def prepare() -> bool:
-            unsafe = [x for x in self.lineage.stored() if not is_safe(x) and not x.rereadable]
+            unsafe = [x for x in self.lineage.stored() if not _is_safe(x) and not x.rereadable]
             errors = self._checkpoint(unsafe)
             self._measure()
             # A value that carries an error has no copy, and is worked out again.
             faulty = [node for node, error in errors.items() if not isinstance(error, OSError)]
-            lost = (x for x in ancestors(faulty, is_safe) if x.is_cut)
-            return all(map(is_safe, {*unsafe, *lost} - {*faulty}))
+            lost = (x for x in ancestors(faulty, _is_safe) if x.is_cut)
+            return all(map(_is_safe, {*unsafe, *lost} - {*faulty}))
 
         if ready := self.restartable(prepare):
             self._supervisor.release()
@@ -134,7 +131,7 @@ class CheckpointPolicy:
         if own.fullness <= 1:
             return
         # Small sources on the driver are checkpoints already, but there may be too many of them.
-        elsewhere = [x for x in own.stored() if x.sources and not _size(x)]
+        elsewhere = [x for x in own.stored() if _is_safe(x) and not _size(x)]
         self._checkpoint([x for x in own.stored() if x not in elsewhere and not x.rereadable])
         for node in elsewhere:
             node.cut()
@@ -177,6 +174,11 @@ class CheckpointPolicy:
                 unused.pop()
         except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
             _log.warning("skerry: an old checkpoint is still in the store: %s", error)
+
+
+def _is_safe(node: Node) -> bool:
+    """Whether it has a source that nobody can take away by saving over a name."""
+    return any(source.name is None or source.pin for source in node.sources)
 
 
 def _size(node: Node) -> int:
