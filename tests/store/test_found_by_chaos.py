@@ -21,6 +21,7 @@ from skerry.io.store.saving import Draft
 from skerry.tools.cli import main
 from tests.store.conftest import s3_server
 from tests.store.support import chunk_files, field, same_bits
+from tests.support.faults import paused
 
 
 def swap_two_chunks(folder):
@@ -221,6 +222,37 @@ def test_workers_do_not_wait_for_a_silent_bucket_one_after_another(monkeypatch):
             os.kill(pid, signal.SIGCONT)
             monkeypatch.setattr(Store, "pin", pin)
             assert same_bits(sk.load("x")["more"], field(1))
+
+
+def wait_for_many_loads(mesh, servers):
+    """The servers fall silent after eight loads have been made, and before any has been read."""
+    for k in range(8):
+        sk.save(sk.asarray(field(k)), str(k))
+    with mesh._program.lock:  # or the reading would begin in the background
+        arrays = [sk.load(str(k)) for k in range(8)]
+        with paused([psutil.Process(pid) for pid in servers]):
+            began = time.monotonic()
+            with pytest.raises(sk.StoreError):
+                sum(arrays).to_numpy()
+            assert time.monotonic() - began < 30
+    assert same_bits(sk.load("7"), field(7))
+
+
+@pytest.mark.long
+def test_the_waits_of_many_loads_for_a_silent_bucket_do_not_add_up(monkeypatch):
+    with s3_server() as (pid, variables):
+        for name, value in variables.items():
+            monkeypatch.setenv(name, value)
+        with sk.Mesh(2, store="s3://ocean/lab", shard_above=0) as mesh:
+            wait_for_many_loads(mesh, [pid])
+
+
+@pytest.mark.long
+def test_the_waits_of_many_loads_for_silent_disks_do_not_add_up(tmp_path):
+    with sk.Mesh(3, machines=3, store=tmp_path, shard_above=0) as mesh:
+        servers = [server.pid for server in mesh._store._servers.values()]
+        mesh._store.disk_of = lambda _: None  # as when the store's machines run no workers
+        wait_for_many_loads(mesh, servers)
 
 
 @pytest.mark.long

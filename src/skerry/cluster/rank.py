@@ -79,7 +79,9 @@ def _serve(
         enter(board, State.IDLE)
         if pool.pages and not is_readable(channel.sock, _SPARES_KEPT):
             pool.clear()
-        for message in channel.receive(FROM_ABOVE):
+        messages = channel.receive(FROM_ABOVE)
+        while messages:
+            message = messages.pop(0)
             enter(board, State.WORKING)
             if isinstance(message, Stop):
                 return
@@ -103,6 +105,7 @@ def _serve(
                 board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
                 is_silent = worker.reply is None or worker.has_abandoned
                 replies = {} if is_silent else {rank: values.encode(worker.reply)}
+                worker.rests += not (messages or is_readable(channel.sock, 0))
                 channel.send(frame(Done(message.number, replies)))
                 worker.payloads, worker.reply, replies = [], None, {}
             message = batch = None  # its payloads may be large

@@ -67,6 +67,7 @@ class Worker:
         self.rank, self.mesh, self.board = rank, mesh, board
         self.sequence = self.fingerprint = 0  # of the running instruction
         self.bytes_moved = self.bytes_read = 0
+        self.rests = 0  # how often it has run out of batches
         self.digests: dict[int, bytes] = {}  # of what users' functions made, until the driver asks
         self.payloads: list[Any] = []  # what came with this batch for this rank alone
         self.reply: Any = None  # goes back to the driver when the batch ends; see `net.values`

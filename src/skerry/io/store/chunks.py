@@ -160,7 +160,7 @@ def read(
     tree = Tree(worker, tuple(range(len(worker.mesh))), np.logical_or, to_all=True)
     with worker.uncounted():
         if tree.run([np.array([bool(failure and failure[0] is Unanswered)])], ())[0].any():
-            _courier(source.disks, rank).give_up(source.disks.operation)
+            _courier(source.disks, rank).give_up(_backlog(worker))
     if failure:
         raise failure[0](failure[1])
     for box, edge in lacking.values():
@@ -197,13 +197,20 @@ def _scatter(
 
     saved, indices = source.saved, list(source.saved.indices(wanted))
     try:
-        reader = _Reader(source, _courier(source.disks, worker.rank))
+        disks = source.disks._replace(operation=_backlog(worker))
+        reader = _Reader(source._replace(disks=disks), _courier(disks, worker.rank))
         _for_each(worker, get, indices)
     except (StoreError, MeshError, MemoryError):
         raise
     except Exception as error:
         raise StoreError(f"rank {worker.rank} could not read its chunks: {error!r}") from None
     return len(indices) * math.prod(saved.chunk) * saved.itemsize
+
+
+def _backlog(worker: Worker) -> str:
+    """All the loads that a worker has before it are one operation, so that they wait for a silent
+    disk only once. One that comes after a rest asks again."""
+    return f"backlog {worker.rests}"
 
 
 def _courier(disks: Disks, rank: int | None) -> Courier:

@@ -40,8 +40,7 @@ class Pin:
         self, label: Label, machines: Mapping[int, int | str], check: Callable[[], object] = bool
     ) -> "Source":
         """What a worker needs to read one array. `machines` says where each rank is."""
-        source = self._store.source(self.version, label, machines, check)
-        return source._replace(disks=source.disks._replace(operation=self.name))
+        return self._store.source(self.version, label, machines, check)
 
     def release(self) -> None:
         """It neither waits nor takes a lock, so a finalizer may call it."""
