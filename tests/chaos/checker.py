@@ -219,7 +219,9 @@ def no_false_alarm(history: History) -> Iterator[str]:
     """Only the library's own errors, and only while something is wrong."""
     for call in history.calls:
         raised, faults = call.end.get("raised"), history.during(call)
-        if history.is_worn_out(call):
+        # An operation's own buffers are never spilled, and a large program's can be too large.
+        is_cramped = raised == "PlanError" and _by(call) == "spill" and call.begin.get("big")
+        if is_cramped or history.is_worn_out(call):
             continue
         if raised not in (None, "KeyboardInterrupt", *_REFUSALS):
             yield f"not one of the library's errors: {call}\n{call.end.get('trace')}"

@@ -103,6 +103,10 @@ class Driver:
         self.mesh, self.residents, self.model = None, None, Model(self.options.name)
         mesh.close()
 
+    def release(self, mesh: sk.Mesh, found: jobs.Found) -> None:
+        """As when its lease runs out. The next job brings the workers back."""
+        mesh.release()
+
     def settle(self, mesh: sk.Mesh, found: jobs.Found, seed: int) -> None:
         self.residents = jobs.Residents(mesh, seed, self.options.name, self.options.files)
         self.model = Model(self.options.name)
@@ -166,6 +170,7 @@ class Driver:
             (0.8 * is_roomy, jobs.redistribution, moved),
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
             (0.3, self.settle, {"seed": seed}),
+            (0.3, self.release, {}),
             (0.05, self.close, {}),
         ]
         return rng.choices(choices, [weight for weight, _, _ in choices])[0][1:]
