@@ -57,12 +57,14 @@ class Replay:
         try:
             twins = self._repeat(program)
             program.compute(list(twins.values()))
+            _check_files(program, list(twins.values()))
         except PlanError as error:
             raise misuse(
                 f"the machines that are left have too little memory for this job; add a machine, "
                 f"then call recover(). For {error}"
             ) from None
-        _check_files(program, list(twins.values()))
+        except Unanswered as error:  # nothing has been lost, so it is worth another attempt
+            raise MeshError(f"the mesh cannot be recovered yet, since {error}") from None
 
         for node in [node for node in main.graph.stored if node.rereadable]:
             main.graph.evict(node)
@@ -103,29 +105,20 @@ class Replay:
 def fetched(source: Source, program: Program) -> Value:
     try:
         value = source.fetch(program)
-    except (MeshError, PlanError):
+    except (MeshError, PlanError, Unanswered):
         raise
-    except Unanswered as error:
-        raise _for_now(error) from None
     except Exception as error:
         raise SourceGone(source, f"cannot be read again: {error}") from error
     value.node.rereadable = False
     return value
 
 
-def _for_now(error: Unanswered) -> MeshError:
-    """Nothing has been lost, so this is worth another attempt."""
-    return MeshError(f"the mesh cannot be recovered yet, since {error}")
-
-
 def _check_files(program: Program, values: Sequence[Value]) -> None:
     """Refuse if a file that was read has changed. Other faults were there before."""
     try:
         program.ask(CHECK, values)
-    except MeshError:
+    except (MeshError, Unanswered):
         raise
-    except Unanswered as error:
-        raise _for_now(error) from None
     except OSError as error:
         raise misuse(f"the mesh cannot be recovered, as a source has gone: {error}") from error
     except Exception:
