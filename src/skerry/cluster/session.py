@@ -122,7 +122,7 @@ class Session:
             self._relay.broadcast(start)
             self._thread.start()
             try:
-                self.disk_per_worker: int = min(self.wait().values())  # free, to spill to
+                self.disk_per_worker: int = min(self.wait().values(), default=0)  # to spill to
             except MeshError as error:
                 raise FalseStart(*error.args) from None
         except BaseException:
