@@ -67,7 +67,7 @@ def test_delays_reads_machines_and_fusion_change_no_bit(meshes, thorough):
 
 
 @pytest.mark.parametrize("shape", [(3,), (2, 2)], ids=str)
-def test_stages_batches_memory_and_kills_change_no_bit(shape, thorough):
+def test_stages_batches_memory_cancels_and_kills_change_no_bit(shape, thorough):
     with twins(shape, staged=True) as meshes:
         fitted = [
             examine_staged(*meshes, generate_staged(seed))

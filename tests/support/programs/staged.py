@@ -10,6 +10,7 @@ import math
 import os
 import random
 import signal
+import time
 from collections.abc import Iterator
 from typing import Any
 from unittest import mock
@@ -200,7 +201,7 @@ def examine_staged(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> bool:
     """
     want, rng = check(program, plain), random.Random(program.seed)
     reads, waits, kills = (rng.choice(x) for x in ([0, 0, 0.1, 0.4], [0, 0, 0.2], [0] * 9 + [0.1]))
-    length = rng.choice([4, 16, 50, 2048, 2048])
+    length, cancels = rng.choice([4, 16, 50, 2048, 2048]), rng.choice([0, 0, 0.3])
 
     def disturb(arrays: Bits) -> None:
         if arrays and rng.random() < reads:
@@ -208,12 +209,20 @@ def examine_staged(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> bool:
             (x[::3] if x.ndim and rng.random() < 0.5 else x).to_numpy()
         if rng.random() < waits:
             rng.choice([fused.wait, fused._program.flush])()
-        if rng.random() < kills:
+        if rng.random() < cancels:
+            fused._program.flush()
+            time.sleep(rng.choice([0, 0.001, 0.004]))
+            fused.cancel()
+            if settle := fused._program.settle:  # which `cancel` leaves to whoever has the lock
+                settle()
+        if rng.random() < kills and fused.workers:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(rng.choice(fused.workers).pid, signal.SIGKILL)
 
-    # New workers start their counts again, and memory is released in whole pages.
-    slack = math.inf if kills else 4 * memory.PAGE * (program.policy.floor < Policy().floor)
+    # Memory is released in whole pages. New workers start their counts again, and a cancelled step
+    # leaves blanks that are counted though they are never touched.
+    slack = 4 * memory.PAGE * (program.policy.floor < Policy().floor)
+    slack = math.inf if kills or cancels else slack
 
     def attempt(limit: int | None, disk: int | None) -> int:
         with _counted(fused, limit, disk, slack) as ledger:
