@@ -12,6 +12,7 @@ looked doubtful, and wrote random programs for them. Each fix has a test that fa
 | 800 chained rolls of a 600x600 array, with the shorter runs before them, had not finished after 40 s. Interleaving columns again and again raised `OverflowError` | Each shift of a view may double its patches. Past 1,024 an exchange now runs whole, and the rolls take 0.4 s | Reading |
 | `median(roll(x, 1, 0), axis=1)` took a whole shard that nothing had counted. `x.T.reshape(n, -1).sum(0)` did so for every tile: 9.5 s for 62 MiB a worker, and now under 0.1 s | A kernel needs its operand as one block, so a view may be copied. Tiling ignored those copies, and could not follow a reshape that both merges and splits | Real memory against predicted, for 11 views under 9 readers |
 | After a Ctrl-C just as digests arrived, every later read raised `KeyError` | The workers forgot the digests as they sent them | Reading |
+| With `on_failure="recover"`, `wait` raised if a worker died while cancelled work was fetched again | Only a read was retried, and the fetch can also come before a batch that reads nothing | Random programs with cancellations and kills |
 
 The times are from a busy machine. Counting the copies left the main job's schedule as it was, at three sizes. It has a cost:
 `exp(roll(x, 1, 0)).T.reshape(-1)[::2].sum()` is no longer fused, and takes 124 MiB where it took 67.

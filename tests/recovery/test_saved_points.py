@@ -10,7 +10,7 @@ import pytest
 import zarr
 
 import skerry as sk
-from skerry.driver.data import saving
+from skerry.driver.data import saving, transfers
 from skerry.driver.recovery import checkpoints, lineage, policy
 from skerry.io.store import places
 
@@ -281,3 +281,22 @@ def test_a_checkpoint_changes_no_later_bit():
             assert not is_checkpointed or mesh.release()
             found.append((turned.copy() @ sk.asarray(weights)).to_numpy().tobytes())
     assert found[0] == found[1]
+
+
+def test_a_worker_lost_as_cancelled_work_is_fetched_again_is_recovered_from(monkeypatch):
+    fill, data = transfers._fill, np.arange(1e5)
+
+    def kill_and_fill(*arguments):
+        monkeypatch.setattr(transfers, "_fill", fill)
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        fill(*arguments)
+
+    with sk.Mesh(2, on_failure="recover") as mesh:
+        x = sk.asarray(data)
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        mesh.cancel()  # so the workers have nothing
+        monkeypatch.setattr(transfers, "_fill", kill_and_fill)
+        with mesh._program.lock:  # or the idle thread might meet the loss first
+            y = x + 1
+            mesh.wait()
+        assert transfers._fill is fill and np.array_equal(y.to_numpy(), data + 1)

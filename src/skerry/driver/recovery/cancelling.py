@@ -61,7 +61,7 @@ def _fill_gaps(
 
     while wanted := [x for x in needed() if x.name is None and x.sources and x not in gone]:
         for node in wanted:
-            if reason := _fetch(program, node):
+            if reason := program.retrying(partial(_fetch, program, node)):
                 gone[node] = reason
 
     lost: dict[Node, Node] = {}  # each with the node that cannot be had
