@@ -30,8 +30,11 @@ def choose_launcher(
 ) -> Launcher:
     if workers_per_core < 1:
         raise ValueError("workers_per_core must be 1 or more")
-    if spares < 0 or (spares and cluster is None):
-        raise ValueError("spares must be 0 or more, and only a mesh on a cluster can have any")
+    if spares < 0 or (spares and cluster is None and machines == 1):
+        raise ValueError(
+            "spares must be 0 or more, and only a mesh on a cluster or on several stand-in "
+            "machines can have any"
+        )
     if job is not None and cluster != SLURM:
         raise ValueError('job= gives options to Slurm, so it needs cluster="slurm"')
     if instruction_set is not None:
@@ -39,7 +42,7 @@ def choose_launcher(
         if instruction_set not in known and not (cluster and instruction_set.startswith("native ")):
             raise ValueError(f"instruction_set must be one of {known}; got {instruction_set!r}")
     if cluster is None:
-        return LocalLauncher(ranks, machines, instruction_set)
+        return LocalLauncher(ranks, machines, instruction_set, spares)
     from skerry.cluster.remote import finding, holder, launcher, protocol, slurm
 
     slots = max(machines, -(-ranks // workers_per_core))

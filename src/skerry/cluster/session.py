@@ -66,6 +66,13 @@ class Launcher(Protocol):
     def note_failure(self, suspect: int | None) -> None:
         """The next start is a recovery, which should do without the machine that is suspected."""
 
+    def crowding_without(self, machine: int) -> float | None:
+        """How many times as many workers a core would have without this machine: 1 if there is a
+        spare. None if the machines that the mesh holds have no room. It must return at once."""
+
+    def vacate(self, machine: int) -> None:
+        """The next start should do without this machine, and ask for no new ones if it can."""
+
     def stop(self) -> None:
         """End every agent that is left. It must not hang, and may be called twice."""
 
@@ -166,9 +173,9 @@ class Session:
                 self._sent += 1
                 self._relay.broadcast(Work(self._sent, batch, packed))
 
-    def wait(self) -> dict[int, Any]:
+    def wait(self, meanwhile: Callable[[], None] | None = None) -> dict[int, Any]:
         """Wait for everything sent, and return the ranks' replies to the last batch."""
-        self._wait_until(self._sent)
+        self._wait_until(self._sent, meanwhile)
         with self._lock:
             self._check_cancelled()
             replies, self._replies = self._replies, {}
@@ -244,7 +251,7 @@ class Session:
         self._relay.close()
         os.close(self._wake)
 
-    def _wait_until(self, number: int) -> None:
+    def _wait_until(self, number: int, meanwhile: Callable[[], None] | None = None) -> None:
         """This needs no deadline of its own: the listener fails a mesh that gets nowhere."""
         first = self._finished
         if not self._reaches(number):
@@ -255,6 +262,8 @@ class Session:
                     share = (max(hindmost, self._finished) - first) / (number - first)
                     filed = sum(reading.filed for reading in own if reading.batch == number)
                     onlooker.show(share, filed, self.oldest_site())
+                    if meanwhile:
+                        meanwhile()
 
     def _reaches(self, number: int) -> bool:
         until = watchdog.now() + _GLANCE

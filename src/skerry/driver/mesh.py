@@ -25,6 +25,7 @@ from skerry.driver.data import saving
 from skerry.driver.ledger import Ledger
 from skerry.driver.program import Program
 from skerry.driver.recovery.cleanup import CheckpointCleanup
+from skerry.driver.recovery.laggards import Laggards
 from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import Cancelled, MeshError
@@ -64,7 +65,7 @@ class Mesh:
         cluster: "slurm"; or `HOST[:PORT]` of a Ray cluster's head, or the list given to
             `skerry node --head`. By default the workers are local processes.
         job: Options for Slurm, by their long names, such as `{"time": "2:00:00"}`.
-        spares: Machines of a cluster to hold in reserve, for `recover()` to use.
+        spares: Machines of a cluster to hold in reserve, to take over from lost or slow ones.
         machines: How many stand-in machines to spread the workers over, with TCP between them.
             On a cluster, the fewest real ones to use.
         store: Where `save` and `load` keep arrays: a folder, or a `file://` or `s3://` URL.
@@ -81,7 +82,8 @@ class Mesh:
             temporary one on a real disk. With False, what does not fit is refused.
         deadline: Seconds of silence after which a worker counts as lost.
         shard_above: Arrays of more bytes than this are sharded by default.
-        on_failure: "raise", or "recover" to call `recover()` by itself and carry on.
+        on_failure: "raise", or "recover" to call `recover()` by itself and carry on, and to
+            move work off a slow machine.
         lease: Seconds for which the mesh may be idle before it calls `release()`, which on Ray it
             does only while others queue. None means for ever, and "auto" 900, or None on Slurm.
         fuse: Whether workers may run several operations in one pass. It never changes a bit.
@@ -166,6 +168,7 @@ class Mesh:
             program.session = self._supervisor = Supervisor(program, start, recovers)
         shelve = partial(saving.shelve, self._cleanup.new_name) if store else None
         program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve)
+        self._laggards = Laggards(program, self._supervisor, program.checkpoints, launcher)
         program.graph.keeps_lineage, program.retrying = True, self._supervisor.retrying
         program.cancel = self._supervisor.cancel
         threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
@@ -345,6 +348,7 @@ class Mesh:
             with contextlib.suppress(MeshError, Cancelled, CancelledError):
                 self._program.flush_if_idle()
                 self._release_if_wanted()
+            self._laggards.look()
 
     def _release_if_wanted(self) -> None:
         supervisor, lock = self._supervisor, self._program.lock

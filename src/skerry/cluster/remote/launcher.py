@@ -137,7 +137,7 @@ class RemoteLauncher:
         self._blamed: set[str] = set()
         self._sample: dict[str, str] | None = None
         self._deadline = self._asked_queue = 0.0
-        self._failed = self._closed = False
+        self._failed = self._closed = self._vacating = False
         self.instruction_set = request.instruction_set
         self.memory_per_worker = 0
 
@@ -153,7 +153,7 @@ class RemoteLauncher:
                 self._give_back()
             self.stop()
             raise
-        self._failed = False
+        self._failed = self._vacating = False
         return agents
 
     def trouble(self, elapsed: float) -> str | None:
@@ -187,6 +187,25 @@ class RemoteLauncher:
     def note_failure(self, suspect: int | None) -> None:
         self._failed = True
         self._blamed |= {offer.id for k, offer in enumerate(self._working) if k == suspect}
+
+    def crowding_without(self, machine: int) -> float | None:
+        state, working = self._allocation and self._allocation.state, self._working
+        if not isinstance(state, Granted) or machine >= len(working):
+            return None
+        taken = self._blamed | {seat.id for seat in self._seats}
+        spare = [offer for offer in state.offers if offer.id not in taken][:1]
+        after = [*working[:machine], *spare, *working[machine + 1 :]]
+        if not self._has_memory(after):
+            return None
+        now, then = (
+            max(1, *(len(ranks) / o.cores for o, ranks in _shares(self._request.workers, offers)))
+            for offers in (working, after)
+        )
+        return max(1.0, then / now)
+
+    def vacate(self, machine: int) -> None:
+        self._vacating = True
+        self.note_failure(machine)
 
     def stop(self) -> None:
         with self._lock:
@@ -222,21 +241,22 @@ class RemoteLauncher:
         links = self._call([offer for offer in offers if offer.id not in self._blamed], _ANSWER)
         seated = self._seat(links)
         if len(seated) < len(self._seats):
-            if self._engine.is_quick:
+            if self._engine.is_quick and not self._vacating:
                 return []
-            if not self._has_memory(seated):  # a machine that was blamed may be sound again
+            # A machine that was blamed may be sound again.
+            if not self._has_memory([offer for offer, _ in seated]):
                 blamed = [offer for offer in offers if offer.id in self._blamed]
                 seated = self._seat(links | self._call(blamed, _ANSWER))
-            if not self._has_memory(seated):
+            if not self._has_memory([offer for offer, _ in seated]):
                 return []
             if len(seated) < len(self._seats):
                 _log.warning("skerry: no spare is left, so %d machines go on alone", len(seated))
         return seated
 
-    def _has_memory(self, seated: Sequence[tuple[Offer, Channel]]) -> bool:
+    def _has_memory(self, offers: Sequence[Offer]) -> bool:
         request = self._request
         needed = max(self.memory_needed, request.memory * request.slots // request.workers)
-        shares = list(_shares(request.workers, [offer for offer, _ in seated]))
+        shares = list(_shares(request.workers, offers))
         return bool(shares) and all(o.memory >= needed * len(ranks) for o, ranks in shares)
 
     def _allocate(self) -> list[tuple[Offer, Channel]]:

@@ -62,6 +62,11 @@ def checkpoint(
     return errors
 
 
+def is_small(spec: Spec) -> bool:
+    """Whether a checkpoint of it can do without a store."""
+    return _flat(spec).nbytes <= _SMALL
+
+
 def _on_driver(value: Value) -> Source:
     data = transfers.download(value)
     return Source(partial(transfers.upload, data=data, layout=value.layout), data.nbytes)

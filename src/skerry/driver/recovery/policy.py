@@ -12,7 +12,7 @@ import numpy as np
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery import lineage
-from skerry.driver.recovery.checkpoints import Shelve, checkpoint
+from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
 from skerry.driver.recovery.lineage import Lineage, Source
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import NotSavedError, StoreError
@@ -91,20 +91,28 @@ class CheckpointPolicy:
         self._discard()
 
     def release(self) -> bool:
-        """End the workers, if every live value can then be had again whatever others do."""
+        """End the workers, if every live value can then be had again."""
+        if ready := self.secure():
+            self._supervisor.release()
+        return ready
+
+    def can_keep(self, nodes: Collection[Node]) -> bool:
+        """Whether there is anywhere to checkpoint these."""
+        return bool(self._shelve) or all(is_safe(x) or is_small(x.spec) for x in nodes)
+
+    def secure(self) -> bool:
+        """Checkpoint the live values. Returns whether all can now be had, whatever others do."""
 
         def prepare() -> bool:
-            unsafe = [x for x in self.lineage.stored() if not _is_safe(x) and not x.rereadable]
+            unsafe = [x for x in self.lineage.stored() if not is_safe(x) and not x.rereadable]
             errors = self._checkpoint(unsafe)
             self._measure()
             # A value that carries an error has no copy, and is worked out again.
             faulty = [node for node, error in errors.items() if not isinstance(error, OSError)]
-            lost = (x for x in ancestors(faulty, _is_safe) if x.is_cut)
-            return all(map(_is_safe, {*unsafe, *lost} - {*faulty}))
+            lost = (x for x in ancestors(faulty, is_safe) if x.is_cut)
+            return all(map(is_safe, {*unsafe, *lost} - {*faulty}))
 
-        if ready := self.restartable(prepare):
-            self._supervisor.release()
-        return ready
+        return self.restartable(prepare)
 
     def _harvest_if_due(self) -> None:
         if time.monotonic() >= self._harvest_at and not self._supervisor.current.busy:
@@ -131,7 +139,7 @@ class CheckpointPolicy:
         if own.fullness <= 1:
             return
         # Small sources on the driver are checkpoints already, but there may be too many of them.
-        elsewhere = [x for x in own.stored() if _is_safe(x) and not _size(x)]
+        elsewhere = [x for x in own.stored() if is_safe(x) and not _size(x)]
         self._checkpoint([x for x in own.stored() if x not in elsewhere and not x.rereadable])
         for node in elsewhere:
             node.cut()
@@ -176,7 +184,7 @@ class CheckpointPolicy:
             _log.warning("skerry: an old checkpoint is still in the store: %s", error)
 
 
-def _is_safe(node: Node) -> bool:
+def is_safe(node: Node) -> bool:
     """Whether it has a source that nobody can take away by saving over a name."""
     return any(source.name is None or source.pin for source in node.sources)
 

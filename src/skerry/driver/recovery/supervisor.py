@@ -40,6 +40,7 @@ class Supervisor:
         self.last_cause: str | None = None  # of the failure that was last recovered from
         self.last_used = time.monotonic()
         self.on_rest: Callable[[], None] = lambda: None  # the workers have just caught up
+        self.on_long_wait: Callable[[], None] | None = None  # called a few times a second
         self._counted, self._carried = (0, 0, 0, 0), (0, 0, 0, 0)
         self._given_up = self._reported = False
         self._restartable = False
@@ -71,7 +72,7 @@ class Supervisor:
 
     def wait(self) -> dict[int, Any]:
         try:
-            replies = self.current.wait()
+            replies = self.current.wait(self.on_long_wait)
         except KeyboardInterrupt:  # so that a save's writers stop before its draft is cleared away
             self.cancel()
             raise
