@@ -127,7 +127,7 @@ def test_a_probe_times_every_machine_and_counts_as_no_traffic(ranks, machines):
     with sk.Mesh(ranks, machines=machines) as mesh:
         watch = laggards._Watch(mesh._supervisor.current)
         with mesh._program.lock:
-            speeds = watch.speeds(mesh._program.ask(PROBE, (), (watch.machines,)))
+            speeds = watch.speeds(mesh._program.ask(PROBE, (), (watch.machines, 1.0)))
         assert len(speeds) == machines and all(min(own) > 0 for own in speeds.values())
         assert mesh.stats().bytes_moved == 0
 

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from skerry.cluster.messages import Reading
-from skerry.cluster.pace import Costs, Laggard, Pace, Speed, pays, seconds_to_move
+from skerry.cluster.pace import Costs, Laggard, Pace, Speed, best_of, pays, seconds_to_move
 
 HEALTHY = Speed(1000.0, 1e9)
 SPARE = Costs(crowding=1.0, workers=4, saved=0, loaded=0, replayed=0.0)
@@ -65,7 +65,7 @@ def test_a_starved_machine_is_named_without_a_probe_and_forgiven_afterwards():
     job.run(600)
     assert job.run(2, share=(1, 1, 0.25, 1)).starved() is None
     found = job.run(8, share=(1, 1, 0.25, 1)).starved()
-    assert found[:2] == (2, "processor") and found.slowdown == pytest.approx(4)
+    assert found[:2] == (2, "processor") and found.slowdown == pytest.approx(4, 0.01)
     assert found.lost == pytest.approx(10 * 0.95 * 0.75)
     assert job.run(3).starved() is None
     assert not job.run(40).suspected()["processor"]
@@ -86,6 +86,12 @@ def test_a_slow_link_is_blamed_only_for_what_it_can_have_cost():
     job = Job()
     assert job.run(100, stall=0.8, received=200e6).judge(speeds()) is None
     assert job.run(20, stall=0.8, received=200e6).judge(slow).lost == pytest.approx(12)
+
+
+def test_one_bad_probe_of_two_blames_nobody():
+    pace, slow = Job().run(20, stall=0.8, received=200e6), speeds(link=0.25e9)
+    assert pace.judge(best_of(slow, speeds(link=0.3e9))).slowdown == pytest.approx(1 / 0.3)
+    assert pace.judge(best_of(slow, speeds())) is None
 
 
 def test_a_move_waits_until_staying_has_cost_as_much():

@@ -22,7 +22,7 @@ _MEMORY = 8.0  # seconds of excess, so that a streak ends soon after its cause
 _SUSTAINED = 3.0  # seconds that must have been lost before anyone is blamed
 _STALLED = 0.1  # the share of its time for which a mesh must stall, for a link to be suspected
 _RESTART = 3.0  # seconds to end the workers and start others
-_DISK_RATE = 100e6  # bytes a second that one worker is taken to save, or load
+_DISK_RATE = 150e6  # bytes a second that one worker is taken to save, or load
 
 
 class Speed(NamedTuple):
@@ -38,7 +38,7 @@ class Laggard(NamedTuple):
     slowdown: float  # how many times slower that part is than the median machine's
     lost: float  # seconds that it has cost the job
     useful: float  # seconds that the job would have taken meanwhile without it
-    link: float = float("inf")  # its bytes a second, if they have been measured
+    link: float = float("inf")  # the bytes a second that its link can carry, if that is known
 
 
 class Costs(NamedTuple):
@@ -110,18 +110,17 @@ class Pace:
 
     def suspected(self) -> dict[Part, float]:
         """The seconds that a slow processor, or a slow link, might have cost."""
-        uneven = [own.busy - own.usual for own in self._streaks if own.busy > SLOW * own.usual]
+        uneven = max(own.busy - own.usual for own in self._streaks)
         stalls = self._stalled > _STALLED * self._active
-        return {"processor": max(uneven, default=0.0), "link": self._stalled * stalls}
+        return {"processor": uneven, "link": self._stalled * stalls}
 
     def starved(self) -> Laggard | None:
         """A machine whose cores are taken by others. It has no more work, and takes longer."""
-        found = [
-            Laggard(k, "processor", own.busy / own.usual, own.busy - own.usual, own.usual)
-            for k, own in enumerate(self._streaks)
-            if own.stretch >= SLOW and own.ran < SLOW * own.usual_ran
-            if own.busy >= SLOW * own.usual > 0
-        ]
+        found = []
+        for k, own in enumerate(self._streaks):
+            if own.stretch >= SLOW and own.ran < SLOW * own.usual_ran:
+                lost = own.busy - max(own.usual, own.ran)
+                found.append(Laggard(k, "processor", own.stretch, lost, own.busy - lost))
         return _worst(found)
 
     def judge(self, speeds: Mapping[int, Speed]) -> Laggard | None:
@@ -133,7 +132,7 @@ class Pace:
             # A slow processor is also slow to encrypt, so it is asked about first.
             if (slowdown := processor / own.processor) >= SLOW:
                 lost = min(streak.busy - streak.usual, streak.busy * (1 - 1 / slowdown))
-                found.append(Laggard(k, "processor", slowdown, lost, streak.busy - lost, own.link))
+                found.append(Laggard(k, "processor", slowdown, lost, streak.busy - lost, link))
             elif (slowdown := link / own.link) >= SLOW:
                 # A job of many small messages stalls too, and would on any link.
                 lost = min(self._stalled, 2 * self._received[k] / own.link) * (1 - 1 / slowdown)
@@ -144,6 +143,11 @@ class Pace:
         return _worst(found)
 
 
+def best_of(first: Mapping[int, Speed], second: Mapping[int, Speed]) -> dict[int, Speed]:
+    """Chance can make a healthy machine slow in a probe, but cannot make a slow one fast."""
+    return {k: Speed(*map(max, own, second[k])) for k, own in first.items()}
+
+
 def seconds_to_move(laggard: Laggard, costs: Costs) -> float:
     """The laggard has to write its own part of a checkpoint, and send a second copy of it."""
     slowdown = laggard.slowdown if laggard.part == "processor" else 1.0
@@ -151,11 +155,18 @@ def seconds_to_move(laggard: Laggard, costs: Costs) -> float:
     return saving + _RESTART + (costs.loaded / _DISK_RATE + costs.replayed) * costs.crowding
 
 
-def pays(laggard: Laggard, costs: Costs) -> bool:
-    """Nobody knows how long the job will go on. So it moves once staying has cost as much as
-    moving would, which never loses more than twice what hindsight would have."""
+def shortfall(laggard: Laggard, costs: Costs) -> float:
+    """How many more seconds the laggard must cost before it is left.
+
+    Nobody knows how long the job will go on. So it moves once staying has cost as much as moving
+    would, which loses at most twice what hindsight would have, if the estimates are right.
+    """
     gain = laggard.lost - (costs.crowding - 1) * laggard.useful
-    return gain >= seconds_to_move(laggard, costs)
+    return seconds_to_move(laggard, costs) - gain
+
+
+def pays(laggard: Laggard, costs: Costs) -> bool:
+    return shortfall(laggard, costs) <= 0
 
 
 def _worst(found: Sequence[Laggard]) -> Laggard | None:

@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from skerry.cluster.pace import Costs, Laggard, Pace, Part, Speed, pays, seconds_to_move
+from skerry.cluster.pace import Costs, Laggard, Pace, Part, Speed, best_of, pays, shortfall
 from skerry.cluster.relay import describe
 from skerry.cluster.session import Launcher, Session
 from skerry.driver.graph import Node, ancestors
@@ -27,6 +27,7 @@ from skerry.worker.spmd import tasks
 # Seconds that must seem to have been lost between two probes, each of which takes about half a
 # second. A mesh that could move starts with the first, and doubles it.
 _EAGER, _PATIENT = 4.0, 32.0
+_LONGER = 3.0  # how many times as long a probe is when it checks the last one
 _MOST_MARKS = 1024
 _log = logging.getLogger("skerry")
 
@@ -77,12 +78,11 @@ class Laggards:
             program.before_next.append(self._between_operations)
 
     def _wants_probe(self, watch: "_Watch") -> list[Part]:
-        machine = watch.laggard.machine if watch.laggard else 0
-        least = _EAGER if self._crowding(machine) else _PATIENT
+        can_move = self._crowding(watch.laggard.machine if watch.laggard else 0)
         found = []
         for part, seconds in watch.pace.suspected().items():
-            watch.probed[part] = min(watch.probed.get(part, 0.0), seconds)
-            if seconds - watch.probed[part] >= min(_PATIENT, least * 2 ** watch.probes[part]):
+            watch.probed[part] = min(watch.probed[part], seconds)
+            if seconds - watch.probed[part] >= (watch.patience[part] if can_move else _PATIENT):
                 found.append(part)
         return found
 
@@ -90,24 +90,45 @@ class Laggards:
         watch, self._cut_short = self._watch, False
         if watch.session.failure or not (parts := self._wants_probe(watch)):
             return
-        watch.probes.update(part for part in parts if _EAGER * 2 ** watch.probes[part] < _PATIENT)
-        with self._program.aside():
-            replies = self._program.ask(PROBE, (), (watch.machines,))
-        if watch.session is not self._supervisor.current:
-            return  # it failed meanwhile, so these are other machines' figures
-        watch.name(laggard := watch.pace.judge(watch.speeds(replies)))
+        before, laggard = watch.convicted, watch.pace.starved()
+        if not laggard:
+            laggard = watch.convicted = self._probe(watch)
+        watch.name(laggard)
         watch.probed = watch.pace.suspected()
+        for part in parts:
+            watch.patience[part] = min(_PATIENT, 2 * watch.patience[part])
         if not laggard or not (crowding := self._crowding(laggard.machine)):
             return
         ways = [self._costs(watch, laggard, crowding, saving) for saving in (False, True)]
-        costs = min(filter(None, ways), key=lambda x: seconds_to_move(laggard, x), default=None)
-        if not costs or not pays(laggard, costs):
+        costs = min(filter(None, ways), key=lambda x: shortfall(laggard, x), default=None)
+        if not costs:
             return
+        watch.patience[laggard.part] = min(_PATIENT, max(_EAGER, shortfall(laggard, costs)))
+        # A network has bad moments, so two probes in a row must agree.
+        is_sure = laggard is not watch.convicted or (before and before[:2] == laggard[:2])
+        if is_sure and pays(laggard, costs):
+            watch.patience[laggard.part] = _PATIENT  # in case the checkpoint fails
+            self._move(watch, laggard, costs)
+
+    def _probe(self, watch: "_Watch") -> Laggard | None:
+        """Most probes clear everyone, so they are short. One that does not is done again."""
+        speeds: dict[int, Speed] = {}
+        for length in (1.0, _LONGER):
+            with self._program.aside():
+                replies = self._program.ask(PROBE, (), (watch.machines, length))
+            if watch.session is not self._supervisor.current:
+                return None  # it failed meanwhile, so these are other machines' figures
+            found = watch.speeds(replies)
+            if not (laggard := watch.pace.judge(speeds := best_of(found, speeds or found))):
+                break
+        return laggard
+
+    def _move(self, watch: "_Watch", laggard: Laggard, costs: Costs) -> None:
         if costs.saved:
             with contextlib.suppress(PlanError):  # there is no room for it, so the mesh stays
                 self._checkpoints.secure()
         # If the checkpoint failed, only a replay is left, and that is judged afresh.
-        rest = self._costs(watch, laggard, crowding, saving=False)
+        rest = self._costs(watch, laggard, costs.crowding, saving=False)
         if rest and pays(laggard, rest) and watch.session is self._supervisor.current:
             self._leave(watch, laggard)
             self._supervisor.recover()
@@ -161,8 +182,9 @@ class _Watch:
         self.pace = Pace(self.machines)
         self.due, self.is_news = 0.0, False
         self.laggard: Laggard | None = None
-        self.probes = Counter[Part]()
-        self.probed: dict[Part, float] = {}  # what was suspected at the last probe
+        self.convicted: Laggard | None = None  # by the last probe
+        self.probed = self.pace.suspected()  # as it was then
+        self.patience = dict.fromkeys(self.probed, _EAGER)  # how much more calls for the next
         self._logged: set[tuple[int, Part]] = set()
         self.marks, self._first = marks, marks[-1]  # a replay may go back to earlier workers' work
 
