@@ -1,5 +1,7 @@
 # Compiled loops, and who compiles them
 
+> The compiler and its cache remain. The loops are now made for [stages](stages.md), and have no limit of steps.
+
 ## The problem
 
 Fusion with NumPy on tiles left the main job at 26-33 s, against 6.5 s by hand. Every step of a

@@ -1,5 +1,7 @@
 # Fusion: who decides, and what is never stored
 
+> Formulas and patchworks have since been replaced by [one graph](pending-graph.md), cut into [stages](stages.md).
+
 ## The problem
 
 At the baseline (3baf1ff) every operation was a pass over memory with a fresh result. The main job

@@ -1,5 +1,7 @@
 # The speed targets, side by side
 
+> These figures are from before [stages](stages.md).
+
 Each ratio comes from one sitting on one idle 32-core AMD EPYC VM, the systems taking turns for
 three rounds, each in a fresh process. Every answer was checked: against NumPy at "small", and
 against the job fused by hand at "medium". Every run is listed, and `benchmarks/results.json` has

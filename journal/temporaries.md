@@ -1,5 +1,7 @@
 # Temporaries in operations built from others
 
+> Formulas and patchworks have since been replaced by [one graph](pending-graph.md), cut into [stages](stages.md).
+
 **Problem.** An exchange could read only stored shards. So each axis of a `pad`, each order of a
 `diff` and the halo of `map_overlap` stored the stage before it: one shard beyond the result, where
 the promise is *under* one. Figures are shards beyond the results, as real memory on a 2x2 mesh.

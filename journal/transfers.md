@@ -1,0 +1,17 @@
+# Arrays between the driver and its own machine's workers
+
+**The problem.** `sk.asarray` and `to_numpy` ran at 150 to 210 MB/s on one machine, where a plain copy ran
+at 4,000. Every tile was pickled, and went through the agent, by sockets.
+
+| Option | Why not, or why |
+|---|---|
+| Workers read the driver's memory directly | Yama forbids a child to read its parent. Not built |
+| Make the result of `to_numpy` itself shared memory | No copy on the driver, but a replaced worker that wakes late could write to the analyst's array. Not built |
+| **A small mailbox of shared memory for each transfer** | One copy on each side, and the workers' are in parallel |
+
+A worker opens the mailbox through `/proc`, and checks its random name before it opens it for writing: the
+same path may lead to one of the analyst's files by then. A worker that cannot open it says so, and
+the bytes go by the links as before. So nothing has to know which workers are near.
+
+**What failed.** The first version retried by recursion, in a closure. That cycle kept the array that was
+being read alive, which a test of the bytes held after a recovery noticed.
