@@ -16,6 +16,7 @@ import sys
 import tempfile
 import time
 import warnings
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -44,6 +45,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--cluster", help="a cluster's address")
     parser.add_argument("--store", help="inputs found here are reused; by default, a new folder")
     parser.add_argument("--memory-limit", help='for each worker, such as "64 MiB"')
+    parser.add_argument("--shards", type=float, help="the memory limit, with no spill")
     parser.add_argument("--no-check", action="store_true", help="if no machine can hold the job")
     parser.add_argument("--dashboard", action="store_true", help="with the live page being read")
     parser.add_argument("--warm", action="store_true", help="then time a second run, and check it")
@@ -57,6 +59,9 @@ def shape_of(text: str) -> tuple[int, ...]:
 
 def open_mesh(options: argparse.Namespace) -> sk.Mesh:
     given = {key: getattr(options, key) for key in ("machines", "cluster", "store", "memory_limit")}
+    if options.shards and not options.prepare:
+        shard = 8 * math.prod(shape_of(options.size)) / math.prod(shape_of(options.mesh))
+        given |= {"memory_limit": int(options.shards * shard), "spill": False}
     return sk.Mesh(shape_of(options.mesh), **{k: v for k, v in given.items() if v is not None})
 
 
@@ -136,7 +141,7 @@ def resident(mesh: sk.Mesh, field: str) -> int:
 
 def check(options: argparse.Namespace, results: dict[str, sk.Array]) -> str:
     source, expected = reference(shape_of(options.size), options.seed)
-    worst = 0.0
+    worst, bits = 0.0, 0
     if results.keys() != expected.keys():
         raise SystemExit(f"WRONG: the results are {sorted(results)}")
     for name, want in expected.items():
@@ -147,8 +152,8 @@ def check(options: argparse.Namespace, results: dict[str, sk.Array]) -> str:
         error = np.max([np.abs(a - b).max() for a, b in zip(got, want, strict=True)]) / scale
         if not error <= reanalysis.RTOL:
             raise SystemExit(f"WRONG: {name} differs from {source} by {error:.1e}")
-        worst = max(worst, error)
-    return f"matches {source}, to {worst:.1e}"
+        worst, bits = max(worst, error), zlib.crc32(got.data, bits)
+    return f"matches {source}, to {worst:.1e}, with checksum {bits:08x}"
 
 
 def reference(shape: tuple[int, ...], seed: int) -> tuple[str, dict[str, np.ndarray]]:
