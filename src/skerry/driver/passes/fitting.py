@@ -30,6 +30,7 @@ def spill(batch: Batch, rereadable: Container[int]) -> tuple[Batch, Schedule]:
             for own in ({k for k in again if 2 * size(k) > size(again[0])}, set(again[:1]))
             if own
         ]
+        others = [batch._replace(roomy=True)] * (not batch.roomy) + others
         better = (x for x in others if best.written and schedule(x).written < best.written)
         if (other := next(better, None)) is None:
             break
@@ -70,6 +71,8 @@ def _sacrifices(batch: Batch, found: Schedule, rereadable: Container[int]) -> It
     present = sorted(set(found.fullest), key=partial(_size, batch), reverse=True)
     live, pending = _live(batch), [k for k in present if not isinstance(batch.calls[k].step, Spec)]
     yield from (without(k) for k in present if k in live and k in rereadable)
+    if not batch.roomy:
+        yield batch._replace(roomy=True)
     kept = [k for k in pending if k in live][:_LARGEST]
     yield from map(without, kept)
     for k in [k for k in pending if k not in batch.recomputed][:_LARGEST]:

@@ -48,7 +48,7 @@ def fuse(terms: Sequence[Term], cones: Cones, batch: Batch) -> list[Unit]:
         unit.sinks = unit.results + [
             x for x in anchors if x.step.may_raise and x not in unit.results
         ]
-        unit.tiling = tiling.choose(members, unit.sinks, unit.results, batch.policy)
+        unit.tiling = tiling.choose(members, unit.sinks, unit.results, batch.policy, batch.roomy)
         return unit
 
     makers: dict[Term, Unit] = {}

@@ -107,11 +107,14 @@ def _widenable(terms: Sequence[Term]) -> set[Term]:
         if any(not x.is_staged and type(x.step) is not Halo for x in term.readers):
             continue
         if all(
-            x in found or not x.is_staged or x.goal or NARROW * x.elements <= term.elements
-            for x in term.data
+            x in found or _is_stored(x) or NARROW * x.elements <= term.elements for x in term.data
         ):
             found.add(term)
     return found
+
+
+def _is_stored(term: Term) -> bool:
+    return not term.is_staged or term.goal or any(type(x.step) is Halo for x in term.readers)
 
 
 def _is_movable(term: Term) -> bool:

@@ -41,6 +41,7 @@ class Batch(NamedTuple):
     # What has been given up so that the schedule may fit.
     unkept: frozenset[int] = frozenset()  # live values that stay pending, or become so again
     recomputed: frozenset[int] = frozenset()  # values that each reader computes for itself
+    roomy: bool = False  # tiles outgrow the cache, if a stencil can then write over its operand
     shares: bool = True  # repeated work is done once, which keeps its result for longer
     on_disk: frozenset[int] = frozenset()  # held values that were spilled by an earlier batch
     limit: int | None = None  # if given, values are spilled to keep the batch's own within it

@@ -29,6 +29,7 @@ _CARRY = 1.5  # for each byte of a reduction's result that is carried from one t
 _ROWS = 32  # a tile is at most this many runs of memory, so that each is long
 _LARGEST = 8  # unless that would make it more than this many times the usual size
 _ROOMY = 8  # tiles up to this many times the usual size are better than computing margins twice
+_ROOMIEST = 32  # and up to this many, they can be written over an operand
 _MOST_BUFFERS = 8  # that are thought to be in use at once
 
 
@@ -108,7 +109,11 @@ class Tiling(NamedTuple):
 
 
 def choose(
-    members: Sequence[Term], sinks: Sequence[Term], stored: Collection[Term], policy: Policy
+    members: Sequence[Term],
+    sinks: Sequence[Term],
+    stored: Collection[Term],
+    policy: Policy,
+    roomy: bool = False,
 ) -> Tiling:
     inside = set(members)
     own, needs = _follow_back(members, sinks, inside)
@@ -125,7 +130,7 @@ def choose(
     _classify(loops, shapes, [needs[x] for x in members if x.step.may_raise and x.access])
     is_free = all(loop.use is Use.FREE for loop in loops)
     slabs = [need[0][0].loop.root for need in flows if need[0][0].loop]
-    _cut(loops, shapes, slabs, policy.tile)
+    _cut(loops, shapes, slabs, policy.tile, _ROOMIEST if roomy else _ROOMY)
 
     cut = [loop for loop in loops if is_free or loop.extent < loop.length]
     cut.sort(key=lambda loop: (loop not in slabs, loop.use is Use.CARRIED and not flows))
@@ -169,7 +174,7 @@ def choose(
     in_order = tiles == 1 or all(_reads_in_order(need, cut) for need in flows)
     over = {
         sink: [x for x in inputs if _lines_up(x, needs[x], sink, own[sink])]
-        for sink in (stored if size <= 4 * _ROOMY * policy.tile else ())
+        for sink in (stored if size <= _ROOMIEST * policy.tile else ())
     }
     extents = tuple(loop.extent for loop in cut)
     return Tiling(extents, by_sink, cost, scratch, is_free and not flows, in_order, over)
@@ -354,12 +359,14 @@ def _classify(loops: list[Loop], shapes: Sequence[Need], exact: Sequence[Need]) 
                 loop.use, loop.margin = max(loop.use, Use.MARGINS), max(loop.margin, margin)
 
 
-def _cut(loops: list[Loop], shapes: Sequence[Need], slabs: list[Loop], tile: int) -> None:
+def _cut(
+    loops: list[Loop], shapes: Sequence[Need], slabs: list[Loop], tile: int, roomy: int
+) -> None:
     for loop in sorted(loops, key=lambda loop: (loop not in slabs, loop.use)):
         sizes = list(map(_elements, shapes))
         size, need = max(sizes), shapes[sizes.index(max(sizes))]
         has_margins = loop.use is Use.MARGINS
-        if loop.use is Use.NEVER or 2 * size <= (2 * _ROOMY if has_margins else 3) * tile:
+        if loop.use is Use.NEVER or 2 * size <= (2 * roomy if has_margins else 3) * tile:
             continue
         reaches = [r for side in need for r in side]
         place = next(k for k, r in enumerate(reaches) if r.loop and r.loop.root is loop)
