@@ -7,7 +7,7 @@ import numpy as np
 from skerry.api import namespace
 from skerry.api.array import Array
 from skerry.api.calls import operation
-from skerry.api.functions.reducing import reduce_by_group
+from skerry.api.functions.reducing import reduce_by_group, sum_and_count_by_group
 
 sk: Any = namespace
 
@@ -56,8 +56,12 @@ def _statistic(
         neutral = {"prod": 1, "min": np.inf, "max": -np.inf}.get(name, 0)
         widest = np.zeros(1, x.dtype).sum(dtype=dtype).dtype
         return total(name, x, neutral, widest if name in ("sum", "prod") else None)
-    wide, number = np.result_type(x.dtype, np.float64), counts()
-    mean = total("sum", x, 0, wide) / number
+    wide = np.result_type(x.dtype, np.float64)
+    if skipping:
+        totals, number = sum_and_count_by_group(x, codes, count, axis, wide)
+    else:
+        totals, number = total("sum", x, 0, wide), counts()
+    mean = totals / number
     if name == "mean":
         return mean
     squares = abs(x - sk.take(mean, np.maximum(codes, 0), axis=axis)) ** 2

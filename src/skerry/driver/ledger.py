@@ -1,11 +1,14 @@
 """The running totals of what the schedules predict, and the refusal of what cannot fit."""
 
 import math
+from functools import lru_cache
 
 from skerry.driver.passes.fitting import SLACK
 from skerry.errors import PlanError
+from skerry.plan.stages import Stage
 from skerry.plan.steps import Step
 from skerry.units import format_bytes
+from skerry.worker.stages.boxes import Boxes
 
 
 class Ledger:
@@ -14,6 +17,12 @@ class Ledger:
         self.disk = disk  # that each worker may spill to. None if spilling is not allowed
         self.peak = self.moved = self.decoded = self.spilled = 0
         self.bounds = 0  # how many of the figures that went in were only upper bounds
+
+    def count(self, step: Step, exactly: bool) -> None:
+        """Finding just which chunks a stage needs takes a turn for each rank."""
+        self.moved += step.moved
+        is_reading = exactly and step.decoded and type(step) is Stage
+        self.decoded += _decoded_by(step) if is_reading else step.decoded
 
     def blank(self) -> "Ledger":
         return Ledger(self.limit, self.disk)
@@ -46,3 +55,17 @@ class Ledger:
             f"{format_bytes(held)} is held already, and memory_limit is {format_bytes(limit)} "
             f"({limit} bytes). Nothing has run. To make it fit, {', or '.join(advice)}"
         )
+
+
+@lru_cache(maxsize=64)
+def _decoded_by(stage: Stage) -> int:
+    total, specs = 0, stage.specs
+    one_tile = [2**60] * len(stage.extents)
+    for rank in range(math.prod(specs[-1].layout.mesh)):
+        needed = Boxes(stage, rank, one_tile).needed
+        for slot, (step, _) in enumerate(stage.members, len(stage.inputs)):
+            if step.decoded and slot in needed:
+                sides = zip(specs[slot].layout.box(rank), needed[slot], strict=True)
+                starts = ((own.start + span.first.item(), span.longest) for own, span in sides)
+                total += step.decoded_for([slice(start, start + n) for start, n in starts])
+    return total

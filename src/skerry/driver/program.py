@@ -447,8 +447,7 @@ class Program:
         ledger.peak = max(ledger.peak, graph.nbytes + found.peak)
         for step, calls, *_ in found.orders:
             step = nodes[calls[0]].step if type(step) is terms.Standin else step
-            ledger.moved += step.moved
-            ledger.decoded += step.decoded
+            ledger.count(step, exactly=not self.session)
         for k, slot in found.kept:
             graph.store(nodes[k], names[slot])
         for k, slot in (*found.held, *found.kept) if found.spilled else ():

@@ -36,8 +36,9 @@ class Step:
     borrows = False  # it is the operand's own memory, and so keeps that alive and unchanged
     produces = False  # workers can make any box of it, from its position and whole operands
     uniform = False  # and all its elements are equal
-    flows = False  # or they can do so cheaply only in C order
-    slab = 0  # and then hold this much of it at a time
+    flows = False  # or they can do so cheaply only by going forward along one dimension
+    flow = 0  # this one
+    grain: tuple[int, ...] = ()  # and then hold it in chunks of this shape
     is_file = False  # it is read only when something needs it
 
     # Whether running it twice, or in part, would do.
@@ -58,6 +59,10 @@ class Step:
     @property
     def name(self) -> str:
         return type(self).__name__.lower()
+
+    def decoded_for(self, box: Sequence[slice]) -> int:
+        """The bytes that it takes decoding to make a box of its result."""
+        return 0
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         """How much of its results' memory comes from operands that are given up to it.

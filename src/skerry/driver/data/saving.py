@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from skerry.driver import operations, progress
+from skerry.driver.data.sources import Read
 from skerry.driver.graph import Value
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
@@ -132,9 +133,23 @@ def load(
 
 def _imagine(program: Program, spec: Spec) -> Value:
     scratch = chunks.READ_BUFFERS * math.prod(grid_for(spec).chunk) * spec.dtype.itemsize
-    (value,) = program.emit(Load(chunks.read, (spec,), scratch=scratch, decoded=spec.nbytes))
+    step = Load(chunks.read, (spec,), scratch=scratch, decoded=spec.nbytes)
+    (value,) = _emit(program, step, grid_for(spec).chunk, None)
     value.node.rereadable = True
     return value
+
+
+def _emit(
+    program: Program, step: Load, chunk: tuple[int, ...], source: chunks.Source | None
+) -> list[Value]:
+    """An array that would crowd the memory is read as a file is: by chunks, as they are needed."""
+    (spec,), limit = step.results, program.ledger.limit
+    if limit is None or 2 * spec.shard_bytes <= limit or not (spec.shape and spec.layout.plain):
+        return program.emit(step)
+    function = partial(chunks.stream, source=source, layout=spec.layout)  # type: ignore[arg-type]
+    scratch = chunks.READ_BUFFERS * math.prod(chunk) * spec.dtype.itemsize
+    read = Read(function, (spec,), 0, scratch, window=tuple(map(range, spec.shape)), grain=chunk)
+    return program.emit(read, (), (read.flow,))
 
 
 def _restore(
@@ -147,20 +162,20 @@ def _restore(
     read = partial(chunks.read, source=source, stage=stage, layout=result.layout)
     scratch = chunks.READ_BUFFERS * source.saved.file_size + buffered * dtype.itemsize
     step = Load(read, (result,), moved * dtype.itemsize, scratch, True, decoded=result.nbytes)
-    (value,) = program.emit(step)
+    (value,) = _emit(program, step, source.saved.chunk, source)
     if pin:
-        value.node.pin, value.node.renew = pin, partial(_renewed, step, read, pin, label)
+        value.node.pin, value.node.renew = pin, partial(_renewed, value.node.step, pin, label)
     value = operations.redistribute(value, layout)
     value.node.rereadable = True
     return value
 
 
 def _renewed(
-    step: Load, read: Callable[..., Any], pin: Pin, label: Label, program: Program
-) -> Load:
+    step: Any, pin: Pin, label: Label, program: Program
+) -> Any:
     """The same load, with the disks and the ranks where they are now."""
     source = pin.source(label, _machines(program), _check(program))
-    return replace(step, function=partial(read, source=source))
+    return replace(step, function=partial(step.function, source=source))
 
 
 def _fetch(version: Version, label: Label, layout: Layout, program: Program) -> Value:

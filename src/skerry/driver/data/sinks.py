@@ -12,6 +12,7 @@ from skerry.io.formats import blocks, zarrs
 from skerry.layout import Spec, chunks
 from skerry.plan.steps import Task
 from skerry.units import MiB
+from skerry.worker.chunked import BLOCK
 from skerry.worker.shards import CHECK
 
 _CHUNK = 8 * MiB
@@ -39,7 +40,7 @@ def write(value: Value, target: Any, region: tuple[range, ...]) -> None:
     if not layout.plain or chunks.visits(layout, region, grain) > 1:
         layout = chunks.owned(layout.rebalanced(), region, grain)
         value = operations.align(value, layout)
-    block = max(math.prod(grain) * value.dtype.itemsize, min(blocks.BLOCK, value.spec.shard_bytes))
+    block = max(math.prod(grain) * value.dtype.itemsize, min(BLOCK, value.spec.shard_bytes))
     rows = all(side >= dim.longest for side, dim in zip(grain[1:], layout.dims[1:]))
     step = Write(
         blocks.write_shard,

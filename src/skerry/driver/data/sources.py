@@ -24,20 +24,44 @@ from skerry.io.formats.joined import Joined
 from skerry.layout import Dim, Layout, Placement, Shard, Spec, chunks
 from skerry.layout.chunks import Positions, Window
 from skerry.layout.defaults import default_layout
+from skerry.layout.tiles import whole
 from skerry.ops import views
 from skerry.plan.steps import Task
+from skerry.units import MiB
+from skerry.worker.chunked import BLOCK
 
 _UNEVEN = 1.5  # how much larger than its share a shard may be, for the sake of whole chunks
 _SHARED = 1.1  # how often a chunk may be decoded, on average, to save moving it
+_SLAB = 16 * MiB  # of chunks, which a worker may as well hold at a time
 _PASSES = 2  # how often a file is decoded in passing before it is kept, if there is room
 
 
 @dataclass(eq=False)
 class Read(Task):
-    decoded: int = 0
-    slab: int = 0
+    """Its function gives a `Chunked` shard of a `window` of some stored array."""
+
+    may_fault: bool = True
+    alone: bool = True
+    window: Window = ()
+    grain: tuple[int, ...] = ()
 
     produces = flows = is_file = costly = True
+
+    def __post_init__(self) -> None:
+        (spec,) = self.results
+        self.decoded = self.decoded_for(whole(spec.shape))
+        slabs = [
+            spec.shard_bytes * min(1, side / max(1, dim.longest))
+            for side, dim in zip(self.grain, spec.layout.dims, strict=True)
+        ]
+        # Most steps go along the first dimension, but a time series' chunks may span all of it.
+        if slabs and slabs[0] > max(_SLAB, 4 * min(slabs)):
+            self.flow = slabs.index(min(slabs))
+
+    def decoded_for(self, box: Sequence[slice]) -> int:
+        sides = zip(self.window, box, self.grain, strict=True)
+        count = math.prod(len(chunks.edges(p[side], size)) - 1 for p, side, size in sides)
+        return count * math.prod(self.grain) * self.results[0].dtype.itemsize
 
 
 class Opened:
@@ -71,17 +95,10 @@ class Opened:
         parts = map(chunks.touched, window, file.part_shape)
         stamps = np.asarray(self.stamps[np.ix_(*parts)])
         # A block is there three times over: compressed, decoded and in its place.
-        block = max(math.prod(file.grain) * self.dtype.itemsize, blocks.BLOCK)
+        block = max(math.prod(file.grain) * self.dtype.itemsize, BLOCK)
         block = min(block, self.count(window) * math.prod(file.grain) * self.dtype.itemsize)
-        decoded = self.count(window) * math.prod(file.grain) * self.dtype.itemsize
-        rows = layout.dims[0].longest if window else 1
-        slab = min(
-            spec.shard_bytes, spec.shard_bytes * (*file.grain, 1)[0] // max(1, rows) + blocks.BLOCK
-        )
-        step = Read(
-            blocks.read_shard, (spec,), 0, 3 * block, True, alone=True, decoded=decoded, slab=slab
-        )
-        return self.program.emit(step, (), (spec, self.pickled, window, stamps))[0]
+        step = Read(blocks.read_shard, (spec,), 0, 3 * block, window=window, grain=file.grain)
+        return self.program.emit(step, (), (spec, self.pickled, window, stamps, step.flow))[0]
 
     def has_room_for(self, layout: Layout) -> bool:
         limit = self.program.ledger.limit

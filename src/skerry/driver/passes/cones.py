@@ -74,7 +74,8 @@ def _piled_up(terms: Sequence[Term]) -> set[Term]:
 
 
 def _keeps_order(root: Term, cone: Cone, is_lazy: bool, batch: Batch) -> bool:
-    if is_lazy and not all(x.is_staged or x.step.in_order for x in root.readers):
+    in_c_order = not any(x.step.flow for x in cone.members)
+    if is_lazy and not all(x.is_staged or (x.step.in_order and in_c_order) for x in root.readers):
         return False
     return tiling.choose(cone.members, [root], [root], batch.policy).in_order
 

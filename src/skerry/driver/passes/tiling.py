@@ -5,13 +5,14 @@ through the members, and loops that meet on a value become one. It is an estimat
 shard: the workers find the exact boxes, so a poor one costs time and never an answer.
 """
 
+import itertools
 import math
 from collections.abc import Collection, Sequence
 from enum import IntEnum
 from functools import lru_cache
 from typing import NamedTuple
 
-from skerry.driver.passes.terms import Kind, Term, is_relabelling, is_reshape
+from skerry.driver.passes.terms import NARROW, Kind, Term, is_relabelling, is_reshape
 from skerry.layout import Dim, DimMap
 from skerry.layout.overlap import overlap
 from skerry.plan.kernel import Pointwise, Strided
@@ -126,10 +127,10 @@ def choose(
             work[needs[term]] = work.get(needs[term], 0) + weight
     shapes = sorted(work, key=_elements, reverse=True)
     loops = _loops(shapes)
-    flows = [needs[term] for term in members if term.step.flows and needs[term]]
+    flows = {term: needs[term] for term in members if term.step.flows and needs[term]}
     _classify(loops, shapes, [needs[x] for x in members if x.step.may_raise and x.access])
     is_free = all(loop.use is Use.FREE for loop in loops)
-    slabs = [need[0][0].loop.root for need in flows if need[0][0].loop]
+    slabs = [loop.root for x, need in flows.items() if (loop := need[x.step.flow][0].loop)]
     _cut(loops, shapes, slabs, policy.tile, _ROOMIEST if roomy else _ROOMY)
 
     cut = [loop for loop in loops if is_free or loop.extent < loop.length]
@@ -160,9 +161,8 @@ def choose(
     cost += tiles * (kernels * _KERNEL_CALL + (1 + len(buffers)) * _LOOP_CALL)
     # Beyond the cache, a buffer is written to memory and read back.
     cost += tiles * sum(buffers) * min(2, max(0, size / policy.tile - 2) / 3)
-    scratch = sum(buffers[:_MOST_BUFFERS]) + sum(
-        term.step.scratch + term.step.slab for term in members
-    )
+    scratch = sum(buffers[:_MOST_BUFFERS]) + sum(term.step.scratch for term in members)
+    scratch += sum(itertools.starmap(_chunks_held, flows.items()))
     for sink in sinks:
         ndim, ks = len(sink.spec.shape), by_sink[sink]
         if carried := [k for k in ks[ndim:] if k is not None]:
@@ -171,7 +171,7 @@ def choose(
             is_spread = any(k is not None and k > min(carried) for k in ks[:ndim])
             scratch += (sink.nbytes if is_spread else part) * cut[min(carried)].count.bit_length()
 
-    in_order = tiles == 1 or all(_reads_in_order(need, cut) for need in flows)
+    in_order = tiles == 1 or all(_reads_in_order(*own, cut) for own in flows.items())
     over = {
         sink: [x for x in inputs if _lines_up(x, needs[x], sink, own[sink])]
         for sink in (stored if size <= _ROOMIEST * policy.tile else ())
@@ -380,10 +380,27 @@ def _cut(
             loop.extent = -(-loop.length // max(1, round(loop.length / extent)))
 
 
-def _reads_in_order(need: Need, cut: list[Loop]) -> bool:
-    """Whether the outermost loop goes forward along a file's first dimension, or needs little."""
-    first, moving = need[0][0], [loop for loop in cut if loop.count > 1]
-    return first.size == 1 or bool(first.loop and first.loop.root is moving[0] and first.scale > 0)
+def _reads_in_order(file: Term, need: Need, cut: list[Loop]) -> bool:
+    """Whether the outermost loop goes forward through a file, or so little is needed of it that
+    all can be held."""
+    first, moving = need[file.step.flow][0], [loop for loop in cut if loop.count > 1]
+    if first.extent == first.size:
+        return (
+            first.size == 1 or NARROW * math.prod(r.size for s in need for r in s) <= file.elements
+        )
+    return bool(first.loop and first.loop.root is moving[0] and first.scale > 0)
+
+
+def _chunks_held(file: Term, need: Need) -> int:
+    """The bytes of the chunks that one turn of the outermost loop touches."""
+    total = file.spec.dtype.itemsize
+    for d, (side, grain, length) in enumerate(zip(need, file.step.grain, _lengths(file))):
+        first, *rest = side
+        size = (first.extent if d == file.step.flow else first.size) * math.prod(
+            r.size for r in rest
+        )
+        total *= min(length, (1 + -(-(size - 1) // grain)) * grain)
+    return total
 
 
 def _is_compiled(term: Term) -> bool:

@@ -3,7 +3,6 @@
 import itertools
 import math
 import pickle
-from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -11,106 +10,41 @@ import numpy as np
 from skerry.errors import StoreError
 from skerry.io.formats.base import EMPTY, File
 from skerry.layout import Spec
-from skerry.layout.chunks import Positions, Window, edges, touched
+from skerry.layout.chunks import Positions, Window, touched
 from skerry.layout.tiles import Box, inside
-from skerry.units import MiB
 from skerry.worker import memory
+from skerry.worker.chunked import Chunked, blocks
 from skerry.worker.context import Worker
-from skerry.worker.lazy import Lazy, Local, read
-
-BLOCK = 2 * MiB  # small chunks are taken this many bytes at a time
+from skerry.worker.lazy import Local, read
 
 
-def blocks(window: Window, grain: Sequence[int], itemsize: int) -> Iterator[Box]:
-    """Boxes of whole chunks that cover `window`, in C order."""
-    sides, room = [], BLOCK // (math.prod(grain) * itemsize)
-    for positions, size in zip(window[::-1], grain[::-1], strict=True):
-        bounds = edges(positions, size).tolist()
-        # Between listed positions there may be chunks that must not be read.
-        group = max(1, min(room, len(bounds) - 1)) if isinstance(positions, range) else 1
-        cuts = [*bounds[:-1:group], bounds[-1]]
-        sides.append(list(itertools.starmap(slice, itertools.pairwise(cuts))))
-        room //= group
-    return itertools.product(*sides[::-1])
-
-
-class Unread(Lazy):
-    """A shard that is still in its file. Read in C order, it holds one slab of chunks at a time."""
+class Unread(Chunked):
+    """A shard of a file. `stamps` are those of the parts that `everything` touches."""
 
     def __init__(
         self,
         worker: Worker,
-        file: bytes,
-        window: Window,
+        file: File,
+        own: Window,
         dtype: np.dtype,
-        parts: Window,
+        flow: int,
+        everything: Window,
         stamps: np.ndarray,
     ) -> None:
-        self.shape, self.dtype = tuple(map(len, window)), dtype
-        self._pickled, self._window, self._whole, self._stamps = file, window, parts, stamps
-        self._worker = worker
-        self._file: File | None = None
-        self._slabs: list[tuple[int, np.ndarray]] = []
-        self._spare: list[Any] = []  # a slab that has been passed
+        super().__init__(own, file.grain, dtype, flow)
+        self._worker, self._file, self._stamps = worker, file, stamps
+        self._parts = list(map(touched, everything, file.part_shape))
 
-    def store(self) -> np.ndarray:
-        self._slabs, self._spare = [], []
-        return self._load(self._window, memory.empty(self.shape, self.dtype))
+    def __del__(self) -> None:
+        self._file.close()
 
-    def read(self, box: Box) -> np.ndarray:
-        """The box is good only until the next is read."""
-        rows, pieces = box[0], []
-        while self._slabs and self._slabs[0][0] + len(self._slabs[0][1]) <= rows.start:
-            self._spare = [self._slabs.pop(0)[1]]
-        row = rows.start
-        while row < rows.stop:
-            at, slab = self._slab_at(row)
-            pieces.append(slab[(slice(row - at, rows.stop - at), *box[1:])])
-            row = at + len(slab)
-        if tuple(side.stop for side in box) == self.shape:
-            self._slabs, self._spare = [], []
-        return pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
-
-    def _slab_at(self, row: int) -> tuple[int, np.ndarray]:
-        for at, slab in self._slabs:
-            if at <= row < at + len(slab):
-                return at, slab
-        bounds = edges(self._window[0], self._open().grain[0])
-        start = int(bounds[np.searchsorted(bounds, row, "right") - 1])
-        least = max(1, BLOCK // (math.prod(self.shape[1:]) * self.dtype.itemsize))
-        stop = int(bounds[min(int(np.searchsorted(bounds, start + least)), len(bounds) - 1)])
-        slab = self._room_for((stop - start, *self.shape[1:]))
-        self._load((self._window[0][start:stop], *self._window[1:]), slab)
-        self._slabs = [*(own for own in self._slabs if own[0] < start), (start, slab)]
-        return start, slab
-
-    def _room_for(self, shape: tuple[int, ...]) -> np.ndarray:
-        """Fresh pages cost about as much as decoding does."""
-        spare, self._spare = self._spare, []
-        if spare and spare[0].shape == shape:
-            return np.asarray(spare[0])
-        spare.clear()
-        return memory.empty(shape, self.dtype)
-
-    def _open(self) -> File:
-        # Not before now, so that a missing package is a fault and not the end of the mesh.
-        if self._file is None:
-            self._file = pickle.loads(self._pickled)
-            self._parts = list(map(touched, self._whole, self._file.part_shape))
-        return self._file
-
-    def _load(self, window: Window, out: np.ndarray) -> np.ndarray:
-        if out.size:
-            file = self._open()
-            try:
-                for box in blocks(window, file.grain, self.dtype.itemsize):
-                    if self._worker.is_cancelled():
-                        self._worker.cancellation_point()
-                        break
-                    self._block(file, tuple(p[s] for p, s in zip(window, box)), inside(out, box))
-            finally:
-                file.close()
-        return out
+    def _decode(self, box: Box, out: np.ndarray) -> None:
+        window = tuple(p[side] for p, side in zip(self._window, box, strict=True))
+        for own in blocks(window, self._grain, self.dtype.itemsize):
+            if self._worker.is_cancelled():
+                self._worker.cancellation_point()
+                break
+            self._block(self._file, tuple(p[s] for p, s in zip(window, own)), inside(out, own))
 
     def _block(self, file: File, window: Window, out: np.ndarray) -> None:
         key = tuple(map(_span, window))
@@ -146,11 +80,16 @@ class Unread(Lazy):
 
 
 def read_shard(
-    worker: Worker, _: list[Local], spec: Spec, file: bytes, window: Window, stamps: np.ndarray
+    worker: Worker,
+    _: list[Local],
+    spec: Spec,
+    file: bytes,
+    window: Window,
+    stamps: np.ndarray,
+    flow: int,
 ) -> list[Local]:
-    """`stamps` are those of the parts that `window` touches."""
     own = tuple(p[side] for p, side in zip(window, spec.layout.box(worker.rank), strict=True))
-    return [Unread(worker, file, own, spec.dtype, window, stamps)]
+    return [Unread(worker, pickle.loads(file), own, spec.dtype, flow, window, stamps)]
 
 
 def write_shard(

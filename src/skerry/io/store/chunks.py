@@ -20,6 +20,7 @@ from skerry.layout import Layout
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
 from skerry.net import values
 from skerry.worker import lazy, memory
+from skerry.worker.chunked import Chunked
 from skerry.worker.context import Slot, Worker
 from skerry.worker.tree import Tree
 
@@ -135,6 +136,25 @@ def read_box(worker: Worker, source: Source, box: Box, out: np.ndarray) -> int:
     copy, and `out` is then only partly filled.
     """
     return _scatter(worker, source, box, [(box, out)])
+
+
+class Unloaded(Chunked):
+    """A shard of a saved array."""
+
+    def __init__(self, worker: Worker, source: Source, box: Box, flow: int) -> None:
+        window = tuple(range(side.start, side.stop) for side in box)
+        super().__init__(window, source.saved.chunk, np.dtype(source.saved.dtype), flow)
+        self._worker, self._source, self._box = worker, source, box
+
+    def _decode(self, box: Box, out: np.ndarray) -> None:
+        place = tuple(slice(a.start + b.start, a.start + b.stop) for a, b in zip(self._box, box))
+        self._worker.bytes_read += read_box(self._worker, self._source, place, out)
+
+
+def stream(
+    worker: Worker, _: list[Any], flow: int, source: Source, layout: Layout
+) -> list[lazy.Local]:
+    return [Unloaded(worker, source, layout.box(worker.rank), flow)]
 
 
 def read(

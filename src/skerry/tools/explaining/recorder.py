@@ -45,6 +45,7 @@ class Recorder(Program):
     def __init__(self, like: Program) -> None:
         super().__init__(like.mesh, like.policy, like.ledger.blank(), like.fuse)
         self.entry: Entry | None = None
+        self.sources: dict[int, int] = {}  # the bytes of each file that is read, by its node
         self._issued_by: dict[int, Entry] = {}  # by the node's serial
         self._returned_by: dict[int, Entry] = {}
 
@@ -67,6 +68,7 @@ class Recorder(Program):
     def counted(self, nodes: list[Node], found: Schedule) -> None:
         for step, calls, *_, level in found.orders:
             own = [nodes[k] for k in calls]
+            self.sources.update((x.serial, x.step.decoded) for x in own if x.step.decoded)
             entries = [self._issued_by.get(node.serial, self.entry) for node in own]
             for issuer in filter(None, entries):
                 issuer.peak_bytes = max(issuer.peak_bytes, self.graph.nbytes + level)

@@ -37,6 +37,8 @@ class Explanation:
 
     stopped = False  # the function did not get to its end, and `notes` says why
     refused = False  # some operation has no plan, or the peak is over the memory_limit
+    bytes_read = bytes_spilled = 0  # by all workers: decoded from files, and written to disk
+    passes = 0.0  # how often each byte of those files is decoded, on average
 
     def __init__(
         self, mesh: tuple[int, ...], operations: list[Entry], notes: list[str], by_cost: bool
@@ -81,10 +83,13 @@ class Explanation:
 
     def _summary(self) -> str:
         count, bound = len(self.operations), "at most " * self.upper_bound
+        passes = f"{self.passes:.2g} pass{'es' * (self.passes != 1)}"
         return (
             f"{count} operation{'s' * (count != 1)} on a mesh of {grid(self._mesh)}: "
             f"{bound}{format_bytes(self.bytes_moved)} moved, and a peak of "
             f"{format_bytes(self.peak_bytes)} on one worker"
+            + f"; {format_bytes(self.bytes_read)} read, in {passes}" * bool(self.bytes_read)
+            + f"; {format_bytes(self.bytes_spilled)} spilled" * bool(self.bytes_spilled)
         )
 
 

@@ -57,6 +57,10 @@ def explain(
             notes.append(f"Refused, as it is over this mesh's memory_limit:\n  {refusal}")
     del kept
     found = Explanation(run.mesh or real.mesh, run.entries, notes, costliest_first)
+    recorders = run.twins.recorders.values()
+    found.bytes_read = sum(x.ledger.decoded for x in recorders)
+    found.bytes_spilled = sum(x.ledger.spilled for x in recorders)
+    found.passes = found.bytes_read / max(1, sum(sum(x.sources.values()) for x in recorders))
     found.stopped, found.refused = bool(notes), refused
     if run.reads:
         notes.append(f"Zeros were made up for each read ({run.reads}), so a real run may differ.")

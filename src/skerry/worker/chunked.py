@@ -1,0 +1,93 @@
+"""A shard that is still in storage, from which only the chunks that are asked for are decoded."""
+
+import itertools
+import math
+from abc import abstractmethod
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from skerry.layout.chunks import Window, edges
+from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
+from skerry.units import MiB
+from skerry.worker import memory
+from skerry.worker.lazy import Lazy
+
+BLOCK = 2 * MiB  # small chunks are taken this many bytes at a time
+
+
+def blocks(window: Window, grain: Sequence[int], itemsize: int) -> Iterator[Box]:
+    """Boxes of whole chunks that cover `window`, in C order."""
+    sides, room = [], BLOCK // (math.prod(grain) * itemsize)
+    for positions, size in zip(window[::-1], grain[::-1], strict=True):
+        bounds = edges(positions, size).tolist()
+        # Between listed positions there may be chunks that must not be read.
+        group = max(1, min(room, len(bounds) - 1)) if isinstance(positions, range) else 1
+        cuts = [*bounds[:-1:group], bounds[-1]]
+        sides.append(list(itertools.starmap(slice, itertools.pairwise(cuts))))
+        room //= group
+    return itertools.product(*sides[::-1])
+
+
+class Chunked(Lazy):
+    """`window` has its positions in the stored array. A decoded chunk is kept until the reads have
+    passed it along the dimension `flow`, so reads that go that way decode none twice."""
+
+    def __init__(self, window: Window, grain: Sequence[int], dtype: np.dtype, flow: int) -> None:
+        self.shape, self.dtype = tuple(map(len, window)), dtype
+        self._window, self._grain, self._flow = window, grain, flow
+        self._bounds = [edges(*side).tolist() for side in zip(window, grain, strict=True)]
+        self._held: dict[tuple[int, ...], tuple[Box, np.ndarray]] = {}  # each chunk's block
+        self._passed = 0  # no chunk before this one along `flow` is held
+
+    @abstractmethod
+    def _decode(self, box: Box, out: np.ndarray) -> None:
+        """Fill `out` with a box of the shard that cuts no chunk."""
+
+    def store(self) -> np.ndarray:
+        self._held = {}
+        if (out := memory.empty(self.shape, self.dtype)).size:
+            self._decode(whole(self.shape), out)
+        return out
+
+    def read(self, box: Box) -> np.ndarray:
+        if not box or 0 in extent(box):
+            return np.empty(extent(box), self.dtype) if box else self.store()
+        ranges = [
+            range(bisect_right(own, side.start) - 1, bisect_left(own, side.stop))
+            for own, side in zip(self._bounds, box, strict=True)
+        ]
+        if (first := ranges[self._flow].start) != self._passed:
+            self._passed = first
+            self._held = {k: own for k, own in self._held.items() if k[self._flow] >= first}
+        wanted = list(itertools.product(*ranges))
+        self._fetch([index for index in wanted if index not in self._held])
+        found = {id(own): own for own in map(self._held.__getitem__, wanted)}.values()
+        parts = [(c, block[relative(c, at)]) for at, block in found if (c := intersect(at, box))]
+        if len(parts) == 1:
+            return parts[0][1]
+        out = np.empty(extent(box), self.dtype)
+        for common, part in parts:
+            inside(out, relative(common, box))[...] = part
+        return out
+
+    def _fetch(self, missing: list[tuple[int, ...]]) -> None:
+        if not missing:
+            return
+        ranges = [range(min(own), max(own) + 1) for own in zip(*missing)]
+        if math.prod(map(len, ranges)) > len(missing):
+            self._fetch(missing[: len(missing) // 2])
+            self._fetch(missing[len(missing) // 2 :])
+            return
+        cover = [slice(own[r.start], own[r.stop]) for own, r in zip(self._bounds, ranges)]
+        window = tuple(p[side] for p, side in zip(self._window, cover))
+        for box in blocks(window, self._grain, self.dtype.itemsize):
+            place = tuple(slice(c.start + s.start, c.start + s.stop) for c, s in zip(cover, box))
+            held = place, memory.empty(extent(place), self.dtype)
+            self._decode(*held)
+            sides = (
+                range(bisect_left(own, side.start), bisect_left(own, side.stop))
+                for own, side in zip(self._bounds, place)
+            )
+            self._held.update(dict.fromkeys(itertools.product(*sides), held))
