@@ -20,12 +20,14 @@ from numpy.lib.array_utils import byte_bounds
 
 from skerry.errors import StoreError
 from skerry.linux import is_in_memory, sleep_until_used
-from skerry.units import MiB, format_bytes
+from skerry.units import KiB, MiB, format_bytes
 
 _BLOCK = 2 * MiB  # each has a checksum
 _LEAST_RESIDENT = 8 * MiB  # of spilled pages, which a worker may hold even at its limit
 _LOOK = 0.001  # seconds between the pager's looks
 _SLOW_CHECK, _TRUST = 0.05, 10  # a check that took longer holds for this many times as long
+_RUN = 64 * KiB  # as much as the system maps at a fault in any case
+_CACHED = 32  # a file this many times smaller than the free memory will stay in the cache
 _MAP_NORESERVE = 0x4000
 
 
@@ -90,6 +92,7 @@ class Spill:
             with tempfile.TemporaryFile(dir=self.folder) as file:
                 # Otherwise a full disk would be found by a write to memory, which is fatal.
                 os.posix_fallocate(file.fileno(), 0, nbytes)
+                _prepare(file.fileno(), nbytes)
                 pages = _File(file.fileno(), nbytes)
             pages.checksums = {}
             # Reading ahead would bring huge pages, of which a strided pass maps too many at once.
@@ -168,6 +171,15 @@ def pages_of(array: object) -> mmap.mmap | None:
     while isinstance(array, np.ndarray):
         array = array.base
     return array if isinstance(array, (_File, _Void)) else None
+
+
+def _prepare(descriptor: int, nbytes: int) -> None:
+    """Writing the file in runs has the system cache it in runs, so that one fault maps a whole run.
+    Zeros that would be pushed out to the disk before they were replaced would only waste time."""
+    if _CACHED * nbytes < os.sysconf("SC_AVPHYS_PAGES") * mmap.PAGESIZE:
+        zeros = bytes(_RUN)
+        for start in range(0, nbytes - _RUN + 1, _RUN):
+            os.pwrite(descriptor, zeros, start)
 
 
 def _checksums(file: _File, array: np.ndarray) -> Iterator[tuple[int, int]]:

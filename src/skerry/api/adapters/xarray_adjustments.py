@@ -5,6 +5,7 @@ Importing this module wraps them. It is imported once both libraries have been.
 
 import copy
 import functools
+import math
 from collections.abc import Mapping
 from contextvars import ContextVar
 from typing import Any
@@ -153,6 +154,22 @@ def _assign_outer(original: Function, self: Any, indexer: Any, value: Any) -> No
     crossed = xarray.core.indexing._outer_to_numpy_indexer
     inner = crossed(type(indexer)(key[span]), self.array.shape[span])
     self.array[(*key[: span.start], *inner, *key[span.stop :])] = value
+
+
+@wraps("xarray.computation.rolling:DataArrayRolling._array_reduce", always=True)
+def _rolling(original: Function, self: Any, **options: Any) -> Any:
+    """xarray sums each window, and counts its gaps twice over. But if any gap makes the result
+    NaN, as it does by default, then one pass that does not skip NaN gives the same."""
+    name = options["array_agg_func"].__name__
+    is_plain = all(key.endswith("_func") or key in ("keep_attrs", "fillna") for key in options)
+    x, is_strict = self.obj._variable._data, self.min_periods == math.prod(self.window)
+    if is_plain and is_strict and name in ("mean", "sum", "min", "max"):
+        if isinstance(x, Array) and x.dtype.kind == "f":
+            dims = {d: xarray.core.utils.get_temp_dimname(self.obj.dims, f"_{d}") for d in self.dim}
+            keep = {"keep_attrs": options["keep_attrs"]}
+            windows = self.construct(dims, **keep)
+            return getattr(windows, name)(list(dims.values()), skipna=False, **keep)
+    return original(self, **options)
 
 
 @wraps("xarray.core.duck_array_ops:push")

@@ -51,6 +51,7 @@ def cut(terms: Sequence[Term], batch: Batch) -> Cones:
             and not _keeps_order(root, cone, root in cones.lazy, batch)
             for term in flows
         }
+        unreadable.update(x for x, cone in cones.lazy.items() if _goes_across(x, cone, batch))
         if not unreadable:
             return cones
         forced |= unreadable
@@ -71,6 +72,20 @@ def _piled_up(terms: Sequence[Term]) -> set[Term]:
             else:
                 piles[term] = shown, patches
     return found
+
+
+def _goes_across(root: Term, cone: Cone, batch: Batch) -> bool:
+    """Whether its tiles are columns, for the sake of their margins. A reader that goes by rows
+    would then have each tile computed again for every row."""
+    if not any(x.access and any(x.access.reach) for x in cone.members):
+        return False
+    found = tiling.choose(cone.members, [root], [], batch.policy)
+    sides = [
+        (dim.longest if k is None else found.extents[k], dim.longest)
+        for dim, k in zip(root.spec.layout.dims, found.loops[root])
+    ]
+    long = next((d for d, (extent, _) in enumerate(sides) if extent > 1), len(sides))
+    return any(extent < length for extent, length in sides[long + 1 :])
 
 
 def _keeps_order(root: Term, cone: Cone, is_lazy: bool, batch: Batch) -> bool:

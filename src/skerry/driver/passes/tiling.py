@@ -124,7 +124,9 @@ def choose(
         if term.kind is Kind.KERNEL or term in own or _is_gathered(term, inside):
             step = term.step
             weight = _FILE if step.is_file else _COSTLY_STEP if step.costly else _STEP
-            work[needs[term]] = work.get(needs[term], 0) + weight
+            need, reach = needs[term], term.access.reach if term.access else ()
+            need = tuple(map(_extended, need, reach)) if reach else need  # it works on its margins
+            work[need] = work.get(need, 0) + weight
     shapes = sorted(work, key=_elements, reverse=True)
     loops = _loops(shapes)
     flows = {term: needs[term] for term in members if term.step.flows and needs[term]}
