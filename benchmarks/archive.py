@@ -25,6 +25,7 @@ import xarray as xr
 import zarr
 
 DAYS, CHUNK = 7305, 10
+PATIENCE = 30  # seconds for one run
 
 
 def anomaly(sst):
@@ -42,7 +43,7 @@ ANALYSES = {
     "rolling": (lambda sst: sst.rolling(time=31, center=True).mean(), {"time": CHUNK}),
 }
 # Threads in each of Dask's processes (0: its threaded scheduler), days in a chunk, and extras.
-SETTINGS = [(0, 40, "flox zarrs"), (0, 120, "zarrs"), (2, 120, "flox zarrs"), (1, 120, "flox")]
+SETTINGS = [(0, 120, "zarrs"), (0, 120, "flox zarrs"), (1, 120, "flox zarrs"), (1, 370, "flox")]
 
 
 def generate(path, gib):
@@ -114,9 +115,10 @@ def measured(*arguments):
     shutil.rmtree(arguments[2], ignore_errors=True)
     command = [sys.executable, __file__, "--child", json.dumps(arguments)]
     one_thread = os.environ | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
+    command = ["timeout", str(PATIENCE), *command]
     done = subprocess.run(command, capture_output=True, text=True, env=one_thread, check=False)
     if done.returncode:
-        return math.inf, f"failed: {done.stderr.strip().splitlines()[-1][:200]}"
+        return math.inf, f"failed: {done.stderr.strip()[-200:]}"
     return tuple(json.loads(done.stdout.splitlines()[-1]))
 
 
@@ -156,8 +158,10 @@ def main():
             settings = SETTINGS[: options.settings]
             if tried := [measured(name, source, theirs, options.cores, *x) for x in settings]:
                 best, note = min(tried)
+                note += "; all: " + " ".join(f"{own:.1f}" for own, _ in tried)
                 line += f"; Dask {best:.2f} s ({note}); {best / seconds:.2f} times as fast"
-                line += f"; differs by {difference(ours, theirs):.0e}"
+                if tried[-1][0] < math.inf:
+                    line += f"; differs by {difference(ours, theirs):.0e}"
             print(line, flush=True)
 
 

@@ -13,7 +13,7 @@ from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
 from skerry.io.formats import groups, netcdf, replacing, zarrs
 from skerry.io.formats.base import File, opening
-from skerry.layout.tiles import tiles
+from skerry.layout.tiles import Box, tiles
 from skerry.units import MiB
 
 _THROUGH_DRIVER = 64 * MiB  # at a time, for a target that only the driver can write
@@ -104,12 +104,12 @@ def to_zarr(
             groups.refresh(parents)
 
     if not running().session or replacing.is_vacant(place):
-        sinks.write(value, zarrs.placed_at(model, place), everything)
+        sinks.write(sinks.Job(value, zarrs.placed_at(model, place), everything))
         write_metadata()
     elif overwrite:
         with replacing.draft_for(model, place, write_metadata) as draft:
             sinks.confirm(value)  # it may have yet to be read from what it replaces
-            sinks.write(value, draft, everything)
+            sinks.write(sinks.Job(value, draft, everything))
     else:
         raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
 
@@ -140,13 +140,21 @@ def persist(x: Array) -> Array:
 
 
 @operation
-def write_into(x: Array, target: Any, region: Sequence[slice]) -> None:
-    """`target[region] = x`. The workers write a Zarr array that they can reach."""
-    ranges = tuple(range(n)[side] for n, side in zip(target.shape, region, strict=True))
-    if hasattr(target, "store_path") and zarrs.is_shared(target.store):
-        if tuple(map(len, ranges)) != x.shape:
+def write_into(arrays: Sequence[Array], targets: Sequence[Any], regions: Sequence[Box]) -> None:
+    """`target[region] = x` for each. The workers write the Zarr arrays that they can reach."""
+    jobs = []
+    for x, target, region in zip(arrays, targets, regions, strict=True):
+        ranges = tuple(range(n)[side] for n, side in zip(target.shape, region, strict=True))
+        if not (hasattr(target, "store_path") and zarrs.is_shared(target.store)):
+            _write_through_driver(x, target, ranges)
+        elif tuple(map(len, ranges)) != x.shape:
             raise ValueError(f"an array of shape {x.shape} does not fit the region {region}")
-        return sinks.write(x._get(), target, ranges)
+        else:
+            jobs.append(sinks.Job(x._get(), target, ranges))
+    sinks.write(*jobs)
+
+
+def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> None:
     x = Array(operations.resolve(x._get()))
     for box in tiles(x.shape, _THROUGH_DRIVER // x.itemsize):
         place = tuple(slice(r.start + own.start, r.start + own.stop) for r, own in zip(ranges, box))

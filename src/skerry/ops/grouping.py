@@ -158,7 +158,10 @@ class GroupReduce(Kernel):
                 self._add(outs, x, block, self._checked(read(codes, block)) - first)
             return outs
 
-        return totals(blocks, rest)
+        try:
+            return totals(blocks, rest)
+        finally:  # it refers to itself, and would keep the operands until garbage is collected
+            totals = None  # type: ignore[assignment]
 
     def _checked(self, codes: np.ndarray) -> np.ndarray:
         if codes.max() >= self.count:

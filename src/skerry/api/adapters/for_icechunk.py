@@ -11,7 +11,7 @@ from skerry.api.array import Array
 @wraps("icechunk.xarray:LazyArrayWriter.add")
 def _add(original: Function, self: Any, source: Any, target: Any, region: Any = None) -> None:
     if isinstance(source, Array):
-        return writing.write(source, target, region or ())
+        return writing.store(source, target, regions=tuple(region or ()))
     return original(self, source, target, region)
 
 

@@ -14,5 +14,5 @@ def _assign(original: Function, self: Any, selection: Any, value: Any) -> None:
     if plain and isinstance(value, Array) and value.dtype.kind in "biufc" and value.ndim:
         lengths = [len(range(n)[side]) for n, side in zip(self.shape, sides)]
         if value.shape == (*lengths, *self.shape[len(sides) :]):
-            return writing.write(value.astype(self.dtype, copy=False), self, sides)
+            return writing.store(value.astype(self.dtype, copy=False), self, regions=tuple(sides))
     return original(self, selection, value)

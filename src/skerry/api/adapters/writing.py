@@ -37,23 +37,27 @@ def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **k
     sources = [x.rechunk({}) for x in sources]  # later writes to `x` must not show
 
     def write_all() -> None:
-        for x, target, region in zip(sources, targets, regions, strict=True):
-            write(x, target, region or ())
+        left: dict[Any, list[tuple[Array, Any, Box]]] = {}  # by mesh
+        for x, target, given in zip(sources, targets, regions, strict=True):
+            region = (*(given or ()), *[slice(None)] * (x.ndim - len(given or ())))
+            if not _write_special(x, target, region):
+                left.setdefault(x.mesh, []).append((x, target, region))
+        for jobs in left.values():
+            write_into(*map(list, zip(*jobs)))
 
     if kwargs.get("compute", True):
         return write_all()
     return importlib.import_module("dask").delayed(write_all)()
 
 
-def write(x: Array, target: Any, region: Sequence[slice] = ()) -> None:
-    region = (*region, *[slice(None)] * (x.ndim - len(region)))
+def _write_special(x: Array, target: Any, region: Box) -> bool:
+    """Whether the target is of a kind that has a way of its own, which has now written it."""
     kind = type(getattr(target, "store", target)).__name__
     if x.size and x.ndim and not x.mesh.dry_run and kind in _BY_WORKERS:
         ranges = tuple(range(n)[side] for n, side in zip(target.shape, region, strict=True))
         fits = tuple(map(len, ranges)) == x.shape and all(own.step == 1 for own in ranges)
-        if fits and _BY_WORKERS[kind](x, target, ranges):
-            return
-    write_into(x, target, region)
+        return fits and bool(_BY_WORKERS[kind](x, target, ranges))
+    return False
 
 
 def _by_chunks(

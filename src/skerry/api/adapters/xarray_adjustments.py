@@ -160,16 +160,16 @@ def _assign_outer(original: Function, self: Any, indexer: Any, value: Any) -> No
 def _rolling(original: Function, self: Any, **options: Any) -> Any:
     """xarray sums each window, and counts its gaps twice over. But if any gap makes the result
     NaN, as it does by default, then one pass that does not skip NaN gives the same."""
-    name = options["array_agg_func"].__name__
-    is_plain = all(key.endswith("_func") or key in ("keep_attrs", "fillna") for key in options)
+    name = (options["rolling_agg_func"] or options["array_agg_func"]).__name__.lstrip("_")
+    usual = ("keep_attrs", "fillna", "sliding_window_view_kwargs")
+    is_plain = all(key.endswith("_func") or key in usual for key in options)
     x, is_strict = self.obj._variable._data, self.min_periods == math.prod(self.window)
-    if is_plain and is_strict and name in ("mean", "sum", "min", "max"):
-        if isinstance(x, Array) and x.dtype.kind == "f":
-            dims = {d: xarray.core.utils.get_temp_dimname(self.obj.dims, f"_{d}") for d in self.dim}
-            keep = {"keep_attrs": options["keep_attrs"]}
-            windows = self.construct(dims, **keep)
-            return getattr(windows, name)(list(dims.values()), skipna=False, **keep)
-    return original(self, **options)
+    is_ours = isinstance(x, Array) and x.dtype.kind == "f"
+    if not (is_ours and is_plain and is_strict and name in ("mean", "sum", "min", "max")):
+        return original(self, **options)
+    dims = {d: xarray.core.utils.get_temp_dimname(self.obj.dims, f"_{d}") for d in self.dim}
+    keep = {"keep_attrs": options["keep_attrs"]}
+    return getattr(self.construct(dims, **keep), name)(list(dims.values()), skipna=False, **keep)
 
 
 @wraps("xarray.core.duck_array_ops:push")

@@ -145,7 +145,9 @@ def _can_be_lazy(term: Term, reader: Term, forced: set[Term], batch: Batch) -> b
     if term.access and term.access.reduced:  # its boxes are finished only after several tiles
         return False
     if reader.step.reads_lazy and batch.fuse:
-        return True
+        # Reductions that are written together are stored, so that one stage can make them all.
+        is_shared = len(reader.operands) > 1 and not reader.results
+        return not (is_shared and term.access and term.access.reduced)
     if term.kind is not Kind.VIEW:
         return False
     if reader.step.reads_patches:

@@ -31,11 +31,16 @@ def spill(batch: Batch, rereadable: Container[int]) -> tuple[Batch, Schedule]:
             if own
         ]
         others = [batch._replace(roomy=True)] * (not batch.roomy) + others
-        better = (x for x in others if best.written and schedule(x).written < best.written)
+        better = (x for x in others if best.written and _cost(schedule(x)) < _cost(best))
         if (other := next(better, None)) is None:
             break
         batch, best = other, schedule(other)
     return batch, best
+
+
+def _cost(found: Schedule) -> int:
+    """What is spilled is written and read back, and each takes about as long as decoding it."""
+    return 2 * found.written + sum(order.step.decoded for order in found.orders)
 
 
 def only_required(batch: Batch) -> Batch:

@@ -1,6 +1,6 @@
 """Every pass in turn. A batch that has been seen before gets the same schedule at once."""
 
-from skerry.driver.passes import cones, fusion, goals, halos, memory, terms
+from skerry.driver.passes import cones, fusion, goals, halos, memory, selections, terms
 
 MOST_CALLS = 16_384  # in the batches that are remembered, which bounds the driver's memory
 
@@ -22,6 +22,7 @@ def schedule(batch: terms.Batch) -> memory.Schedule:
 
 def _planned(batch: terms.Batch) -> memory.Schedule:
     calls = terms.build(batch)
+    selections.push_down(calls, batch.policy)
     roots = goals.choose(batch, calls)
     graph = terms.in_order(roots)
     if batch.fuse:

@@ -1,8 +1,11 @@
 """A worker's part in reading and writing: its shard, cut into blocks of whole chunks."""
 
+import heapq
 import itertools
 import math
 import pickle
+import weakref
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -11,11 +14,11 @@ from skerry.errors import StoreError
 from skerry.io.formats.base import EMPTY, File
 from skerry.layout import Spec
 from skerry.layout.chunks import Positions, Window, touched
-from skerry.layout.tiles import Box, inside
+from skerry.layout.tiles import Box, extent, inside, tiles
 from skerry.worker import memory
 from skerry.worker.chunked import Chunked, blocks
 from skerry.worker.context import Worker
-from skerry.worker.lazy import Local, read
+from skerry.worker.lazy import Lazy, Local, read
 
 
 class Unread(Chunked):
@@ -79,6 +82,10 @@ class Unread(Chunked):
                 raise StoreError(f"{file.name} cannot be read: its file {part} is cut short")
 
 
+# Stages that are running side by side share their decoded chunks.
+_open: weakref.WeakValueDictionary[object, Unread] = weakref.WeakValueDictionary()
+
+
 def read_shard(
     worker: Worker,
     _: list[Local],
@@ -89,26 +96,46 @@ def read_shard(
     flow: int,
 ) -> list[Local]:
     own = tuple(p[side] for p, side in zip(window, spec.layout.box(worker.rank), strict=True))
-    return [Unread(worker, pickle.loads(file), own, spec.dtype, flow, window, stamps)]
+    key = file, own, stamps.tobytes()
+    if (found := _open.get(key)) is None:
+        found = Unread(worker, pickle.loads(file), own, spec.dtype, flow, window, stamps)
+    return [_open.setdefault(key, found)]
 
 
-def write_shard(
-    worker: Worker, shards: list[Local], spec: Spec, target: bytes, region: tuple[range, ...]
+def write_shards(
+    worker: Worker, shards: list[Local], *targets: tuple[Spec, bytes, tuple[range, ...]]
 ) -> None:
-    """No chunk file of the pickled Zarr array `target` may lie in two different shards."""
-    (shard,) = shards
-    if not spec.layout.is_first_copy(worker.rank) or 0 in shard.shape:
-        return
-    array: Any = pickle.loads(target)
-    own = tuple(p[side] for p, side in zip(region, spec.layout.box(worker.rank), strict=True))
+    """Each target is a pickled Zarr array, no chunk file of which lies in two different shards.
+    They advance side by side, so that a file that they are all made from is decoded once."""
+    streams = [
+        _writing(shard, spec.layout.box(worker.rank), pickle.loads(target), region, len(shards) > 1)
+        for shard, (spec, target, region) in zip(shards, targets, strict=True)
+        if spec.layout.is_first_copy(worker.rank) and 0 not in shard.shape
+    ]
     with memory.recycling():
-        for box in blocks(own, array.shards or array.chunks, spec.dtype.itemsize):
+        for _ in heapq.merge(*streams):
             worker.cancellation_point()
+
+
+def _writing(
+    shard: Local, place: Box, array: Any, region: tuple[range, ...], in_step: bool
+) -> Iterator[float]:
+    """Before each read, it yields how far along the first dimension it has come."""
+    own = tuple(p[side] for p, side in zip(region, place, strict=True))
+    for box in blocks(own, array.shards or array.chunks, shard.dtype.itemsize):
+        if in_step and box and isinstance(shard, Lazy):
+            block = np.empty(extent(box), shard.dtype)
+            for part in tiles(block.shape):
+                sides = tuple(slice(a.start + b.start, a.start + b.stop) for a, b in zip(box, part))
+                yield sides[0].start / shard.shape[0]
+                block[part] = read(shard, sides)
+        else:
+            yield box[0].start / shard.shape[0] if box else 0
             block = read(shard, box)
-            try:
-                array[tuple(_span(p[side]) for p, side in zip(own, box))] = block
-            except OSError as error:
-                raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None
+        try:
+            array[tuple(_span(p[side]) for p, side in zip(own, box))] = block
+        except OSError as error:
+            raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None
 
 
 def _span(positions: Positions) -> slice:

@@ -92,10 +92,6 @@ class ZarrFile(File):
         return stamps
 
 
-def write_chunks(array: Any, key: Key, block: np.ndarray) -> None:
-    array[key] = block
-
-
 class Stamps:
     """Zarr's own interface tells nothing of when a key was written, so each store is asked in
     its own way. One in memory has no stamps and needs none: workers get a copy of it."""

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from skerry.driver.data.sinks import Write, unread_files
 from skerry.driver.graph import Node, Value
 from skerry.driver.passes.memory import Schedule
 from skerry.driver.passes.terms import Standin
@@ -13,6 +14,7 @@ from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step
+from skerry.worker.shards import CHECK
 
 
 class ValueRead(BaseException):
@@ -61,6 +63,12 @@ class Recorder(Program):
     ) -> tuple[Replies, list[Value]]:
         self.tell(step, operands, arguments)
         raise ValueRead
+
+    def read_through(self, values: Sequence[Value]) -> None:
+        """Plan a pass over results from files that are too large to keep, as writing them would."""
+        left = [x for x in values if x.program is self and unread_files(x)]
+        if left := [x for x in left if not x.deferred]:
+            self.tell(Write(CHECK.function, in_order=True), left)
 
     def returned(self, value: Value, entry: Entry) -> None:
         self._returned_by.setdefault(value.node.serial, entry)

@@ -52,6 +52,7 @@ def explain(
     for recorder in run.twins.recorders.values():
         try:
             recorder.compute_all()  # the results, which `kept` keeps alive
+            recorder.read_through([x._value for x in arrays_in(kept) if x._value])
         except PlanError as refusal:
             refused = True
             notes.append(f"Refused, as it is over this mesh's memory_limit:\n  {refusal}")

@@ -73,6 +73,7 @@ class Twins:
                 own.seen, own.rereadable = node.seen, node.rereadable and node.name is None
                 if node.name is not None:
                     program.graph.store(own, node.name)
+                    program.graph.place(own, node.on_disk)
         twin = Value(program, self._nodes[real.node])
         self._values[real] = weakref.ref(twin)
         if real.deferred:

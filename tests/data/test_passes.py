@@ -1,0 +1,133 @@
+"""Selections reach the source, and no chunk is decoded more often than it must be."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+
+import skerry as sk
+from skerry.units import GiB
+
+SHAPE = (720, 96, 128)
+SIZE = 4 * 720 * 96 * 128
+
+
+@pytest.fixture(scope="module")
+def archive(tmp_path_factory):
+    data = np.random.default_rng(0).random(SHAPE, np.float32)
+    data[100:103, 5] = data[:, 0, 0] = np.nan
+    time = pd.date_range("2001-01-01", periods=len(data))
+    sst = xr.DataArray(data, {"time": time}, ("time", "y", "x"), "sst")
+    path = tmp_path_factory.mktemp("passes") / "archive"
+    sst.to_zarr(path, encoding={"sst": {"chunks": (10, *SHAPE[1:]), "compressors": None}})
+    return path, sst
+
+
+@pytest.fixture(scope="module", params=[None, SIZE // 6], ids=["ample", "tight"])
+def limited(request):
+    with sk.Mesh(2, memory_limit=request.param) as mesh:
+        yield mesh
+
+
+def anomaly(sst):
+    months = sst.groupby("time.month")
+    return {"anomaly": months - months.mean()}
+
+
+@pytest.mark.parametrize(
+    ("analysis", "most"),
+    [
+        (lambda x: {"mean": x.mean("time"), "most": x.max("time"), "series": x.sum("x")}, 1),
+        (lambda x: {"celsius": x - 273.15, "square": x * x}, 1),
+        (lambda x: {"monthly": x.resample(time="MS").mean()}, 1),
+        (lambda x: {"climatology": x.groupby("time.month").mean()}, 1),
+        (lambda x: {"smooth": x.rolling(time=31, center=True).mean()}, 1),
+        (lambda x: {"most": x.rolling(time=5).max(), "sum": x.rolling(time=5).sum()}, 1),
+        (lambda x: {"gaps": x.rolling(time=5, min_periods=2).mean()}, 1),
+        (anomaly, 2),
+    ],
+)
+def test_few_passes(limited, archive, tmp_path, analysis, most):
+    path, expected = archive
+    before = limited.stats().bytes_read
+    options = {"chunked_array_type": "skerry", "from_array_kwargs": {"mesh": limited}}
+    sst = xr.open_zarr(path, chunks={}, **options).sst
+    xr.Dataset(analysis(sst)).to_zarr(tmp_path / "out")
+    assert SIZE <= limited.stats().bytes_read - before <= most * SIZE
+    with xr.set_options(use_bottleneck=False, use_numbagg=False):
+        wanted = xr.Dataset(analysis(expected))
+    xr.testing.assert_allclose(xr.open_zarr(tmp_path / "out").compute(), wanted, atol=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("chunks", "select", "count"),
+    [
+        ((1, 900, 1800), lambda x: (x - 273.15)[7], 16),
+        ((10, 100, 100), lambda x: (x - 273.15)[3:8, 150:350, 20:80], 3),
+        ((10, 100, 100), lambda x: sk.sqrt(x * x).mean(axis=0)[:2, :50], 3000),
+        ((10, 100, 100), lambda x: sk.concat([x + 1, x - 1], axis=2)[5, :100, 7200:7400], 2),
+        ((30_000, 10, 10), lambda x: (x * 2)[:, 15, 25], 1),
+    ],
+)
+def test_a_selection_of_a_formula_decodes_only_its_chunks(tmp_path, chunks, select, count):
+    shape = (30_000, 3600, 7200)  # 3 TB
+    zarr.create_array(tmp_path, shape=shape, chunks=chunks, dtype="f4", fill_value=3)
+    with sk.Mesh(2, memory_limit=GiB // 4) as mesh:
+        explained = sk.explain(select, sk.open_zarr(tmp_path), show=False)
+        found = select(sk.open_zarr(tmp_path)).to_numpy()
+        assert found.size
+        stats = mesh.stats()
+    assert stats.bytes_read == explained.bytes_read == count * 4 * np.prod(chunks)
+    assert stats.bytes_spilled == 0
+
+
+def test_time_series_chunks_are_streamed(tmp_path):
+    data = np.random.default_rng(0).random((2000, 100, 100), np.float32)
+    zarr.create_array(tmp_path, data=data, chunks=(2000, 5, 20), compressors=None)
+    with sk.Mesh(2, memory_limit=data.nbytes // 4, spill=False) as mesh:
+        assert (sk.open_zarr(tmp_path).max(axis=0).to_numpy() == data.max(axis=0)).all()
+        assert mesh.stats().bytes_read == data.nbytes
+
+
+@pytest.mark.filterwarnings("ignore:this store is one folder")
+def test_a_saved_array_larger_than_memory_is_streamed(tmp_path):
+    with sk.Mesh(2, store=tmp_path, memory_limit="60 MiB", spill=False) as mesh:
+        sk.save(sk.arange(600.0)[:, None] + sk.zeros(2**16), "large")
+        x = sk.load("large")
+        assert float(x.mean()) == 299.5
+        assert mesh.stats().bytes_read == x.nbytes
+        assert float((x + 1)[400, 7]) == 401
+        assert mesh.stats().bytes_read < 1.1 * x.nbytes
+
+
+def test_explain_shows_passes_and_spill(limited, archive):
+    x = sk.open_zarr(archive[0], "sst", device=limited)
+    found = sk.explain(lambda x: sk.sort(x, axis=0), x, show=False)
+    assert (found.bytes_read, found.passes) == (SIZE, 1)
+    assert "read, in 1 pass" in str(found)
+    assert ("spilled" in str(found)) == (limited.memory_limit < SIZE)
+
+
+@pytest.mark.parametrize("shape", [(3,), (2, 2)])
+def test_a_selection_passes_collectives_with_the_same_bits(meshes, tmp_path, shape):
+    data = np.random.default_rng(0).random((48, 160, 200), np.float32)
+    zarr.create_array(tmp_path, data=data, chunks=(4, 10, 20), compressors=None)
+    mesh, rng = meshes(shape), np.random.default_rng(1)
+    results = [
+        lambda x: x.mean(axis=0) * 2 - x.max(axis=0),
+        lambda x: x.sum(axis=(0, 2))[:, None] + sk.zeros(9, device=mesh),
+        lambda x: x.sum(axis=(0, 2)),
+        lambda x: (x + 1).redistribute([sk.Shard(2)] * mesh.ndim).swapaxes(0, 1) - 1,
+        lambda x: x.var(axis=0),
+    ]
+    for number, result in enumerate(results):
+        placements = [sk.Shard(0)] * mesh.ndim
+        expected = result(sk.open_zarr(tmp_path, device=mesh, placements=placements)).to_numpy()
+        for first in rng.integers(10, 140, 2).tolist():
+            for key in (first, slice(first, first + 9, 2), slice(first, first - 5, -1)):
+                before = mesh.stats().bytes_read
+                found = result(sk.open_zarr(tmp_path, device=mesh, placements=placements))[key]
+                assert found.to_numpy().tobytes() == expected[key].tobytes()
+                if number in (0, 2):
+                    assert mesh.stats().bytes_read - before <= data.nbytes // 4
