@@ -170,9 +170,7 @@ def _restore(
     return value
 
 
-def _renewed(
-    step: Any, pin: Pin, label: Label, program: Program
-) -> Any:
+def _renewed(step: Any, pin: Pin, label: Label, program: Program) -> Any:
     """The same load, with the disks and the ranks where they are now."""
     source = pin.source(label, _machines(program), _check(program))
     return replace(step, function=partial(step.function, source=source))
