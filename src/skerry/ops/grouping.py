@@ -136,7 +136,7 @@ class GroupReduce(Kernel):
     count: int
     counted: bool = False
     numbered: bool = False  # a third operand has the numbers of this worker's groups
-    in_order = accumulates = True
+    in_order = accumulates = moves_any = True
 
     def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
         x, codes, *rest = shards

@@ -61,6 +61,7 @@ class Candidate:
         largest = max(sizes)
         stays = (
             not self.operation.kernel.accumulates
+            or self.operation.kernel.moves_any
             or largest <= self.policy.floor
             or sizes[0] == sizes[1] == largest > sizes[-1]  # as in `x @ x.T`, they tie
             or any(size == largest and not price for size, price in zip(sizes, prices))

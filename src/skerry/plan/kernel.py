@@ -51,6 +51,7 @@ class Kernel(ABC):
     borrows: ClassVar[bool] = False  # its result is its operand itself, and it only checks that
     in_order: ClassVar[bool] = False  # it goes through its operands once, in C order
     accumulates: ClassVar[bool] = False  # it can add to an earlier result, given as a last operand
+    moves_any: ClassVar[bool] = False  # and unlike a product, may move its largest operand
     reduces: ClassVar[bool] = False  # it can take a label that its result lacks a tile at a time
     overwrites: ClassVar[bool] = False  # its result can take the place of its first operand
 
