@@ -90,8 +90,8 @@ class History:
         Only a pin keeps such a version, and docs/saving.md says that nobody repairs it.
         """
         found = _LOST_CHUNK.search(call.end.get("message", ""))
-        if not found or call.begin["job"] in _LOADS:
-            return False
+        if not found or (call.begin["job"] in _LOADS and call.end["raised"] == "StoreError"):
+            return False  # a load's own version is the current one
         saved = int(found[1], 16) / 1e9
         faults = [f for f in self.faults if saved < f["until"] and f["time"] < call.span[1]]
         return len({f["machine"] for f in faults if f["harm"] in _COSTS_COPIES}) > 1
