@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.net.mailbox import Mailbox
 
 
 @contextlib.contextmanager
@@ -102,6 +103,17 @@ def test_ctrl_c_as_an_array_is_freed_is_not_lost():
                 went_on = True
             assert not (went_on and left[0] <= 0), point
         assert mesh.stats().held_bytes == 0
+
+
+def test_ctrl_c_as_a_pin_or_a_mailbox_is_freed_is_not_lost(tmp_path):
+    with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
+        sk.save(sk.ones(3), "x")
+        for make in (lambda: mesh._store.pin("x")), (lambda: Mailbox(1, 8)):
+            held, went_on = [make()], False
+            with ctrl_c_at(1) as left:
+                held.clear()
+                went_on = True
+            assert not (went_on and left[0] <= 0)
 
 
 def test_ctrl_c_as_digests_arrive_does_not_spoil_later_reads():

@@ -7,7 +7,9 @@ import contextlib
 import mmap
 import os
 import secrets
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -50,12 +52,13 @@ class Mailbox:
     def __init__(self, slots: int, slot_bytes: int) -> None:
         self._name, self._slot_bytes = f"skerry-{secrets.token_hex(16)}", slot_bytes
         self._fd = os.memfd_create(self._name)
+        self._close = partial(os.close, self._fd)
         os.ftruncate(self._fd, slots * slot_bytes)
         self._memory = mmap.mmap(self._fd, slots * slot_bytes)
 
-    def __del__(self) -> None:
-        with contextlib.suppress(AttributeError):
-            os.close(self._fd)
+    # A finaliser that ran any Python could be where Ctrl-C lands, and would swallow it.
+    _close: Callable[[], object] = bool
+    __del__ = property(attrgetter("_close"))
 
     def slot(self, number: int) -> Slot:
         return Slot(f"/proc/{os.getpid()}/fd/{self._fd}", self._name, number * self._slot_bytes)

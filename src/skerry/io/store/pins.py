@@ -11,6 +11,8 @@ import queue
 import threading
 import time
 from collections.abc import Callable, Mapping
+from functools import partial
+from operator import attrgetter
 from typing import TYPE_CHECKING
 
 from skerry.errors import NotSavedError, StoreError
@@ -32,9 +34,12 @@ _LAST_WORDS = 10.0  # seconds that a closing store gives to the removal of its p
 class Pin:
     """A hold on one version. It ends with `release`, with this object, or with its store."""
 
+    release: Callable[[], object] = bool
+
     def __init__(self, store: "Store", version: Version, holder: "Holder") -> None:
-        self.version, self._store, self._holder = version, store, holder
+        self.version, self._store = version, store
         self.name = pin_name(version.folder, nonce())
+        self.release = partial(holder.released.put, self.name)  # it never waits or takes a lock
 
     def source(
         self, label: Label, machines: Mapping[int, int | str], check: Callable[[], object] = bool
@@ -42,11 +47,8 @@ class Pin:
         """What a worker needs to read one array. `machines` says where each rank is."""
         return self._store.source(self.version, label, machines, check)
 
-    def release(self) -> None:
-        """It neither waits nor takes a lock, so a finalizer may call it."""
-        self._holder.released.put(self.name)
-
-    __del__ = release
+    # A finaliser that ran any Python could be where Ctrl-C lands, and would swallow it.
+    __del__ = property(attrgetter("release"))
 
 
 class Holder:
