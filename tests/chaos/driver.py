@@ -192,6 +192,9 @@ class Driver:
         if self.mesh:
             self.call(self.close)
         self.write("finished")
+        exec(
+            ""
+        )  # if Ctrl-C ended the last `exec`, Python would exit by SIGINT though it was caught
 
 
 if __name__ == "__main__":
