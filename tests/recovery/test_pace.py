@@ -94,14 +94,15 @@ def test_one_bad_probe_of_two_blames_nobody():
     assert pace.judge(best_of(slow, speeds())) is None
 
 
-def test_a_move_waits_until_staying_has_cost_as_much():
+def test_a_move_waits_until_staying_has_cost_as_much_or_half_of_a_long_one():
     def after(seconds, slowdown=4):
         useful = seconds / slowdown
         return Laggard(2, "processor", slowdown, seconds - useful, useful)
 
     assert not pays(after(2), SPARE) and pays(after(8), SPARE)
+    assert not pays(after(15), SPARE._replace(replayed=9.0))
     long_replay = SPARE._replace(replayed=90.0)
-    assert not pays(after(100), long_replay) and pays(after(130), long_replay)
+    assert not pays(after(60), long_replay) and pays(after(64), long_replay)
     doubled_up = SPARE._replace(crowding=2.0)
     assert pays(after(8), doubled_up) and not pays(after(1e6, slowdown=1.9), doubled_up)
 

@@ -21,6 +21,7 @@ _UNEVEN = 1.3  # of a machine's computing to the median's; less than this starts
 _MEMORY = 8.0  # seconds of excess, so that a streak ends soon after its cause
 _SUSTAINED = 3.0  # seconds that must have been lost before anyone is blamed
 _STALLED = 0.1  # the share of its time for which a mesh must stall, for a link to be suspected
+_LASTING = 15.0  # seconds lost, after which a cause is expected to last twice as long again
 _RESTART = 3.0  # seconds to end the workers and start others
 _DISK_RATE = 150e6  # bytes a second that one worker is taken to save, or load
 
@@ -159,10 +160,12 @@ def shortfall(laggard: Laggard, costs: Costs) -> float:
     """How many more seconds the laggard must cost before it is left.
 
     Nobody knows how long the job will go on. So it moves once staying has cost as much as moving
-    would, which loses at most twice what hindsight would have, if the estimates are right.
+    would, or half as much if the cause has proved lasting. If the estimates are right, that loses
+    at most three times what hindsight would have.
     """
     gain = laggard.lost - (costs.crowding - 1) * laggard.useful
-    return seconds_to_move(laggard, costs) - gain
+    price = seconds_to_move(laggard, costs)
+    return min(price, max(_LASTING, price / 2)) - gain
 
 
 def pays(laggard: Laggard, costs: Costs) -> bool:
