@@ -1,0 +1,64 @@
+# Spill is a mapped file
+
+**The problem.** Only elementwise work and reductions ran on data larger than memory. On a store four
+times the limit, 18 of 24 everyday analyses were refused, since each needs one whole shard somewhere: the
+result of an exchange, say.
+
+**The options.**
+
+1. An out-of-core form of each algorithm, over blocks in files. That is the fastest on a real disk, and
+   it is a second copy of every sort, exchange and factorisation. It was not built.
+2. Write whole idle arrays out, and read them back. That does nothing for one array that is larger than
+   the limit, which is the usual case here.
+3. Make the array's buffer a mapped file. Every kernel then works on it unchanged, with the same bits.
+   This is what was built: `worker/spill.py`, and `passes/spilling.py` to choose the values.
+
+**What is given up first.** A value that takes at most 24 streamed steps from files or stored values is
+dropped or computed again, if that lowers twice the bytes spilled plus the bytes decoded. The first
+version counted only the bytes spilled, and read a file five times to save 0.8 MB. Longer chains are
+spilled, or a time-stepping loop would start again from its beginning in every batch.
+
+**Keeping real memory down.** Dropping a file's pages from a process loses nothing, so it can be done at
+any time. It is done between tiles and rounds, and by a thread, for long calls of NumPy's. The thread sleeps
+on the main thread's processor clock while that is idle, or its own polling would make a stuck worker seem busy.
+
+The size of the system's cached pages matters. For a file of 256 MiB on ext4, on a busy machine, once each:
+
+| How it is mapped | First write | Read | Resident after touching one byte in each MiB |
+|---|---|---|---|
+| As it comes | 0.71 s | 0.036 s | 228 MiB |
+| `MADV_SEQUENTIAL` | 0.10 s | 0.029 s | 227 MiB, in 0.4 ms |
+| `MADV_RANDOM` | 0.26 s | 0.077 s | 16 MiB |
+| First filled by writes of 64 KiB | 0.07 s + 0.07 s | 0.043 s | 16 MiB |
+
+With large pages, a strided pass maps the whole file before any thread can look. So a file is mapped as random,
+and is first filled in runs of 64 KiB if it is small beside the free memory. That halved the system time of a
+spilled quantile, from 1.3 s to 0.7 s a worker (noisy).
+
+**A full disk** is found by `fallocate`. The worker must still play its part in the collective, so it
+gets memory that forgets what is written to it, and the result carries the error. A step whose course
+depends on the data, such as a sort, is not made to forget, and goes over the limit while it runs.
+
+**Checked.** 500 random programs, a third of them with a tenth of their results' memory, and the analyses in
+`tests/data/test_spill.py` on ten times the memory, all with the same bits.
+
+**The main job,** `benchmarks/main_job.py --size medium --mesh 2x4`, once each, on a busy machine:
+
+| `--memory-limit` | Run | Spilled | Real memory a worker |
+|---|---|---|---|
+| None | 12.3 s | 0 | 588 MB |
+| 134 MB, half a shard | 26.3 s | 28.2 ensembles in 13 cycles | 229 MB |
+
+All nine results had the same checksums either way, in a later run that spilled 29.1 ensembles. A usual cycle
+spills two ensembles, and 0.09 more, since all of a stage's results go to disk together. The first two cycles each spill
+one more. So it misses the two ensembles a cycle. It also misses the limit plus 64 MiB, which is 201 MB. The arrays
+in memory peaked at 25 MB, so the rest is probably mapped pages, which the system can take back at any time.
+
+**Still weak.**
+
+- Every figure here is with the spill in the system's cache. Far beyond that cache, a pass that strides
+  across the first dimension will read the disk in small pieces.
+- Buffers do not spill. A sort of one long line needs a third of a shard, and is refused beyond 24 MiB over the limit.
+- A checksum is checked before an operation, and not at each page fault. An array whose check takes over 50 ms is
+  not checked again for ten times that long.
+- An exchange cannot read a file as it goes, so a rechunk spills both its source and its result.
