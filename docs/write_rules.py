@@ -113,11 +113,11 @@ def _listed(names):
 
 def passes():
     monoids = defaultdict(list)
-    for (operation, monoid), passage in PASSES.items():
-        monoids[operation, passage].append(monoid)
-    for (operation, passage), own in monoids.items():
-        kinds = ", ".join(text for kind, text in KINDS.items() if kind in passage.kinds)
-        operands = "just one" if passage.alone else "all"
+    for (operation, monoid), linearity in PASSES.items():
+        monoids[operation, linearity].append(monoid)
+    for (operation, linearity), own in monoids.items():
+        kinds = ", ".join(text for kind, text in KINDS.items() if kind in linearity.kinds)
+        operands = "just one" if linearity.alone else "all"
         yield f"| `{operation}` | {', '.join(own)} | {kinds} | {operands} |"
 
 

@@ -20,8 +20,8 @@ release, a bit that TCP's 16-bit sum misses, a copy of a file that stopped halfw
 | Zarr shards | One of no bytes, as a full disk leaves, was read as the fill value: 2 in 20,000, after the other fixes | `StoreError` |
 | Zarr metadata | Ten kinds of exception, and a request for 1 TiB of stamps | `StoreError` |
 | Packing attributes | With `_Unsigned`, a fill of 0.5 or 2**40 masked the zeros. Of two scales, the first was taken | Exact comparison, or `StoreError` |
-| NetCDF 3 | Of 3,000, 95 were cut short and read without complaint, and 10 crashed the library | `formats/classic.py`, `formats/scout.py` |
-| NetCDF 4 | Of 3,000, 2 never finished opening | `formats/scout.py` |
+| NetCDF 3 | Of 3,000, 95 were cut short and read without complaint, and 10 crashed the library | `formats/classic.py`, `formats/sandbox.py` |
+| NetCDF 4 | Of 3,000, 2 never finished opening | `formats/sandbox.py` |
 | A zip | A member's size was believed, and ran out of memory | It must fit in the file |
 | A node's name | A damaged file gave a name full of zero bytes | It is refused |
 

@@ -20,7 +20,7 @@ def damaged_packets():
         hits = lab.damage_once(lambda ends, port: ends == {2, 3} and port != DISK_PORT)
         said = lab.on_mesh(BOB, TRANSPOSE, options)
         assert hits and "MeshError" in said and "damaged" in said and "wrong:" not in said, said
-    for ends in ({LOGIN, 2}, {2, 3}):  # the driver's link too, and recovery mends both
+    for ends in ({LOGIN, 2}, {2, 3}):  # the driver's link too, and recovery repairs both
         hits = lab.damage_once(lambda found, port, ends=ends: found == ends and port != DISK_PORT)
         said = lab.on_mesh(BOB, TRANSPOSE, "on_failure='recover'")
         assert hits and "wrong: 0" in said, said

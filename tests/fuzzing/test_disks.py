@@ -92,7 +92,7 @@ def test_a_disk_does_not_acknowledge_a_chunk_that_fails_its_own_checksum(served)
     with contextlib.closing(address.open()) as link:
         link.call("begin", {f"{VERSION}/x/zarr.json": "{}"})
         link.call("put", key, sound)
-        for method in ("put", "mend"):
+        for method in ("put", "repair"):
             with pytest.raises(OSError, match="damaged"):
                 link.call(method, key, sound[2:4] + sound[6:8] + sound[4:])
         assert link.call("get", key) == sound

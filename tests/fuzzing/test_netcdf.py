@@ -6,7 +6,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import skerry as sk
-from skerry.io.formats import classic, scout
+from skerry.io.formats import classic, sandbox
 from tests.fuzzing.harm import damaged
 from tests.fuzzing.reading import DATA, netcdf_gives, replaced
 
@@ -29,7 +29,7 @@ def written(folder, form, rows=None, others=("f8",), **options):
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize("version", [3, 4])
 def test_any_damage(reader, trials, tmp_path, monkeypatch, version):
-    monkeypatch.setattr(scout, "PATIENCE", 3.0)
+    monkeypatch.setattr(sandbox, "PATIENCE", 3.0)
     packings = {}, {"zlib": True, "chunksizes": (4, 20)}, {"fletcher32": True}
     kinds = [(form, {}) for form in CLASSIC] if version == 3 else [("NETCDF4", x) for x in packings]
     paths = [written(tmp_path, form, rows, **more) for form, more in kinds for rows in (None, 16)]
@@ -50,7 +50,7 @@ def test_any_damage(reader, trials, tmp_path, monkeypatch, version):
             # Nothing can check HDF5's index of chunks but HDF5. See docs/data.md.
             assert version == 4 and "killed by signal" in str(error)
             with pytest.raises(RuntimeError, match="crashed"):
-                scout.call(netcdf_gives, path)
+                sandbox.call(netcdf_gives, path)
         finally:
             path.unlink()
 
@@ -69,7 +69,7 @@ def test_a_classic_file_is_refused_if_it_lacks_even_one_byte(tmp_path, form):
 
 
 def test_files_that_crash_or_spin_the_netcdf_library(reader, tmp_path, monkeypatch):
-    monkeypatch.setattr(scout, "PATIENCE", 1.0)
+    monkeypatch.setattr(sandbox, "PATIENCE", 1.0)
     old, new = (written(tmp_path, form) for form in ("NETCDF3_CLASSIC", "NETCDF4"))
     heap = new.read_bytes().index(b"GCOL")
     for path, at, junk, words in [

@@ -19,7 +19,7 @@ from skerry.net.mpi import joining
 from skerry.units import MiB
 from skerry.worker.loops import compiler
 from skerry.worker.loops.trees import TreeSum
-from skerry.worker.spmd.roll_call import Call, RollCall
+from skerry.worker.spmd.collective_check import Call, CollectiveCheck
 from tests.fuzzing.harm import damaged
 
 
@@ -49,17 +49,19 @@ def test_what_a_rank_joins_with(trials):
             assert joining._deal(tape, 1, [0, 1], []) == item
 
 
-def test_a_roll_call(trials):
+def test_a_collective_check(trials):
     calls = {Call("all_reduce", (0,), "op=sum", "float64", (3, 4), "job.py:7"): [0, 1]}
 
     @trials(300, 100_000)
     def check(rng):
         tape, at = Tape(), rng.randrange(2)
-        roll = RollCall(SimpleNamespace(mesh=(2,), rank=0, transfer=partial(tape.transfer, None)))
-        roll._send([1], calls)
+        checker = CollectiveCheck(
+            SimpleNamespace(mesh=(2,), rank=0, transfer=partial(tape.transfer, None))
+        )
+        checker._send([1], calls)
         tape.messages[at] = damaged(tape.messages[at], rng)
         with contextlib.suppress(sk.MeshError):
-            assert roll._receive([1]) == [calls]
+            assert checker._receive([1]) == [calls]
 
 
 def test_the_compiler_outlives_any_request(trials, caplog):

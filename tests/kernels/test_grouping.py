@@ -9,7 +9,7 @@ import zarr
 import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group, sum_and_count_by_group
 from skerry.ops.grouping import GroupReduce
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 
 
 def test_wide_and_narrow_rows_give_the_same_bits():
@@ -17,7 +17,7 @@ def test_wide_and_narrow_rows_give_the_same_bits():
     data, codes = rng.normal(size=(9000, 600)), rng.integers(-1, 7, 9000)
     kernel = GroupReduce("sum", 0, 1, 7)
     (wide,), (narrow,) = (
-        kernel([x, codes], [Wanted((7, x.shape[1]), x.dtype)]) for x in (data, data[:, :3])
+        kernel([x, codes], [ShapeDtype((7, x.shape[1]), x.dtype)]) for x in (data, data[:, :3])
     )
     np.testing.assert_array_equal(wide[:, :3], narrow)
     np.testing.assert_allclose(wide, [data[codes == k].sum(0) for k in range(7)], atol=1e-11)

@@ -8,7 +8,7 @@ import skerry as sk
 from skerry.ops.products import ShortProduct
 from skerry.ops.reductions import Reduce
 from skerry.ops.scans import Scan
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 
 
 @pytest.mark.parametrize(
@@ -19,7 +19,7 @@ def test_every_way_of_reducing_a_tile_gives_numpys_answer(shape):
     for count in range(len(shape) + 1):
         for axes in itertools.combinations(range(len(shape)), count):
             for monoid, want in ("sum", x.sum(axes)), ("min", x.min(axes)), ("all", x.all(axes)):
-                (got,) = Reduce(monoid, axes)([x], [Wanted(want.shape, want.dtype)])
+                (got,) = Reduce(monoid, axes)([x], [ShapeDtype(want.shape, want.dtype)])
                 np.testing.assert_array_equal(got, want, strict=True)
 
 
@@ -28,7 +28,7 @@ def test_every_way_of_scanning_a_tile_gives_numpys_bits(shape):
     x = np.random.default_rng(shape).standard_normal(shape)
     x.flags.writeable = False  # or it would count as donated
     for axis in range(len(shape)):
-        (got,) = Scan("sum", axis)([x], [Wanted(shape, x.dtype)])
+        (got,) = Scan("sum", axis)([x], [ShapeDtype(shape, x.dtype)])
         np.testing.assert_array_equal(got, x.cumsum(axis), strict=True)
 
 
@@ -62,7 +62,7 @@ def test_a_sum_has_one_order_whatever_the_tiles_and_strides(both_ways, shape, dt
             want = x
             for axis in reversed(axes):
                 want = np.expand_dims(pairwise(np.moveaxis(want, axis, 0)), axis)
-            kernel, wanted = Reduce("sum", axes), Wanted(want.shape, x.dtype)
+            kernel, wanted = Reduce("sum", axes), ShapeDtype(want.shape, x.dtype)
             for data in (x, np.asfortranarray(x), np.repeat(x, 2, -1)[..., ::2]):
                 for steps in (shape, [int(rng.integers(2, n + 2)) for n in shape]):
                     found = both_ways(lambda a=(kernel, data, wanted, steps): in_tiles(*a))
@@ -72,7 +72,7 @@ def test_a_sum_has_one_order_whatever_the_tiles_and_strides(both_ways, shape, dt
 @pytest.mark.parametrize("monoid", ["sum", "prod", "max", "min"])
 def test_zeros_and_nans_come_out_the_same_whatever_the_tiles(monoid):
     x = np.random.default_rng(0).choice([0.0, -0.0, 0.0, -0.0, np.nan, -np.nan], (200, 3))
-    kernel, wanted = Reduce(monoid, (1,)), Wanted((200, 1), x.dtype)
+    kernel, wanted = Reduce(monoid, (1,)), ShapeDtype((200, 1), x.dtype)
     found = {in_tiles(kernel, x, wanted, (k, k)).tobytes() for k in (1, 2, 200)}
     assert len(found) == 1
 
@@ -85,7 +85,9 @@ def test_a_short_product_has_the_same_bits_in_any_box(both_ways, dtype):
     kernel = ShortProduct(tuple("bik"), tuple("bkj"), tuple("bij"))
 
     def product(x, y):
-        return both_ways(lambda: kernel([x, y], [Wanted((*x.shape[:2], y.shape[2]), x.dtype)])[0])
+        return both_ways(
+            lambda: kernel([x, y], [ShapeDtype((*x.shape[:2], y.shape[2]), x.dtype)])[0]
+        )
 
     whole = product(a, b)
     np.testing.assert_allclose(whole, a @ b, atol=1e-5)

@@ -79,7 +79,7 @@ def failures_among(staged: bool, seeds: range) -> list[str]:
             try:
                 program = generate_staged(seed) if staged else generate(seed)
             except MemoryError as error:
-                found.append(f"The generator needs mending for seed {seed}: {error}")
+                found.append(f"The generator needs fixing for seed {seed}: {error}")
                 continue
             if story := _failure(test, program):
                 found.append(f"On {shape}:\n{shrink(program, test)}\n{story}")

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skerry.layout import MONOIDS
-from skerry.plan.partials import PASSES, Passage
+from skerry.plan.partials import PASSES, Linearity
 from tests.support.arrays import DTYPES, edge_values
 
 STRUCTURAL = {
@@ -20,7 +20,7 @@ STRUCTURAL = {
 }
 
 
-def holds(operation, monoid, passage, dtype):
+def holds(operation, monoid, linearity, dtype):
     function = STRUCTURAL.get(operation) or getattr(np, operation)
     count = 2 if operation == "product" else getattr(function, "nin", 1)
     combine, identity, _ = MONOIDS[monoid]
@@ -34,7 +34,7 @@ def holds(operation, monoid, passage, dtype):
         return combine(combine(parts[0], parts[1]), parts[2])
 
     wholes = [total(own) for own in terms]
-    for partial in itertools.combinations(range(count), 1 if passage.alone else count):
+    for partial in itertools.combinations(range(count), 1 if linearity.alone else count):
         operands = [terms[i] if i in partial else [wholes[i]] * 3 for i in range(count)]
         got, want = total(list(map(function, *operands))), function(*wholes)
         if not np.array_equal(got, want, equal_nan=True):
@@ -46,13 +46,13 @@ def holds(operation, monoid, passage, dtype):
     return True
 
 
-def refuted(operation, monoid, passage):
-    kinds = set(passage.kinds) & set(MONOIDS[monoid].kinds)
+def refuted(operation, monoid, linearity):
+    kinds = set(linearity.kinds) & set(MONOIDS[monoid].kinds)
     dtypes = [dtype for dtype in map(np.dtype, DTYPES) if dtype.kind in kinds]
     # Half-precision products are rounded, so their order shows.
     dtypes = [x for x in dtypes if (monoid, x) != ("prod", np.float16)]
     with np.errstate(all="ignore"):
-        return [dtype for dtype in dtypes if not holds(operation, monoid, passage, dtype)]
+        return [dtype for dtype in dtypes if not holds(operation, monoid, linearity, dtype)]
 
 
 @pytest.mark.parametrize(("operation", "monoid"), PASSES)
@@ -61,17 +61,17 @@ def test_each_entry_is_a_homomorphism(operation, monoid):
 
 
 @pytest.mark.parametrize(
-    ("operation", "monoid", "passage"),
+    ("operation", "monoid", "linearity"),
     [
-        ("add", "sum", Passage("i", alone=True)),
-        ("multiply", "sum", Passage("f", alone=True)),  # by infinity
-        ("product", "sum", Passage("f", alone=True)),
-        ("negative", "sum", Passage("f")),  # the identity, -0.0, becomes 0.0
-        ("subtract", "sum", Passage("f")),  # likewise
-        ("multiply", "sum", Passage("i")),
-        ("minimum", "max", Passage("i")),
-        ("logical_and", "any", Passage("b")),
+        ("add", "sum", Linearity("i", alone=True)),
+        ("multiply", "sum", Linearity("f", alone=True)),  # by infinity
+        ("product", "sum", Linearity("f", alone=True)),
+        ("negative", "sum", Linearity("f")),  # the identity, -0.0, becomes 0.0
+        ("subtract", "sum", Linearity("f")),  # likewise
+        ("multiply", "sum", Linearity("i")),
+        ("minimum", "max", Linearity("i")),
+        ("logical_and", "any", Linearity("b")),
     ],
 )
-def test_a_tempting_entry_is_refuted(operation, monoid, passage):
-    assert refuted(operation, monoid, passage)
+def test_a_tempting_entry_is_refuted(operation, monoid, linearity):
+    assert refuted(operation, monoid, linearity)

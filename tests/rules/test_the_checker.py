@@ -9,7 +9,7 @@ from skerry.ops import reductions, scans, views
 from skerry.ops.blockwise import Blockwise
 from skerry.ops.reductions import Reduce
 from skerry.plan.kernel import Footprint
-from skerry.plan.partials import PASSES, Passage
+from skerry.plan.partials import PASSES, Linearity
 from skerry.tools.checking.checker import Checker
 from tests.rules.cases import CASES
 
@@ -17,7 +17,7 @@ NAMED = {case.name: case for case in CASES}
 
 
 def passing(operation, monoid, kinds, alone=False):
-    return mock.patch.dict(PASSES, {(operation, monoid): Passage(kinds, alone)})
+    return mock.patch.dict(PASSES, {(operation, monoid): Linearity(kinds, alone)})
 
 
 def altered(family, name, change):

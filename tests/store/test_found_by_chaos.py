@@ -83,7 +83,7 @@ def test_one_hung_file_in_a_shared_folder_is_not_waited_for_for_ever(tmp_path, m
     monkeypatch.setattr("skerry.io.store.disks.stalls.HUNG_AFTER", 5)
     with sk.Mesh(1, store=f"file://{tmp_path}") as mesh:
         sk.save(sk.ones(3), "x")
-        mesh._store.close()  # or its caretaker would hang too
+        mesh._store.close()  # or its scrubber would hang too
         record = tmp_path / ".skerry" / "records" / key_of("x")
         record.unlink()
         os.mkfifo(record)
@@ -263,7 +263,7 @@ def test_no_worker_waits_for_a_silent_disk_to_time_out(tmp_path, monkeypatch):
     with sk.Mesh(4, machines=4, store=tmp_path):
         sk.save({k: sk.asarray(x, placements=(sk.Shard(0),)) for k, x in arrays.items()}, "x")
     with sk.Mesh(8, store=tmp_path) as mesh:
-        mesh._store._caretaker.stop()  # it would call too
+        mesh._store._scrubber.stop()  # it would call too
         server, address = mesh._store._servers["machine-1"], mesh._store._found["machine-1"].server
 
         def pin_then_pause(*arguments):
@@ -292,7 +292,7 @@ def test_a_version_that_is_saved_over_is_not_reported_lost(tmp_path, monkeypatch
 
     with sk.Mesh(1, store=f"file://{tmp_path}") as mesh:
         sk.save(sk.ones(3), "x")
-        mesh._store.close()  # its caretaker lists versions too
+        mesh._store.close()  # its scrubber lists versions too
         monkeypatch.setattr(Catalog, "versions", list_then_save)
         assert main(["store", "verify", str(tmp_path)]) == 0
     assert "float64[5]" in capsys.readouterr().out
@@ -301,7 +301,7 @@ def test_a_version_that_is_saved_over_is_not_reported_lost(tmp_path, monkeypatch
 def test_closing_does_not_wait_for_a_server_that_a_stuck_disk_keeps_alive(tmp_path, monkeypatch):
     """In a write to a frozen file system, a process outlives SIGKILL. Only root can freeze one."""
     mesh = sk.Mesh(2, machines=2, store=tmp_path)
-    mesh._store._caretaker.stop()  # or closing would first give it ten seconds
+    mesh._store._scrubber.stop()  # or closing would first give it ten seconds
     stuck, sound = mesh._store._servers.values()
     os.kill(stuck.pid, signal.SIGSTOP)
     monkeypatch.setattr(stuck, "kill", lambda: None)
@@ -356,7 +356,7 @@ def test_a_death_during_a_stuck_commit_is_reported_in_time(tmp_path, monkeypatch
 
     with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
         sk.save(sk.ones(3), "x")
-        mesh._store.close()  # or its caretaker would hang too
+        mesh._store.close()  # or its scrubber would hang too
         monkeypatch.setattr(Catalog, "_commit", harm_and_commit)
         with pytest.raises(sk.MeshError, match=r"rank 0 .* was killed"):
             sk.save(sk.zeros(3), "x")

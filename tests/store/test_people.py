@@ -99,7 +99,7 @@ def test_a_driver_that_is_suspended_in_its_commit_blocks_nobody(tmp_path):
     with subprocess.Popen([sys.executable, *script(code)], **PIPES) as other:
         other.stdout.readline()
         with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
-            mesh._store.close()  # its caretaker takes the lock too
+            mesh._store.close()  # its scrubber takes the lock too
             while True:
                 time.sleep(random.uniform(0, 0.01))
                 other.send_signal(signal.SIGSTOP)

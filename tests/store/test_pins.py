@@ -36,7 +36,7 @@ def test_a_pin_outlasts_saving_over_and_removal_and_then_frees_the_room(tmp_path
     where = tmp_path if machines > 1 else tmp_path.as_uri()
     with sk.Mesh(3, machines=machines, store=where, shard_above=0) as mesh:
         store = mesh._store
-        store._caretaker.stop()  # the release itself must free the room
+        store._scrubber.stop()  # the release itself must free the room
         sk.save(sk.asarray(field(0)), "x")
         first, second = store.pin("x"), store.pin("x")
         source = first.source(None, {0: 0})
@@ -55,7 +55,7 @@ def test_a_pin_outlasts_saving_over_and_removal_and_then_frees_the_room(tmp_path
 def test_a_source_finds_the_disks_that_answer_by_itself(tmp_path):
     with sk.Mesh(3, machines=3, store=tmp_path, shard_above=0) as mesh:
         store = mesh._store
-        store._caretaker.stop()  # it would start the servers again
+        store._scrubber.stop()  # it would start the servers again
         sk.save(sk.asarray(field(0)), "x")
         pin = store.pin("x")
         source = pin.source(None, {})

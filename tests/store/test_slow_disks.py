@@ -41,7 +41,7 @@ def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monk
     drafts = []
     (tmp_path / "machine-2").mkdir()
     with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
-        mesh._store._caretaker.stop()  # the save itself must make two copies
+        mesh._store._scrubber.stop()  # the save itself must make two copies
         server = mesh._store._servers["machine-2"]
         monkeypatch.setattr(Draft, "begin", begin_and_pause)
         monkeypatch.setattr(Draft, "finish", lose_and_finish)
@@ -64,7 +64,7 @@ def test_a_disk_that_is_lost_after_its_writes_costs_no_second_save(tmp_path, mon
         finish(draft)
 
     with sk.Mesh(3, machines=3, store=tmp_path) as mesh:
-        mesh._store._caretaker.stop()
+        mesh._store._scrubber.stop()
         monkeypatch.setattr(Draft, "finish", lose_and_finish)
         sk.save(sk.asarray(field(0, LARGE)), "x")
         assert len(drafts) == 1 and is_whole(tmp_path)
@@ -89,7 +89,7 @@ def test_background_repair_takes_few_chunks_at_once_while_a_job_runs(
 
     call, running, most = Fleet.call, [], []
     with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
-        mesh._store._caretaker.stop()
+        mesh._store._scrubber.stop()
         sk.save(sk.asarray(field(0, LARGE)), "x")
         shutil.rmtree(tmp_path / "machine-1/versions")
         monkeypatch.setattr(Fleet, "call", calling)
@@ -113,7 +113,7 @@ def test_a_save_goes_around_a_full_disk():
 def save_beside_a_full_disk():
     root = small_disks(40, 8, 40)
     with sk.Mesh(3, machines=3, store=root) as mesh:
-        mesh._store._caretaker.stop()
+        mesh._store._scrubber.stop()
         sk.save(sk.asarray(field(0, LARGE)), "x")
         with contextlib.suppress(OSError):
             (root / "machine-1/filler").write_bytes(bytes(2**23))

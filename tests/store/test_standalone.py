@@ -126,7 +126,7 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("get", path, version.ticket),
             ("get", f"{own}-{stamp}/../{path}", ""),
             ("put", path, chunk),
-            ("mend", path, chunk),
+            ("repair", path, chunk),
             ("fetch", path, len(chunk), "", "machine-0", ["127.0.0.1", servers.ports[0]]),
             ("is_sound", path, len(chunk), ""),
             ("sizes", saved.folder),

@@ -16,7 +16,7 @@ from skerry.ops.placing import layout_for
 from skerry.plan.steps import Task
 from skerry.worker.shards import CHECK
 from skerry.worker.spmd import tasks
-from skerry.worker.spmd.roll_call import who_did_what
+from skerry.worker.spmd.collective_check import who_did_what
 
 _MOST_DIMENSIONS = 64
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from skerry.layout import MONOIDS, Spec
 from skerry.layout.tiles import LONGEST_LINE, TILE, Box, extent, tiles
-from skerry.plan.kernel import Footprint, Kernel, Shape, TileFunction, Wanted, lies_over
+from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction, lies_over
 from skerry.plan.operation import Labels, Operands, Operation, broadcast_labels, common_shape, rule
 from skerry.plan.policy import Policy
 from skerry.worker import memory
@@ -29,7 +29,7 @@ def batched(
     name: str,
     function: Callable[..., Any] | None,
     cores: tuple[int, ...],
-    results: tuple[Wanted, ...],
+    results: tuple[ShapeDtype, ...],
 ) -> Operation:
     """linalg and gufuncs: each operand's last `cores` dimensions are whole, and the rest a batch.
 
@@ -39,7 +39,7 @@ def batched(
     batch = common_shape(name, *batches)
     inputs = tuple(broadcast_labels(own, batch) + (None,) * n for own, n in zip(batches, cores))
     outputs = tuple((*range(len(batch)), *(None,) * len(shape)) for shape, _ in results)
-    wanted = tuple(Wanted(batch + shape, dtype) for shape, dtype in results)
+    wanted = tuple(ShapeDtype(batch + shape, dtype) for shape, dtype in results)
     kernel = _blockwise(function, inputs, outputs, (*operands, *wanted))
     return Operation(f"{name}()", inputs, outputs, wanted, kernel)
 
@@ -66,7 +66,7 @@ def lines(
     )
     batch = [d for d in range(len(sizes)) if d not in axes]
     outputs = ((*batch[:place], None, *batch[place:]),)
-    result = Wanted(tuple(length if d is None else sizes[d] for d in outputs[0]), dtype)
+    result = ShapeDtype(tuple(length if d is None else sizes[d] for d in outputs[0]), dtype)
     kernel = _blockwise(function, inputs, outputs, (*operands, result))
     return Operation(f"{name}()", inputs, outputs, (result,), kernel)
 
@@ -78,7 +78,7 @@ def labelled(
     name: str,
     inputs: tuple[Labels, ...],
     outputs: tuple[Labels, ...],
-    results: tuple[Wanted, ...],
+    results: tuple[ShapeDtype, ...],
     monoid: str | None,
 ) -> Operation:
     """register_rule: a user's own labels. Their function comes with each call."""
@@ -92,7 +92,7 @@ def _blockwise(
     function: Callable[..., Any] | None,
     inputs: tuple[Labels, ...],
     outputs: tuple[Labels, ...],
-    arrays: Sequence[Spec | Wanted],
+    arrays: Sequence[Spec | ShapeDtype],
 ) -> "Blockwise":
     """A line or a matrix larger than a block is copied in and out, and the function's library has
     a workspace besides. A function says how large, in bytes an element, as its `workspace`."""
@@ -187,10 +187,10 @@ class Blockwise(Kernel):
         fills = made >= _NEARLY * operands[0].shard_bytes
         return replace(self, releases=True) if not place and in_order and fills else None
 
-    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
         return lambda _, blocks, out: self._fill(blocks, [out])
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         x: Any = shards[0]
         frees = self.releases and memory.is_donated(x) and x.flags.c_contiguous
         outs = [(memory.untouched if frees else memory.empty)(*result) for result in wanted]

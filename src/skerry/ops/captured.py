@@ -15,7 +15,7 @@ from typing import Any, Self
 import cloudpickle
 import numpy as np
 
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 
 
 @dataclass(frozen=True)
@@ -129,7 +129,7 @@ class Looped:
 
     function: Guarded
     cores: tuple[int, ...]
-    wanted: tuple[Wanted, ...]
+    wanted: tuple[ShapeDtype, ...]
 
     def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
         with self.function.function.refusing_draws():

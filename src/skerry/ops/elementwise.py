@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from skerry.ops.captured import Captured
-from skerry.plan.kernel import Pointwise, Shape, TileFunction, Typed, Wanted
+from skerry.plan.kernel import Pointwise, Shape, ShapeDtype, TileFunction, Typed
 from skerry.plan.operation import Operands, Operation, broadcast_labels, common_shape, rule
 from skerry.plan.policy import Policy
 from skerry.worker.functions import Function, call, is_exact
@@ -33,7 +33,7 @@ def elementwise(
     name = function.__name__
     name = name if getattr(np, name, None) is function else f"{name}()"
     outputs, scalars = (tuple(range(len(shape))),), len(order) - len(operands)
-    return Operation(name, inputs, outputs, (Wanted(shape, dtype),), kernel, scalars=scalars)
+    return Operation(name, inputs, outputs, (ShapeDtype(shape, dtype),), kernel, scalars=scalars)
 
 
 @dataclass(frozen=True)
@@ -60,11 +60,11 @@ class Elementwise(Pointwise):
     def foreign(self) -> bool:
         return isinstance(self.function, Captured)
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         operands = [stored(shards[index]) for index in self.order]
         return [np.asarray(call(self.function, operands, wanted[0].shape, self.exact))]
 
-    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
         function, order, exact = self.function, self.order, self.exact
         is_ufunc = type(function) is np.ufunc
 

@@ -12,7 +12,7 @@ from skerry.layout import Dim, Spec
 from skerry.ops.blockwise import WithOptions, batched, lines_fit
 from skerry.ops.creation import Positions, grid
 from skerry.plan.drafts import Draft
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Operands, rule
 from skerry.plan.plans import Offer, Plan
 from skerry.plan.policy import Policy
@@ -45,7 +45,7 @@ def transform(
         may_raise=False,
         separable=_SAME_IN_LANES,
     )
-    result = Wanted((n // 2 + 1 if name in ("rfft", "ihfft") else n,), dtype)
+    result = ShapeDtype((n // 2 + 1 if name in ("rfft", "ihfft") else n,), dtype)
     lines = batched(operands, policy, name, function, (1,), (result,))
     if 0 < len(others) < len(operands[0].shape) - 1 and lines_fit(
         operands[0], policy, (*others, -1)

@@ -12,7 +12,7 @@ from skerry.ops.creation import Positions, grid
 from skerry.ops.lookups import combine_at
 from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.plan.operation import Operands, Operation, rule
 from skerry.plan.plans import Offer, Plan
 from skerry.plan.policy import Policy
@@ -53,7 +53,7 @@ def group_reduction(
     output = (*labels[:axis], None, *labels[axis + spanned :])
     shape = tuple(count if d is None else x.shape[d] for d in output)
     inputs, outputs = (labels, labels[axis : axis + spanned]), (output,) * len(dtypes)
-    results = tuple(Wanted(shape, own) for own in dtypes)
+    results = tuple(ShapeDtype(shape, own) for own in dtypes)
     yield Operation("group", inputs, outputs, results, kernel, monoid, reduced_at_once=True)
 
 
@@ -117,7 +117,7 @@ class JoinGroups(Kernel):
     axis: int
     may_raise = False
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         out = memory.empty(*wanted[0])
         own, rest, into = (np.moveaxis(x, self.axis, 0) for x in (*map(stored, shards), out))
         into[...] = own[len(own) - len(into) :]
@@ -138,7 +138,7 @@ class GroupReduce(Kernel):
     numbered: bool = False  # a third operand has the numbers of this worker's groups
     in_order = accumulates = moves_any = True
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         x, codes, *rest = shards
         first = int(stored(rest.pop(0))[:1].sum()) if self.numbered else 0
         combine, identity, _ = MONOIDS[self.monoid]

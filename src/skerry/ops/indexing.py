@@ -28,7 +28,7 @@ from skerry.ops.rows import (
     spread_over,
 )
 from skerry.plan.drafts import Draft
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.plan.movement import resolved
 from skerry.plan.operation import Operands, rule
 from skerry.plan.plans import Offer, Plan
@@ -36,7 +36,7 @@ from skerry.plan.policy import Policy
 from skerry.plan.steps import Generate
 from skerry.worker.lazy import Local, stored
 
-Indexed = tuple[Spec | Wanted, ...]  # a `Wanted` is an index on the driver
+Indexed = tuple[Spec | ShapeDtype, ...]  # a `ShapeDtype` is an index on the driver
 
 _FEW_PER_LINE = 16  # under this fraction of a split line, asking beats bringing the line whole
 
@@ -184,7 +184,7 @@ def _draft(name: str, operands: Indexed, policy: Policy, dims: Sequence[Dim]) ->
     x = operands[0]
     assert isinstance(x, Spec)
 
-    def uploaded(index: Wanted) -> Spec:
+    def uploaded(index: ShapeDtype) -> Spec:
         own = zip(dims[len(dims) - len(index.shape) :], index.shape, strict=True)
         plain = (dim if dim.size == n and dim.plain else Dim.whole(n) for dim, n in own)
         return Spec(Layout(x.layout.mesh, plain), index.dtype)
@@ -199,7 +199,7 @@ def _fitted(plan: Draft, count: int, dims: Sequence[Dim]) -> list[int]:
 
 
 def _leader(
-    indices: Sequence[Spec | Wanted], shape: tuple[int, ...], mesh: tuple[int, ...]
+    indices: Sequence[Spec | ShapeDtype], shape: tuple[int, ...], mesh: tuple[int, ...]
 ) -> Layout:
     """How the largest of the indices is cut, in the shape that they broadcast to."""
     layouts = [index.layout for index in indices if isinstance(index, Spec)]
@@ -253,7 +253,7 @@ class InBounds(Kernel):
     size: int
     borrows = True
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         check_bounds(index := stored(shards[0]), self.axis, self.size)
         return [index]
 

@@ -13,7 +13,7 @@ from skerry.ops.blockwise import batched
 from skerry.ops.group import Group
 from skerry.ops.routing import Batch, batch_size, budget, room, rounds
 from skerry.plan.drafts import Draft
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.plan.movement import resolved
 from skerry.plan.operation import Operands, Operation, rule
 from skerry.plan.plans import Offer
@@ -37,7 +37,7 @@ def look_up(
     *tables, x = operands
     if sum(table.nbytes for table in tables) <= room(policy, x):
         name, cores = type(lookup).__name__.lower(), (*[1] * len(tables), 0)
-        yield batched(operands, policy, name, lookup, cores, (Wanted((), dtype),))
+        yield batched(operands, policy, name, lookup, cores, (ShapeDtype((), dtype),))
     if not tables[0].nbytes:
         return
     plan, layout = Draft("look up by asking", operands, policy), resolved(tables[0], policy)
@@ -53,7 +53,11 @@ def look_up(
 
 @rule
 def tally(
-    operands: Operands, policy: Policy, function: Callable[..., None], tables: int, result: Wanted
+    operands: Operands,
+    policy: Policy,
+    function: Callable[..., None],
+    tables: int,
+    result: ShapeDtype,
 ) -> Operation:
     """histogram: the first operands are whole `tables`, and the rest are counted into bins."""
     labels, samples = tuple(range(len(operands[-1].shape))), len(operands) - tables
@@ -157,10 +161,10 @@ class Tally(Kernel):
     samples: int
     accumulates = True
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         tables, rest = [stored(x) for x in shards[: self.tables]], shards[self.tables :]
         samples, earlier = rest[: self.samples], rest[self.samples :]
-        out = writable(earlier[0]) if earlier else memory.meter.count(np.zeros(*wanted[0]))
+        out = writable(earlier[0]) if earlier else memory.usage.count(np.zeros(*wanted[0]))
         for box in tiles(samples[0].shape, 2 * TILE):
             self.function(out, tables, [read_contiguous(x, box).reshape(-1) for x in samples])
         return [out]

@@ -11,7 +11,7 @@ import numpy as np
 from skerry.layout import MONOIDS
 from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.ops import blas
-from skerry.plan.kernel import Footprint, Kernel, Shape, TileFunction, Wanted
+from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction
 from skerry.plan.operation import Labels, Operands, Operation, rule
 from skerry.plan.policy import Policy
 from skerry.worker import memory
@@ -51,7 +51,7 @@ def product(
         for labels, x in zip((left, right), operands)
     )
     dtype = np.result_type(*(x.dtype for x in operands))
-    result = Wanted(tuple(sizes[label] for label in output), dtype)
+    result = ShapeDtype(tuple(sizes[label] for label in output), dtype)
     monoid = "any" if dtype.kind == "b" else "sum"
     _, rows, columns, inner = _groups(a, b, output)
     is_short = (
@@ -80,7 +80,7 @@ def centred_product(operands: Operands, policy: Policy) -> Operation:
     """cov and corrcoef, of two matrices, the means of their variables, and any weights."""
     a, b, means, _, *weights = operands
     inputs = (("i", "k"), ("k", "j"), ("i",), ("j",), ("k",))[: len(operands)]
-    result = Wanted((a.shape[0], b.shape[1]), np.promote_types(means.dtype, np.float32))
+    result = ShapeDtype((a.shape[0], b.shape[1]), np.promote_types(means.dtype, np.float32))
     kernel = CentredProduct(bool(weights))
     return Operation(
         "centred_product", inputs, (("i", "j"),), (result,), kernel, "sum", reduced_at_once=True
@@ -92,7 +92,7 @@ def diagonal(operands: Operands, policy: Policy) -> Operation:
     """diagonal and trace, of square matrices and the indices of their rows and columns."""
     (x, dtype), _, _ = operands
     batch, monoid = tuple(range(len(x.shape) - 2)), "any" if dtype.kind == "b" else "sum"
-    inputs, result = ((*batch, "i", "j"), ("i",), ("j",)), Wanted(x.shape[:-1], dtype)
+    inputs, result = ((*batch, "i", "j"), ("i",), ("j",)), ShapeDtype(x.shape[:-1], dtype)
     return Operation("diagonal", inputs, ((*batch, "i"),), (result,), Diagonal(monoid), monoid)
 
 
@@ -107,7 +107,7 @@ class Product(Kernel):
     accumulates = True
     may_raise = False
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         a, b, *earlier = shards
         out = writable(earlier[0]) if earlier else memory.empty(*wanted[0])
         sizes = dict(zip(self.left + self.right, a.shape + b.shape, strict=True))
@@ -155,12 +155,12 @@ class ShortProduct(Kernel):
     def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:
         return Footprint((self.left, self.right), self.result)
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         out = memory.empty(*wanted[0])
         self.tiled([], wanted[0])((), list(map(stored, shards)), out)
         return [out]
 
-    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
         batch, rows, columns, inner = _groups(self.left, self.right, self.result)
         sides = (self.left, batch + rows + inner), (self.right, batch + inner + columns)
         orders = [
@@ -186,7 +186,7 @@ class CentredProduct(Kernel):
     weighted: bool  # an operand after the means has a weight for each term
     accumulates = True
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         a, b, of_rows, of_columns, *out = shards
         weights, dtype = out.pop(0) if self.weighted else None, wanted[0].dtype
         of_rows, of_columns = stored(of_rows), stored(of_columns)
@@ -263,7 +263,7 @@ class Diagonal(Kernel):
 
     monoid: str
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         x, rows, columns = map(stored, shards)
         out = memory.empty(*wanted[0])
         out[...] = MONOIDS[self.monoid].identity(out.dtype)

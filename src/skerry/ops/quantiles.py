@@ -184,7 +184,7 @@ class LongQuantiles:
         if len(slots):
             sizes = np.diff(counts, prepend=0)[slots]
             pieces = [x for tile in _tiles(line) for x in _between(tile, marks, slots // 2)]
-            kept = memory.meter.count(np.concatenate([np.empty(0, line.dtype), *pieces]))
+            kept = memory.usage.count(np.concatenate([np.empty(0, line.dtype), *pieces]))
             places = targets[~on_mark] + (np.cumsum(sizes) - counts[slots])[which]
             if sizes.sum() <= _FEW_ELEMENTS:
                 found[~on_mark] = np.sort(group.concatenate(kept))[places]

@@ -13,7 +13,7 @@ import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.layout.tiles import Box, inside, tiles
-from skerry.plan.kernel import Footprint, Kernel, Shape, TileFunction, Wanted
+from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction
 from skerry.plan.operation import Operands, Operation, rule
 from skerry.plan.policy import Policy
 from skerry.worker import memory
@@ -36,7 +36,7 @@ def reduction(
     ((x, _),) = operands
     labels = tuple(range(len(x.shape)))
     output = tuple(None if d in axes else d for d in labels if keepdims or d not in axes)
-    result = Wanted(tuple(1 if d is None else x.shape[d] for d in output), dtype)
+    result = ShapeDtype(tuple(1 if d is None else x.shape[d] for d in output), dtype)
     return Operation(monoid, (labels,), (output,), (result,), Reduce(monoid, axes), monoid)
 
 
@@ -56,7 +56,7 @@ class Reduce(Kernel):
         output = (None if d in self.axes else d for d in labels if keepdims or d not in self.axes)
         return Footprint((labels,), tuple(output))
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x,), out = shards, memory.empty(*wanted[0])
         add, axes = self.tiled([x.shape], wanted[0]), sorted(self.axes)
         kept = out.reshape([1 if d in axes else n for d, n in enumerate(x.shape)])
@@ -72,7 +72,7 @@ class Reduce(Kernel):
             add(bounds, [read(x, box)], inside(kept, place))
         return [out]
 
-    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
         is_ordered = self.monoid in ("sum", "prod") and wanted.dtype.kind in "fc"
         if 0 in shapes[0]:
             return _Empty(self, shapes[0], wanted.dtype)

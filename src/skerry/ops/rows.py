@@ -173,7 +173,7 @@ class Pull:
                     sent += [rows] * frees
                 here.set(batch.here, box, found if batch.copies is None else found[batch.copies])
             if frees:
-                memory.meter.adjust(out, len(batch.there) * (size := source[0].nbytes))
+                memory.usage.adjust(out, len(batch.there) * (size := source[0].nbytes))
                 for row in np.concatenate(sent).tolist():
                     start = memory.address(source) + row * size
                     memory.give_back(source, start, start + size)
@@ -256,7 +256,7 @@ class Turns:
         self._parts, self._part = layout.dims[split].parts, layout.part(split, rank)
         self._length = math.prod(layout.local_shape(rank)[d] for d in side.dims if d >= split)
         count = self._parts * math.prod(layout.shape[d] for d in side.dims if d < split)
-        self._latest = memory.meter.count(np.zeros(rows, np.min_scalar_type(count)))
+        self._latest = memory.usage.count(np.zeros(rows, np.min_scalar_type(count)))
 
     def of(self, rows: np.ndarray | slice) -> np.ndarray:
         turns = numbers(rows) // max(1, self._length) * self._parts + self._part

@@ -12,7 +12,7 @@ from skerry.layout.tiles import LONGEST_LINE, tiles
 from skerry.ops.reductions import Reduce, collapsed
 from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
-from skerry.plan.kernel import Footprint, Kernel, Shape, TileFunction, Wanted
+from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction
 from skerry.plan.movement import resolved
 from skerry.plan.operation import Operands, Operation, rule
 from skerry.plan.plans import Offer, Plan
@@ -45,7 +45,7 @@ def line_scan(
     ((x, _),) = operands
     labels = (tuple(None if d == axis else d for d in range(len(x.shape))),)
     return Operation(
-        f"scan {monoid}", labels, labels, (Wanted(x.shape, dtype),), Scan(monoid, axis)
+        f"scan {monoid}", labels, labels, (ShapeDtype(x.shape, dtype),), Scan(monoid, axis)
     )
 
 
@@ -80,10 +80,10 @@ class Scan(Kernel):
         fits = len(result) > 1 and result[self.axis] <= LONGEST_LINE
         return Footprint((labels,) * len(operands), labels) if fits else None
 
-    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
         return lambda _, blocks, out: self._fill(blocks, out)
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         out = memory.reused(shards[0], *wanted[0])
         self._fill(shards, out := memory.empty(*wanted[0]) if out is None else out)
         return [out]

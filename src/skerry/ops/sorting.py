@@ -153,7 +153,7 @@ class Distinct:
             tile = np.sort(x[box], None, stable=x.itemsize == 1)
             tile = _drop_repeats(tile[~np.isnan(tile)] if np.isnan(tile[-1]) else tile)
             run[count : (count := count + len(tile))] = tile
-            memory.meter.adjust(run, tile.nbytes)
+            memory.usage.adjust(run, tile.nbytes)
         run[:count].sort()
         run = _drop_repeats(run[:count])
 
@@ -225,7 +225,7 @@ def _send_values(buckets: Buckets, run: np.ndarray, out: np.ndarray) -> None:
     for index, place in buckets.places():
         bucket = out[place] if out.flags.c_contiguous else np.empty_like(out[place], order="C")
         buckets.exchange(index, run.__getitem__, bucket)
-        memory.meter.adjust(out, bucket.nbytes)
+        memory.usage.adjust(out, bucket.nbytes)
         for stretch in buckets.going(index):
             _give_back(run[stretch])
         if buckets.group.size > 1:
@@ -243,7 +243,7 @@ def _send_positions(
             index, lambda own: order[own].astype(np.intp) * held.step + held.start, positions
         )
         out[place] = positions.take(stable_order(keys))
-        memory.meter.adjust(out, positions.nbytes)
+        memory.usage.adjust(out, positions.nbytes)
         for stretch in buckets.going(index):
             _give_back(order[stretch])
 

@@ -14,7 +14,7 @@ import numpy as np
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
 from skerry.plan.drafts import Draft
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.plan.operation import Operands, rule
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
@@ -144,7 +144,7 @@ class Triangulate(Kernel):
     """Gives the blocks' triangles, stacked. A second result is their Householder vectors, with
     each one's scale in place of its leading 1."""
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x,), outs = shards, [memory.empty(*result) for result in wanted]
         for rows, place in blocks(*x.shape):
             block = outs[1][rows] if len(outs) > 1 else _room_for(x, rows)
@@ -157,7 +157,7 @@ class Triangulate(Kernel):
 class Project(Kernel):
     """Gives the blocks' triangles, and each one's Q* times its rows of the second operand."""
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x, b), (triangles, out) = shards, [memory.empty(*result) for result in wanted]
         columns = slice(0, b.shape[1])
         for rows, place in blocks(*x.shape):
@@ -179,7 +179,7 @@ class Reflect(Kernel):
 
     accumulates = True
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         above, out = stored(shards[0]), writable(shards[1])
         for rows, place in blocks(*out.shape):
             block, given = out[rows], np.ascontiguousarray(above[place])

@@ -8,7 +8,7 @@ from skerry.layout.overlap import within
 from skerry.layout.reshaping import reshaping
 from skerry.plan import views
 from skerry.plan.drafts import Draft
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Operands, Operation, broadcast_labels, common_shape, rule
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
@@ -19,7 +19,7 @@ from skerry.plan.remapping import Remapping, index_map, remapped
 def transpose(operands: Operands, policy: Policy, order: tuple[int, ...]) -> Operation:
     """permute_dims, moveaxis, `.T` and `.mT`."""
     ((x, dtype),) = operands
-    result = Wanted(tuple(x.shape[d] for d in order), dtype)
+    result = ShapeDtype(tuple(x.shape[d] for d in order), dtype)
     labels = tuple(range(len(order)))
     return Operation("transpose", (labels,), (order,), (result,), views.Transpose(order))
 
@@ -29,7 +29,7 @@ def rearrange(operands: Operands, policy: Policy, kept: tuple[int | None, ...]) 
     """squeeze and expand_dims: the result has the `kept` dimensions, and a new 1 for each None."""
     ((x, dtype),) = operands
     labels = tuple(d if d in kept else None for d in range(len(x.shape)))
-    result = Wanted(tuple(1 if d is None else x.shape[d] for d in kept), dtype)
+    result = ShapeDtype(tuple(1 if d is None else x.shape[d] for d in kept), dtype)
     return Operation("rearrange", (labels,), (kept,), (result,), views.Reshape())
 
 
@@ -40,7 +40,7 @@ def broadcast(operands: Operands, policy: Policy, shape: tuple[int, ...]) -> Ope
     if common_shape("broadcast_to", x.shape, shape) != shape:
         raise ValueError(f"cannot broadcast shape {x.shape} to the smaller shape {shape}")
     inputs, outputs = (broadcast_labels(x.shape, shape),), (tuple(range(len(shape))),)
-    return Operation("rearrange", inputs, outputs, (Wanted(shape, dtype),), views.Broadcast())
+    return Operation("rearrange", inputs, outputs, (ShapeDtype(shape, dtype),), views.Broadcast())
 
 
 @rule

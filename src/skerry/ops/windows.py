@@ -16,7 +16,7 @@ from skerry.ops.creation import own_positions
 from skerry.ops.views import arrangement
 from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
-from skerry.plan.kernel import Footprint, Kernel, Shape, Strided, TileFunction, Wanted
+from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, Strided, TileFunction
 from skerry.plan.movement import resolved
 from skerry.plan.operation import Operands, rule
 from skerry.plan.plans import Plan
@@ -138,7 +138,7 @@ class WindowView(Strided):
     def sources(self, operand: Shape, result: Shape) -> tuple[int | None, ...]:
         return (*range(len(operand)), *(axis for axis, _ in self.windows))
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         if 0 in wanted[0].shape:
             return [np.empty(*wanted[0])]
         x = stored(shards[0])
@@ -166,10 +166,10 @@ class OverWindows(Kernel):
         labels = tuple(range(len(result)))
         return Footprint((labels,), labels, tuple(enumerate(reach_of(self.windows, len(result)))))
 
-    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
         return lambda _, blocks, out: self._fill(blocks[0], out)
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         self._fill(shards[0], out := memory.empty(*wanted[0]))
         return [out]
 
@@ -223,7 +223,7 @@ class Overlapped(Kernel):
     ends: tuple[int, ...]
     foreign = True
 
-    def __call__(self, shards: list[Local], wanted: Sequence[Wanted]) -> Sequence[Local]:
+    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         out, ndim = memory.empty(*wanted[0]), len(self.depths)
         function: Any = shards.pop()
         arrays, positions = shards[:-ndim], [stored(x) for x in shards[-ndim:]]

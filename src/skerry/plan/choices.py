@@ -8,7 +8,7 @@ from typing import NamedTuple
 from skerry.layout import Dim, Layout, Shard, Spec
 from skerry.layout.defaults import default_layout, spread
 from skerry.plan.operation import Label, Labels, Operation
-from skerry.plan.partials import passages
+from skerry.plan.partials import may_stay_partial
 from skerry.plan.policy import Policy
 
 _MOST_ASSIGNMENTS = 1024  # beyond this, as on a mesh of many axes, only the likely ones are tried
@@ -71,7 +71,7 @@ def _assignments(
 ) -> Iterator[tuple[Job, ...]]:
     mesh = operands[0].layout.mesh
     axes = range(len(mesh))
-    through = [[Through(p) for p in passages(operation, operands, axis)] for axis in axes]
+    through = [[Through(p) for p in may_stay_partial(operation, operands, axis)] for axis in axes]
 
     def present(i: int, axis: int) -> Job:
         placement = operands[i].layout.placements[axis]

@@ -18,7 +18,7 @@ Shape = tuple[int, ...]
 TileFunction = Callable[[Sequence[int], list[Any], np.ndarray], None]
 
 
-class Wanted(NamedTuple):
+class ShapeDtype(NamedTuple):
     """One result, as this worker is to hold it."""
 
     shape: Shape
@@ -81,7 +81,9 @@ class Kernel(ABC):
         return False
 
     @abstractmethod
-    def __call__(self, shards: list["Local"], wanted: Sequence[Wanted]) -> Sequence["Local"]: ...
+    def __call__(
+        self, shards: list["Local"], wanted: Sequence[ShapeDtype]
+    ) -> Sequence["Local"]: ...
 
     def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint | None:
         """Given whole arrays' shapes. Without one, it runs alone and on whole shards."""
@@ -96,11 +98,11 @@ class Kernel(ABC):
         """
         return None
 
-    def tiled(self, shapes: Sequence[Shape], wanted: Wanted) -> TileFunction:
+    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
         """What a stage calls for each tile of shards of these shapes."""
 
         def run(_: object, blocks: list[Any], out: np.ndarray) -> None:
-            (out[...],) = self(blocks, [Wanted(out.shape, out.dtype)])
+            (out[...],) = self(blocks, [ShapeDtype(out.shape, out.dtype)])
 
         return run
 

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from skerry.layout import Spec
-from skerry.plan.kernel import Kernel, Wanted
+from skerry.plan.kernel import Kernel, ShapeDtype
 
 Label = Hashable
 Labels = tuple[Label, ...]
@@ -28,7 +28,7 @@ class Operation:
     name: str
     inputs: tuple[Labels, ...]
     outputs: tuple[Labels, ...]
-    results: tuple[Wanted, ...]
+    results: tuple[ShapeDtype, ...]
     kernel: Kernel
     monoid: str | None = None
     scalars: int = 0  # how many more operands come with each call

@@ -13,38 +13,40 @@ from skerry.layout import MONOIDS, Spec
 from skerry.plan.operation import Operation
 
 
-class Passage(NamedTuple):
+class Linearity(NamedTuple):
     kinds: str  # dtype kinds
     alone: bool = False  # one operand is partial and the rest are not; otherwise all must be
 
 
 _NUMBERS, _INTEGERS, _ANY = "iufc", "iu", "biufc"
 
-PASSES: dict[tuple[str, str], Passage] = {
+PASSES: dict[tuple[str, str], Linearity] = {
     # Combining partials by their own monoid.
-    ("add", "sum"): Passage(_NUMBERS),
-    ("multiply", "prod"): Passage(_INTEGERS),
-    ("maximum", "max"): Passage(_ANY),
-    ("minimum", "min"): Passage(_ANY),
-    ("logical_or", "any"): Passage("b"),
-    ("logical_and", "all"): Passage("b"),
+    ("add", "sum"): Linearity(_NUMBERS),
+    ("multiply", "prod"): Linearity(_INTEGERS),
+    ("maximum", "max"): Linearity(_ANY),
+    ("minimum", "min"): Linearity(_ANY),
+    ("logical_or", "any"): Linearity("b"),
+    ("logical_and", "all"): Linearity("b"),
     # Linear maps, exact because integers wrap.
-    ("subtract", "sum"): Passage(_INTEGERS),
-    ("negative", "sum"): Passage(_INTEGERS),
-    ("multiply", "sum"): Passage(_INTEGERS, alone=True),
-    ("product", "sum"): Passage(_INTEGERS, alone=True),
+    ("subtract", "sum"): Linearity(_INTEGERS),
+    ("negative", "sum"): Linearity(_INTEGERS),
+    ("multiply", "sum"): Linearity(_INTEGERS, alone=True),
+    ("product", "sum"): Linearity(_INTEGERS, alone=True),
     # Reducing further by the same monoid, and only rearranging.
-    **{(name, name): Passage(monoid.kinds) for name, monoid in MONOIDS.items()},
-    **{(op, name): Passage(_ANY) for name in MONOIDS for op in ("transpose", "rearrange")},
+    **{(name, name): Linearity(monoid.kinds) for name, monoid in MONOIDS.items()},
+    **{(op, name): Linearity(_ANY) for name in MONOIDS for op in ("transpose", "rearrange")},
 }
 
 
-def passages(operation: Operation, operands: Sequence[Spec], axis: int) -> list[tuple[int, ...]]:
+def may_stay_partial(
+    operation: Operation, operands: Sequence[Spec], axis: int
+) -> list[tuple[int, ...]]:
     """Each set of operands that may stay partial along a mesh axis."""
     dtype, found = operation.results[0].dtype, list[tuple[int, ...]]()
     for monoid in dict.fromkeys(x.layout.monoid for x in operands if axis in x.layout.partial):
-        passage = PASSES.get((operation.name, str(monoid)))
-        if passage is None or dtype.kind not in passage.kinds:
+        linearity = PASSES.get((operation.name, str(monoid)))
+        if linearity is None or dtype.kind not in linearity.kinds:
             continue
         # Promotion is a hidden cast, which no partial survives.
         able = tuple(
@@ -52,7 +54,7 @@ def passages(operation: Operation, operands: Sequence[Spec], axis: int) -> list[
             for index, (layout, own) in enumerate(operands)
             if axis in layout.partial and layout.monoid == monoid and own == dtype
         )
-        if passage.alone:
+        if linearity.alone:
             found += [(index,) for index in able]
         elif len(able) == len(operands) + operation.scalars:
             found.append(able)

@@ -7,14 +7,14 @@ from typing import Any
 
 import numpy as np
 
-from skerry.plan.kernel import Kernel, Shape, Strided, Wanted, broadcast_labels
+from skerry.plan.kernel import Kernel, Shape, ShapeDtype, Strided, broadcast_labels
 
 
 @dataclass(frozen=True)
 class Transpose(Strided):
     order: tuple[int, ...]
 
-    def __call__(self, shards: list[Any], wanted: Sequence[Wanted]) -> Sequence[np.ndarray]:
+    def __call__(self, shards: list[Any], wanted: Sequence[ShapeDtype]) -> Sequence[np.ndarray]:
         return [shards[0].transpose(self.order)]
 
     def sources(self, operand: Shape, result: Shape) -> tuple[int | None, ...]:
@@ -23,7 +23,7 @@ class Transpose(Strided):
 
 @dataclass(frozen=True)
 class Broadcast(Strided):
-    def __call__(self, shards: list[Any], wanted: Sequence[Wanted]) -> Sequence[np.ndarray]:
+    def __call__(self, shards: list[Any], wanted: Sequence[ShapeDtype]) -> Sequence[np.ndarray]:
         return [np.broadcast_to(shards[0], wanted[0].shape)]
 
     def sources(self, operand: Shape, result: Shape) -> tuple[int | None, ...]:
@@ -35,7 +35,7 @@ class Broadcast(Strided):
 class Reshape(Kernel):
     view = True
 
-    def __call__(self, shards: list[Any], wanted: Sequence[Wanted]) -> Sequence[np.ndarray]:
+    def __call__(self, shards: list[Any], wanted: Sequence[ShapeDtype]) -> Sequence[np.ndarray]:
         return [shards[0].reshape(wanted[0].shape)]
 
     @staticmethod

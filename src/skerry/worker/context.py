@@ -107,7 +107,7 @@ class Worker:
 
     @contextlib.contextmanager
     def uncounted(self) -> Iterator[None]:
-        """For counts, pivots and roll calls, which are no more array bytes than headers are."""
+        """For counts, pivots and collective checks, which, like headers, are not array bytes."""
         moved = self.bytes_moved
         try:
             yield

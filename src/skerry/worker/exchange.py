@@ -13,10 +13,10 @@ from skerry.layout.tiles import Box, inside
 from skerry.plan.exchange import Exchange
 from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
-from skerry.worker.head_start import AHEAD, HeadStart
 from skerry.worker.lazy import Local, writable
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
+from skerry.worker.send_ahead import AHEAD, SendAhead
 from skerry.worker.spill import spill
 
 
@@ -30,7 +30,7 @@ class Exchanger:
         self._phase = (
             step.rounds.phase_by_peer(layout.mesh, worker.rank) if step.rounds.axes else []
         )
-        self._head_start = HeadStart(worker, step.rounds) if step.rounds.phases > AHEAD else None
+        self._send_ahead = SendAhead(worker, step.rounds) if step.rounds.phases > AHEAD else None
         ways = [layout.mesh[axis] for axis in step.sources[0].folded(layout)]
         self._foldings = pieces.foldings(self._incoming, ways) if ways else []
         self._folded_into = {parent for parent, _ in self._foldings}
@@ -57,7 +57,7 @@ class Exchanger:
                     part[...] = MONOIDS[str(step.results[0].layout.monoid)].identity(self._dtype)
                     written += part.nbytes
                 if growing:
-                    memory.meter.adjust(out, written)
+                    memory.usage.adjust(out, written)
                 for release in releases:
                     release.after_round(index)
         return [out]
@@ -113,17 +113,17 @@ class Exchanger:
     ) -> int:
         """Send and receive one chunk of each piece that is due. Returns the bytes newly written."""
         spill.trim()
-        if self._head_start:
-            self._head_start.before_round(index, partial(self._messages, shards[0]))
+        if self._send_ahead:
+            self._send_ahead.before_round(index, partial(self._messages, shards[0]))
         sends, receives, terms = [], [], []
         copies: list[tuple[np.ndarray, np.ndarray]] = []
         for operand, window, peers in self._outgoing:
             if not self._is_due(peers[0], index):
                 continue
-            gone = self._head_start.gone.pop(peers[0], 0) if self._head_start else 0
+            gone = self._send_ahead.gone.pop(peers[0], 0) if self._send_ahead else 0
             for view in self._to_send(window, shards[operand], index)[gone:]:
                 if not view.flags.c_contiguous:
-                    view = memory.meter.count(view.copy())
+                    view = memory.usage.count(view.copy())
                 sends += [(peer, view) for peer in peers]
         for number, (piece, target) in enumerate(targets):
             if not self._is_due(piece.peer, index):
@@ -135,7 +135,7 @@ class Exchanger:
             if piece.peer == self._rank:
                 data = self._chunk(piece.source.of(shards[piece.operand]), index)
                 if piece.term and number in self._folded_into:
-                    data = [memory.meter.count(part.copy()) for part in data]
+                    data = [memory.usage.count(part.copy()) for part in data]
             else:
                 data = [
                     into

@@ -231,7 +231,7 @@ def _kept(result: Local) -> Any:
         return result
     if not ((flags := result.flags).c_contiguous and flags.writeable):
         result = memory.copy(result)
-    result = memory.meter.count(result).view()
+    result = memory.usage.count(result).view()
     result.flags.writeable = False
     return result
 

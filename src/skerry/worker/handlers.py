@@ -13,7 +13,7 @@ from skerry.net.mailbox import Slot
 from skerry.plan import steps
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 from skerry.plan.stages import Halo
 from skerry.worker import memory
 from skerry.worker.context import Worker
@@ -29,8 +29,8 @@ def prepare(step: steps.Step, worker: Worker) -> Handler:
     raise TypeError(f"no handler for {step}")
 
 
-def _wanted(step: steps.Step, worker: Worker) -> list[Wanted]:
-    return [Wanted(x.layout.local_shape(worker.rank), x.dtype) for x in step.results]
+def _wanted(step: steps.Step, worker: Worker) -> list[ShapeDtype]:
+    return [ShapeDtype(x.layout.local_shape(worker.rank), x.dtype) for x in step.results]
 
 
 @prepare.register
@@ -107,8 +107,8 @@ def _report(step: steps.Report, worker: Worker) -> Handler:
         memory.pool.clear()
         worker.reply = Counters(
             worker.bytes_moved,
-            memory.meter.peak,
-            memory.meter.held,
+            memory.usage.peak,
+            memory.usage.held,
             worker.bytes_read,
             spill.nbytes,
         )

@@ -51,7 +51,7 @@ class BufferPool:
         self._high = 0
 
     def take(self, nbytes: int) -> _Pages:
-        self._high = max(self._high, meter.held + nbytes)
+        self._high = max(self._high, usage.held + nbytes)
         for pages in reversed(self.pages):
             if nbytes <= len(pages) <= nbytes + nbytes // 64:  # a stream's panels vary a little
                 self.pages.remove(pages)
@@ -60,7 +60,7 @@ class BufferPool:
             pages = _Pages(-1, nbytes, flags=mmap.MAP_PRIVATE)
             with contextlib.suppress(OSError):
                 pages.madvise(mmap.MADV_HUGEPAGE)
-        self._shed(meter.held + nbytes + sum(spare.kept for spare in self.pages) - self._high)
+        self._shed(usage.held + nbytes + sum(spare.kept for spare in self.pages) - self._high)
         return pages
 
     def _shed(self, excess: int) -> None:
@@ -111,7 +111,7 @@ class MemoryUsage:
             pool.pages.append(block.pages)
 
 
-meter, pool = MemoryUsage(), BufferPool()
+usage, pool = MemoryUsage(), BufferPool()
 
 
 def owner(array: np.ndarray) -> np.ndarray:
@@ -127,21 +127,21 @@ def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     if spill.takes(nbytes):
         return np.ndarray(shape, dtype, spill.allocate(nbytes))
     if nbytes < _LARGE:
-        return meter.count(np.empty(shape, dtype))
+        return usage.count(np.empty(shape, dtype))
     try:
-        return meter.count(np.ndarray(shape, dtype, pool.take(nbytes)))
+        return usage.count(np.ndarray(shape, dtype, pool.take(nbytes)))
     except OSError as error:
         raise MemoryError(f"could not allocate {nbytes} bytes: {error}") from None
 
 
 def untouched(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
-    """An array that costs memory only as it is written. The caller tells `meter` as it goes."""
+    """An array that costs memory only as it is written. The caller tells `usage` as it goes."""
     if spill.takes(math.prod(shape) * dtype.itemsize):
         return empty(shape, dtype)
     pool.clear()
-    array, peak = np.empty(shape, dtype), meter.peak
-    meter.adjust(meter.count(array), -array.nbytes)
-    meter.peak = peak
+    array, peak = np.empty(shape, dtype), usage.peak
+    usage.adjust(usage.count(array), -array.nbytes)
+    usage.peak = peak
     return array
 
 
@@ -152,7 +152,7 @@ def copy(array: np.ndarray) -> np.ndarray:
 
 
 def unused(limit: int) -> int:
-    return limit - meter.held - sum(spare.kept for spare in pool.pages)
+    return limit - usage.held - sum(spare.kept for spare in pool.pages)
 
 
 @contextlib.contextmanager
@@ -179,7 +179,7 @@ def populate(array: np.ndarray) -> None:
 
 def give_back(array: np.ndarray, start: int, stop: int) -> None:
     """Return to the system the whole pages between two addresses in the buffer of `array`."""
-    meter.adjust(array, -_advise(start, stop - start, mmap.MADV_DONTNEED))
+    usage.adjust(array, -_advise(start, stop - start, mmap.MADV_DONTNEED))
 
 
 def reused(array: Any, shape: Sequence[int], dtype: np.dtype) -> np.ndarray | None:
@@ -205,7 +205,7 @@ class Releaser:
         size, before = self._operand.size, self._read
         self._read += elements
         for result in self._results if size else ():
-            meter.adjust(
+            usage.adjust(
                 result, result.nbytes * self._read // size - result.nbytes * before // size
             )
         stop = (address(self._operand) + self._read * self._operand.itemsize) // PAGE * PAGE

@@ -88,6 +88,6 @@ def in_c_order(shard: np.ndarray) -> np.ndarray:
     release = Release(shard, [[slab] for slab in slabs])
     for index, into in enumerate(np.array_split(out, count, axis)):
         into[...] = slabs[index]
-        memory.meter.adjust(out, into.nbytes)
+        memory.usage.adjust(out, into.nbytes)
         release.after_round(index)
     return out

@@ -6,7 +6,7 @@ from typing import NamedTuple, ParamSpec, TypeVar
 
 from skerry.net import values
 from skerry.worker.context import Slot, Worker
-from skerry.worker.memory import meter
+from skerry.worker.memory import usage
 
 MOST_SPANS = 200_000
 _BRIEF = 100_000  # nanoseconds; shorter steps of one line, that move nothing, share a span
@@ -35,7 +35,7 @@ def timed(worker: Worker, name: str, function: Callable[_P, _R]) -> Callable[_P,
         start, waited, received = time.time_ns(), board[Slot.WAITED], worker.bytes_moved
         result = function(*args, **kwargs)
         waited, received = board[Slot.WAITED] - waited, worker.bytes_moved - received
-        span = Span(name, board[Slot.SITE], start, time.time_ns(), waited, received, meter.held)
+        span = Span(name, board[Slot.SITE], start, time.time_ns(), waited, received, usage.held)
         if span.end - start < _BRIEF and not (waited or received):
             span = span._replace(name="small steps")
             if spans and spans[-1][:2] == span[:2] and start - spans[-1].end < _BRIEF:

@@ -279,7 +279,7 @@ def _counted(mesh: sk.Mesh, limit: int | None, disk: int | None, slack: float) -
 
 
 def _restart_peak(worker: Any, _: object) -> None:
-    worker.reply, memory.meter.peak = memory.meter.peak, memory.meter.held
+    worker.reply, memory.usage.peak = memory.usage.peak, memory.usage.held
 
 
 _PEAK = Task(_restart_peak, replies=True)

@@ -26,7 +26,7 @@ from skerry.driver.graph import Value
 from skerry.ops import blockwise
 from skerry.ops.captured import Captured, Guarded, Looped, as_results
 from skerry.ops.windows import Overlapped, stencil
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 
 Function = Callable[..., Any]
 _CORES = r"\((?:\w+(?:,\w+)*,?)?\)"
@@ -92,7 +92,7 @@ def apply_gufunc(
     if len(dtypes) != len(outputs):
         raise ValueError(f"{signature} has {len(outputs)} results, and {len(dtypes)} dtypes")
     dtypes = tuple(operations.checked_dtype(np.dtype(dtype)) for dtype in dtypes)
-    wanted = tuple(Wanted(tuple(sizes[n] for n in core), t) for core, t in zip(outputs, dtypes))
+    wanted = tuple(ShapeDtype(tuple(sizes[n] for n in core), t) for core, t in zip(outputs, dtypes))
     values = _batched(captured, arrays, tuple(map(len, inputs)), wanted, vectorize)
     results = []
     for x, own in zip(map(Array, values), places[len(inputs) :], strict=True):
@@ -119,7 +119,7 @@ def apply_along_axis(
         line = np.array(lines[(0,) * (x.ndim - 1)])
         with one.refusing_draws():
             (first,) = as_results(one(line), 1)
-    wanted = Wanted(first.shape, operations.checked_dtype(first.dtype))
+    wanted = ShapeDtype(first.shape, operations.checked_dtype(first.dtype))
     (found,) = _batched(one, [lines], (1,), (wanted,), looped=True)
     return moveaxis(Array(found), _last(first.ndim), range(axis, axis + first.ndim))
 
@@ -171,7 +171,7 @@ def _batched(
     function: Captured,
     arrays: Sequence[Array],
     cores: tuple[int, ...],
-    wanted: tuple[Wanted, ...],
+    wanted: tuple[ShapeDtype, ...],
     looped: bool,
 ) -> list[Value]:
     """The function is an argument: plans and steps are remembered, and a closure may be large."""

@@ -19,7 +19,7 @@ from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.errors import PlanError
 from skerry.ops import lookups
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 
 _INTP, _FLOAT = np.dtype(np.intp), np.dtype(float)
 
@@ -183,7 +183,7 @@ def _counts(
     if not all(map(len, edges)):
         raise ValueError("bins must have at least one edge")
     operands = [*map(value_of, edges), *(x._get() for x in samples)]
-    wanted = Wanted(tuple(len(own) - 1 for own in edges), dtype)
+    wanted = ShapeDtype(tuple(len(own) - 1 for own in edges), dtype)
     (found,) = operations.apply(lookups.tally, operands, lookups.histogram, len(edges), wanted)
     return Array(operations.resolve(found))
 

@@ -13,7 +13,7 @@ from skerry.driver import operations
 from skerry.layout import MONOIDS
 from skerry.ops import blockwise
 from skerry.ops.captured import Captured, Guarded
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Labels
 
 __all__ = ["register_rule"]
@@ -61,7 +61,7 @@ def register_rule(
             inputs, outputs, shapes = _bound(signature, name, tuple(x.shape for x in values))
             dtypes = _dtypes(dtype, [x.dtype for x in values], len(outputs), reduce)
             function = functools.partial(kernel, **options) if options else kernel
-            params = name, inputs, outputs, tuple(map(Wanted, shapes, dtypes)), reduce
+            params = name, inputs, outputs, tuple(map(ShapeDtype, shapes, dtypes)), reduce
             guarded = Guarded(Captured.of(function, name), dtypes)
             found = operations.apply(blockwise.labelled, values, *params, arguments=(guarded,))
             return Array(found[0]) if len(found) == 1 else tuple(map(Array, found))

@@ -26,7 +26,7 @@ from skerry.layout.tiles import TILE
 from skerry.ops import blockwise, creation, lookups, sorting
 from skerry.ops.blockwise import WithOptions
 from skerry.ops.lookups import Interpolated, Lookup, Member, Position, Side, digitize_by, look_up
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 
 _INTP = np.dtype(np.intp)
 
@@ -97,7 +97,7 @@ def digitize(x: Array, /, bins: Any, right: bool = False) -> Array:
     known = np.zeros(1, table.dtype) if isinstance(bins, Array) else bins
     np.digitize(np.zeros(1, values.dtype), known)  # for NumPy's errors
     function = WithOptions(digitize_by, (("right", bool(right)),))
-    params = "digitize", function, (1, 0), (Wanted((), _INTP),)
+    params = "digitize", function, (1, 0), (ShapeDtype((), _INTP),)
     return Array(operations.apply(blockwise.batched, [table, values], *params)[0])
 
 
@@ -237,7 +237,7 @@ def unique(
             ufunc_at(np.add, counts, places, 1)
         del places
     if return_counts and few:
-        params = lookups.occurrences, 1, Wanted(numbers.shape, _INTP)
+        params = lookups.occurrences, 1, ShapeDtype(numbers.shape, _INTP)
         (tally,) = operations.apply(lookups.tally, [numbers._get(), x._get()], *params)
         rest = full(values.size - numbers.size, nans if equal_nan else 1, _INTP)
         counts = concat([Array(operations.resolve(tally)), rest])

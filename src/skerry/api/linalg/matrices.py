@@ -12,7 +12,7 @@ from skerry.driver import operations
 from skerry.errors import PlanError
 from skerry.ops import blockwise
 from skerry.ops.blockwise import WithOptions
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 
 # The copies of its largest matrix that NumPy and LAPACK make for each function, as measured.
 _COPIES = {"eig": 7, "eigh": 5, "qr": 4, "solve": 5, "svd": 8, "inv": 4, "cholesky": 3}
@@ -66,7 +66,7 @@ def each(
     sample = kernel(*(np.ones((1, 1), x.dtype) for x in values))
     samples = sample if isinstance(sample, tuple) else (sample,)
     dtypes = (x.dtype if dtype is None else dtype for x in samples)
-    results = tuple(Wanted(*own) for own in zip(shapes, dtypes, strict=True))
+    results = tuple(ShapeDtype(*own) for own in zip(shapes, dtypes, strict=True))
     params = function.__name__, kernel, (2,) * len(values), results
     try:
         return [Array(x) for x in operations.apply(blockwise.batched, values, *params)]

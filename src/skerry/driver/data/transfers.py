@@ -21,7 +21,7 @@ from skerry.layout.tiles import Box, extent, inside, tiles
 from skerry.net.mailbox import Mailbox
 from skerry.ops import indexing, placing
 from skerry.plan.engine import plan_for
-from skerry.plan.kernel import Wanted
+from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Rule
 from skerry.plan.steps import Allocate, Download, Upload
 from skerry.units import KiB, MiB, format_bytes
@@ -56,8 +56,8 @@ def apply_to_data(rule: Rule, operands: Sequence[Value | np.ndarray], *params: H
     return program.run(plan, values)[0]
 
 
-def specs_of(operands: Sequence[Value | np.ndarray]) -> tuple[Spec | Wanted, ...]:
-    return tuple(x.spec if isinstance(x, Value) else Wanted(x.shape, x.dtype) for x in operands)
+def specs_of(operands: Sequence[Value | np.ndarray]) -> tuple[Spec | ShapeDtype, ...]:
+    return tuple(x.spec if isinstance(x, Value) else ShapeDtype(x.shape, x.dtype) for x in operands)
 
 
 def take(

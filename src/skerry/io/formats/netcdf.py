@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.io.formats import classic, scout
+from skerry.io.formats import classic, sandbox
 from skerry.io.formats.base import (
     File,
     Key,
@@ -84,7 +84,7 @@ def extent(path: str, variable: str) -> Extent | None:
 
 def open_netcdf(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:
     with opening(path):
-        return scout.call(_describe, os.path.abspath(path), variable, decode)
+        return sandbox.call(_describe, os.path.abspath(path), variable, decode)
 
 
 def _describe(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:

@@ -284,7 +284,7 @@ class _Reader:
         for room, data, chunk in found.values():
             for disk in damaged:
                 with contextlib.suppress(OSError):
-                    courier.links[disk].call("mend", key, data)
+                    courier.links[disk].call("repair", key, data)
             return room, data, chunk
         lines = "".join(
             f"\n  {disk}: {'the copy is damaged' if disk in damaged else errors[disk]}"

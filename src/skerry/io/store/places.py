@@ -24,7 +24,7 @@ from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
-from skerry.io.store.repair import Caretaker
+from skerry.io.store.repair import Scrubber
 from skerry.net.wire import frame
 from skerry.units import MiB
 
@@ -141,15 +141,15 @@ class Store:
 
 
 class _Watched(Store):
-    _caretaker: Caretaker | None = None
+    _scrubber: Scrubber | None = None
 
     def watch(self) -> None:
-        self._caretaker = Caretaker(self.catalog, grace=0.0)
+        self._scrubber = Scrubber(self.catalog, grace=0.0)
 
     def close(self) -> None:
         super().close()
-        if self._caretaker:
-            self._caretaker.stop()
+        if self._scrubber:
+            self._scrubber.stop()
 
 
 class Shared(_Watched):

@@ -38,12 +38,12 @@ class Health(NamedTuple):
     copied: int = 0
 
 
-def inspect(catalog: Catalog, version: Version, *, deep: bool, mend: bool = False) -> Health:
-    """Count the copies, by their sizes or, if `deep`, their checksums. `mend` makes more first."""
+def inspect(catalog: Catalog, version: Version, *, deep: bool, fix: bool = False) -> Health:
+    """Count the copies, by their sizes or, if `deep`, their checksums. `fix` makes more first."""
     counts, copied = list[int](), 0
     for saved in version.arrays.values():
         holders = _holders(catalog, saved, deep)
-        if mend:
+        if fix:
             copied += copy(catalog, version, saved, holders, catalog.answering())
         counts += map(len, holders.values())
     return Health(len(counts), sum(n < catalog.copies for n in counts), counts.count(0), copied)
@@ -99,7 +99,7 @@ def repair(
     with contextlib.suppress(StoreError):  # chunks can be copied even so
         catalog.persist("change the roster", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
-    return {v.name: inspect(catalog, v, deep=deep, mend=True) for v in catalog.versions()}
+    return {v.name: inspect(catalog, v, deep=deep, fix=True) for v in catalog.versions()}
 
 
 def _holders(catalog: Catalog, saved: Saved, deep: bool) -> dict[Index, list[str]]:
@@ -171,7 +171,7 @@ def _paced(catalog: Catalog, function: Callable[[Any], Any], items: Sequence[Any
     return results
 
 
-class Caretaker:
+class Scrubber:
     """Repairs a store in the background. Any number may run at once.
 
     Args:

@@ -155,7 +155,7 @@ def serve(places: Sequence[Place], own: Place, folder: Path, key: bytes, grace: 
     }
     listener = socket.create_server((_interface(own.host), own.port), backlog=4096)
     server = DiskServer(own.name, str(folder), key, listener, services)
-    repair.Caretaker(store.catalog, grace, on_duty=is_first)
+    repair.Scrubber(store.catalog, grace, on_duty=is_first)
     _log.info("%s is serving %s", own.name, folder)
     server.serve(until_readable=os.pipe()[0])
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from skerry.layout import Spec
 from skerry.layout.tiles import inside
-from skerry.plan.kernel import Footprint, Wanted
+from skerry.plan.kernel import Footprint, ShapeDtype
 from skerry.plan.steps import Compute
 
 _ELEMENTS = 600  # of the result's dimensions that can be cut, together
@@ -36,7 +36,7 @@ def check_footprint(
         return tuple(lengths[k] + extra.get(k, 0) if k in lengths else d.longest for k, d in own)
 
     shapes = [shape_of(labels, x, reach) for labels, x in zip(found.inputs, operands, strict=True)]
-    wanted = Wanted(shape_of(found.output, result, {}), result.dtype)
+    wanted = ShapeDtype(shape_of(found.output, result, {}), result.dtype)
     if 0 in wanted.shape or 0 in shapes[0]:
         return False
     with np.errstate(all="ignore"):
@@ -59,7 +59,7 @@ def _piece(
     found: Footprint,
     shards: list[np.ndarray],
     arguments: tuple[Any, ...],
-    wanted: Wanted,
+    wanted: ShapeDtype,
     sides: dict[Hashable, slice],
 ) -> tuple[tuple[slice, ...], np.ndarray]:
     """One box of the result, computed as a stage would."""

@@ -9,7 +9,7 @@ from skerry.cluster.remote.finding import ask_nodes, best_head
 from skerry.io.store.cluster import ClusterStore
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.disks.server import DiskServer
-from skerry.io.store.repair import Caretaker
+from skerry.io.store.repair import Scrubber
 
 
 def main() -> None:
@@ -23,5 +23,5 @@ def main() -> None:
 
     listener = socket.create_server((host, int(port)), backlog=4096)
     server = DiskServer(name, folder, disk_secret(key), listener)
-    Caretaker(ClusterStore(heads).catalog, float(grace), on_duty=is_head)
+    Scrubber(ClusterStore(heads).catalog, float(grace), on_duty=is_head)
     server.serve(until_readable=0)

@@ -13,7 +13,7 @@ from skerry.layout import MONOIDS
 from skerry.layout.layout import peers
 from skerry.units import KiB, MiB
 from skerry.worker.context import Worker
-from skerry.worker.spmd.roll_call import Call, Calls, RollCall, require_same
+from skerry.worker.spmd.collective_check import Call, Calls, CollectiveCheck, require_same
 
 Axis = int | Sequence[int] | None
 
@@ -32,7 +32,11 @@ class Comm:
         self.rank, self.mesh_shape = worker.rank, worker.mesh
         self.size = int(np.prod(worker.mesh))
         self.coordinates = tuple(map(int, np.unravel_index(worker.rank, worker.mesh)))
-        self._worker, self._roll_call, self._timeout = worker, RollCall(worker), timeout
+        self._worker, self._checker, self._timeout = (
+            worker,
+            CollectiveCheck(worker),
+            timeout,
+        )
         self._count, self._last = 0, Call("")
         self._failure: MeshError | None = None  # kept, so that catching it changes nothing
 
@@ -112,7 +116,7 @@ class Comm:
         if self._failure:
             raise self._failure
         self._count += 1
-        calls = self._roll_call.take(call, timeout)
+        calls = self._checker.take(call, timeout)
         require_same(calls, lambda call: call[:4], f"on collective number {self._count}")
         return calls
 

@@ -16,8 +16,8 @@ from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values
 from skerry.worker import memory
 from skerry.worker.context import Worker
+from skerry.worker.spmd.collective_check import Call, CollectiveCheck
 from skerry.worker.spmd.comm import Comm, numeric
-from skerry.worker.spmd.roll_call import Call, RollCall
 
 _ABANDONED = Call("was cancelled")
 
@@ -41,7 +41,9 @@ def run(
 ) -> list[_Held]:
     """`call` is the pickled function, and its arguments that are not shards, by position."""
     # A rank that is behind on earlier work is not late. One that has abandoned it has no shards.
-    if _ABANDONED in RollCall(worker).take(_ABANDONED if worker.has_abandoned else Call("began")):
+    if _ABANDONED in CollectiveCheck(worker).take(
+        _ABANDONED if worker.has_abandoned else Call("began")
+    ):
         raise Cancelled
     comm = Comm(worker, timeout)
     try:
@@ -53,7 +55,7 @@ def run(
         del arguments, function, others
         for index in range(len(results)):
             # The function may have kept its result, and could yet change it.
-            results[index] = memory.meter.count(numeric(results[index]).copy())
+            results[index] = memory.usage.count(numeric(results[index]).copy())
     except BaseException as error:
         if comm._failure or isinstance(error, MeshError):
             raise comm._failure or error from None

@@ -10,7 +10,7 @@ import numpy as np
 
 from skerry.errors import MeshError
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, sides
-from skerry.plan.kernel import TileFunction, Wanted
+from skerry.plan.kernel import ShapeDtype, TileFunction
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Compute, Generate, Step
 from skerry.worker import memory
@@ -54,7 +54,9 @@ class StageRunner:
         self, stage: Stage, worker: Worker, prepare: Callable[[Step, Worker], Handler]
     ) -> None:
         self.stage, self.worker = stage, worker
-        self.wanted = [Wanted(x.layout.local_shape(worker.rank), x.dtype) for x in stage.results]
+        self.wanted = [
+            ShapeDtype(x.layout.local_shape(worker.rank), x.dtype) for x in stage.results
+        ]
         self.producers = {
             k: prepare(step, worker) for k, (step, _) in enumerate(stage.members) if step.produces
         }
@@ -168,7 +170,7 @@ class _Run:
         stage, shapes = self._runner.stage, self._form.shapes
         step, operands = stage.members[member]
         if type(step) is Compute:
-            wanted = Wanted(shapes[len(stage.inputs) + member], step.results[0].dtype)
+            wanted = ShapeDtype(shapes[len(stage.inputs) + member], step.results[0].dtype)
             return step.kernel.tiled([shapes[k] for k in operands], wanted)
         producer, opened = self._runner.producers[member], list[Any]()
 

@@ -29,7 +29,7 @@ _RUNNING = 5.0  # seconds since a lease was renewed
 
 class Disk:
     _METHODS = frozenset(
-        {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "mend", "is_sound"}
+        {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "repair", "is_sound"}
         | {"room", "is_busy", "pin", "unpin", "pins"}
     )
 
@@ -128,7 +128,7 @@ class Disk:
         self._need_room(data)
         self._volume.create(_path(key), data)
 
-    def mend(self, key: str, data: Bytes) -> None:
+    def repair(self, key: str, data: Bytes) -> None:
         """Put a chunk into a version that others may be reading."""
         self._need_room(data)
         self._volume.replace(_path(key), data)

@@ -19,7 +19,7 @@ from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import MOVED, Document
 
 _STAMP = re.compile(r"[0-9a-f]{16}(-[0-9a-f]{8})+")
-_OF_ONE_PATH = {"put", "mend", "fetch", "is_sound", "sizes", "finish", "renew", "drop"}
+_OF_ONE_PATH = {"put", "repair", "fetch", "is_sound", "sizes", "finish", "renew", "drop"}
 
 
 class Guard:

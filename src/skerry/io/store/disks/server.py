@@ -14,7 +14,7 @@ from skerry.io.store.disks.link import TRUSTED, DiskAddress, link_name, person_i
 from skerry.io.store.disks.stalls import Stalls
 from skerry.net import rpc, tls, wire
 
-_WRITES = "put", "mend"
+_WRITES = "put", "repair"
 
 
 class ServerSettings(NamedTuple):
@@ -50,7 +50,7 @@ class DiskServer:
     def _handle(self, caller: str, method: str, *arguments: Any) -> Any:
         if method in self._services:
             return self._services[method]()
-        if method in ("put", "mend"):
+        if method in ("put", "repair"):
             # TLS vouches for the network, and this for the memory at both ends of it.
             _, chunk = arguments
             if not is_sound(chunk, len(chunk), mark=""):
@@ -72,7 +72,7 @@ class DiskServer:
             chunk = source.call("get", key)
         if not is_sound(chunk, size, mark):
             raise OSError(errno.EBADMSG, f"the copy on {name} is damaged")
-        self._call("mend", key, chunk)
+        self._call("repair", key, chunk)
 
 
 def main() -> None:

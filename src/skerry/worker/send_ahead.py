@@ -18,7 +18,7 @@ AHEAD = 2  # rounds. There must be more phases, so that no peer has two rounds i
 Messages = Callable[[int], Iterator[tuple[int, list[np.ndarray]]]]  # a round's, for each peer
 
 
-class HeadStart:
+class SendAhead:
     def __init__(self, worker: Worker, rounds: Rounds) -> None:
         self._worker, self._rounds = worker, rounds.total
         self._strangers = [

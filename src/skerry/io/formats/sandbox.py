@@ -23,18 +23,18 @@ _T = TypeVar("_T")
 PATIENCE = 20.0  # seconds of a processor, so a slow disk does not count
 _MEMORY = 2 * GiB
 _lock = threading.Lock()
-_scouts: dict[int, subprocess.Popen[bytes]] = {}  # by its parent's pid, in case that forks
+_sandboxes: dict[int, subprocess.Popen[bytes]] = {}  # by its parent's pid, in case that forks
 
 
 def call(function: Callable[..., _T], *arguments: Any) -> _T:
     """`function(*arguments)`, over there. Raises `RuntimeError` if that ends the process."""
     with _lock:
-        scout = _running()
-        assert scout.stdin and scout.stdout
+        sandbox = _running()
+        assert sandbox.stdin and sandbox.stdout
         try:
-            scout.stdin.write(pickle.dumps((function, arguments, PATIENCE)))
-            scout.stdin.flush()
-            result, error = pickle.load(scout.stdout)
+            sandbox.stdin.write(pickle.dumps((function, arguments, PATIENCE)))
+            sandbox.stdin.flush()
+            result, error = pickle.load(sandbox.stdout)
         except (OSError, EOFError):
             how = "never finished" if _dismiss() == -signal.SIGPROF else "crashed"
             raise RuntimeError(f"its reader {how}, so it is probably damaged") from None
@@ -47,25 +47,25 @@ def call(function: Callable[..., _T], *arguments: Any) -> _T:
 
 
 def _running() -> subprocess.Popen[bytes]:
-    if (scout := _scouts.get(os.getpid())) and scout.poll() is None:
-        return scout
+    if (sandbox := _sandboxes.get(os.getpid())) and sandbox.poll() is None:
+        return sandbox
     _dismiss()
-    scout = _scouts[os.getpid()] = subprocess.Popen(
+    sandbox = _sandboxes[os.getpid()] = subprocess.Popen(
         python_command(__name__, *map(os.path.abspath, sys.path)),
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
         process_group=0,
     )
-    return scout
+    return sandbox
 
 
 @atexit.register
 def _dismiss() -> int | None:
-    if scout := _scouts.pop(os.getpid(), None):
-        with contextlib.suppress(BrokenPipeError), scout:
-            scout.kill()
-    return scout.returncode if scout else None
+    if sandbox := _sandboxes.pop(os.getpid(), None):
+        with contextlib.suppress(BrokenPipeError), sandbox:
+            sandbox.kill()
+    return sandbox.returncode if sandbox else None
 
 
 def main() -> None:

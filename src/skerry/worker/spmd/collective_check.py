@@ -44,7 +44,7 @@ class _Tally(NamedTuple):
     calls: list[tuple[Call, list[int]]]
 
 
-class RollCall:
+class CollectiveCheck:
     def __init__(self, worker: Worker) -> None:
         parent, levels = relatives([math.prod(worker.mesh)], worker.rank, _FAN_IN)
         self._worker, self._parent = worker, [] if parent is None else [parent]
