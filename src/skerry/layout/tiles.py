@@ -56,9 +56,3 @@ def narrow(box: Box, shape: tuple[int, ...]) -> Box:
     """The part of an operand of `shape` that broadcasts to `box`."""
     own = box[len(box) - len(shape) :]
     return tuple([slice(0, 1) if size == 1 else side for side, size in zip(own, shape)])
-
-
-def runs_in_c_order(shard: np.ndarray) -> bool:
-    """Gaps aside. Any shard but a view must, as a checkpoint of it comes back so."""
-    steps = [step for step, length in zip(shard.strides, shard.shape) if length > 1]
-    return shard.flags.c_contiguous or all(a > b for a, b in itertools.pairwise([*steps, 0]))

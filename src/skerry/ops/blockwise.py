@@ -10,8 +10,16 @@ import numpy as np
 
 from skerry.layout import MONOIDS, Spec
 from skerry.layout.tiles import LONGEST_LINE, TILE, Box, extent, tiles
-from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction, lies_over
-from skerry.plan.operation import Labels, Operands, Operation, broadcast_labels, common_shape, rule
+from skerry.plan.kernel import (
+    Footprint,
+    Kernel,
+    Shape,
+    ShapeDtype,
+    TileFunction,
+    broadcast_labels,
+    lies_over,
+)
+from skerry.plan.operation import Labels, Operands, Operation, common_shape, rule
 from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read_contiguous

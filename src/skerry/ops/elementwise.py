@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 
 from skerry.ops.captured import Captured
-from skerry.plan.kernel import Pointwise, Shape, ShapeDtype, TileFunction, Typed
-from skerry.plan.operation import Operands, Operation, broadcast_labels, common_shape, rule
+from skerry.plan.kernel import Pointwise, Shape, ShapeDtype, TileFunction, Typed, broadcast_labels
+from skerry.plan.operation import Operands, Operation, common_shape, rule
 from skerry.plan.policy import Policy
 from skerry.worker.functions import Function, call, is_exact
 from skerry.worker.lazy import Local, stored

@@ -8,8 +8,8 @@ from skerry.layout.overlap import within
 from skerry.layout.reshaping import reshaping
 from skerry.plan import views
 from skerry.plan.drafts import Draft
-from skerry.plan.kernel import ShapeDtype
-from skerry.plan.operation import Operands, Operation, broadcast_labels, common_shape, rule
+from skerry.plan.kernel import ShapeDtype, broadcast_labels
+from skerry.plan.operation import Operands, Operation, common_shape, rule
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.remapping import Remapping, index_map, remapped

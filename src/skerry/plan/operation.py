@@ -68,12 +68,6 @@ def rule(function: _R) -> _R:
     return function
 
 
-def broadcast_labels(shape: tuple[int, ...], result: tuple[int, ...]) -> Labels:
-    """Label an operand's dimensions by the result's, aligned at the right."""
-    first = len(result) - len(shape)
-    return tuple(d if size == result[d] else None for d, size in enumerate(shape, first))
-
-
 def common_shape(name: str, *shapes: tuple[int, ...]) -> tuple[int, ...]:
     try:
         return np.broadcast_shapes(*shapes)
