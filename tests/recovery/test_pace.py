@@ -5,7 +5,16 @@ import random
 import pytest
 
 from skerry.cluster.messages import Reading
-from skerry.cluster.pace import Costs, Laggard, Pace, Speed, best_of, pays, seconds_to_move
+from skerry.cluster.pace import (
+    Costs,
+    Laggard,
+    Pace,
+    Speed,
+    best_of,
+    pays,
+    pays_at_once,
+    seconds_to_move,
+)
 
 HEALTHY = Speed(1000.0, 1e9)
 SPARE = Costs(crowding=1.0, workers=4, saved=0, loaded=0, replayed=0.0)
@@ -103,6 +112,7 @@ def test_a_move_waits_until_staying_has_cost_as_much_or_half_of_a_long_one():
     assert not pays(after(15), SPARE._replace(replayed=9.0))
     long_replay = SPARE._replace(replayed=90.0)
     assert not pays(after(60), long_replay) and pays(after(64), long_replay)
+    assert not pays_at_once(after(120), long_replay) and pays_at_once(after(130), long_replay)
     doubled_up = SPARE._replace(crowding=2.0)
     assert pays(after(8), doubled_up) and not pays(after(1e6, slowdown=1.9), doubled_up)
 

@@ -163,13 +163,22 @@ def shortfall(laggard: Laggard, costs: Costs) -> float:
     would, or half as much if the cause has proved lasting. If the estimates are right, that loses
     at most three times what hindsight would have.
     """
-    gain = laggard.lost - (costs.crowding - 1) * laggard.useful
     price = seconds_to_move(laggard, costs)
-    return min(price, max(_LASTING, price / 2)) - gain
+    return min(price, max(_LASTING, price / 2)) - _gain(laggard, costs)
 
 
 def pays(laggard: Laggard, costs: Costs) -> bool:
     return shortfall(laggard, costs) <= 0
+
+
+def pays_at_once(laggard: Laggard, replay: Costs) -> bool:
+    """Whether to cut a wait short. A cheaper move may be near, by a checkpoint after this wait or
+    by one that is under way, so the replay must have been paid for in full."""
+    return _gain(laggard, replay) >= seconds_to_move(laggard, replay)
+
+
+def _gain(laggard: Laggard, costs: Costs) -> float:
+    return laggard.lost - (costs.crowding - 1) * laggard.useful
 
 
 def _worst(found: Sequence[Laggard]) -> Laggard | None:

@@ -12,7 +12,17 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from skerry.cluster.pace import Costs, Laggard, Pace, Part, Speed, best_of, pays, shortfall
+from skerry.cluster.pace import (
+    Costs,
+    Laggard,
+    Pace,
+    Part,
+    Speed,
+    best_of,
+    pays,
+    pays_at_once,
+    shortfall,
+)
 from skerry.cluster.relay import describe
 from skerry.cluster.session import Launcher, Session
 from skerry.driver.graph import Node, ancestors
@@ -141,7 +151,7 @@ class Laggards:
         watch.is_news = False
         if (laggard := watch.pace.starved()) and (crowding := self._crowding(laggard.machine)):
             costs = self._costs(watch, laggard, crowding, saving=False)
-            if costs and pays(laggard, costs) and watch.session.busy:
+            if costs and pays_at_once(laggard, costs) and watch.session.busy:
                 # Only once for one wait, since the supervisor gives up after a few failures.
                 self._cut_short = True
                 self._leave(watch, laggard)
