@@ -1,5 +1,6 @@
 """Tasks that only reshape shards, or report on them."""
 
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -7,6 +8,13 @@ import numpy as np
 from skerry.layout import Layout
 from skerry.plan.steps import Task
 from skerry.worker.context import Worker
+
+
+@dataclass(eq=False)
+class Flatten(Task):
+    """It is defined here, so that a worker need not import the driver to unpickle it."""
+
+    borrows = True
 
 
 def flattened(worker: Worker, shards: list[Any]) -> list[np.ndarray]:

@@ -28,10 +28,7 @@ from skerry.plan.movement import resolved
 from skerry.plan.steps import Task
 from skerry.worker.shards import CHECK
 
-MODULES = (
-    "skerry.io.store.chunks",
-    "skerry.io.store.format.zarr3",
-)  # too slow to import in each worker
+MODULES = __name__, "skerry.io.store.format.zarr3"  # too slow to import in each worker
 # What a dry run has pretended to save, so that it can go on to plan the load.
 _imagined: weakref.WeakKeyDictionary[Program, dict[str, dict[Label, Spec]]] = (
     weakref.WeakKeyDictionary()

@@ -7,7 +7,6 @@ partial, and the exact cuts. Both decide the bits of whatever is computed next.
 import itertools
 import math
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
 from functools import lru_cache, partial
 
 from skerry.driver.data import transfers
@@ -25,11 +24,6 @@ Shelve = Callable[[Value], Source]  # puts a value in the store
 
 _SMALL = 4 * MiB  # a value up to this size is copied to the driver, while that has room
 _ROOM = MOST_BYTES // 4
-
-
-@dataclass(eq=False)
-class Flatten(Task):
-    borrows = True
 
 
 def checkpoint(
@@ -79,7 +73,7 @@ def _restore(fetch: Fetch, spec: Spec, program: Program) -> Value:
 
 @lru_cache(maxsize=1024)
 def _flatten(flat: Spec) -> Task:
-    return Flatten(shards.flattened, (flat,))
+    return shards.Flatten(shards.flattened, (flat,))
 
 
 @lru_cache(maxsize=1024)
