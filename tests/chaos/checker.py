@@ -22,6 +22,7 @@ _REFUSALS = "MeshError", "StoreError", "NotSavedError"
 _UNKNOWN = {"hit": (), "doomed": (), "until": math.inf}  # of a fault
 _UNKNOWN |= dict.fromkeys(("confined", "harmless", "readable"), False)
 _COSTS_COPIES = "empty_disk", "old_disk", "corrupt_chunks", "swap_chunks", "lose_two_disks"
+_TAKES_AWAY = "kill_machine", "pause_machine", "cut_off", "cut_one_way"
 _LOST_CHUNK = re.compile(
     r"no sound copy of chunk \w+-([0-9a-f]{16})-"
 )  # its save began then, in ns
@@ -94,7 +95,9 @@ class History:
             return False  # a load's own version is the current one
         saved = int(found[1], 16) / 1e9
         faults = [f for f in self.faults if saved < f["until"] and f["time"] < call.span[1]]
-        return len({f["machine"] for f in faults if f["harm"] in _COSTS_COPIES}) > 1
+        harmed = {f["machine"] for f in faults if f["harm"] in _COSTS_COPIES}
+        away = {f["machine"] for f in self.during(call) if f["harm"] in _TAKES_AWAY}
+        return bool(harmed) and len(harmed | away) > 1
 
     def delays(self) -> Iterator[tuple[Event, str, float]]:
         """For each mesh that a fault doomed or failed, the seconds until its driver was told."""

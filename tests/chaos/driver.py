@@ -28,6 +28,7 @@ from tests.chaos.model import Model
 from tests.chaos.record import Writer
 
 SHARED_NAMES = "shared/a", "shared/b"  # every driver saves over these
+_NEWS = "skerry: recovering the mesh", "skerry: replacing the workers of cancelled work"
 _LONGEST_REST = 0.5
 _ROOMY = 2**30  # a memory limit under which nothing is spilled
 _PUBLIC_ERRORS = NotSavedError, sk.StoreError, sk.MeshError
@@ -53,7 +54,7 @@ class Driver:
 
     def overhear(self, record: logging.LogRecord) -> bool:
         text = record.getMessage()
-        self.write("noticed" if "recovering the mesh" in text else "logged", message=text[:600])
+        self.write("noticed" if text.startswith(_NEWS) else "logged", message=text[:600])
         if "is back" in text:
             self.note_workers()
         return False
