@@ -1,0 +1,80 @@
+# The promises, after the core was replaced
+
+**Problem.** Stages, lazy loads, recovery from the graph, TLS, pins, spill, cancelling and Slurm all
+came at once. `make chaos` still passed, but most of its arrays were smaller than a tile, it read each
+load at once, and no lane had Slurm. One of its harms had also stopped working: the second blow of
+`kill_worker_and_its_successor` looked for the agent under its old name. This check was made by
+someone who wrote none of that code. It extends [the same harness](../docs/reliability.md).
+
+## The promises
+
+| Promise | Made in | Checked by |
+|---|---|---|
+| Never a wrong value; the same bits every time, spilled or not | README, memory.md | `right`, `repeatable` |
+| Every live array comes back bit for bit, and under `"recover"` the program sees no failure | recovery.md | `right`, `recovers` |
+| A save that returned is never lost, and one that did not leaves a whole version | saving.md | `saved` |
+| A machine that is back with an old or empty disk never supplies an old answer | saving.md, own-disks.md | `saved` |
+| A load stays right though its name is saved over or removed | saving.md | `right`, `recovers` |
+| An error within 30 s, and every worker gone by then | failures.md | `never_hangs` |
+| A failed mesh returns no array | failures.md | `failed_is_silent` |
+| Short pauses, a suspended driver, Ctrl-C and others' mishaps fail nothing | failures.md | `no_false_alarm` |
+| A mesh that gives up its workers carries on with the same bits | recovery.md | `right` |
+| A redistribution keeps its bound | memory.md | `bounded` |
+
+The drivers gained random programs of several tiles, `release()`, and a long job (`model.py`) that
+overwrites its state in place from a loaded field, while all the drivers save over that field. A lane
+gained a third driver, with 4 MiB a worker. A new kind of lane runs Slurm and `skerry store serve`.
+
+## Found in the library
+
+Each has a test that failed before its fix. None was a wrong value or a lost save.
+
+| What | How it was found | Fix | Test |
+|---|---|---|---|
+| A recovery **refused for good, with the data intact**. A load kept the disks' addresses from when it was made, and a store that did not answer passed for one that had lost the version | The first campaign with the long job, 12 times | A recovery looks for the disks again, gives each load the new list, and tries again if none answers | `test_saved_points.py` |
+| After `x = load(n) + 1; save(x, n)`, **`x` could not be recovered** if another driver saved `n` at that moment. The lineage was cut to a version that had already gone | By reading | It is cut only if the pinned version is still the current one | The same |
+| A full lineage was cut to a save with no pin, so **saving over that name stranded a live array** | By reading | Such an array is checkpointed | The same |
+| A silent store was reported **after 48 s, or 67 s** for machines' disks, when one read stood behind eight lazy loads. Each waited anew | By reading | All the loads that a worker has before it wait once | `test_found_by_chaos.py`, long form |
+| **Ctrl-C was swallowed** by the finaliser of a mailbox, and could be by a pin's | In a lane's log | Neither runs any Python | `test_ctrl_c.py` |
+
+## Left open
+
+- **A version that only a pin keeps is not repaired.** If one disk loses its copies, and later another is
+  lost or away, a job that needs it cannot recover. saving.md says so, but most long campaigns met it.
+  Repair works from the record, which by then describes the new version. It would need the old manifest.
+- A load that meets a silent store keeps its `StoreError` after the store is back, and so does all that was
+  computed from it. The program must load again. The drivers here do.
+
+## Changes to the harness
+
+The checker no longer excuses a load whose name was saved over. It has two new exceptions: the open limit
+above, which it counts, and a `PlanError` for a large random program on the driver with 4 MiB, whose FFT
+needed 41 MiB of its own buffers. The first was corrected twice, each time after a report that proved to be
+that limit: a recovery inside a `load`, and a second machine that was killed but kept its disk.
+
+Three more reports were the harness's. A mesh that fails while its work is being cancelled logs that in
+other words, so news after 19.8 s passed for news after 88 s. Python exits by SIGINT if its last `exec` was
+interrupted, even if that was caught. And two disks of 160 MiB filled. That they were filled by pinned
+versions is inferred: a separate run of 260 jobs showed no leak of versions. They now have 320 MiB.
+
+## The campaigns
+
+All on one computer, which had up to 80 processes waiting for its 32 cores. Reports are as the checker
+gave them at the time. In the third and fourth, the fixes so far were applied on top of the commit.
+
+| Commit | Lanes | Seed | Faults | Reports |
+|---|---|---|---|---|
+| `1f64a7f`, with the old jobs | 3 local, S3, Ray, MPI | 172475 | 76 | None |
+| `1f64a7f` | Slurm, 2 local | 576733 | 75 | 12 for the old addresses, 1 for the open limit |
+| `69402d3` | Ray, S3, local | 135990 | 92 | The FFT |
+| `d6bdb68` | Slurm, 2 local | 613534 | 113 | 1 for the open limit |
+| `0e10fe7` | 2 local: Ctrl-C and kills | 753873 | 93 | The full disks, and the exit by SIGINT |
+| `f71bf4c` | 2 S3: silent buckets | 263265 | 28 | None |
+| `f71bf4c` | 2 Slurm | 496861 | 48 | 2 for the open limit |
+| `bad022c` | MPI, Ray, local | 960588 | 115 | The 88 s |
+
+No campaign damages a spilled file or bytes on a link, loses Slurm's controller, or slows a machine for
+long enough to be left. Those have only their own tests.
+
+**Wrong guess.** Writing in place looked the most fragile part, as the old state is gone when a worker
+dies halfway. It never gave a wrong bit. Four of the five faults were where lazy loads and saves meet the lineage or the clock.
