@@ -9,7 +9,7 @@ arrays both use it. Narrowing the source once, to the stage's whole need, would 
 does nothing for a reader that asks for one box at a time.
 
 **Selections.** A stage already computes only what is needed, but a collective takes whole shards. So two rows of a
-mean over time asked for 2.4 GiB of a 3 TB store's scratch. `passes/selections.py` moves the selection beneath the
+mean over time of a 3 TB store asked for 2.4 GiB a worker. `passes/selections.py` moves the selection beneath the
 collective. The first version stopped above the reduction, which could then not be carried from tile to tile, and
 still asked for 2.2 GiB. Now it goes beneath that too.
 
@@ -19,7 +19,7 @@ written chunk of each in turn read the file 1.75 times.
 **Three faults that the benchmark found.**
 
 - Tiling did not count a rolling kernel's own margins. With wide rows it took one row at a time, and did 31 times
-  the work. The run did not end within 30 s.
+  the work. At 1 GiB the run was stopped unfinished.
 - xarray's rolling mean is one sum and two counts. When any gap gives NaN, as by default, one pass gives the same.
 - The group-by followed the rule for products, that the largest operand stays. For 366 groups on 16 workers it
   moved 12.0 GiB of partials to avoid moving 3.75 GiB of data.
@@ -41,14 +41,24 @@ are about as fast as our reader, and we have not moved to either. Ours is one sh
 which is needed in any case for other stores and codecs, and for the guards against hostile chunks.
 
 **Against Dask.** `benchmarks/archive.py --gib 4 --cores 16 --pin --tight`, on an idle machine, one run each.
-"Tight" is with a third of the data as the limit. Dask had zarrs and bottleneck, and its best setting is shown.
+"Tight" is with a third of the data as the limit. Dask had zarrs and bottleneck. For the quantile and the
+resample it is the best of four settings. The other rows are from a second sitting, with one setting.
 
 | | Skerry | Tight | Dask | Times as fast | Target |
 |---|---|---|---|---|---|
-| Climatology, before the group-by's fix | 8.46 s | 9.09 s | 8.55 s | 1.01 | 4 |
-| Anomaly, before it | 11.08 s | 14.58 s | 17.08 s | 1.54 | 3 |
-| Quantile | 2.80 s | 3.93 s | 4.15 s | 1.48 | 2 |
-| Resample | 2.04 s | 2.00 s | 3.03 s | 1.49 | 2 |
+| Climatology | 4.17 s | 3.60 s | 8.37 s | 2.0 | 4 |
+| Anomaly | 9.69 s | 9.50 s | 13.60 s | 1.4 | 3 |
+| Quantile | 2.80 s | 3.93 s | 4.15 s | 1.5 | 2 |
+| Resample | 2.04 s | 2.00 s | 3.03 s | 1.5 | 2 |
+| Rechunk | 5.56 s | 6.55 s | 5.03 s | 0.9 | 1.6 |
+| Rolling mean | 4.01 s | 6.96 s | 20.09 s | 5.0 | 1.3 |
+
+Five targets are missed, and the rechunk is slower than Dask's. Do not count the sixth as met: a better-tuned Dask has
+taken 4.8 s for that rolling mean, on other data. Each analysis decodes the file once, and each tight run is within twice
+its ample one. Encoding this noisy data takes 2.4 s of any run that writes it all. Before the group-by's fix, the
+climatology took 8.46 s and the anomaly 11.08 s. The anomaly still moves the data three times: for the groups, for the
+subtraction, and to be written.
 
 **Not done.** `dask-array` with `frisky` was not tried, and nothing was run from S3 or on several machines. A worker does
 not read ahead, so its reading, computing and writing take turns. Without flox, xarray still reduces one group at a time.
+Under a limit of a few slabs, a formula of a file can be refused for its chunks' room, where reading it into a spilled array first would do.
