@@ -28,6 +28,7 @@ from skerry.plan.movement import resolved
 from skerry.plan.steps import Task
 from skerry.worker.shards import CHECK
 
+_LOADED_WHOLE = 0.8  # of the limit. Stages can work in place on an array that is up to this large
 MODULES = __name__, "skerry.io.store.format.zarr3"  # too slow to import in each worker
 # What a dry run has pretended to save, so that it can go on to plan the load.
 _imagined: weakref.WeakKeyDictionary[Program, dict[str, dict[Label, Spec]]] = (
@@ -141,7 +142,8 @@ def _emit(
 ) -> list[Value]:
     """An array that would crowd the memory is read as a file is: by chunks, as they are needed."""
     (spec,), limit = step.results, program.ledger.limit
-    if limit is None or 2 * spec.shard_bytes <= limit or not (spec.shape and spec.layout.plain):
+    fits = limit is None or spec.shard_bytes <= _LOADED_WHOLE * limit
+    if fits or not (spec.shape and spec.layout.plain):
         return program.emit(step)
     function = partial(chunks.stream, source=source, layout=spec.layout)  # type: ignore[arg-type]
     scratch = chunks.READ_BUFFERS * math.prod(chunk) * spec.dtype.itemsize
