@@ -224,6 +224,19 @@ def test_workers_do_not_wait_for_a_silent_bucket_one_after_another(monkeypatch):
             assert same_bits(sk.load("x")["more"], field(1))
 
 
+def test_a_store_that_falls_silent_as_a_save_takes_its_lease_gives_our_error(tmp_path, monkeypatch):
+    def timing_out(fleet, disks, method, *arguments):
+        if method == "renew":
+            fleet.silent.update(disks)
+        return ask(fleet, disks, method, *arguments)
+
+    ask = Fleet.ask
+    with sk.Mesh(1, store=tmp_path.as_uri()):
+        monkeypatch.setattr(Fleet, "ask", timing_out)
+        with pytest.raises(sk.StoreError):
+            sk.save(sk.ones(3), "x")
+
+
 def wait_for_many_loads(mesh, servers):
     """The servers fall silent after eight loads have been made, and before any has been read."""
     for k in range(8):

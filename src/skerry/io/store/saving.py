@@ -62,7 +62,7 @@ def attempt(
     """Write and commit a version. `own` has the disk on each rank's machine."""
     room = _make_room(catalog, catalog.copies * sum(spec.nbytes for spec in specs.values()))
     with catalog.saving(name) as version:
-        draft = Draft(catalog, version, {disk: room.get(disk, 0) for disk in catalog.view().seats})
+        draft = Draft(catalog, version, {disk: room.get(disk, 0) for disk in catalog.answering()})
         draft.begin(specs, own)
         addresses = tuple(catalog.fleet.addresses[disk] for disk in sorted(draft.room))
         disks = Disks(addresses, own, nonce())
