@@ -78,3 +78,21 @@ long enough to be left. Those have only their own tests.
 
 **Wrong guess.** Writing in place looked the most fragile part, as the old state is gone when a worker
 dies halfway. It never gave a wrong bit. Four of the five faults were where lazy loads and saves meet the lineage or the clock.
+
+## The last round
+
+These came after spill, cancelling and leaving slow machines had all landed.
+
+| Commit | Lanes | Seed | Faults | Reports |
+|---|---|---|---|---|
+| `050b20f` | 2 local, Ray | 687133 | 105 | None |
+| `394df0a` | 2 local, MPI, S3, Ray, Slurm | 228886 | 187 | 2, of a sixth fault in the library |
+| `009198e`, which fixes it | S3, local | 518126 | 32 | None |
+
+The sixth: a bucket that fell silent just as a save took its lease raised the inner `NoQuorum`, and not
+`StoreError`. Its test is in `test_found_by_chaos.py`.
+
+The second of these ran 11,093 calls, among them 1,500 acknowledged saves, 4,160 loads, 1,811 random programs
+and 1,132 turns of the long job, and 165 calls recovered unasked. Every driver was told within 21.1 s, and the last worker
+ended after 25.4 s. The longest call, recovery included, took 66 s. The open limit refused 6, 1 and 1 calls in the three.
+Since the fix, only the short third campaign has run.
