@@ -96,3 +96,32 @@ The second of these ran 11,093 calls, among them 1,500 acknowledged saves, 4,160
 and 1,132 turns of the long job, and 165 calls recovered unasked. Every driver was told within 21.1 s, and the last worker
 ended after 25.4 s. The longest call, recovery included, took 66 s. The open limit refused 6, 1 and 1 calls in the three.
 Since the fix, only the short third campaign has run.
+
+## A second reader's verdicts on the changes to the harness
+
+From the code, and from made-up records given to the checker. No campaign was run, and no campaign's record was read.
+`right` and `saved` consult neither excuse, so a wrong value that a call returns, or a stale load, is still reported.
+
+- **`is_worn_out`: not as strict.** It excuses a real failure, the open limit, and was widened twice after reports.
+  It never checks that the version was replaced. It asks only for the words "no sound copy", and for harm to two
+  machines since the save (one may be merely away now), though every repair between them succeeded. Given two repaired
+  faults and no other in force, it passed a `StoreError` in a step, a `MeshError` in `recover` or in a load of a name never saved
+  over, and even a `KeyError`. So it **can hide the loss of a current, confirmed save** that a recovery or a lazy read meets,
+  and a pin that failed to keep its version. A later load's own `StoreError` would show the first, unless the name is
+  saved over before then. It should demand a later save or removal of that name, and one of the library's errors.
+  The excuse that it replaced was loose too. Until then, the calls that it counts are not proved to be the open limit.
+- **`is_cramped`: justified, but too wide.** It touches only new work, large programs on the new driver, and no save.
+  But it passes any `PlanError` there, and is not counted. A call that raises also drops its findings, so a mismatch in a
+  program's first run is lost if its second is refused. It should match the message about memory, and be counted.
+- **The line about cancelled work: a fair correction.** The driver logs it as it dismisses the workers, and the 30 s stand.
+  Replacing workers with no cause is now reported, which is stricter. Two things are looser: that call's error has 120 s,
+  as in any recovery, and the line counts even when its cause is that the workers did not stop. Even under `"raise"`, a log line is then the news.
+- **Disks of 320 MiB: against the rule as it stands.** A limit was doubled after a failure whose cause was only inferred.
+  The new jobs do need more room, but nobody measured how much, and the disks filled under Ctrl-C and kills, where a leak of pins
+  or of half-made versions would show. It may hide such a leak, though no wrong value or lost save. Account for the bytes
+  in that campaign, or check that nothing unreferenced is left once the pins have lapsed.
+- **Ray nodes of 6 cores and 12 GiB, from 4 and 8: justified.** They came with the third driver, and in proportion.
+  Three meshes have 13 workers, and three machines had 12 cores. No check changed, though two drivers now have more slack.
+- **New jobs in the short campaign: accepted.** Its faults, deadline, random seed and assertions are the same, and with two drivers
+  and one harmed disk neither excuse can apply. The old jobs keep about two thirds of the draw. One thing is looser, in every lane:
+  `await_loads` now accepts a `hold`, which reads only the token, where it used to wait for a whole load.
