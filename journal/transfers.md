@@ -15,3 +15,6 @@ the bytes go by the links as before. So nothing has to know which workers are ne
 
 **What failed.** The first version retried by recursion, in a closure. That cycle kept the array that was
 being read alive, which a test of the bytes held after a recovery noticed.
+
+**Figures**, for 512 MiB on 2x2 on an AMD EPYC, in MB/s over three rounds: a plain copy 3,350 to 5,800, `asarray` 1,520 to 2,320,
+and `to_numpy` 670 to 1,030. The aim was half of a copy, and these are 0.4 and 0.2. The driver and the workers still take turns.

@@ -212,7 +212,7 @@ class Supervisor:
         if self._program.closed:
             return False
         if self.current.lasting and not self._reported:
-            self._reported = True  # the user must hear of it, as only they can mend it
+            self._reported = True  # the user must hear of it, as only they can fix it
             return False
         return self.released or (self.automatic and not self._given_up)
 
