@@ -41,6 +41,7 @@ _FRESH = 0.5  # seconds for which one look at the cluster serves every holder in
 _FREEING = 1.0  # seconds for workers to free their memory, before their cores go to the next mesh
 _PLACING = 90.0  # seconds that Ray may spend on placing a group, if a machine dies meanwhile
 _SETTLE = 0.02
+_TRIES = 3
 _removing = threading.Lock()
 
 
@@ -222,20 +223,28 @@ class RayGroup:
             outline = {"id": key, "name": _name_of(node)}
             outline |= {"address": node["NodeManagerAddress"], "cores": resources["CPU"]}
             outline |= {"memory": resources.get("memory", 2**62)}
-            inside = PlacementGroupSchedulingStrategy(self._group, bundles[key])
-            actor = _Actor.options(num_cpus=0, scheduling_strategy=inside)
-            self._actors.append(actor.remote(self._request.key, outline, cores))
-            self._starting[self._actors[-1].offer.remote()] = outline
+            self._ask(outline | {"bundle": bundles[key], "taken": cores, "tries": 1})
         self._heard = time.monotonic()
+
+    def _ask(self, node: dict[str, Any]) -> None:
+        inside = PlacementGroupSchedulingStrategy(self._group, node["bundle"])
+        actor = _Actor.options(num_cpus=0, scheduling_strategy=inside)
+        self._actors.append(actor.remote(self._request.key, node, node["taken"]))
+        self._starting[self._actors[-1].offer.remote()] = node
 
     def _start(self) -> Waiting | Granted | Ended:
         assert self._shape
         for task in ray.wait(list(self._starting), num_returns=len(self._starting), timeout=0)[0]:
-            node, self._heard = self._starting.pop(task), time.monotonic()
+            node = self._starting.pop(task)
             try:
                 self._offers.append(ray.get(task))
+                self._heard = time.monotonic()
             except ray.exceptions.RayError as error:
                 cause = str(error).strip().splitlines()[-1]
+                # A busy Ray sometimes drops an actor before it runs, on a machine that is sound.
+                if "never ran" in cause and node["tries"] < _TRIES:
+                    self._ask(node | {"tries": node["tries"] + 1})
+                    continue
                 reason = f"machine {node['name']} ({node['address']}) failed to start: {cause}"
                 return Ended(reason, suspects=(node["id"],))
         late, patience = list(self._starting.values()), self._request.patience
