@@ -94,10 +94,23 @@ class History:
         if not found or (call.begin["job"] in _LOADS and call.end["raised"] == "StoreError"):
             return False  # a load's own version is the current one
         saved = int(found[1], 16) / 1e9
+        if call.end["raised"] not in _REFUSALS or not self._was_replaced(saved, call.span[1]):
+            return False
         faults = [f for f in self.faults if saved < f["until"] and f["time"] < call.span[1]]
         harmed = {f["machine"] for f in faults if f["harm"] in _COSTS_COPIES}
         away = {f["machine"] for f in self.during(call) if f["harm"] in _TAKES_AWAY}
         return bool(harmed) and len(harmed | away) > 1
+
+    def _was_replaced(self, saved: float, by: float) -> bool:
+        """Whether the save that was under way at one time had been saved over by another."""
+        saves = self.of(*_SAVES)
+        return any(
+            other is not own and other.begin["name"] == own.begin["name"]
+            for own in saves
+            if own.span[0] <= saved <= own.span[1]
+            for other in saves
+            if saved < other.span[1] and other.span[0] < by
+        )
 
     def delays(self) -> Iterator[tuple[Event, str, float]]:
         """For each mesh that a fault doomed or failed, the seconds until its driver was told."""
@@ -224,7 +237,7 @@ def no_false_alarm(history: History) -> Iterator[str]:
         raised, faults = call.end.get("raised"), history.during(call)
         # An operation's own buffers are never spilled, and a large program's can be too large.
         is_cramped = raised == "PlanError" and _by(call) == "spill" and call.begin.get("big")
-        if is_cramped or history.is_worn_out(call):
+        if (is_cramped and "memory_limit" in call.end["message"]) or history.is_worn_out(call):
             continue
         if raised not in (None, "KeyboardInterrupt", *_REFUSALS):
             yield f"not one of the library's errors: {call}\n{call.end.get('trace')}"

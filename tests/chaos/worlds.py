@@ -20,7 +20,7 @@ from tests.support import network, slurm
 from tests.support.clusters import family, has, wait_for
 from tests.support.processes import is_alive
 
-_DISK_SIZE = "320M"  # for the versions that three drivers pin, and an old copy of them all
+_DISK_SIZE = "160M"
 _CLI = sys.executable, "-m", "skerry"
 _ROOM = "--cores=6", "--memory=12GiB"  # so that three machines can hold every mesh
 _S3_PORT = 5000

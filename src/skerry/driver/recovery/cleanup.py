@@ -40,7 +40,7 @@ class CheckpointCleanup:
         if self._process is None:
             # It waits as a shell, which costs no memory, and where a notebook's restart misses it.
             self._process = subprocess.Popen(
-                ["/bin/sh", "-c", 'read _ || exec "$@"', "skerry-janitor", *self._command],
+                ["/bin/sh", "-c", 'read _ || exec "$@"', "skerry-cleanup", *self._command],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
