@@ -106,15 +106,17 @@ def test_a_mesh_that_was_not_doomed_must_hear_of_its_failure_in_time_too():
     assert broken(parts) == {"never_hangs"}
 
 
-def test_a_recovery_may_miss_a_version_only_after_two_disks_have_lost_copies_of_it():
+def test_a_recovery_may_miss_only_a_replaced_version_of_which_two_disks_have_lost_copies():
     parts = sound()
     parts["recover"][1] |= {"raised": "MeshError", "message": _lost(saved=5)}
     parts["fault"][0] |= {"harm": "old_disk", "machine": 0}
     assert broken(parts) == {"recovers"}
     earlier = parts["fault"][0] | {"fault": 1, "time": 6.2, "machine": 1}
     parts["earlier"] = [earlier, {"kind": "settled", "time": 6.5, "fault": 1}]
+    assert broken(parts) == {"recovers"}, "that is the current version"
+    parts["recover"][1]["message"] = _lost(saved=3)
     assert not broken(parts)
-    parts["recover"][1]["message"] = _lost(saved=7)
+    earlier["time"], parts["earlier"][1]["time"] = 2.2, 2.5  # before it was saved
     assert broken(parts) == {"recovers"}
 
 
