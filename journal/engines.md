@@ -54,6 +54,10 @@ A recovery with no spare removes its group and asks for another, with fewer core
 **Ray can lose cores for good.** A group that is removed while a raylet is reserving its bundles keeps them (Ray's issue 64693). Fuzzing the head found it: two of four cores were gone
 after the first caller that hung up at once. A holder now waits until Ray is not placing its group. That narrows the race to the gap between two calls, and does not close it.
 
+**Ray under heavy load.** In one run of the tests beside a campaign of faults, Ray dropped an actor before it ran. A holder now asks again, though
+that has not been provoked since. In the same run, Ray stopped answering after a hundred drivers had hung up at once; the cause is unknown. In twenty more
+runs of that test, ten at a time beside forty busy loops, it did not recur, but five failed because an agent took over 20 s to start.
+
 **What was lost.** Our queue let a large mesh reserve cores. Ray starts whatever fits. On one busy computer, with nearly five times its cores asked for, a mesh of two cores waited over a minute behind meshes of one. So the forty drivers' two idlers now
 get their cores before the rest begin; the figures below are from before that change. Ray's way suits one team; people who must take turns have Slurm.
 

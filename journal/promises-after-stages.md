@@ -125,3 +125,12 @@ From the code, and from made-up records given to the checker. No campaign was ru
 - **New jobs in the short campaign: accepted.** Its faults, deadline, random seed and assertions are the same, and with two drivers
   and one harmed disk neither excuse can apply. The old jobs keep about two thirds of the draw. One thing is looser, in every lane:
   `await_loads` now accepts a `hold`, which reads only the token, where it used to wait for a whole load.
+
+## After that reading
+
+`is_worn_out` now demands one of the library's errors, and a later save of the same name. `is_cramped` demands the
+message about memory. The disks are 160 MiB again. Nobody else has read these three changes.
+
+With them, on the last code of the round, `python -m tests.chaos.campaign --lanes local local mpi s3 cluster slurm --faults 70`
+(seed 797121) struck 78 faults in 4,325 calls, with no violation. The slowest error took 20.1 s. Three calls met the open limit.
+The earlier, longer campaigns had the looser checker, and why two of their disks filled is still not known.
