@@ -98,4 +98,6 @@ Our memory is what all workers added, and JAX's is its whole process.
 - **That a plane always fits in a tile.** Tidewell's are 540 by 540, just too large, so the forecast could not work in place and needed 11 GiB.
   When memory is short, tiles may now be four times as large. Planes over 8 MiB still take two shards.
 - **That a load over half the limit should be streamed.** The main job then could not work in place either, and its dry run spilled 64 TB.
-- **That stores which bypass the cache would help.** A stage reads back what it has just written, so they were removed.
+
+Stores that bypass the cache, which [had helped](fusion.md), were removed because a stage reads back what it has just written.
+That was reasoned, and not measured.

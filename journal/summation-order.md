@@ -37,4 +37,4 @@ did not fit in the registers, and masks are slow. Milliseconds of one worker for
 | Four sums over members | 53.6 | 37.9 |
 | The whole warm `run`, s | 5.05 | 3.72 |
 
-The product and the sums now run at about half of what the hardware could give. `max` still goes through NumPy, at 15 ms.
+Each column is one run. `max` still goes through NumPy, at 15 ms.

@@ -1,6 +1,6 @@
 # Arrays between the driver and its own machine's workers
 
-**The problem.** `sk.asarray` and `to_numpy` ran at 150 to 210 MB/s on one machine, where a plain copy ran
+**The problem.** `sk.asarray` and `to_numpy` ran at 150 to 210 MB/s on one busy machine, where a plain copy ran
 at 4,000. Every tile was pickled, and went through the agent, by sockets.
 
 | Option | Why not, or why |
