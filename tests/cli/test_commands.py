@@ -4,8 +4,8 @@ import sys
 
 import pytest
 
+from skerry.node.config import claim, lasting_name
 from skerry.tools import cli
-from skerry.tools.node.config import claim, lasting_name
 
 
 def test_every_command_has_help(capsys: pytest.CaptureFixture[str]) -> None:

@@ -22,8 +22,8 @@ from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.finding import Finder
 from skerry.cluster.remote.launcher import RemoteLauncher
 from skerry.cluster.remote.protocol import Request, Waiting
+from skerry.node import ray_keys
 from skerry.tools import cli
-from skerry.tools.node import ray_keys
 from tests.support import faults, network
 from tests.support.clusters import command, family, free_ports, has, wait_for
 from tests.support.faults import signal_all, strike

@@ -20,7 +20,7 @@ from skerry.cluster.remote.pilot import link_secret
 from skerry.cluster.remote.placement import RayNode, shape_for
 from skerry.net.channel import Channel
 from skerry.net.wire import frame
-from skerry.tools.node import config, daemon
+from skerry.node import config, daemon
 from skerry.units import GiB
 from tests.fuzzing.harm import damaged
 from tests.fuzzing.peers import KEY, MACHINE, Peer, host_at, spoilt, wrong

@@ -62,8 +62,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     from skerry.cluster.local import allow_many_files, machine_memory
     from skerry.cluster.remote.protocol import parse_places
-    from skerry.tools.node.config import Config, claim_all, lasting_name, own_address, parse_ports
-    from skerry.tools.node.daemon import Node
+    from skerry.node.config import Config, claim_all, lasting_name, own_address, parse_ports
+    from skerry.node.daemon import Node
 
     _options.require_ray()
     ports = parse_ports(arguments.ports)

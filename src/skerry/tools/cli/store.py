@@ -120,7 +120,7 @@ def _administer(arguments: argparse.Namespace) -> int:
     from skerry.cluster.remote import secret
     from skerry.io.store import standalone
     from skerry.io.store.disks.link import disk_secret
-    from skerry.tools.node.config import claim_all, lasting_name
+    from skerry.node.config import claim_all, lasting_name
 
     if arguments.action == "join":
         print(f"the store will know you as {standalone.install(sys.stdin.read())}")

@@ -20,9 +20,9 @@ from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus
 from skerry.linux import adopt_orphans
 from skerry.net import connections, tls, watchdog
 from skerry.net.channel import Channel
-from skerry.tools.node import processes
-from skerry.tools.node.config import Config, Port
-from skerry.tools.node.membership import Membership
+from skerry.node import processes
+from skerry.node.config import Config, Port
+from skerry.node.membership import Membership
 
 _log = logging.getLogger(__name__)
 
@@ -119,9 +119,7 @@ class Node:
         config = self._config
         settings = self._heads, config.name, config.data, *config.place(Port.DISK), config.ports[0]
         return subprocess.Popen(
-            python_command(
-                "skerry.tools.node.run_disk", *map(str, (*settings, config.repair_after))
-            ),
+            python_command("skerry.node.run_disk", *map(str, (*settings, config.repair_after))),
             stdin=subprocess.PIPE,
             env=os.environ | {secret.VARIABLE: str(config.secret_file)},
             process_group=0,

@@ -18,8 +18,8 @@ from skerry.cluster.remote import probes, secret
 from skerry.cluster.remote.placement import software_label
 from skerry.cluster.remote.protocol import GATEWAY, NODE_VARIABLE, Place, connect
 from skerry.linux import end_with_parent
-from skerry.tools.node import ray_keys
-from skerry.tools.node.config import Config, Port
+from skerry.node import ray_keys
+from skerry.node.config import Config, Port
 from skerry.units import MiB
 
 _FIRST_ANSWER = 90.0  # seconds for Ray to start
@@ -58,7 +58,7 @@ class Membership:
         self._processes = [self._run([*ray, *self._ray_arguments()])]
         if head is None:
             ports = (str(config.ports[p]) for p in (Port.RAY_HEAD, Port.RAYLET, Port.GATEWAY))
-            gateway = python_command("skerry.tools.node.run_gateway", config.address, *ports)
+            gateway = python_command("skerry.node.run_gateway", config.address, *ports)
             self._processes.append(self._run(gateway))
 
     def trouble(self, elapsed: float) -> str | None:
