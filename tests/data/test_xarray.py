@@ -306,3 +306,26 @@ def test_a_region_counted_from_the_end_through_the_driver(mesh):
     xr.Dataset({"x": ("t", np.zeros(6))}).to_zarr(store, encoding={"x": {"chunks": 2}})
     xr.Dataset({"x": ("t", sk.ones(2))}).to_zarr(store, region=last)
     assert zarr.open_array(store, path="x")[...].tolist() == [0, 0, 0, 0, 1, 1]
+
+
+@pytest.mark.parametrize(
+    "select",
+    [
+        lambda x: x.isel(time=[0, 1, 13, 14]),
+        lambda x: x.isel(time=[13, 2], lat=3),
+        lambda x: x.isel(time=slice(12, 16)).transpose("lon", "time", "lat"),
+        lambda x: x.isel(time=track([1, 13]), lat=track([0, 6])),
+    ],
+)
+def test_a_selection_from_a_file_raises_once_a_chunk_that_it_uses_has_gone(
+    mesh, plain, tmp_path, select
+):
+    path = tmp_path / "in.zarr"
+    plain.to_zarr(path, encoding={"wind": {"chunks": (4, 7, 12)}})
+    lazy = select(xr.open_zarr(path, chunks=None)["wind"])
+    first, second = (lazy.chunk({}, chunked_array_type="skerry").data for _ in range(2))
+    (path / "wind/c/9/0/0").unlink()
+    np.testing.assert_array_equal(first.to_numpy(), select(plain["wind"]))
+    (path / "wind/c/3/0/0").unlink()
+    with pytest.raises(sk.StoreError, match="has changed since it was opened"):
+        second.to_numpy()

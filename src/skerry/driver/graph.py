@@ -152,6 +152,7 @@ class Graph:
         released = self.released
         while released:
             node = released.popleft()
+            assert node.holds > 0, "a value was released more often than it was held"
             node.holds -= 1
             if node.holds:
                 continue
@@ -163,6 +164,7 @@ class Graph:
 
     def store(self, node: Node, name: int) -> None:
         """The workers are about to compute it, and keep it."""
+        assert node.holds > 0, "only a held value has a hold on its operands to give up"
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
         self.pending.pop(node, None)

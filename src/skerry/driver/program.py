@@ -422,7 +422,13 @@ class Program:
                     node.refused = True
                     unfit.append(node)
         for node in unfit:
-            self._flush([node], [])
+            # The program may have dropped it since the batch was cut, or may do so at any moment.
+            if node.holds:
+                self.graph.hold(node)
+                try:
+                    self._flush([node], [])
+                finally:
+                    self.graph.released.append(node)
 
     def _send(
         self, nodes: list[Node], found: Schedule, idle: list[Node], payloads: Sequence[Payload]

@@ -4,14 +4,16 @@ xarray wraps a backend's array in layers that index and decode it. The usual lay
 our own, so that workers need not import xarray. Any other stack is sent to them as it is.
 """
 
+import itertools
 import os
 from functools import partial
 from typing import Any
 
 import numpy as np
 
+from skerry.errors import StoreError
 from skerry.io.formats import packing
-from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, stamp_of_path
+from skerry.io.formats.base import EMPTY, Decoder, File, Key, contiguous_grain, stamp_of_path
 from skerry.io.formats.netcdf import NetcdfFile
 from skerry.io.formats.zarrs import ZarrFile
 
@@ -48,6 +50,46 @@ class Wrapped(File):
         return self.origin.survey() if self.origin else super().survey()
 
 
+class Selection(Wrapped):
+    """Elements that xarray picks from `source`. Their positions are not the source's, so each read
+    works out which of its parts it used, and checks those."""
+
+    def __init__(self, array: Any, grain: tuple[int, ...], source: File) -> None:
+        super().__init__(array, grain, None, None)
+        source.check()
+        self.name, self._source, self._stamps = source.name, source, source.survey()
+
+    def read(self, key: Key) -> np.ndarray:
+        block = super().read(key)
+        positions = [np.arange(side.start, side.stop, side.step) for side in key]
+        for layer, below in itertools.pairwise(_layers(self.array)):
+            positions = _positions_below(layer, below.shape, positions)
+        sides = zip(positions, self._source.part_shape, strict=True)
+        for part in itertools.product(*(np.unique(p // size).tolist() for p, size in sides)):
+            if (stamp := self._source.stamp(part)) != self._stamps[part] or stamp == EMPTY:
+                raise StoreError(
+                    f"its part {part} has changed since it was opened, or is cut short"
+                )
+        return block
+
+
+def _positions_below(
+    layer: Any, shape: tuple[int, ...], read: list[np.ndarray]
+) -> list[np.ndarray]:
+    """For each dimension of the array that a layer wraps, the positions that a read may reach."""
+    if type(layer).__name__ == "LazilyIndexedArray":
+        chosen = [np.arange(size)[k] for size, k in zip(shape, layer.key.tuple, strict=True)]
+        sides = iter(read)
+        return [p[next(sides)] if p.ndim else p[None] for p in chosen]
+    if type(layer).__name__ == "LazilyVectorizedIndexedArray":
+        return [
+            np.unique(k[np.ix_(*(p if n > 1 else [0] for p, n in zip(read, k.shape)))]) % size
+            for size, k in zip(shape, layer.key.tuple, strict=True)
+        ]
+    keeps_positions = layer.shape == shape and not hasattr(layer, "key")
+    return read if keeps_positions else list(map(np.arange, shape))
+
+
 def innermost(data: Any) -> Any:
     return _layers(data)[-1]
 
@@ -74,9 +116,11 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
     untouched = data.shape == backend.shape and all(
         isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
     )
-    origin = file if untouched else None
+    origin, path = file if untouched else None, _path(backend)
     grain = origin.grain if origin else chunks or contiguous_grain(data.shape)
-    return Wrapped(data, grain, origin, _path(backend)), ...
+    if file and not (origin or path):
+        return Selection(data, grain, file), ...
+    return Wrapped(data, grain, origin, path), ...
 
 
 def _layers(data: Any) -> list[Any]:
