@@ -8,6 +8,7 @@ import re
 import subprocess
 import sys
 import termios
+import time
 import types
 
 import skerry as sk
@@ -110,3 +111,16 @@ def test_saves_and_reads_have_bars_in_a_notebook(tmp_path, monkeypatch, capsys):
             assert not mesh._closing.wait(0.1)  # hosts report once a second
     shown = capsys.readouterr().out
     assert all(x in shown for x in ("saving ones (16.0 MiB)", "reading"))
+
+
+def test_a_file_is_told_the_running_line_and_how_far_it_has_got(monkeypatch, capsys):
+    def slowly(comm):
+        time.sleep(0.7)
+        return 0.0
+
+    monkeypatch.delenv("TQDM_DISABLE", raising=False)
+    monkeypatch.setattr(progress, "DELAY", 0)
+    monkeypatch.setattr(progress, "NOTED_EVERY", 0)
+    with sk.Mesh(2):
+        float(sk.local_map(slowly, placements=(sk.Replicate(),)))
+    assert re.search(r"\d+% after \d+ s: test_scripts.py:\d+  float\(sk", capsys.readouterr().err)

@@ -111,6 +111,8 @@ class Reading(NamedTuple):
     call: int = 0  # that ping's number, if there is one
     ran: float = 0.0  # seconds on a core so far, by the kernel's count
     queued: float = 0.0  # and ready to run, while others had the core
+    read: float = 0.0  # seconds of `busy` that went on loading
+    wrote: float = 0.0  # and on saving
 
 
 class Heartbeat(NamedTuple):

@@ -1,5 +1,5 @@
 """Progress bars for long waits. They are drawn by the thread that waits, so a notebook puts them
-under the right cell, and never into a pipe or a file."""
+under the right cell. A pipe or a file gets a plain line now and then instead."""
 
 import contextlib
 import logging
@@ -15,6 +15,7 @@ from skerry.units import format_bytes
 
 DELAY = 1.0  # seconds; anything shorter shows nothing
 _LOGGED = 10.0  # seconds; anything longer is logged
+NOTED_EVERY = 30.0  # seconds of waiting, between lines that say how far the job has got
 _FORMAT = "{desc} {percentage:3.0f}%|{bar}| {elapsed}<{remaining}"
 _log = logging.getLogger("skerry")
 
@@ -27,6 +28,7 @@ class Job:
         self._done, self._stage, self._began = 0, total, time.monotonic()
         self._bar: Any = None
         self._site = self._begun = 0
+        self._shown = self._began
 
     def stage(self, size: int) -> None:
         """What went before is done, and the next `size` bytes begin."""
@@ -39,11 +41,25 @@ class Job:
             if time.monotonic() - self._began < DELAY:
                 return
             self._bar = _new_bar(self._title(), time.monotonic() - self._began)
+        if self._label:
+            share = (self._done + min(filed, self._stage)) / max(self._total, 1)
         if self._bar is not False:
             self._bar.set_description_str(self._title(), refresh=False)
-            if self._label:
-                share = (self._done + min(filed, self._stage)) / max(self._total, 1)
             self._bar.update(max(0, min(share, 1) - self._bar.n))
+        now = time.monotonic()
+        _current.unnoted, self._shown = _current.unnoted + now - self._shown, now
+        if _current.unnoted >= NOTED_EVERY:
+            _current.unnoted = 0.0
+            self._note(share, now - self._began)
+
+    def _note(self, share: float, seconds: float) -> None:
+        """A batch job's output should show progress, though its script never set up logging."""
+        what = self._title() if self._label or not self._site else sites.brief(self._site)
+        line = f"skerry: {min(max(share, 0), 1):.0%} after {seconds:.0f} s: {what}"
+        if _log.isEnabledFor(logging.INFO):
+            _log.info("%s", line)
+        elif self._bar is False and sys.stderr and not os.environ.get("TQDM_DISABLE"):
+            print(time.strftime("%H:%M:%S"), line, file=sys.stderr, flush=True)
 
     def close(self) -> None:
         if self._bar is not None:
@@ -64,6 +80,7 @@ class Job:
 
 class _Current(threading.local):
     job: Job | None = None
+    unnoted = 0.0  # seconds, over any number of waits, since the last line about progress
 
 
 _current = _Current()

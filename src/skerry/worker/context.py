@@ -47,6 +47,7 @@ class Slot(IntEnum):
     LIMIT = 18  # the last collective that any rank has entered, or -1 until that is known
     ENTERED = 19  # the last that this one has
     ALONE = 20  # the batch of the running instruction, if no other rank takes part in that
+    READ, WROTE = 21, 22  # nanoseconds of its work that went on loading, and on saving
 
 
 _STATE, _SINCE, _IDLED, _WAITED = map(int, (Slot.STATE, Slot.SINCE, Slot.IDLED, Slot.WAITED))
@@ -113,6 +114,14 @@ class Worker:
             yield
         finally:
             self.bytes_moved = self.board[Slot.RECEIVED] = moved
+
+    @contextlib.contextmanager
+    def timing(self, slot: Slot) -> Iterator[None]:
+        began = time.monotonic_ns()
+        try:
+            yield
+        finally:
+            self.board[slot] += time.monotonic_ns() - began
 
     def note_work(self) -> None:
         enter(self.board, State.WORKING)

@@ -121,7 +121,8 @@ def write(worker: Worker, shards: list[Any], disks: Disks, targets: Sequence[Tar
             box, codec = target.layout.box(worker.rank), Codec(target.saved)
             tasks += [(target, codec, shard, box, index) for index in target.saved.indices(box)]
     try:
-        _for_each(worker, put, tasks)
+        with worker.timing(Slot.WROTE):
+            _for_each(worker, put, tasks)
     except OSError:
         if not written.failures:
             raise
@@ -219,7 +220,8 @@ def _scatter(
     try:
         disks = source.disks._replace(operation=_backlog(worker))
         reader = _Reader(source._replace(disks=disks), _courier(disks, worker.rank))
-        _for_each(worker, get, indices)
+        with worker.timing(Slot.READ):
+            _for_each(worker, get, indices)
     except (StoreError, MeshError, MemoryError):
         raise
     except Exception as error:
