@@ -5,6 +5,9 @@ from collections.abc import Callable, Iterator
 import hypothesis
 import pytest
 
+# Before Skerry is imported, here and in every process that a test starts. See `worker.memory`.
+os.environ.setdefault("SKERRY_POISON", "1")
+
 import skerry as sk
 
 

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import math
 import mmap
+import os
 import weakref
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -17,6 +18,8 @@ HUGE_PAGE = 2**21
 _LARGE = 2**20
 _LINE = 64
 _KEPT_SCRATCH = 8 * _LARGE
+# Tests set this, so that reading memory that nothing has written gives a plainly wrong answer.
+_POISON = bool(os.environ.get("SKERRY_POISON"))
 _MADV_POPULATE_WRITE = 23  # before Linux 5.14 it fails, harmlessly
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 # An array's address is the first field after its header. NumPy's own ways to it are much slower.
@@ -127,11 +130,18 @@ def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     if spill.takes(nbytes):
         return np.ndarray(shape, dtype, spill.allocate(nbytes))
     if nbytes < _LARGE:
-        return usage.count(np.empty(shape, dtype))
+        return usage.count(poisoned(np.empty(shape, dtype)))
     try:
-        return usage.count(np.ndarray(shape, dtype, pool.take(nbytes)))
+        return usage.count(poisoned(np.ndarray(shape, dtype, pool.take(nbytes))))
     except OSError as error:
         raise MemoryError(f"could not allocate {nbytes} bytes: {error}") from None
+
+
+def poisoned(array: np.ndarray) -> np.ndarray:
+    """Under test, fill a contiguous array with huge numbers, which `nanmean` would not skip."""
+    if _POISON and not array.dtype.hasobject:
+        ctypes.memset(address(array), 0x7F, array.nbytes)
+    return array
 
 
 def untouched(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
@@ -222,6 +232,7 @@ class Scratch:
         if len(self.bytes) < nbytes:
             block = np.empty(nbytes + _LINE, np.uint8)
             self.bytes = block[-address(block) % _LINE :]
+        poisoned(self.bytes[:nbytes])
 
     def __del__(self) -> None:
         if len(self.bytes) <= _KEPT_SCRATCH and len(pool.scratch) < 2:

@@ -34,6 +34,7 @@ from tests.support.programs.writing import (
     execute,
     generate,
 )
+from tests.support.stages import recut
 
 _LARGEST = 30_000
 
@@ -233,6 +234,8 @@ def examine_staged(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> bool:
 
     with compiled_loops(fused, always=rng.random() < 0.4):
         peak = attempt(None, None)
+        with recut(fused, 2, program.seed):
+            assert_same_bits(want, run(program, fused), nan_payloads=True)
     if rng.random() < 0.4:
         attempt(int(peak * rng.uniform(0.1, 0.9)) + 1, GiB)
         return True

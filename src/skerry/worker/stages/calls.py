@@ -12,6 +12,7 @@ from skerry.worker.loops.fused import FusedLoop
 from skerry.worker.loops.ir import COMPILED, Line, interpret
 from skerry.worker.stages.boxes import Spans
 from skerry.worker.stages.patches import Patch
+from skerry.worker.stages.writeback import Read
 
 MOST_REGIONS = 256
 _SHORT_ROW = 4  # elements. With fewer, it is quicker to gather along another dimension
@@ -46,9 +47,10 @@ class Operand(NamedTuple):
     patch: Patch
     dtype: np.dtype
     column: int
+    spans: Spans
 
     def array(self, row: Sequence[int], memory: Sequence[np.ndarray]) -> np.ndarray:
-        (_, (number, shift), _, strides), dtype, k = self
+        (_, (number, shift), _, strides), dtype, k, _ = self
         shape = row[k + 1 : k + 1 + len(strides)]
         if 0 in shape:
             return np.empty(shape, dtype)
@@ -62,8 +64,8 @@ class KernelCall(NamedTuple):
     result: Operand
 
     @property
-    def reads(self) -> list[Patch]:
-        return [operand.patch for operand in self.operands]
+    def reads(self) -> list[Read]:
+        return [Read(x.patch, x.spans, x.dtype.itemsize) for x in self.operands]
 
     @property
     def writes(self) -> list[Patch]:
@@ -72,7 +74,7 @@ class KernelCall(NamedTuple):
 
 def operand(frames: Frames, patch: Patch, dtype: np.dtype, spans: Spans) -> Operand:
     offset = patch.offset + sum(span.first * step for span, step in zip(spans, patch.strides))
-    return Operand(patch, dtype, frames.add(offset, *(span.length for span in spans)))
+    return Operand(patch, dtype, frames.add(offset, *(span.length for span in spans)), spans)
 
 
 def has_elements(spans: Spans) -> Any:
@@ -119,7 +121,11 @@ class LoopCall:
         self.is_disjoint = is_disjoint
         leaves = [line.dtype for line in lines if line.name == "leaf"]
         self._dtypes = list(map(np.dtype, (*leaves, *(lines[k].dtype for k in results))))
-        self.reads = list({p for _, own in regions for p in own[: len(leaves)]})
+        self.reads = {
+            Read(patch, spans, dtype.itemsize)
+            for _, own in regions
+            for patch, dtype in zip(own[: len(leaves)], self._dtypes)
+        }
         self.writes = regions[0][1][len(leaves) :]
         self._box = frames.add(*(end for span in spans for end in (span.first, span.length)))
 

@@ -11,13 +11,13 @@ from skerry.plan.steps import Compute
 from skerry.plan.views import Reshape
 from skerry.worker import pieces
 from skerry.worker.loops.ir import Expression, Line
-from skerry.worker.stages import calls, patches
-from skerry.worker.stages.boxes import Boxes, Spans, local_pieces
+from skerry.worker.stages import calls, patches, writeback
+from skerry.worker.stages.boxes import Boxes, Span, Spans, local_pieces
 from skerry.worker.stages.calls import Frames, KernelCall, LoopCall
 from skerry.worker.stages.patches import Block, Patch
 
-# The blocks of memory are these two, then the inputs, and then the results.
-SCRATCH, CONSTANTS, FIRST_INPUT = 0, 1, 2
+# The blocks of memory are these three, then the inputs, and then the results.
+SCRATCH, CONSTANTS, DELAYED, FIRST_INPUT = range(4)
 CONSTANT_BYTES = 32  # the widest dtype's
 
 _MOST_PATCHES = 128  # a view of more is copied, so that views of it stay simple
@@ -41,13 +41,10 @@ class _Loop:
 
 
 class Lowered:
-    """`over` has, for each result, the input whose memory it takes. `staged` are the results that
-    must wait in scratch until the tile has finished reading that input."""
+    """`delayed` are the results that must wait elsewhere until the input beneath has been read."""
 
-    def __init__(
-        self, stage: Stage, rank: int, boxes: Boxes, over: Sequence[int | None], staged: set[int]
-    ) -> None:
-        self._stage, self._rank, self._boxes, self.over = stage, rank, boxes, over
+    def __init__(self, stage: Stage, rank: int, boxes: Boxes, delayed: set[int]) -> None:
+        self._stage, self._rank, self._boxes, over = stage, rank, boxes, stage.over
         self.frames = Frames(boxes.grid)
         self.calls: list[KernelCall | LoopCall] = []
         self.constants: list[tuple[int, int | None, np.dtype]] = []  # member, argument and dtype
@@ -62,10 +59,10 @@ class Lowered:
                 self._readers[operand].add(slot)
         stored = [] if stage.lazy else [sink.slot for sink in stage.sinks[: len(stage.results)]]
         outs = {slot: self._stored(slot, FIRST_INPUT + k) for k, slot in enumerate(stored, first)}
+        rings = {k: self._ring(stored[k]) for k in sorted(delayed)}
+        targets = outs | {stored[k]: ring for k, ring in rings.items()}
         self._direct = {
-            slot: outs[slot]
-            for k, slot in enumerate(stored)
-            if k not in staged and self._own(slot) == boxes.needed[slot]
+            slot: targets[slot] for slot in stored if self._own(slot) == boxes.needed[slot]
         }
         for slot in range(first, len(boxes.specs)):
             if slot in boxes.needed and 0 not in boxes.shapes[slot]:
@@ -75,13 +72,14 @@ class Lowered:
         for loop in list(self._open.values()):
             self._close(loop)
 
-        last = {
-            slot: self._flattened(slot, self._own(slot)) if k in staged else self._views[slot]
-            for k, slot in enumerate(stored)
-        }
-        for k, slot in sorted(enumerate(stored), key=lambda result: result[0] in staged):
-            if last[slot] is not outs[slot]:
-                self._copy(self._changed(last[slot], outs[slot], over[k]), outs[slot], slot)
+        for k, slot in enumerate(stored):
+            if (view := self._views[slot]) is not targets[slot]:
+                view = view if k in delayed else self._changed(view, outs[slot], over[k])
+                self._copy(view, targets[slot], slot)
+        self.delayed_bytes = 0
+        self.last_copies: list[tuple[Patch, Patch, np.dtype]] = []  # from and to, after all tiles
+        for k, (ring,) in rings.items():
+            self._write_back(k, ring, outs[stored[k]])
         if stage.lazy:
             slot = stage.sinks[0].slot
             self.view = self._views[slot]
@@ -92,11 +90,11 @@ class Lowered:
     def hazards(self) -> set[int]:
         """The results that are written while the input beneath them has yet to be read."""
         found = set()
-        for k, given in enumerate(self.over):
+        for k, given in enumerate(self._stage.over):
             out = Block(FIRST_INPUT + len(self._stage.inputs) + k)
             written = None
             for call in self.calls if given is not None else ():
-                reads = [p for p in call.reads if p.block.number == FIRST_INPUT + (given or 0)]
+                reads = [p for p, *_ in call.reads if p.block.number == FIRST_INPUT + (given or 0)]
                 if own := next((p for p in call.writes if p.block == out), None):
                     in_step = isinstance(call, LoopCall) and call.is_disjoint
                     reads = [p for p in reads if not (in_step and _is_same_place(p, own))]
@@ -105,11 +103,54 @@ class Lowered:
                     found.add(k)
         return found
 
+    def _ring(self, slot: int) -> list[Patch]:
+        shape, itemsize = self._boxes.shapes[slot], self._boxes.specs[slot].dtype.itemsize
+        strides = _tile_strides(shape, [span.longest for span in self._own(slot)], itemsize)
+        return patches.covering(shape, Block(DELAYED, self.frames.add(0)), 0, strides)
+
+    def _write_back(self, result: int, ring: Patch, out: list[Patch]) -> None:
+        """Give each tile's cell its slot in the ring, and end each tile with a copy out of it."""
+        boxes, slot = self._boxes, self._stage.sinks[result].slot
+        given, cells, dtype = self._stage.over[result], self._own(slot), boxes.specs[slot].dtype
+        assert given is not None
+        if _keeps_to_its_cell(boxes, slot, given):
+            delay = writeback.at_once(boxes.grid)
+        else:
+            beneath = FIRST_INPUT + given
+            reads = {
+                x for call in self.calls for x in call.reads if x.patch.block.number == beneath
+            }
+            delay = writeback.delay(boxes.grid, boxes.shapes[slot], dtype.itemsize, cells, reads)
+        size = -(-math.prod(span.longest for span in cells) * dtype.itemsize // _LINE) * _LINE
+        shift = self.delayed_bytes + size * delay.slot.reshape(boxes.grid)
+        shift = shift - sum(span.first * step for span, step in zip(cells, ring.strides))
+        self.frames.columns[ring.block.shift] = shift
+        self.delayed_bytes += size * delay.slots
+
+        def by_tile(column: np.ndarray) -> np.ndarray:
+            return np.broadcast_to(column, boxes.grid).ravel()
+
+        def of_copied(column: np.ndarray) -> np.ndarray:
+            return by_tile(column)[delay.copied].reshape(boxes.grid)
+
+        is_due = delay.copied.reshape(boxes.grid) >= 0
+        spans = tuple(Span(of_copied(span.start), of_copied(span.stop) * is_due) for span in cells)
+        source = ring._replace(block=Block(DELAYED, self.frames.add(of_copied(shift))))
+        if cells:
+            self._copy([source], out, slot, spans)
+        ends = [(by_tile(span.start), by_tile(span.stop)) for span in cells]
+        # A single number has no side that could be empty, so it is always copied at the end.
+        for tile in delay.left if cells else [0]:
+            box = tuple((int(start[tile]), int(stop[tile])) for start, stop in ends)
+            held = Patch(box, Block(DELAYED), int(np.ravel(shift)[tile]), ring.strides)
+            self.last_copies.append((held, out[0]._replace(box=box), dtype))
+
     def _add(self, slot: int) -> None:
         number = slot - len(self._stage.inputs)
         step, operands = self._stage.members[number]
         if is_view(step):
             self._views[slot] = self._view(slot)
+            patches.check_covered(self._views[slot], self._boxes.needed[slot], step.name)
             if len(self._views[slot]) > _MOST_PATCHES and slot not in self._boxes.own:
                 self._views[slot] = self._flattened(slot, self._boxes.needed[slot])
         elif type(step) is Compute and isinstance(step.kernel, Pointwise) and step.kernel.typed:
@@ -254,11 +295,7 @@ class Lowered:
         for group, _ in groups:
             for d in [d for d in group if any(lengths[e] > 1 for e in group if e < d)]:
                 lengths[d] = shape[d]
-        strides = patches.dense_strides(tuple(lengths), itemsize)
-        # A side of length 1 may have any stride. That of the whole shard lets it be merged.
-        for d in reversed(range(len(shape) - 1)):
-            if lengths[d] == 1:
-                strides[d] = strides[d + 1] * shape[d + 1]
+        strides = _tile_strides(shape, lengths, itemsize)
         shift = -sum(span.first * step for span, step in zip(spans, strides))
         block = Block(SCRATCH, self.frames.add(shift))
         self._sizes[block] = -(-math.prod(lengths) * itemsize // _LINE) * _LINE
@@ -267,7 +304,9 @@ class Lowered:
     def _place_scratch(self) -> int:
         """Blocks take the places of those that no later call reads, which are still in cache."""
         last = {
-            p.block: k for k, call in enumerate(self.calls) for p in (*call.reads, *call.writes)
+            p.block: k
+            for k, call in enumerate(self.calls)
+            for p in (*(read.patch for read in call.reads), *call.writes)
         }
         if self._stage.lazy and self.calls:
             last[self.tile.patch.block] = len(self.calls)
@@ -302,32 +341,34 @@ class Lowered:
 
 
 def lower(stage: Stage, rank: int, boxes: Boxes) -> Lowered:
-    def is_safe(slot: int, given: int) -> bool:
-        """Whether no tile reads a part of the input that another tile writes."""
-        sides = zip(boxes.needed.get(given, ()), boxes.own[slot], strict=False)
-        return all(
-            ((own.start <= read.start) & (read.stop <= own.stop) | (read.length == 0)).all()
-            for read, own in sides
-        ) and _is_cut_by_every_loop(boxes, slot)
-
-    over = [
-        given if given is not None and is_safe(sink.slot, given) else None
-        for sink, given in zip(stage.sinks, stage.over)
-    ]
-    staged: set[int] = set()
-    while hazards := (found := Lowered(stage, rank, boxes, over, staged)).hazards():
-        assert not hazards <= staged
-        staged |= hazards
-    return found
+    in_place = {
+        k: (sink.slot, given)
+        for k, (sink, given) in enumerate(zip(stage.sinks, stage.over))
+        if given is not None and 0 not in boxes.shapes[sink.slot]
+    }
+    delayed = {k for k, pair in in_place.items() if not _keeps_to_its_cell(boxes, *pair)}
+    while hazards := (lowered := Lowered(stage, rank, boxes, delayed)).hazards() - delayed:
+        delayed |= hazards
+    return lowered
 
 
-def _is_cut_by_every_loop(boxes: Boxes, slot: int) -> bool:
-    """Otherwise two tiles have the same box, and the second would read what the first wrote."""
-    shapes = [span.start.shape for span in boxes.own[slot]]
-    return (
-        np.broadcast_shapes((1,) * len(boxes.grid), *shapes) == boxes.grid
-        or 0 in boxes.shapes[slot]
+def _keeps_to_its_cell(boxes: Boxes, slot: int, given: int) -> bool:
+    """Whether each tile writes a box of its own, and reads no other part of the input beneath."""
+    cells = boxes.own[slot][: len(boxes.shapes[slot])]
+    cut = np.broadcast_shapes((1,) * len(boxes.grid), *(span.start.shape for span in cells))
+    return (cut, boxes.shapes[slot]) == (boxes.grid, boxes.shapes[given]) and all(
+        ((cell.start <= read.start) & (read.stop <= cell.stop) | (read.length == 0)).all()
+        for read, cell in zip(boxes.needed.get(given, ()), cells)
     )
+
+
+def _tile_strides(shape: Shape, lengths: Sequence[int], itemsize: int) -> list[int]:
+    strides = patches.dense_strides(tuple(lengths), itemsize)
+    # A side of length 1 may have any stride. That of the whole shard lets it be merged.
+    for d in reversed(range(len(shape) - 1)):
+        if lengths[d] == 1:
+            strides[d] = strides[d + 1] * shape[d + 1]
+    return strides
 
 
 def _is_same_place(a: Patch, b: Patch) -> bool:

@@ -2,11 +2,13 @@
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import numpy as np
 
 from skerry.layout.overlap import within
 from skerry.plan.kernel import Shape
-from skerry.worker.stages.boxes import Piece
+from skerry.worker.stages.boxes import Piece, Spans
 
 
 class Block(NamedTuple):
@@ -21,6 +23,39 @@ class Patch(NamedTuple):
     block: Block
     offset: int
     strides: tuple[int, ...]
+
+    def array(self, block: np.ndarray, dtype: np.dtype) -> np.ndarray:
+        """Its elements, if its block has no shift."""
+        offset = self.offset + sum([a * step for (a, _), step in zip(self.box, self.strides)])
+        return np.ndarray([b - a for a, b in self.box], dtype, block, offset, self.strides)
+
+
+def check_covered(patches: Sequence[Patch], spans: Spans, name: str) -> None:
+    """Raise if some tile needs an element that no patch holds: it would read stale memory."""
+    hull = [(int(span.start.min()), int(span.stop.max())) for span in spans]
+    holes = [hull] if all(a < b for a, b in hull) else []
+    for patch in patches:
+        holes = [rest for hole in holes for rest in _without(hole, patch.box)]
+    for hole in holes:
+        meets = ((span.start < b) & (a < span.stop) for span, (a, b) in zip(spans, hole))
+        if np.any(math.prod(meets)):
+            raise RuntimeError(
+                f"a stage needs the box {hole} of {name}, which its operands do not hold. This is "
+                f"a bug in Skerry: please report it. Meanwhile, open the mesh with fuse=False"
+            )
+
+
+def _without(box: list[tuple[int, int]], cut: Sequence[tuple[int, int]]) -> list[list[Any]]:
+    """Boxes that make up what is left of `box`."""
+    common = [(max(a, c), min(b, d)) for (a, b), (c, d) in zip(box, cut)]
+    if any(a >= b for a, b in common):
+        return [box]
+    return [
+        [*common[:d], rest, *box[d + 1 :]]
+        for d, ((a, b), (c, e)) in enumerate(zip(box, common))
+        for rest in ((a, c), (e, b))
+        if rest[0] < rest[1]
+    ]
 
 
 def covering(shape: Shape, block: Block, offset: int, strides: Sequence[int]) -> list[Patch]:

@@ -13,6 +13,7 @@ from skerry.layout.tiles import Box, extent, inside, intersect, relative, sides
 from skerry.plan.kernel import ShapeDtype, TileFunction
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Compute, Generate, Step
+from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local, Patchwork
@@ -25,6 +26,7 @@ from skerry.worker.stages.lowering import CONSTANT_BYTES, Lowered, lower
 Handler = Callable[[list[Any], Any], Sequence[Local]]
 
 _FRAMES = 512  # tiles whose frames are worked out together
+_SMALL_RING = 4 * MiB
 
 
 class _Form:
@@ -70,13 +72,16 @@ class StageRunner:
         """The results, and the error of each member that raised. Its elements are then zeros."""
         form = self.form(self.stage.extents)
         outs = [
-            memory.empty(*wanted) if given is None else shards[given].view(wanted.dtype)
-            for wanted, given in zip(self.wanted, form.lowered.over, strict=True)
+            memory.empty(*wanted) if given is None else np.ndarray(*wanted, shards[given])
+            for wanted, given in zip(self.wanted, self.stage.over, strict=True)
         ]
         run = _Run(self, form, [*shards, *outs], arguments)
         for start in range(0, form.count if form.lowered.calls else 0, _FRAMES):
             run.tiles(start, min(start + _FRAMES, form.count))
             self.worker.note_work()
+        for held, place, dtype in form.lowered.last_copies:
+            into = place.array(run.memory[place.block.number], dtype)
+            into[...] = held.array(run.memory[held.block.number], dtype)
         return outs, run.errors
 
     def defer(self, shards: list[np.ndarray], arguments: Sequence[Any]) -> Local:
@@ -85,12 +90,9 @@ class StageRunner:
         if form.lowered.calls:
             return _Streamed(self, shards, arguments)
         blocks, found = _Run(self, form, shards, arguments).memory, []
-        for box, block, offset, strides in form.lowered.view:
-            offset += sum([start * step for (start, _), step in zip(box, strides)])
-            place = tuple(itertools.starmap(slice, box))
-            found.append(
-                (place, np.ndarray(extent(place), dtype, blocks[block.number], offset, strides))
-            )
+        for patch in form.lowered.view:
+            place = tuple(itertools.starmap(slice, patch.box))
+            found.append((place, patch.array(blocks[patch.block.number], dtype)))
         if len(found) > 1:
             return Patchwork(shape, dtype, found)
         return found[0][1] if found else np.empty(shape, dtype)
@@ -120,7 +122,10 @@ class _Run:
             elif member >= 0 and isinstance(step := members[member].step, Generate):
                 into[()] = step.function([], *arguments[member])
         self._scratch = memory.Scratch(lowered.scratch)
-        self.memory = [self._scratch.bytes, constants, *arrays]
+        # A ring of a tile or two is scratch like any other. A larger one is counted as an array is.
+        is_large = lowered.delayed_bytes > _SMALL_RING
+        ring = (memory.empty if is_large else np.empty)((lowered.delayed_bytes,), np.dtype("B"))
+        self.memory = [self._scratch.bytes, constants, memory.poisoned(ring), *arrays]
         self._addresses = np.array([memory.address(block) for block in self.memory], np.uint64)
         self._functions = {
             call.member: self._function(call.member)

@@ -1,0 +1,89 @@
+"""A stage must be right however it is cut, and whichever input a result is written over.
+
+The driver asks for few of those ways. Here the workers run each stage again in ways that are drawn
+at random, and compare the bytes.
+"""
+
+import contextlib
+import dataclasses
+import random
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+import skerry as sk
+from skerry.plan.stages import Sink, Stage
+from skerry.plan.steps import Task
+from skerry.worker.handlers import prepare
+from skerry.worker.stages.boxes import Boxes
+from skerry.worker.stages.running import StageRunner
+
+_store = StageRunner.store
+
+
+@contextlib.contextmanager
+def recut(mesh: sk.Mesh, times: int, seed: int = 0) -> Iterator[list[int]]:
+    """Gives a list, which ends up with how many results each worker wrote over an input."""
+    written_over: list[int] = []
+    with mesh._program.lock:
+        mesh._program.ask(_RECUT, (), (times, seed))
+        try:
+            yield written_over
+            mesh.wait()
+        finally:
+            with contextlib.suppress(sk.MeshError):
+                written_over += mesh._program.ask(_RECUT, (), (0, 0)).values()
+
+
+def _recut(worker: Any, _: object, times: int, seed: int) -> None:
+    worker.reply, rng = getattr(StageRunner.store, "written_over", 0), random.Random(seed)
+
+    def store(runner: StageRunner, shards: list[np.ndarray], arguments: Any) -> Any:
+        if any(step.is_file or step.foreign for step, _ in runner.stage.members):
+            return _store(runner, shards, arguments)
+        saved = [np.array(x) for x in shards]
+        want, errors = _store(runner, shards, arguments)
+        for _ in range(0 if errors else times):
+            stage = _variant(runner.stage, worker.rank, rng)
+            got, errors = _store(
+                StageRunner(stage, worker, prepare), [x.copy() for x in saved], arguments
+            )
+            assert not errors, errors
+            for a, b in zip(got, want, strict=True):
+                assert a.tobytes() == b.tobytes(), (stage.sinks, stage.extents, stage.over)
+            store.written_over += sum(k is not None for k in stage.over)
+        return want, errors
+
+    store.written_over = 0
+    StageRunner.store = store if times else _store
+
+
+def _variant(stage: Stage, rank: int, rng: random.Random) -> Stage:
+    boxes = Boxes(stage, rank, stage.extents)
+    sinks, count = stage.sinks, len(stage.extents)
+    if len(sinks) == 1 and not any(step.may_raise for step, _ in stage.members):
+        # Dimensions are added to those that the driver cuts, and the loops are nested in any order.
+        ((slot, loops),) = sinks
+        lengths = boxes.domain(slot)
+        cut = [d for d, k in enumerate(loops) if k is not None or lengths[d] > 1]
+        free = [d for d in cut if d < len(boxes.shapes[slot])]
+        rng.shuffle(free)
+        order = free + [d for d in cut if d not in free]
+        loops = tuple(order.index(d) if d in order else None for d in range(len(loops)))
+        sinks, count = (Sink(slot, loops),), len(order)
+    longest = [1] * count
+    for slot, loops in sinks:
+        for length, k in zip(boxes.domain(slot), loops, strict=True):
+            if k is not None:
+                longest[k] = max(longest[k], length)
+    extents = tuple(-(-n // rng.choice([1, 2, 3, 5])) for n in longest)
+    places, over = list(range(len(stage.inputs))), []
+    for result in stage.results:
+        alike = [k for k in places if stage.inputs[k] == result]
+        over.append(rng.choice(alike) if alike and rng.random() < 0.8 else None)
+        places = [k for k in places if k != over[-1]]
+    return dataclasses.replace(stage, sinks=sinks, extents=extents, over=tuple(over))
+
+
+_RECUT = Task(_recut, replies=True)
