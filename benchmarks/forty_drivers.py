@@ -35,8 +35,6 @@ from skerry.io.store.cluster import choose_store
 PRIME = 1_000_003
 LARGE = (0.75, 0.5, 0.5)  # shares of the cluster
 LEASE = 5.0
-# These must hold cores while others queue. Ray promises nobody a turn, so they get theirs first.
-IDLERS = "notebook", "suspended"
 PATIENCE = 300.0  # seconds for anything that should happen, after which the run has failed
 Event = dict[str, Any]
 
@@ -118,7 +116,7 @@ class Driver:
         options, draw = self.options, self.draw
         kind = "large" if (large := options.role == "large") else "small"
         if options.role not in ("small", "large"):
-            time.sleep(0 if options.role in IDLERS else draw.uniform(0, options.seconds / 10))
+            time.sleep(draw.uniform(0, options.seconds / 10))
             with noting_failure(options.role):
                 getattr(self, options.role)()
         while True:
@@ -215,10 +213,9 @@ def checkpoints(options: argparse.Namespace) -> set[str]:
 
 
 def conduct(options: argparse.Namespace) -> bool:
-    cluster = options.cluster
-    capacity, before = cores_of(cluster), checkpoints(options)
-    roles = [(misdeed, 0) for misdeed in (*IDLERS, "crash", "runaway")]
-    roles += [("large", int(share * capacity)) for share in LARGE]
+    capacity, before = cores_of(options.cluster), checkpoints(options)
+    roles = [("large", int(share * capacity)) for share in LARGE]
+    roles += [(misdeed, 0) for misdeed in ("crash", "runaway", "notebook", "suspended")]
     roles += [("small", 0)] * (options.drivers - len(roles))
     began, events, samples = time.time(), list[Event](), []
     log("began", cores=capacity, seed=options.seed)
@@ -231,10 +228,6 @@ def conduct(options: argparse.Namespace) -> bool:
             stack.callback(process.kill)
             threads.append(threading.Thread(target=follow, args=(process, options, events)))
             threads[-1].start()
-            while role in IDLERS and process.poll() is None and time.time() < began + PATIENCE:
-                if any(m.held and m.owner.endswith(f" {process.pid}") for m in claims(cluster)):
-                    break
-                time.sleep(0.1)
         while time.time() < began + options.seconds:
             time.sleep(1)
             with contextlib.suppress(sk.MeshError, OSError):

@@ -58,8 +58,13 @@ after the first caller that hung up at once. A holder now waits until Ray is not
 that has not been provoked since. In the same run, Ray stopped answering after a hundred drivers had hung up at once; the cause is unknown. In twenty more
 runs of that test, ten at a time beside forty busy loops, it did not recur, but five failed because an agent took over 20 s to start.
 
-**What was lost.** Our queue let a large mesh reserve cores. Ray starts whatever fits. On one busy computer, with nearly five times its cores asked for, a mesh of two cores waited over a minute behind meshes of one. So the forty drivers' two idlers now
-get their cores before the rest begin; the figures below are from before that change. Ray's way suits one team; people who must take turns have Slurm.
+**Taking turns.** Our queue let a large mesh reserve cores, and Ray starts whatever fits. On one busy computer, with nearly five times its cores asked for, a mesh of two cores waited over a minute
+behind meshes of one. We first changed the forty drivers to suit, which hid the fault; that is undone. Now each holder keeps its own group off every machine while an older one is overdue (`turns.py`).
+
+- A total of cores is not enough to say that the older one could start. A worker that needs a machine's memory takes a bundle of all its cores, and one notebook on each machine
+  keeps it out however many are free. So bundles are fitted machine by machine.
+- A mesh gives way only to older ones. Otherwise those that were held back would hold one another back, in no order.
+- A mesh that is held back still has a group, which no machine matches, so that `skerry status` lists it.
 
 **No private function is patched.** Ray swaps 127.0.0.1 for an outside address, and its switch against that forbids a second node. A follower takes the
 address that faces its head, though, and `LOCALHOST` in capitals is not swapped. `[::ffff:127.0.0.1]` did not connect, nor did `LOCALHOST` with gRPC's own resolver. A test checks what `skerry up` listens on.

@@ -33,6 +33,7 @@ from skerry.cluster.remote.protocol import (
     Request,
     Waiting,
 )
+from skerry.cluster.remote.turns import Claim, someone_goes_first
 from skerry.net.watchdog import Watchdog
 
 _T = TypeVar("_T")
@@ -42,6 +43,11 @@ _FREEING = 1.0  # seconds for workers to free their memory, before their cores g
 _PLACING = 90.0  # seconds that Ray may spend on placing a group, if a machine dies meanwhile
 _SETTLE = 0.02
 _TRIES = 3
+_TITLE = (
+    r"skerry: (?P<owner>.*), (?P<workers>\d+) workers, since (?P<since>[\d.]+) "
+    r"#\w+ (?P<created>\d+) \[(?P<excluded>[\w ]*)\]"
+)
+_EVERY_MACHINE = "all"  # is excluded by a mesh that waits for its turn, and should still be listed
 _removing = threading.Lock()
 
 
@@ -115,13 +121,33 @@ def _groups() -> list[dict[str, Any]]:
     return [group for group in placement_group_table().values() if group["state"] != "REMOVED"]
 
 
-def meshes() -> tuple[MeshStatus, ...]:
-    names, found = {node["NodeID"]: _name_of(node) for node in ray.nodes()}, []
+def _claims() -> list[Claim]:
+    """Ray lists nothing else of a group's that we could set, so its name carries the rest."""
+    claims = []
     for group in _groups():
-        if title := re.fullmatch(r"skerry: (.*), (\d+) workers, since (\d+) #\w+", group["name"]):
-            cores = {names.get(key, key): n for key, n in _cores_by_node(group).items()}
-            found.append(MeshStatus(title[1], int(title[2]), time.time() - int(title[3]), cores))
-    return tuple(sorted(found, key=lambda mesh: -mesh.seconds))
+        if title := re.fullmatch(_TITLE, group["name"], re.DOTALL):
+            bundles = tuple(int(bundle["CPU"]) for bundle in group["bundles"].values())
+            if title["excluded"] == _EVERY_MACHINE:
+                excluded: tuple[str, ...] = ("",)
+            else:
+                excluded = tuple(title["excluded"].split())
+            queued = group["stats"]["end_to_end_creation_latency_ms"] / 1000
+            claims.append(
+                Claim(
+                    *(title["owner"], int(title["workers"]), float(title["since"])),
+                    *(bundles, group["strategy"], excluded, _cores_by_node(group)),
+                    started=float(title["created"]) + queued,
+                )
+            )
+    return claims
+
+
+def meshes() -> tuple[MeshStatus, ...]:
+    names, statuses = {node["NodeID"]: _name_of(node) for node in ray.nodes()}, []
+    for claim in sorted(_claims(), key=lambda claim: claim.since):
+        cores = {names.get(key, key): n for key, n in claim.held.items()}
+        statuses.append(MeshStatus(claim.owner, claim.workers, time.time() - claim.since, cores))
+    return tuple(statuses)
 
 
 def _name_of(node: dict[str, Any]) -> str:
@@ -142,7 +168,9 @@ def _cores_by_node(group: dict[str, Any]) -> Counter[str]:
 class RayGroup:
     def __init__(self, request: Request) -> None:
         self._request, self._began = request, time.monotonic()
-        self._title = f"skerry: {request.owner}, {request.workers} workers, since {time.time():.0f}"
+        self._since = round(time.time(), 3)
+        self._title = f"skerry: {request.owner}, {request.workers} workers, since {self._since}"
+        self._has_turn = request.fewest is not None  # a mesh that is recovering has had its turn
         self._group: Any = None
         self._shape: Shape | None = None
         self._actors: list[Any] = []
@@ -198,22 +226,33 @@ class RayGroup:
             self._launch(table)
             return Waiting("its machines are starting", placed=True)
         shape = shape_for(self._request, _nodes(), now - self._began)
+        if not self._has_turn:
+            self._has_turn = not someone_goes_first(self._since, _claims(), _nodes(), time.time())
+        if not self._has_turn:
+            shape = shape._replace(excluded=(_EVERY_MACHINE,))
         if self._shape is None or shape[:3] != self._shape[:3]:
             if not self._remove():
                 return state
-            excluded = {"ray.io/node-id": f"!in({','.join(shape.excluded)})"}
-            self._group = placement_group(
-                [{"CPU": cores} for cores in shape.bundles],
-                shape.strategy,
-                name=f"{self._title} #{secrets.token_hex(4)}",
-                bundle_label_selector=[excluded] * len(shape.bundles) if shape.excluded else None,
-            )
+            self._create(shape)
         self._shape = shape
+        if not self._has_turn and not shape.shortage:
+            return Waiting("a mesh that has waited longer goes first")
         if shape.shortage or now - self._began < _FRESH:
             return Waiting(shape.shortage or "Ray is placing it")
         capacity = sum(node.cores for node in _nodes() if node.answers)
         free = max(0, capacity - sum(_cores_by_node(group).total() for group in _groups()))
         return Waiting(f"it needs {sum(shape.bundles)} cores, and {free} of {capacity} are free")
+
+    def _create(self, shape: Shape) -> None:
+        allowed = f"!in({','.join(shape.excluded)})" if self._has_turn else "nowhere"
+        selectors = [{"ray.io/node-id": allowed}] * len(shape.bundles)
+        excluded = " ".join(key[:8] for key in shape.excluded)
+        self._group = placement_group(
+            [{"CPU": cores} for cores in shape.bundles],
+            shape.strategy,
+            name=f"{self._title} #{secrets.token_hex(4)} {time.time():.0f} [{excluded}]",
+            bundle_label_selector=selectors if shape.excluded else None,
+        )
 
     def _launch(self, table: dict[str, Any]) -> None:
         bundles = {node: index for index, node in table["bundles_to_node_id"].items()}

@@ -1,0 +1,55 @@
+"""Whose turn it is on Ray. Pure: it is given the groups, the machines and the time.
+
+Ray starts whatever fits, so a stream of small meshes would keep a large one waiting for ever. Each
+holder therefore holds its own mesh back while an older one is overdue and could start soon.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from skerry.cluster.remote.placement import RayNode
+
+_OVERDUE = 10.0  # seconds for which later meshes may pass one that waits
+_LONG_RUNNING = 60.0  # seconds after which a mesh is not expected to end soon
+
+
+class Claim(NamedTuple):
+    """A mesh's placement group. Memory goes with cores, so its bundles stand for both."""
+
+    owner: str
+    workers: int
+    since: float  # when the mesh was asked for, by the calendar
+    bundles: tuple[int, ...]
+    strategy: str
+    excluded: tuple[str, ...]  # the beginnings of the ids of machines that it will not take
+    held: Counter[str]  # its cores, by machine's id; empty while it waits
+    started: float = 0.0  # when it got them
+
+
+def someone_goes_first(
+    since: float, claims: Sequence[Claim], nodes: Sequence[RayNode], now: float
+) -> bool:
+    """Whether a mesh that was asked for at `since` should leave free cores to an older one."""
+    overdue = (c for c in claims if not c.held and c.since < min(since, now - _OVERDUE))
+    return any(_could_start_soon(claim, claims, nodes, now) for claim in overdue)
+
+
+def _could_start_soon(
+    waiting: Claim, claims: Sequence[Claim], nodes: Sequence[RayNode], now: float
+) -> bool:
+    """Cores are not kept idle for a mesh that must outwait a notebook in any case.
+
+    The longer it has waited, the longer the meshes that it will wait for. So no stream of meshes
+    that end can starve it.
+    """
+    long = max(_LONG_RUNNING, (now - waiting.since) / 2)
+    room = Counter({n.id: n.cores for n in nodes if n.answers})
+    for claim in claims:
+        if now - claim.started > long:
+            room -= claim.held
+    free = sorted((n for key, n in room.items() if not key.startswith(waiting.excluded)))[::-1]
+    bundles = sorted(waiting.bundles, reverse=True)
+    if waiting.strategy == "STRICT_SPREAD":
+        return len(bundles) <= len(free) and all(size <= n for size, n in zip(bundles, free))
+    return len(bundles) <= sum(n // bundles[0] for n in free)  # these bundles are all alike

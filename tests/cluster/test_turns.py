@@ -1,0 +1,46 @@
+"""Whose turn it is on Ray."""
+
+from collections import Counter
+
+import pytest
+
+from skerry.cluster.remote.placement import RayNode
+from skerry.cluster.remote.turns import Claim, someone_goes_first
+
+NOW = 10_000.0
+NODES = [RayNode("a1", 4, 1), RayNode("b1", 4, 1), RayNode("c1", 4, 1, answers=False)]
+
+
+def waiting(seconds, *bundles, strategy="PACK", excluded=()):
+    return Claim("", 1, NOW - seconds, bundles, strategy, excluded, Counter())
+
+
+def running(seconds, **cores):
+    return Claim("", 1, 0.0, (1,), "PACK", (), Counter(cores), NOW - seconds)
+
+
+@pytest.mark.parametrize(
+    ("claims", "expected"),
+    [
+        ([waiting(11, *[1] * 8), running(5, a1=1)], True),
+        ([waiting(9, *[1] * 8), running(5, a1=1)], False),
+        ([waiting(11, *[1] * 9)], False),  # the third machine is silent
+        ([waiting(11, *[1] * 8), running(61, a1=1)], False),
+        ([waiting(11, *[1] * 7), running(61, a1=1)], True),
+        ([waiting(200, *[1] * 8), running(90, a1=1)], True),  # or meshes of 100 s could starve it
+        # Six cores are free, but it needs the memory of a whole machine.
+        ([waiting(11, 4), running(61, a1=1), running(61, b1=1)], False),
+        ([waiting(11, 4), running(61, a1=1), running(5, b1=1)], True),
+        ([waiting(11, 1, 1, 1, strategy="STRICT_SPREAD")], False),
+        ([waiting(11, 2, 4, strategy="STRICT_SPREAD"), running(61, a1=2)], True),
+        ([waiting(11, 3, 4, strategy="STRICT_SPREAD"), running(61, a1=2)], False),
+        ([waiting(11, 4, 4, excluded=("b",))], False),
+        ([waiting(11, 1, excluded=("",))], False),  # it is being held back itself
+    ],
+)
+def test_cores_are_kept_only_for_a_mesh_that_could_use_them_soon(claims, expected):
+    assert someone_goes_first(NOW, claims, NODES, NOW) == expected
+
+
+def test_nobody_gives_way_to_a_younger_mesh():
+    assert not someone_goes_first(NOW - 30, [waiting(20, 4)], NODES, NOW)
