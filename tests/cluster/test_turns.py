@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from skerry.cluster.remote.placement import RayNode
-from skerry.cluster.remote.turns import Claim, someone_goes_first
+from skerry.cluster.remote.turns import Claim, going_first, waiting_helps
 
 NOW = 10_000.0
 NODES = [RayNode("a1", 4, 1), RayNode("b1", 4, 1), RayNode("c1", 4, 1, answers=False)]
@@ -39,8 +39,15 @@ def running(seconds, **cores):
     ],
 )
 def test_cores_are_kept_only_for_a_mesh_that_could_use_them_soon(claims, expected):
-    assert someone_goes_first(NOW, claims, NODES, NOW) == expected
+    assert bool(going_first(NOW, claims, NODES, NOW)) == expected
 
 
 def test_nobody_gives_way_to_a_younger_mesh():
-    assert not someone_goes_first(NOW - 30, [waiting(20, 4)], NODES, NOW)
+    assert not going_first(NOW - 30, [waiting(20, 4)], NODES, NOW)
+
+
+def test_waiting_does_not_help_if_other_work_on_ray_has_the_cores():
+    large = waiting(11, *[1] * 8)
+    assert waiting_helps(large, [large, running(5, a1=3)], 5, NOW)
+    assert not waiting_helps(large, [large, running(5, a1=3)], 4, NOW)
+    assert not waiting_helps(large, [large], 8, NOW)  # whatever Ray's reason is

@@ -2,9 +2,9 @@
 
 import contextlib
 import math
+import os
 import socket
 import subprocess
-import sys
 import threading
 from collections.abc import Callable
 from typing import Protocol
@@ -93,7 +93,8 @@ def start_process(module: str, *arguments: str) -> Channel:
 
 def serve_process(allocate: Callable[[Request], Allocation]) -> None:
     """The life of a process that `start_process` began."""
-    driver = Channel(socket.socket(fileno=sys.stdin.fileno()))
+    driver = Channel(socket.socket(fileno=os.dup(0)))  # gRPC aborts if descriptor 0 is ever free
+    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     driver.sock.setblocking(False)
     with contextlib.suppress(OSError):
         hold(driver, driver.take(Request, PATIENCE), allocate)

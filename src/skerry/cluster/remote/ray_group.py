@@ -33,7 +33,7 @@ from skerry.cluster.remote.protocol import (
     Request,
     Waiting,
 )
-from skerry.cluster.remote.turns import Claim, someone_goes_first
+from skerry.cluster.remote.turns import Claim, going_first, waiting_helps
 from skerry.net.watchdog import Watchdog
 
 _T = TypeVar("_T")
@@ -41,6 +41,7 @@ _PROBE = 2.0  # seconds for a machine to answer
 _FRESH = 0.5  # seconds for which one look at the cluster serves every holder in this process
 _FREEING = 1.0  # seconds for workers to free their memory, before their cores go to the next mesh
 _PLACING = 90.0  # seconds that Ray may spend on placing a group, if a machine dies meanwhile
+_NOTICING = 3.0  # seconds for Ray to count cores as free, and to place a group that fits them
 _SETTLE = 0.02
 _TRIES = 3
 _TITLE = (
@@ -121,6 +122,11 @@ def _groups() -> list[dict[str, Any]]:
     return [group for group in placement_group_table().values() if group["state"] != "REMOVED"]
 
 
+@_shared
+def _free_cores() -> int:
+    return int(ray.available_resources().get("CPU", 0))
+
+
 def _claims() -> list[Claim]:
     """Ray lists nothing else of a group's that we could set, so its name carries the rest."""
     claims = []
@@ -171,6 +177,7 @@ class RayGroup:
         self._since = round(time.time(), 3)
         self._title = f"skerry: {request.owner}, {request.workers} workers, since {self._since}"
         self._has_turn = request.fewest is not None  # a mesh that is recovering has had its turn
+        self._in_vain = Watchdog(_NOTICING)
         self._group: Any = None
         self._shape: Shape | None = None
         self._actors: list[Any] = []
@@ -226,8 +233,7 @@ class RayGroup:
             self._launch(table)
             return Waiting("its machines are starting", placed=True)
         shape = shape_for(self._request, _nodes(), now - self._began)
-        if not self._has_turn:
-            self._has_turn = not someone_goes_first(self._since, _claims(), _nodes(), time.time())
+        self._has_turn = self._has_turn or not self._gives_way()
         if not self._has_turn:
             shape = shape._replace(excluded=(_EVERY_MACHINE,))
         if self._shape is None or shape[:3] != self._shape[:3]:
@@ -242,6 +248,12 @@ class RayGroup:
         capacity = sum(node.cores for node in _nodes() if node.answers)
         free = max(0, capacity - sum(_cores_by_node(group).total() for group in _groups()))
         return Waiting(f"it needs {sum(shape.bundles)} cores, and {free} of {capacity} are free")
+
+    def _gives_way(self) -> bool:
+        claims, now = _claims(), time.time()
+        first = going_first(self._since, claims, _nodes(), now)
+        helps = any(waiting_helps(claim, claims, _free_cores(), now) for claim in first)
+        return bool(first) and not self._in_vain.expired(alive=helps)
 
     def _create(self, shape: Shape) -> None:
         allowed = f"!in({','.join(shape.excluded)})" if self._has_turn else "nowhere"

@@ -27,26 +27,33 @@ class Claim(NamedTuple):
     started: float = 0.0  # when it got them
 
 
-def someone_goes_first(
+def going_first(
     since: float, claims: Sequence[Claim], nodes: Sequence[RayNode], now: float
-) -> bool:
-    """Whether a mesh that was asked for at `since` should leave free cores to an older one."""
+) -> list[Claim]:
+    """The older meshes to which one that was asked for at `since` should leave free cores."""
     overdue = (c for c in claims if not c.held and c.since < min(since, now - _OVERDUE))
-    return any(_could_start_soon(claim, claims, nodes, now) for claim in overdue)
+    return [claim for claim in overdue if _could_start_soon(claim, claims, nodes, now)]
+
+
+def waiting_helps(waiting: Claim, claims: Sequence[Claim], free: int, now: float) -> bool:
+    """It does not if work that is not ours holds the cores, or Ray has some other objection."""
+    coming = sum(c.held.total() for c in claims if not _is_long_running(c, waiting, now))
+    return coming > 0 and free + coming >= sum(waiting.bundles)
+
+
+def _is_long_running(claim: Claim, waiting: Claim, now: float) -> bool:
+    """The longer a mesh has waited, the longer the meshes that it will wait for. So no stream of
+    meshes that end can starve it."""
+    return now - claim.started > max(_LONG_RUNNING, (now - waiting.since) / 2)
 
 
 def _could_start_soon(
     waiting: Claim, claims: Sequence[Claim], nodes: Sequence[RayNode], now: float
 ) -> bool:
-    """Cores are not kept idle for a mesh that must outwait a notebook in any case.
-
-    The longer it has waited, the longer the meshes that it will wait for. So no stream of meshes
-    that end can starve it.
-    """
-    long = max(_LONG_RUNNING, (now - waiting.since) / 2)
+    """Cores are not kept idle for a mesh that must outwait a notebook in any case."""
     room = Counter({n.id: n.cores for n in nodes if n.answers})
     for claim in claims:
-        if now - claim.started > long:
+        if _is_long_running(claim, waiting, now):
             room -= claim.held
     free = sorted((n for key, n in room.items() if not key.startswith(waiting.excluded)))[::-1]
     bundles = sorted(waiting.bundles, reverse=True)
