@@ -138,13 +138,9 @@ def _claims() -> list[Claim]:
             else:
                 excluded = tuple(title["excluded"].split())
             queued = group["stats"]["end_to_end_creation_latency_ms"] / 1000
-            claims.append(
-                Claim(
-                    *(title["owner"], int(title["workers"]), float(title["since"])),
-                    *(bundles, group["strategy"], excluded, _cores_by_node(group)),
-                    started=float(title["created"]) + queued,
-                )
-            )
+            mesh = title["owner"], int(title["workers"]), float(title["since"])
+            held, started = _cores_by_node(group), float(title["created"]) + queued
+            claims.append(Claim(*mesh, bundles, group["strategy"], excluded, held, started))
     return claims
 
 
