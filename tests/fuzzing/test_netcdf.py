@@ -1,5 +1,8 @@
 """Other people's NetCDF, spoilt: an error of our own, or the values that netCDF4 gives."""
 
+import os
+import pickle
+
 import netCDF4
 import numpy as np
 import pytest
@@ -93,3 +96,23 @@ def test_a_chunk_of_the_wrong_size_is_refused_as_netcdf4_refuses_it(reader, tmp_
     with pytest.raises(RuntimeError, match="HDF error"):
         netcdf_gives(path)
     assert reader.read(sk.open_netcdf, path, "x") is None
+
+
+class Trap:
+    def __init__(self, path):
+        self.path = path
+
+    def __reduce__(self):
+        return open, (self.path, "w")
+
+
+def answer_with_a_pickle(path):
+    """As a reader might that a crafted file had taken over. Its answers go to descriptor 3."""
+    os.write(3, pickle.dumps((Trap(path), None)))
+    os._exit(0)
+
+
+def test_the_driver_unpickles_nothing_from_its_reader(tmp_path):
+    with pytest.raises(RuntimeError, match="crashed"):
+        sandbox.call(answer_with_a_pickle, str(tmp_path / "sprung"))
+    assert not (tmp_path / "sprung").exists()

@@ -11,7 +11,7 @@ import numpy as np
 
 from skerry.api import chunks, memory_order, wrappers
 from skerry.api.handle import Handle
-from skerry.driver import hooks, sites
+from skerry.driver import hooks, interrupts, sites
 from skerry.driver.data import transfers
 from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh, default_mesh
@@ -42,6 +42,7 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
     @functools.wraps(function)
     def bracketed(*args: _P.args, **kwargs: _P.kwargs) -> _R:
         if _running.program is not None:
+            interrupts.refuse_handlers()
             return function(*args, **kwargs)
         searched = kwargs or not _all_plain(map(type, args))
         if searched and (other := wrappers.handler(bracketed, args, kwargs)):
@@ -49,6 +50,7 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
         if hook := _hook():
             return hook(bracketed, args, kwargs)
         program = _find_program(args) or program_for((), kwargs)
+        program.refuse_handlers()
         try:
             with program.lock:
                 program.begin(sites.site_of(sys._getframe(1)))

@@ -203,16 +203,17 @@ class Handle:
             new = view.put(wholes.pop(), new)
         if chain and not layout.partial:
             new = operations.align(new, layout)
+        # Ctrl-C may come between any two lines, so no member keeps a value once the root changes.
         if family:
-            family.root = new
             for member in [family.members[key]() for key in family.fresh if key in family.members]:
                 if member is not None:
                     member._value = None
             family.fresh.clear()
+            family.root = new
         if not self._chain:
-            self._value, self._spec = new, new.spec
             if family:
                 family.fresh.add(id(self))
+            self._value, self._spec = new, new.spec
 
     def _give_up(self) -> None:
         if self._family:

@@ -1,23 +1,78 @@
-"""Keeping Ctrl-C out of the few moments that cannot be taken back."""
+"""Keeping signals' handlers, Ctrl-C's among them, out of the moments that they would spoil.
+
+Python runs a handler in the main thread, between any two steps of whatever that is doing.
+"""
 
 import contextlib
+import inspect
 import signal
+import sys
 import threading
 from collections.abc import Iterator
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+_OURS = f"{Path(__file__).parents[1]}/"
+# Those that people, timers and batch systems send to a running program.
+_NAMES = "INT", "TERM", "HUP", "QUIT", "ALRM", "USR1", "USR2", "XCPU"
+_SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
 
 
 @contextlib.contextmanager
 def held_back() -> Iterator[None]:
-    """A Ctrl-C during the block takes effect at its end. So the block must not wait for long."""
-    is_main = threading.current_thread() is threading.main_thread()  # no other is interrupted
-    if not is_main or not callable(handler := signal.getsignal(signal.SIGINT)):
+    """A signal during the block takes effect at its end. So the block must not wait for long."""
+    if threading.current_thread() is not threading.main_thread():  # no other is interrupted
         yield
         return
-    pressed = []
+    handlers: dict[int, Any] = {}
+    arrived: list[int] = []
+    is_holding = True
+
+    def note(number: int, frame: FrameType | None) -> None:
+        if is_holding:
+            arrived.append(number)
+        else:  # another handler raised before this one had been put back
+            handlers[number](number, frame)
+
     try:
-        signal.signal(signal.SIGINT, lambda *details: pressed.append(details))
+        for number in _SIGNALS:
+            if callable(handler := signal.getsignal(number)):
+                handlers[number] = handler
+                signal.signal(number, note)
         yield
     finally:
-        signal.signal(signal.SIGINT, handler)
-        if pressed:
-            handler(*pressed[0])
+        is_holding = False
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
+        with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
+            for number in reversed(dict.fromkeys(arrived)):
+                stack.callback(signal.raise_signal, number)
+
+
+def refuse_handlers() -> None:
+    """Raises if its caller was called by a signal's handler that has interrupted our own code.
+
+    The search ends at an earlier call of the same caller, which has already been through it.
+    """
+    caller = sys._getframe(1)
+    frame, callers = caller.f_back, list[FrameType]()
+    while frame is not None:
+        if not frame.f_code.co_filename.startswith(_OURS):
+            callers.append(frame)
+        elif callers:
+            if any(map(_is_handler, callers)):
+                raise RuntimeError(
+                    "a signal's handler cannot use the mesh while it is interrupting another call "
+                    "to Skerry. Set a flag in the handler, and act on it between two calls"
+                )
+            callers = []
+        frame = None if frame.f_code is caller.f_code else frame.f_back
+
+
+def _is_handler(frame: FrameType) -> bool:
+    """Only a handler is given, as an argument, the frame that it has interrupted."""
+    names, rest, _, values = inspect.getargvalues(frame)
+    extra = values.get(rest) if rest else ()
+    arguments = [*map(values.get, names), *(extra if type(extra) is tuple else ())]
+    return any(argument is frame.f_back for argument in arguments)

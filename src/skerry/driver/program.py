@@ -130,12 +130,18 @@ class Program:
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:
         """For a call of the user's that is not an operation."""
+        self.refuse_handlers()
         try:
             with self.lock:
                 yield
         except BaseException as error:
             self.interrupted(error)
             raise
+
+    def refuse_handlers(self) -> None:
+        """The lock is reentrant, so it would let a signal's handler in on a half-finished call."""
+        if self.lock._is_owned():  # type: ignore[attr-defined]
+            interrupts.refuse_handlers()
 
     def check(self) -> None:
         if self.closed and self._pid != os.getpid():

@@ -16,7 +16,7 @@ from skerry.io.formats.base import (
     opening,
     stamp_of_path,
 )
-from skerry.io.formats.packing import unpacking
+from skerry.io.formats.packing import ATTRIBUTES, unpacking
 
 
 class NetcdfFile(File):
@@ -83,19 +83,27 @@ def extent(path: str, variable: str) -> Extent | None:
 
 
 def open_netcdf(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:
-    with opening(path):
-        return sandbox.call(_describe, os.path.abspath(path), variable, decode)
+    def file_of(place: str, shape: Any, dtype: np.dtype, chunks: Any, attributes: Any) -> File:
+        file = NetcdfFile(path, place, shape, dtype, chunks)
+        if decode:
+            file.dtype, file.decoders = unpacking(dtype, attributes)
+        return file
+
+    with opening(path := os.path.abspath(path)):
+        described = sandbox.call(_describe, path, variable)
+        if isinstance(described, dict):
+            return {name: file_of(*fields) for name, fields in described.items()}
+        return file_of(*described)
 
 
-def _describe(path: str, variable: str | None, decode: bool) -> File | dict[str, File]:
+def _describe(path: str, variable: str | None) -> Any:
+    """A variable's place, shape, dtype, chunks and packing, or a dict of those for a group."""
     import netCDF4
 
-    def describe(found: Any) -> File:
-        place = f"{found.group().path}/{found.name}".lstrip("/")
-        file = NetcdfFile(path, place, found.shape, np.dtype(found.dtype), found.chunking())
-        if decode:
-            file.dtype, file.decoders = unpacking(file.dtype, found.__dict__)
-        return file
+    def describe(stored: Any) -> tuple[Any, ...]:
+        place = f"{stored.group().path}/{stored.name}".lstrip("/")
+        packing = {name: x for name, x in stored.__dict__.items() if name in ATTRIBUTES}
+        return place, stored.shape, np.dtype(stored.dtype), stored.chunking(), packing
 
     with _open(path) as dataset:
         try:

@@ -9,6 +9,8 @@ import numpy as np
 
 from skerry.io.formats.base import Decoder
 
+ATTRIBUTES = "_FillValue", "missing_value", "_Unsigned", "scale_factor", "add_offset"
+
 
 @dataclass(frozen=True)
 class Cast:

@@ -1,6 +1,7 @@
 """A process that looks into files first, since a damaged one can crash or spin a C library.
 
-It starts on first use, and ends with the analyst's process.
+It starts on first use, and ends with the analyst's process. A crafted file might take it over, so
+its answers are plain data, and are never unpickled.
 """
 
 import atexit
@@ -16,26 +17,33 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from skerry.booting import python_command
-from skerry.units import GiB
+from skerry.net import values
+from skerry.net.wire import Garbled
+from skerry.units import GiB, MiB
 
 _T = TypeVar("_T")
 
 PATIENCE = 20.0  # seconds of a processor, so a slow disk does not count
 _MEMORY = 2 * GiB
+_LENGTH, _LONGEST_ANSWER = 8, 256 * MiB  # each answer follows its length
 _lock = threading.Lock()
 _sandboxes: dict[int, subprocess.Popen[bytes]] = {}  # by its parent's pid, in case that forks
 
 
 def call(function: Callable[..., _T], *arguments: Any) -> _T:
-    """`function(*arguments)`, over there. Raises `RuntimeError` if that ends the process."""
+    """`function(*arguments)`, over there. It must return what `net.values` can encode.
+
+    Raises `RuntimeError` if that ends the process.
+    """
     with _lock:
         sandbox = _running()
         assert sandbox.stdin and sandbox.stdout
         try:
             sandbox.stdin.write(pickle.dumps((function, arguments, PATIENCE)))
             sandbox.stdin.flush()
-            result, error = pickle.load(sandbox.stdout)
-        except (OSError, EOFError):
+            size = int.from_bytes(sandbox.stdout.read(_LENGTH))
+            result, error = values.decode(sandbox.stdout.read(min(size, _LONGEST_ANSWER)))
+        except (OSError, Garbled, TypeError, ValueError):
             how = "never finished" if _dismiss() == -signal.SIGPROF else "crashed"
             raise RuntimeError(f"its reader {how}, so it is probably damaged") from None
         except BaseException:
@@ -79,8 +87,8 @@ def main() -> None:
         try:
             function, arguments, patience = pickle.load(requests)
             signal.setitimer(signal.ITIMER_PROF, patience)
-            answer = pickle.dumps((function(*arguments), None))
+            answer = values.encode((function(*arguments), None))
         except Exception as error:
-            answer = pickle.dumps((None, error))
-        answers.write(answer)
+            answer = values.encode((None, error))
+        answers.write(len(answer).to_bytes(_LENGTH) + answer)
         answers.flush()
