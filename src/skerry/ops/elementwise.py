@@ -13,6 +13,7 @@ from skerry.plan.operation import Operands, Operation, common_shape, rule
 from skerry.plan.policy import Policy
 from skerry.worker.functions import Function, call, is_exact
 from skerry.worker.lazy import Local, stored
+from skerry.worker.loops import ir, trees
 
 
 @rule
@@ -62,7 +63,11 @@ class Elementwise(Pointwise):
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         operands = [stored(shards[index]) for index in self.order]
-        return [np.asarray(call(self.function, operands, wanted[0].shape, self.exact))]
+        out = np.asarray(call(self.function, operands, wanted[0].shape, self.exact))
+        # A small step runs alone, and must give the NaN that it would in a stage.
+        if self.typed and ir.makes_nans(self.typed, operands, out.dtype):
+            trees.tidy(out)
+        return [out]
 
     def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
         function, order, exact = self.function, self.order, self.exact

@@ -61,6 +61,12 @@ def typed(function: Function, kinds: tuple[Any, ...], result: np.dtype) -> Typed
     return found
 
 
+def makes_nans(step: Typed, operands: list[Any], result: np.dtype) -> bool:
+    """Whether a loop would replace every NaN in this step's result by the usual one."""
+    is_cast = not step.name and operands[0].dtype != result and operands[0].dtype.char in _FLOATS
+    return result.char in _FLOATS and (is_cast or step.name in _MAKE_NANS)
+
+
 def _weak(scalar: type) -> Any:
     return scalar if scalar in (int, float, complex) else np.dtype(scalar)
 
