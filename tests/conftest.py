@@ -52,6 +52,14 @@ def meshes() -> Iterator[Callable[[tuple[int, ...]], sk.Mesh]]:
         mesh.close()
 
 
+@pytest.fixture
+def compat() -> Iterator[None]:
+    """The patches to other packages. They are taken out again, so no other test depends on them."""
+    sk.compat.enable()
+    yield
+    sk.compat.disable()
+
+
 def save_coverage(mesh: sk.Mesh) -> None:
     """Closing kills the workers, so `make coverage` counts only those that have saved first."""
 

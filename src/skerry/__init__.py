@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 __version__ = "0.1.0"
 
 if TYPE_CHECKING:
+    from skerry import compat as compat
     from skerry import testing as testing
     from skerry.api import *
     from skerry.api import fft as fft
@@ -21,11 +22,9 @@ if TYPE_CHECKING:
 else:
 
     def __getattr__(name):
-        if name == "testing":
-            return import_module("skerry.testing")
+        if name in ("compat", "testing"):
+            return import_module(f"skerry.{name}")
         public = _public()
-        if "__all__" not in globals():
-            import_module("skerry.api.adapters").install()
         globals().update(public, __all__=list(public))
         if name not in globals():
             raise AttributeError(f"module 'skerry' has no attribute {name!r}")

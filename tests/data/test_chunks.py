@@ -188,7 +188,7 @@ def test_to_zarr_writes_the_chunks_that_were_asked_for(mesh, field, tmp_path):
 
 
 @pytest.mark.parametrize("window", [None, "hann"])
-def test_xrfts_segments_are_the_chunks(mesh, field, downloads, window):
+def test_xrfts_segments_are_the_chunks(mesh, field, downloads, window, compat):
     field = field.drop_vars(["month", "run"]).assign_coords(time=np.arange(24.0))
     found, expected = (
         xrft.power_spectrum(x, dim=["time"], chunks_to_segments=True, window=window)

@@ -1,9 +1,7 @@
 """What code written for Dask does with an array that has chunks."""
 
-import subprocess
-import sys
-
 import cftime
+import dask
 import dask.array as da
 import numpy as np
 import pytest
@@ -104,27 +102,15 @@ def test_a_function_that_depends_on_its_blocks_gets_dasks(mesh):
     xr.testing.assert_allclose(found.compute(), expected.compute())
 
 
-def test_a_changed_package_is_refused_only_for_our_arrays(mesh, monkeypatch):
-    from skerry.api.adapters.wrapping import wraps
-
-    monkeypatch.setattr(scipy.signal, "detrend", lambda renamed: "theirs")
-    wraps("scipy.signal:detrend")(lambda original, data: "ours")
-    assert scipy.signal.detrend(DATA) == "theirs"
-    with pytest.raises(RuntimeError, match="not what Skerry's adapter for scipy expects"):
-        scipy.signal.detrend(sk.asarray(DATA))
+def test_dask_compute_brings_results_to_the_driver(mesh):
+    x = xr.DataArray(sk.asarray(DATA))
+    mean, more = dask.compute(x.mean("dim_0"), {"ours": x.data, "theirs": da.ones(2)})
+    assert {type(mean.data), *map(type, more.values())} == {np.ndarray}
+    np.testing.assert_allclose(mean, DATA.mean(0))
+    assert isinstance(dask.persist(x)[0].data, sk.Array)
 
 
 def test_our_functions_take_what_a_data_array_holds(mesh, downloads):
     found = sk.fft.fftshift(xr.DataArray(sk.asarray(DATA)))
     assert not downloads
     np.testing.assert_array_equal(found.to_numpy(), np.fft.fftshift(DATA))
-
-
-def test_a_package_is_adapted_once_it_is_whole_whatever_loads_it(tmp_path):
-    """pytest loads all of zarr's modules with one loader, and here does so after we have begun."""
-    (tmp_path / "first.py").write_text("import skerry\nskerry.Mesh\n")
-    (tmp_path / "test_it.py").write_text(
-        "import zarr\ndef test(): assert zarr.Array.__setitem__.__wrapped__\n"
-    )
-    command = [sys.executable, "-m", "pytest", "-p", "first", "-W", "error::RuntimeWarning"]
-    subprocess.run(command, cwd=tmp_path, check=True)

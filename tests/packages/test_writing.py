@@ -33,6 +33,7 @@ def committed(repository, write):
 
 
 def test_icechunk(mesh, plain, downloads, tmp_path):
+    sk.compat.enable()  # from this module, which has imported `to_icechunk` by name
     repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path)))
     ds = plain.chunk(time=4, lat=40, **SKERRY)
     committed(repository, lambda s: to_icechunk(ds.isel(time=slice(22)), s))
@@ -100,7 +101,7 @@ def test_a_worker_that_cannot_write_costs_only_the_write(mesh, plain, tmp_path, 
 def test_assigning_to_a_zarr_array(mesh, downloads, tmp_path):
     target = zarr.create_array(tmp_path, shape=(9, 4), dtype="f4", chunks=(2, 3))
     target[1:] = sk.arange(32).reshape(8, 4)
-    assert not downloads
+    assert max(downloads) == 6  # zarr is not patched, and takes one chunk at a time
     np.testing.assert_array_equal(target[1:], np.arange(32).reshape(8, 4))
 
 

@@ -34,6 +34,7 @@ def pytest_configure(config):
         return  # this process only hands the tests out
     mesh = sk.Mesh((2, 2), shard_above=0).__enter__()
     config.add_cleanup(lambda: mesh.__exit__(None, None, None))
+    sk.compat.enable()
     xr.set_options(chunk_manager="skerry")
     # xarray's tests make and recognise chunked arrays through these.
     ours = vars(guess_chunkmanager("skerry").array_api)

@@ -8,7 +8,7 @@ import re
 import sys
 import warnings
 from collections.abc import ItemsView, Iterator, KeysView, ValuesView
-from types import ModuleType
+from types import FrameType, ModuleType
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -92,6 +92,13 @@ class Array(Handle, Methods):
         """Dask's name for `to_numpy`."""
         return self.to_numpy()[()]
 
+    def to_dask_array(self) -> Any:
+        """Dask calls this on what its functions are given. It refuses, as Dask would gather it."""
+        raise TypeError(
+            "one of Dask's functions was given an array on a mesh. Call sk.compat.enable() first, "
+            "or use the sk function of that name"
+        )
+
     @property
     def mesh(self) -> Mesh:
         """The mesh that it lies on. `device` is the same."""
@@ -116,11 +123,14 @@ class Array(Handle, Methods):
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:
         if copy is False:
             raise ValueError("an array on a mesh cannot become a NumPy array without a copy")
+        if caller().f_code.co_qualname == "_spbase._matmul_dispatch":
+            return np.array(None)  # by which SciPy knows to leave `weights @ x` to us
         if self.nbytes > _IMPLICIT_READ:
             raise PlanError(
                 f"something tried to turn an array of {format_bytes(self.nbytes)} into a NumPy "
                 f"array, and the limit for that is {format_bytes(_IMPLICIT_READ)}. Use the sk "
-                f"function instead, or call to_numpy() to gather it on purpose"
+                f"function instead, or call to_numpy() to gather it on purpose. If it was a "
+                f"package that expects Dask's arrays, call sk.compat.enable() first"
             )
         found = np.asarray(self.to_numpy(), dtype)
         # Where NumPy would share memory, a write to this copy would be lost, so it must raise.
@@ -210,7 +220,9 @@ class Array(Handle, Methods):
     def __format__(self, spec: str) -> str:
         from skerry.tools import forms
 
-        return forms.array_values(self, spec)
+        # Pint puts this text in the AttributeError of every `hasattr`, which must not wait.
+        is_for_error = caller().f_code.co_name == "__getattr__"
+        return repr(self) if is_for_error else forms.array_values(self, spec)
 
     def __str__(self) -> str:
         """A small array is waited for, and gives NumPy's text. Any other gives its `repr`."""
@@ -279,6 +291,14 @@ else:
 def as_array(x: Any) -> Array:
     """An operand as one of our arrays. Only inside an @operation."""
     return x if isinstance(x, Array) else Array(value_of(x))
+
+
+def caller() -> FrameType:
+    """The nearest frame that is not one of ours."""
+    frame = sys._getframe(1)
+    while frame.f_back and frame.f_globals.get("__name__", "").startswith("skerry."):
+        frame = frame.f_back
+    return frame
 
 
 def _refuse_numpys_shuffle() -> None:

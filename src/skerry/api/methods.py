@@ -9,6 +9,7 @@ Those functions import `Array`, so it cannot import them. Type checkers see `Met
 
 import datetime
 import operator
+import sys
 from collections.abc import Callable, Sequence
 from types import FunctionType
 from typing import Any
@@ -16,6 +17,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
+from skerry.api import adapters
 from skerry.api import namespace as sk
 from skerry.api.array import Array
 from skerry.api.calls import operation
@@ -296,3 +298,17 @@ class Methods:
 for _name, _attribute in vars(Methods).items():
     if isinstance(_attribute, (FunctionType, property)):
         setattr(Array, _name, _attribute)
+
+
+class _NoticingXarray:
+    """`Array.__array_function__`. xarray looks for that on whatever it is given, and so tells us
+    that it is time to adjust it."""
+
+    def __get__(self, array: Array | None, owner: type) -> Any:
+        is_first = array is not None and not adapters.for_xarray.stays_on
+        if is_first and sys._getframe(1).f_globals.get("__name__", "").startswith("xarray."):
+            adapters.for_xarray.turn_on(for_good=True)
+        return Methods.__array_function__.__get__(array, owner)
+
+
+Array.__array_function__ = _NoticingXarray()  # type: ignore[method-assign, assignment]

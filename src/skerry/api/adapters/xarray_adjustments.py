@@ -1,6 +1,6 @@
 """The places where xarray assumes that a chunked array is Dask's, and has no hook to say otherwise.
 
-Importing this module wraps them. It is imported once both libraries have been.
+These wrappers are put in place when xarray is first given one of our arrays.
 """
 
 import copy
@@ -14,7 +14,7 @@ import numpy as np
 import xarray
 
 from skerry.api import times
-from skerry.api.adapters.wrapping import Function, arrays_in, mesh_of, sk, wraps
+from skerry.api.adapters.wrapping import Function, array_in, mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.chunks import labels_of
 from skerry.api.files import chunks_to_write
@@ -38,7 +38,7 @@ def _suits_flox(original: Function, obj: Any) -> bool:
 @wraps("xarray.namedarray.parallelcompat:get_chunked_array_type")
 def _manager(original: Function, *args: Any) -> Any:
     """Arrays of numbers, of dates and with units are of different types, but all are ours."""
-    ours = next(arrays_in(args))
+    ours = array_in(args)
     return original(*(ours if mesh_of(x) else x for x in args))
 
 

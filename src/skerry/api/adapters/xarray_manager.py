@@ -49,7 +49,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
 
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
         """`from_array_kwargs` may give `mesh` and `placements`."""
-        adapters.install()
+        adapters.for_xarray.turn_on(for_good=True)
         lazy = type(data).__name__ == "ImplicitToExplicitIndexingAdapter"
         kind = getattr(data.dtype, "kind", "O")
         # Names stay on the driver, and so does a file's time axis, with its bounds.

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from skerry.api.adapters.wrapping import Function, setting, wraps
+from skerry.api.adapters.wrapping import Function, setting, sk, wraps
 from skerry.api.adapters.xarray_adjustments import dask_mode
 from skerry.api.linalg.truncated import randomized_svd, thin_svd
 
@@ -26,3 +26,15 @@ def _plain(original: Function, self: Any, X: Any, func: Any, kwargs: Any) -> Any
 
 # It applies one of SciPy's distributions.
 wraps("xeofs.utils.optional.statistics:_compute_pvalues")(setting(dask_mode, "parallelized"))
+
+
+@wraps("xeofs.single._numpy._sparse_pca:scipy.linalg.svd")
+def _svd(original: Function, a: Any, full_matrices: bool = True, **ignored: Any) -> Any:
+    return sk.linalg.svd(a, full_matrices)
+
+
+@wraps("xeofs.single._numpy._sparse_pca:scipy.linalg.qr")
+def _qr(original: Function, a: Any, *args: Any, **options: Any) -> Any:
+    if args or options.get("mode") != "economic" or options.get("pivoting"):
+        return original(a, *args, **options)
+    return sk.linalg.qr(a)

@@ -1,11 +1,13 @@
 """`dask.array`'s functions, which packages call on any array that has chunks.
 
 Dask would wrap our array, and read it to the driver a chunk at a time. So a call that is given one
-of ours goes to our function of the same name.
+of ours goes to our function of the same name. Only the names that `dask` and `dask.array` export
+are bound anew. The modules that define the functions, and so Dask's own calls, are left alone.
 """
 
 import functools
 import inspect
+from operator import attrgetter
 from typing import Any
 
 import dask.array as da
@@ -21,7 +23,7 @@ from skerry.api.linalg.truncated import randomized_svd, thin_svd
 _IGNORED = ("split_every", "name", "token", "meta", "allow_rechunk", "allow_unknown_chunksizes")
 
 
-def _by_name(ours: Function, original: Function, /, *args: Any, **kwargs: Any) -> Any:
+def _by_name(ours: Function, /, *args: Any, **kwargs: Any) -> Any:
     chunks = kwargs.pop("chunks", None)
     found = ours(*args, **{key: x for key, x in kwargs.items() if key not in _IGNORED})
     return found if chunks is None else found.rechunk(chunks)
@@ -81,30 +83,37 @@ def _tsqr(data: Array, compute_svd: bool = False, **ignored: Any) -> Any:
     return thin_svd(data) if compute_svd else sk.linalg.qr(data)
 
 
-def _whole(original: Function, /, *args: Any, ours: Function, **kwargs: Any) -> Any:
-    return ours(*args, **kwargs)
-
-
 _UNLIKE: dict[str, Function] = {
-    "dask.array:apply_along_axis": _along_axis,
-    "dask.array:blockwise": blockwise,
-    "dask.array:from_array": _from_array,
-    "dask.array:map_blocks": sk.map_blocks,
-    "dask.array:map_overlap": _map_overlap,
-    "dask.array:rechunk": sk.rechunk,
-    "dask.array:store": store,
-    "dask.array:to_zarr": _to_zarr,
-    "dask.array.linalg:cholesky": lambda a, lower=False: sk.linalg.cholesky(a, upper=not lower),
-    "dask.array.linalg:svd": lambda a, **ignored: thin_svd(a),
-    "dask.array.linalg:svd_compressed": _svd_compressed,
-    "dask.array.linalg:tsqr": _tsqr,
+    "apply_along_axis": _along_axis,
+    "blockwise": blockwise,
+    "from_array": _from_array,
+    "map_blocks": sk.map_blocks,
+    "map_overlap": _map_overlap,
+    "rechunk": sk.rechunk,
+    "store": store,
+    "to_zarr": _to_zarr,
+    "linalg.cholesky": lambda a, lower=False: sk.linalg.cholesky(a, upper=not lower),
+    "linalg.svd": lambda a, **ignored: thin_svd(a),
+    "linalg.svd_compressed": _svd_compressed,
+    "linalg.tsqr": _tsqr,
 }
 
-for _place, _function in _UNLIKE.items():
-    wraps(_place)(functools.partial(_whole, ours=_function))
-for _theirs, _ours in [(da, sk), (da.fft, sk.fft), (da.linalg, sk.linalg)]:
-    for _name in _ours.__all__:
-        _place = f"{_theirs.__name__}:{_name}"
+
+def _counterparts() -> dict[str, Function]:
+    """Our function for each of Dask's, by its name in `dask.array`."""
+    sections = [("", da, sk), ("fft.", da.fft, sk.fft), ("linalg.", da.linalg, sk.linalg)]
+    return _UNLIKE | {
+        prefix + name: functools.partial(_by_name, getattr(ours, name))
+        for prefix, theirs, ours in sections
+        for name in sorted(ours.__all__)
         # Dask's ufuncs are not functions, and already hand our arrays to NumPy's.
-        if inspect.isfunction(getattr(_theirs, _name, None)) and _place not in _UNLIKE:
-            wraps(_place)(functools.partial(_by_name, getattr(_ours, _name)))
+        if inspect.isfunction(getattr(theirs, name, None)) and prefix + name not in _UNLIKE
+    }
+
+
+_OURS = {attrgetter(name)(da): function for name, function in _counterparts().items()}
+
+
+@wraps(*(f"dask.array:{name}" for name in _counterparts()))
+def _counterpart(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+    return _OURS[original](*args, **kwargs)

@@ -1,0 +1,196 @@
+"""Putting wrappers in the place of other packages' functions, and taking them out again.
+
+A module of wrappers only declares them. Nothing changes until a `Switch` that lists the module is
+turned on. `patches.toml` has each patch, the source that it was tested against, and the change to
+that package which would retire it.
+"""
+
+import functools
+import hashlib
+import importlib
+import inspect
+import re
+import sys
+import threading
+import tomllib
+import warnings
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from importlib.machinery import ModuleSpec
+from pathlib import Path
+from types import ModuleType
+from typing import Any, NamedTuple
+
+Function = Callable[..., Any]
+
+# Everybody's programs lean on these packages, so none of their own modules is searched and changed.
+FOUNDATIONS = ("dask", "pint", "scipy", "sparse", "zarr")
+
+
+class Patch(NamedTuple):
+    wrapper: Function  # called as `wrapper(original, ...)`
+    places: tuple[str, ...]  # each is "module:name" or "module:owner.name"; the first names it
+    applies: Function  # whether a call with these `args` and `kwargs` is the wrapper's
+
+
+declared: dict[str, list[Patch]] = defaultdict(list)  # by the module that declares them
+
+
+class Switch:
+    """The patches in some modules of `package`. Each waits until the user imports its library."""
+
+    def __init__(self, package: str, libraries: Mapping[str, Sequence[str]]) -> None:
+        self.package, self.libraries = package, libraries
+        self.is_on = self.stays_on = False
+        self._patched: set[str] = set()
+        self._replaced: list[tuple[Any, str, Any]] = []  # an owner, a name, and what it was
+        self._lock = threading.RLock()
+
+    def turn_on(self, for_good: bool = False) -> None:
+        """Doing it again finds any library that another import hook has loaded behind our back."""
+        with self._lock:
+            self.is_on = True
+            if self not in sys.meta_path:
+                sys.meta_path.insert(0, self)
+            for library in filter(sys.modules.get, self.libraries):
+                self.patch(library)
+            self.stays_on |= for_good
+
+    def turn_off(self) -> None:
+        if self.stays_on:
+            return
+        with self._lock:
+            self.is_on = False
+            if self in sys.meta_path:
+                sys.meta_path.remove(self)
+            while self._replaced:
+                setattr(*self._replaced.pop())
+            self._patched.clear()
+
+    def rebind_in(self, module: ModuleType) -> None:
+        """Patch what `module` has already imported by name."""
+        wrappers = {id(old): getattr(owner, name) for owner, name, old in self._replaced}
+        for name, x in list(vars(module).items()):
+            if inspect.isfunction(x) and id(x) in wrappers:
+                self._replace(module, name, wrappers[id(x)])
+
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        """As an import hook, it patches a library as soon as that has been loaded."""
+        if name not in self.libraries:
+            return None
+        finders = (finder for finder in sys.meta_path if finder is not self)
+        spec: Any = next(filter(None, (x.find_spec(name, path, target) for x in finders)), None)
+        if spec and spec.loader:
+            spec.loader = _ThenPatch(spec.loader, self)
+        return spec
+
+    def patches(self, library: str) -> Iterator[Patch]:
+        for name in self.libraries[library]:
+            yield from declared[importlib.import_module(f"{self.package}.{name}").__name__]
+
+    def patch(self, library: str) -> None:
+        if library in self._patched:
+            return
+        self._patched.add(library)
+        untested = []
+        for patch in self.patches(library):
+            originals = [self._install(patch, place) for place in patch.places]
+            if fingerprint(originals) != listed().get(patch.places[0], {}).get("source"):
+                untested.append(patch.places[0])
+        if untested:
+            warnings.warn(
+                f"Skerry has not been tested with this version of {library}, which has changed "
+                f"{', '.join(untested)}. Check your results, or install the version that is listed "
+                f"in Skerry's page on other packages",
+                RuntimeWarning,
+                stacklevel=2,
+            )
+
+    def _install(self, patch: Patch, place: str) -> Function | None:
+        """Returns the function that was there, if one still is."""
+        module, _, path = place.partition(":")
+        package, (*owners, name) = module.partition(".")[0], path.split(".")
+        try:
+            owner: Any = importlib.import_module(module)
+            original: Function = functools.reduce(getattr, [*owners, name], owner)
+        except (ImportError, AttributeError):
+            return None  # there is no call to refuse, and raising would stop the user's import
+        for step in owners:
+            if type(inner := getattr(owner, step)) is ModuleType:
+                self._replace(owner, step, _overlay(inner))
+            owner = getattr(owner, step)
+        fits = _fits(patch.wrapper, original)
+
+        @functools.wraps(original)
+        def wrapped(*args: Any, **kwargs: Any) -> Any:
+            if not (self.is_on and patch.applies(args, kwargs)):
+                return original(*args, **kwargs)
+            if not fits:
+                raise RuntimeError(
+                    f"{place} is not what Skerry's adapter for {package} expects. Install the "
+                    f"version of {package} that is listed in Skerry's page on other packages"
+                )
+            return patch.wrapper(original, *args, **kwargs)
+
+        wrapped.__module__, wrapped.__qualname__ = module, path  # where `pickle` will look for it
+        self._replace(owner, name, wrapped)
+        if not owners and package not in FOUNDATIONS and original.__module__.startswith(package):
+            # The package's own modules have imported the function by name.
+            for key, other in list(sys.modules.items()):
+                if key.startswith(package) and getattr(other, "__dict__", {}).get(name) is original:
+                    self._replace(other, name, wrapped)
+        return original
+
+    def _replace(self, owner: Any, name: str, new: Any) -> None:
+        self._replaced.append((owner, name, getattr(owner, name)))
+        setattr(owner, name, new)
+
+
+def _overlay(module: ModuleType) -> ModuleType:
+    """A module that one caller gets in place of `module`, and that alone is changed."""
+    kind = type("Overlay", (ModuleType,), {"__getattr__": lambda _, name: getattr(module, name)})
+    overlay: ModuleType = kind(module.__name__)
+    vars(overlay).update(vars(module))
+    return overlay
+
+
+class _ThenPatch:
+    """Stands in for a loader until the module runs. The loader itself may serve other modules."""
+
+    def __init__(self, loader: Any, switch: Switch) -> None:
+        self._loader, self._switch = loader, switch
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._loader, name)
+
+    def exec_module(self, module: ModuleType) -> None:
+        assert module.__spec__
+        module.__loader__ = module.__spec__.loader = self._loader
+        self._loader.exec_module(module)
+        self._switch.patch(module.__spec__.name)
+
+
+def _fits(wrapper: Function, original: Function) -> bool:
+    """Whether the wrapper's named parameters are still the original's first ones."""
+    _, *ours = inspect.signature(wrapper).parameters.values()
+    leading = [p.name for p in ours if p.kind is p.POSITIONAL_OR_KEYWORD]
+    return not leading or list(inspect.signature(original).parameters)[: len(leading)] == leading
+
+
+@functools.cache
+def listed() -> dict[str, dict[str, str]]:
+    return tomllib.loads(Path(__file__).with_name("patches.toml").read_text())
+
+
+def _is_in_python(function: Any) -> bool:
+    """Some of Dask's functions pose as NumPy's compiled ones. None is one that has gone."""
+    return function is None or hasattr(inspect.unwrap(function), "__code__")
+
+
+def fingerprint(functions: Sequence[Any]) -> str | None:
+    """A hash of the functions' source, without their docstrings. None if any cannot be read."""
+    try:
+        source = "".join(map(inspect.getsource, filter(_is_in_python, functions)))
+    except (OSError, TypeError):
+        return None
+    return hashlib.sha256(re.sub(r'(?s)""".*?"""', "", source).encode()).hexdigest()[:12]

@@ -1,0 +1,30 @@
+"""`python -m tests.packages.fingerprints` records the installed sources in `patches.toml`.
+
+Run it for a new version of a package, and keep the result only if `make suites` then passes.
+"""
+
+import importlib
+import pkgutil
+import re
+from pathlib import Path
+
+from skerry import compat
+from skerry.api.adapters import for_xarray, patching
+
+
+def installed():
+    """The fingerprint of each patch that is declared. It needs a process with none in place."""
+    fingerprints = {}
+    for switch in (for_xarray, compat._switch):
+        for library in switch.libraries:
+            importlib.import_module(library)
+            for patch in switch.patches(library):
+                functions = list(map(pkgutil.resolve_name, patch.places))
+                fingerprints[patch.places[0]] = patching.fingerprint(functions)
+    return fingerprints
+
+
+if __name__ == "__main__":
+    path, sources = Path(patching.__file__).with_name("patches.toml"), installed()
+    entry = r'(?m)^(\["(.*)"\]\nsource = )".*"$'
+    path.write_text(re.sub(entry, lambda m: f'{m[1]}"{sources[m[2]]}"', path.read_text()))
