@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Sequence
+from typing import Any, Self
 
 import numpy as np
 
@@ -14,6 +15,49 @@ Window = tuple[Positions, ...]
 
 _MOST_ASSIGNMENTS = 1024
 _NEARLY = 1.2  # a largest shard within this factor of the best is as good
+
+
+class Uneven(int):
+    """The side of chunks that are not all alike, as when files are joined. As a number it is the
+    most that one of them takes to decode, which is all that an estimate needs. Where chunks start
+    must be asked of this module, and never found by dividing."""
+
+    starts: np.ndarray
+
+    def __new__(cls, longest: int, starts: Any) -> Self:
+        side = super().__new__(cls, longest)
+        side.starts = np.asarray(starts, np.int64)
+        return side
+
+    def __reduce__(self) -> Any:
+        return Uneven, (int(self), self.starts)
+
+    def __eq__(self, other: object) -> bool:
+        alike = type(other) is Uneven and int(self) == int(other)
+        return alike and np.array_equal(self.starts, other.starts)  # type: ignore[attr-defined]
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    __hash__ = int.__hash__
+
+
+def side_of(bounds: np.ndarray, least: int) -> int:
+    """The side, of at least `least`, of chunks with these `edges`."""
+    side = max(int(least), int(np.diff(bounds).max()))
+    is_even = np.array_equal(bounds[:-1], np.arange(0, bounds[-1], side))
+    return side if is_even else Uneven(side, bounds[:-1])
+
+
+def number_of(positions: Any, side: int) -> Any:
+    """The number of the chunk that holds a position, or each of an array of them."""
+    if isinstance(side, Uneven):
+        return np.searchsorted(side.starts, positions, "right") - 1
+    return positions // side
+
+
+def start_of(numbers: Any, side: int) -> Any:
+    return side.starts[numbers] if isinstance(side, Uneven) else numbers * side
 
 
 def composed(outer: Positions, chosen: Positions) -> Positions:
@@ -47,14 +91,16 @@ def edges(positions: Positions, grain: int) -> np.ndarray:
     if not count:
         return np.zeros(1, np.int64)
     if not isinstance(positions, range):
-        inner = np.flatnonzero(np.diff(np.asarray(positions) // grain)) + 1
+        inner = np.flatnonzero(np.diff(number_of(np.asarray(positions), grain))) + 1
     elif positions.step < 0:
         return count - edges(positions[::-1], grain)[::-1]
     elif positions.step >= grain:
         inner = np.arange(1, count)
     else:
-        starts = np.arange(positions[0] // grain + 1, positions[-1] // grain + 1) * grain
+        first, last = (number_of(positions[k], grain) for k in (0, -1))
+        starts = start_of(np.arange(first + 1, last + 1), grain)
         inner = -((positions[0] - starts) // positions.step)
+        inner = np.unique(inner) if isinstance(grain, Uneven) else inner  # a step may skip a chunk
     return np.concatenate([[0], inner, [count]])
 
 
@@ -62,8 +108,8 @@ def touched(positions: Positions, grain: int) -> np.ndarray:
     """The numbers of the chunks that hold `positions`, in rising order."""
     firsts = edges(positions, grain)[:-1]
     if isinstance(positions, range):
-        return np.sort((positions.start + firsts * positions.step) // grain)
-    return np.asarray(positions, np.int64)[firsts] // grain
+        return np.sort(number_of(positions.start + firsts * positions.step, grain))
+    return number_of(np.asarray(positions, np.int64)[firsts], grain)
 
 
 def aligned(like: Layout, window: Window, grain: Sequence[int]) -> Layout:

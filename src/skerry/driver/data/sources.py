@@ -9,6 +9,7 @@ import math
 import weakref
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import cast
 
 import cloudpickle
 import numpy as np
@@ -20,7 +21,7 @@ from skerry.driver.graph import Value
 from skerry.driver.program import Program
 from skerry.io.formats import blocks
 from skerry.io.formats.base import File
-from skerry.io.formats.joined import Joined
+from skerry.io.formats.joined import Cut, Joined
 from skerry.layout import Dim, Layout, Placement, Shard, Spec, chunks
 from skerry.layout.chunks import Positions, Window
 from skerry.layout.defaults import default_layout
@@ -147,16 +148,25 @@ class Source(Deferred):
         return self._derived(tuple(window), self.kept)
 
     def joined(self, others: Sequence[Deferred | None], axis: int) -> Value | None:
-        sources = [x for x in (self, *others) if isinstance(x, Source) and x._is_all_of_a_file()]
-        files = [x.opened.file for x in sources]
-        if len(files) <= len(others) or not Joined.can_join(files, axis):
+        sources = [x for x in (self, *others) if isinstance(x, Source) and x._is_a_box()]
+        # Parts of one file share its chunks, and what is in memory of it, only if they stay apart.
+        if len({x.opened for x in sources}) <= len(others):
             return None
-        file = Joined(files, axis)
-        stamps = file.stamps_from([x.opened.stamps for x in sources])
-        return _whole(Opened(self.opened.program, file, stamps))
+        files, stamps = zip(*(x._as_file() for x in sources), strict=True)
+        if not (file := Joined(files, axis)).is_worthwhile:
+            return None
+        return _whole(Opened(self.opened.program, file, file.stamps_from(stamps)))
 
-    def _is_all_of_a_file(self) -> bool:
-        return self.window == self.opened.everything and self.kept == tuple(range(len(self.window)))
+    def _is_a_box(self) -> bool:
+        return all(isinstance(side, range) and len(side) for side in self.window)
+
+    def _as_file(self) -> tuple[File, np.ndarray]:
+        """This window as a file of its own, and the stamps of that file's parts."""
+        opened = self.opened
+        if self.window == opened.everything and self.kept == tuple(range(len(self.window))):
+            return opened.file, opened.stamps
+        cut = Cut(opened.file, cast(tuple[range, ...], self.window), self.kept)
+        return cut, cut.stamps_from(opened.stamps)
 
     def _derived(self, window: Window, kept: Kept) -> Value:
         box, gone = self.box, set(range(len(window))) - set(kept)

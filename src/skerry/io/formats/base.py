@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 
 from skerry.errors import StoreError
+from skerry.layout.chunks import Positions
 
 Key = tuple[slice, ...]  # every step is positive
 Decoder = Callable[[np.ndarray], np.ndarray]
@@ -29,7 +30,8 @@ class File(ABC):
     name: str
     shape: tuple[int, ...]
     dtype: np.dtype  # once decoded
-    grain: tuple[int, ...]  # the shape of the least that can be decoded
+    grain: tuple[int, ...]  # the shape of the least that can be decoded; a side may be `Uneven`
+    depth = 0  # of joins within it
     decoders: Sequence[Decoder] = ()
 
     @property
@@ -85,6 +87,22 @@ def opening(name: object) -> Iterator[None]:
         raise
     except Exception as error:
         raise StoreError(f"{name} cannot be opened: {type(error).__name__}: {error}") from error
+
+
+def span(positions: Positions) -> slice:
+    """The slice to read for some positions."""
+    low, high = sorted((positions[0], positions[-1]))
+    return slice(low, high + 1, abs(positions.step) if isinstance(positions, range) else 1)
+
+
+def oriented(block: np.ndarray, window: Sequence[Positions]) -> np.ndarray:
+    """The elements of a window, given those of its `span` along each dimension."""
+    for d, positions in enumerate(window):
+        if not isinstance(positions, range):
+            block = block.take(np.subtract(positions, positions[0]), d)
+        elif positions.step < 0:
+            block = np.flip(block, d)
+    return block
 
 
 def stamp_of(size: int | None, mark: object) -> int:

@@ -11,9 +11,9 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
-from skerry.io.formats.base import EMPTY, File
+from skerry.io.formats.base import EMPTY, File, oriented, span
 from skerry.layout import Spec
-from skerry.layout.chunks import Positions, Window, touched
+from skerry.layout.chunks import Window, touched
 from skerry.layout.tiles import Box, extent, inside, tiles
 from skerry.worker import memory
 from skerry.worker.chunked import Chunked, blocks
@@ -50,7 +50,7 @@ class Unread(Chunked):
             self._block(self._file, tuple(p[s] for p, s in zip(window, own)), inside(out, own))
 
     def _block(self, file: File, window: Window, out: np.ndarray) -> None:
-        key = tuple(map(_span, window))
+        key = tuple(map(span, window))
         plain = out.flags.c_contiguous and all(type(p) is range and p.step == 1 for p in window)
         try:
             block = file.decoded(out if plain and file.read_into(key, out) else file.read(key))
@@ -63,11 +63,7 @@ class Unread(Chunked):
         self._check(file, window)  # afterwards, so that a change during the read is seen too
         count = math.prod(len(touched(*side)) for side in zip(window, file.grain, strict=True))
         self._worker.bytes_read += count * math.prod(file.grain) * self.dtype.itemsize
-        for d, positions in enumerate(window):
-            if not isinstance(positions, range):
-                block = block.take(np.subtract(positions, positions[0]), d)
-            elif positions.step < 0:
-                block = np.flip(block, d)
+        block = oriented(block, window)
         if block is not out:
             out[...] = block
 
@@ -133,11 +129,6 @@ def _writing(
             yield box[0].start / shard.shape[0] if box else 0
             block = read(shard, box)
         try:
-            array[tuple(_span(p[side]) for p, side in zip(own, box))] = block
+            array[tuple(span(p[side]) for p, side in zip(own, box))] = block
         except OSError as error:
             raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None
-
-
-def _span(positions: Positions) -> slice:
-    low, high = sorted((positions[0], positions[-1]))
-    return slice(low, high + 1, abs(positions.step) if isinstance(positions, range) else 1)
