@@ -11,7 +11,6 @@ import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 from skerry.booting import python_command
@@ -168,28 +167,11 @@ class Shared(_Watched):
 
     def publish(self, name: str, folder: str | None) -> None:
         """The link is a convenience that no load relies on. It never replaces anything else."""
-        with contextlib.suppress(OSError):
-            unless_hung(partial(self._link, name, folder))
-
-    def _link(self, name: str, folder: str | None) -> None:
-        path, root = Path(self._root, name), Path(self._root)
-        if self._is_bucket or any(
-            (root / parent).is_symlink() or _STAND_IN.fullmatch(str(parent))
-            for parent in Path(name).parents[:-1]
-        ):
-            return
-        if os.path.lexists(path) and f"{_INSIDE}/versions/" not in os.readlink(path):
-            return
-        if folder is None:
-            path.unlink()
-            return
-        Folder(root).make_folder(os.path.dirname(name))
-        draft = Path(self._where, f"link-{secrets.token_hex(4)}")
-        draft.symlink_to(os.path.relpath(self.location(folder), path.parent))
-        try:
-            draft.rename(path)
-        finally:
-            draft.unlink(missing_ok=True)
+        first, is_nested, _ = name.partition("/")
+        if not (self._is_bucket or (is_nested and _STAND_IN.fullmatch(first))):
+            with contextlib.suppress(OSError):
+                root, versions = partial(os.path.realpath, self._root), f"{_INSIDE}/versions"
+                unless_hung(lambda: Folder(root()).link(name, folder, among=versions))
 
 
 class StandIns(_Watched):

@@ -14,6 +14,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Protocol
 
+from skerry.io.store.disks import beneath
 from skerry.io.store.disks.stalls import advance
 from skerry.units import KiB, MiB
 
@@ -65,7 +66,10 @@ class Volume(Protocol):
 
 
 class Folder:
-    """Any number of processes, of any members of the folder's group, may use it at once."""
+    """Any number of processes, of any members of the folder's group, may use it at once.
+
+    Whatever they leave in it, nothing outside it is read, changed or removed; see `beneath`.
+    """
 
     def __init__(self, root: str | Path) -> None:
         self._root = Path(root)
@@ -73,7 +77,7 @@ class Folder:
         self._is_slow = False
 
     def read(self, key: str, into: memoryview | None = None) -> Bytes:
-        with open(self._root / key, "rb") as file:
+        with self._opened(key, os.O_RDONLY) as fd, open(fd, "rb", closefd=False) as file:
             if into is None:
                 return file.read()
             filled = 0
@@ -84,7 +88,11 @@ class Folder:
 
     def create(self, key: str, data: Bytes) -> None:
         began, rest = time.monotonic(), memoryview(data)
-        with self._opened(key, os.O_TRUNC) as fd:
+        with self._for_writing(key) as fd:
+            if os.fstat(fd).st_size:
+                os.ftruncate(fd, 0)
+            elif not rest:  # leases and pins are empty, and say something by their age
+                os.utime(fd)
             while rest:
                 rest = rest[os.write(fd, rest[:_PIECE]) :]
                 if self._is_slow:  # one long sync could not be told from a hung one
@@ -97,9 +105,10 @@ class Folder:
         def write(draft: str) -> None:
             try:
                 self.create(draft, data)
-                os.rename(self._root / draft, self._root / key)
+                with self._entry(draft) as (source, old), self._entry(key) as (target, new):
+                    os.rename(old, new, src_dir_fd=source, dst_dir_fd=target)
             except OSError:
-                (self._root / draft).unlink(missing_ok=True)
+                Folder.remove(self, draft)
                 raise
 
         if turn := getattr(self._here, "turn", None):
@@ -110,35 +119,43 @@ class Folder:
                 raise Conflict(_LOST_TURN) from None
         else:
             write(f"{key}.{secrets.token_hex(4)}.draft")
-        _sync((self._root / key).parent)
+        with self._entry(key) as (folder, _):
+            beneath.sync(folder)
 
     def make_folder(self, key: str) -> None:
-        path = self._root / key
-        missing = [folder for folder in (path, *path.parents) if not folder.is_dir()]
-        for folder in reversed(missing):
-            self._make(folder)
-        for folder in missing:
-            _sync(folder.parent)
+        def make(parent: int, name: str) -> None:
+            self._make(parent, name)
+            beneath.sync(parent)
+
+        nearest = self._nearest()
+        if above := self._root.relative_to(nearest).parts[:-1]:
+            with beneath.descending(nearest.resolve(), above, make):
+                pass
+        with beneath.descending(self._root, Path(key).parts, make):
+            pass
 
     def sync_folder(self, key: str) -> None:
         """Up to the root's own entry, as whoever made those may not have lived to sync them."""
-        for folder in (Path(key), *Path(key).parents):
-            _sync(self._root / folder)
+        for each in (Path(key), *Path(key).parents):
+            with beneath.descending(self._root, each.parts) as folder:
+                beneath.sync(folder)
             advance()
-        with contextlib.suppress(PermissionError):
-            _sync(self._root.parent)
+        above = beneath.descending(self._root.parent.resolve(), ())
+        with contextlib.suppress(PermissionError), above as folder:
+            beneath.sync(folder)
 
     def sizes(self, key: str) -> dict[str, int]:
-        found = {}
-        with contextlib.suppress(FileNotFoundError), os.scandir(self._root / key) as entries:
-            for entry in entries:
+        sizes = {}
+        with contextlib.suppress(FileNotFoundError), self._opened(f"{key}/.") as folder:
+            for name in os.listdir(folder):
                 with contextlib.suppress(FileNotFoundError):
-                    found[entry.name] = entry.stat().st_size
+                    sizes[name] = os.lstat(name, dir_fd=folder).st_size
                 advance()
-        return found
+        return sizes
 
     def age(self, key: str) -> float:
-        return time.time() - (self._root / key).stat().st_mtime
+        with self._entry(key) as (folder, name):
+            return time.time() - os.lstat(name, dir_fd=folder).st_mtime
 
     def room(self) -> float:
         disk = os.statvfs(self._nearest())
@@ -147,17 +164,26 @@ class Folder:
         return max(0, disk.f_bavail * disk.f_frsize - kept) if disk.f_blocks else math.inf
 
     def remove(self, key: str) -> None:
-        path = self._root / key
-        if not path.is_dir():
-            path.unlink(missing_ok=True)
-            return
-        for folder, _, names in os.walk(path, topdown=False):  # others may be removing it too
-            for name in names:
-                with contextlib.suppress(OSError):
-                    os.unlink(f"{folder}/{name}")
-                advance()
-            with contextlib.suppress(OSError):
-                os.rmdir(folder)
+        with contextlib.suppress(FileNotFoundError), self._entry(key) as (folder, name):
+            beneath.remove(folder, name)
+
+    def link(self, key: str, target: str | None, among: str) -> None:
+        """Make, move or remove a link to an entry of the folder `among`. It replaces nothing else."""
+        if target:
+            self.make_folder(os.path.dirname(key))
+        with self._entry(key) as (folder, name), self._entry(among) as (drafts, _):
+            with contextlib.suppress(FileNotFoundError):
+                if f"{among}/" not in os.readlink(name, dir_fd=folder):
+                    return
+                if target is None:
+                    os.unlink(name, dir_fd=folder)
+            if target:
+                draft = f"link-{secrets.token_hex(4)}"
+                os.symlink("../" * key.count("/") + f"{among}/{target}", draft, dir_fd=drafts)
+                try:
+                    os.rename(draft, name, src_dir_fd=drafts, dst_dir_fd=folder)
+                finally:
+                    beneath.remove(drafts, draft)
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[None]:
@@ -175,25 +201,27 @@ class Folder:
         finally:
             self._here.turn = None
             try:
-                (self._root / turn).rmdir()
+                with self._entry(turn) as (writers, name):
+                    os.rmdir(name, dir_fd=writers)
             except FileNotFoundError:
                 raise Conflict(_LOST_TURN) from None
         self._here.losses = 0
         # Even removing an array means writing its record, so a full disk needs room put by.
-        with contextlib.suppress(OSError), self._opened(_BALLAST) as fd:
+        with contextlib.suppress(OSError), self._for_writing(_BALLAST) as fd:
             if os.fstat(fd).st_size < (wanted := _LEAST_BALLAST + 3 * self._here.largest):
                 os.posix_fallocate(fd, 0, wanted)
 
     def _take_turn(self, patience: float) -> str:
         self._using_ballast(partial(self.make_folder, _WRITERS))
-        writers, seen = self._root / _WRITERS, dict[str, float]()
+        seen = dict[str, float]()
         while True:
-            if not (others := os.listdir(writers)):
-                own = secrets.token_hex(8)
-                self._using_ballast(partial(self._make, writers / own))
-                if os.listdir(writers) == [own]:
-                    return f"{_WRITERS}/{own}"
-                self.remove(f"{_WRITERS}/{own}")
+            with self._opened(f"{_WRITERS}/.") as writers:
+                if not (others := os.listdir(writers)):
+                    turn = secrets.token_hex(8)
+                    self._using_ballast(partial(self._make, writers, turn))
+                    if os.listdir(writers) == [turn]:
+                        return f"{_WRITERS}/{turn}"
+                    beneath.remove(writers, turn)
             for other in others:
                 if other not in seen:
                     advance()
@@ -219,26 +247,47 @@ class Folder:
         status = self._nearest().stat()
         return status if status.st_mode & (stat.S_IWGRP | stat.S_ISVTX) == stat.S_IWGRP else None
 
-    def _make(self, folder: Path) -> None:
+    def _make(self, parent: int, name: str) -> None:
         """In a group's folder, all is made as open as that folder is, whatever the umask."""
         shared = self._shared
         with contextlib.suppress(FileExistsError):
-            folder.mkdir()
-            with contextlib.suppress(OSError):  # some file systems have no such permissions
-                if shared:
-                    os.chown(folder, -1, shared.st_gid)
-                    os.chmod(folder, stat.S_IMODE(shared.st_mode) | stat.S_ISGID)
+            os.mkdir(name, dir_fd=parent)
+            if shared:  # but some file systems have no such permissions
+                with contextlib.suppress(OSError), beneath.opened(parent, name) as fd:
+                    os.fchown(fd, -1, shared.st_gid)
+                    os.fchmod(fd, stat.S_IMODE(shared.st_mode) | stat.S_ISGID)
 
     @contextlib.contextmanager
-    def _opened(self, key: str, flags: int = 0) -> Iterator[int]:
-        fd = os.open(self._root / key, os.O_WRONLY | os.O_CREAT | flags, 0o666)
-        try:
-            with contextlib.suppress(OSError):
-                if self._shared:
-                    os.fchmod(fd, self._shared.st_mode & 0o666)
+    def _entry(self, key: str) -> Iterator[tuple[int, str]]:
+        """The folder that a key is in, and its name there."""
+        *names, name = key.split("/")
+        with beneath.descending(self._root, names) as folder:
+            yield folder, name
+
+    @contextlib.contextmanager
+    def _opened(self, key: str, flags: int = os.O_DIRECTORY) -> Iterator[int]:
+        with self._entry(key) as (folder, name), beneath.opened(folder, name, flags) as fd:
             yield fd
-        finally:
-            os.close(fd)
+
+    @contextlib.contextmanager
+    def _for_writing(self, key: str) -> Iterator[int]:
+        """A file that is there already may have been moved or linked in from somebody's home. So
+        it keeps its permissions, and is left to its other name if it has one."""
+        with self._entry(key) as (folder, name), contextlib.ExitStack() as stack:
+            while True:
+                with contextlib.suppress(FileExistsError):
+                    new = beneath.opened(folder, name, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+                    fd = stack.enter_context(new)
+                    with contextlib.suppress(OSError):
+                        if self._shared:
+                            os.fchmod(fd, self._shared.st_mode & 0o666)
+                    break
+                with contextlib.suppress(FileNotFoundError):
+                    fd = stack.enter_context(beneath.opened(folder, name, os.O_WRONLY))
+                    if os.fstat(fd).st_nlink == 1:
+                        break
+                    os.unlink(name, dir_fd=folder)
+            yield fd
 
 
 class Folders(Folder):
@@ -297,9 +346,13 @@ class Folders(Folder):
 
     def _listed(self) -> list[str]:
         try:
-            return os.fsdecode(self.read(_OTHERS)).splitlines()
+            with self._opened(".") as root:
+                status, listed = os.fstat(root), os.fsdecode(self.read(_OTHERS)).splitlines()
         except FileNotFoundError:
             return []
+        if status.st_uid != os.geteuid() or status.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+            raise PermissionError(f"{self._root / _OTHERS} is not believed: others can change it")
+        return listed
 
     def _choose(self, key: str, size: int) -> Folder:
         """At random by their room, so that the drives work at once and fill up together."""
@@ -319,11 +372,3 @@ class Folders(Folder):
                 errors.append(error)
         if len(errors) == len(parts):
             raise errors[0]
-
-
-def _sync(folder: Path) -> None:
-    fd = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(fd)
-    finally:
-        os.close(fd)
