@@ -13,8 +13,8 @@ from hypothesis import strategies as st
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.documents import StoredDocuments
 from skerry.io.store.disks.volume import Folder
+from skerry.io.store.format.codec import Codec
 from skerry.io.store.format.manifest import Saved
-from skerry.io.store.format.zarr3 import Codec
 from skerry.io.store.places import StandIns
 from skerry.io.store.protocol.voter import Refused, Voter
 from skerry.net import rpc, wire

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.io.store.disks.volume import Conflict, Folder
+from skerry.io.store.disks.volume import Conflict, Folder, Folders
 from tests.support.lab import ALICE, BOB, CLI, NODE, PIPES, STRANGER, Lab, run_in_lab, script
 
 
@@ -83,6 +83,84 @@ def share_a_folder():
     assert run(ALICE, *CLI, "store", "rm", f"{folder}/store", "run/a") == ""
     assert run(ALICE, *CLI, "store", "rm", "--force", f"{folder}/store", "run/b") == ""
     assert not list(folder.glob("store/.skerry/versions/*"))
+
+
+def contents(folder):
+    paths = folder, *folder.rglob("*")
+    return {x: (x.stat().st_mode, x.is_file() and x.read_bytes()) for x in paths}
+
+
+@pytest.mark.parametrize(
+    "trap",
+    [
+        "writers",
+        "writers/x",
+        "ballast",
+        "records",
+        "versions",
+        "leases",
+        "pins",
+        "retired",
+        "../run",
+    ],
+)
+def test_no_link_in_a_groups_folder_leads_out_of_it(tmp_path, monkeypatch, trap):
+    monkeypatch.setattr("skerry.io.store.disks.volume._TURN", 0.01)
+    (store := tmp_path / "store").mkdir()
+    store.chmod(0o777)
+    (home := tmp_path / "home").mkdir(0o700)
+    with sk.Mesh(1, store=store.as_uri()):
+        sk.save(sk.ones(3), "run/a")
+        (version,) = os.listdir(store / ".skerry/versions")
+        for name in ("thesis", version):
+            (home / name).mkdir()
+            (home / name / "one.tex").touch(0o600)
+        before, path = contents(home), store / ".skerry" / trap
+        subprocess.run(["rm", "-rf", path], check=True)
+        path.symlink_to(home / "thesis/one.tex" if trap == "ballast" else home)
+        for name in ("run/a", "run/b"):
+            try:
+                sk.save(sk.zeros(3), name)
+                assert int(sk.load(name).sum()) == 0
+            except sk.StoreError as error:
+                assert "symbolic link" in str(error)
+    assert contents(home) == before
+
+
+@pytest.mark.parametrize("plant", [os.link, os.rename])
+def test_a_file_that_is_brought_into_a_groups_folder_is_not_opened_to_the_group(tmp_path, plant):
+    tmp_path.chmod(0o777)
+    (private := tmp_path / "private").touch(0o600)
+    with private.open("rb") as file:
+        plant(private, tmp_path / "ballast")
+        with Folder(tmp_path).locked():
+            pass
+        assert os.fstat(file.fileno()).st_mode & 0o777 == 0o600
+        assert plant is os.rename or not file.read()
+
+
+def test_a_list_of_more_folders_is_not_believed_if_others_could_have_made_it(tmp_path):
+    for name in ("store", "home"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "store").chmod(0o775)
+    (tmp_path / "store/folders").write_text(str(tmp_path / "home"))
+    with pytest.raises(PermissionError, match="not believed"):
+        Folders(tmp_path / "store").make_folder("versions")
+    assert not os.listdir(tmp_path / "home")
+
+
+def test_a_store_that_is_itself_anothers_link_is_refused():
+    run_in_lab(follow_only_ones_own_link)
+
+
+def follow_only_ones_own_link():
+    os.mkdir("home")
+    os.symlink("home", "disk")
+    Folder("disk").make_folder("mine")
+    os.lchown("disk", BOB, BOB)
+    with pytest.raises(PermissionError, match="symbolic link"):
+        Folder("disk").make_folder("his")
+    assert os.listdir("home") == ["mine"]
 
 
 def test_a_driver_that_is_suspended_in_its_commit_blocks_nobody(tmp_path):

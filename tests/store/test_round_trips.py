@@ -1,6 +1,8 @@
 """What is saved comes back, on any mesh and in any placement, and other programs can read it."""
 
 import itertools
+import subprocess
+import sys
 import warnings
 
 import numpy as np
@@ -19,6 +21,7 @@ from skerry.io.store.saving import Draft
 from skerry.layout import Layout, Spec
 from skerry.tools.cli import main
 from tests.store.support import field, same_bits
+from tests.support.lab import script
 
 PLACEMENTS = list(itertools.product([sk.Shard(0), sk.Shard(1), sk.Replicate()], repeat=2))
 
@@ -190,3 +193,13 @@ def test_blocks_are_whole_chunks_and_near_the_shards_in_size(data):
     for dim, side in zip(grid.layout.dims, grid.chunk):
         assert all(cut % side == 0 or cut == dim.size for cut in dim.cuts)
     assert reading_layout(other, grid.chunk).shape == tuple(shape)
+
+
+def test_workers_save_and_load_without_importing_zarr(tmp_path):
+    code = f"""
+        with sk.Mesh(1, store={tmp_path.as_uri()!r}):
+            sk.save(sk.ones(3), "x")
+            has_zarr = lambda _, x: x * ("zarr" in __import__("sys").modules)
+            print(int(sk.local_map(has_zarr, sk.load("x"), placements=(sk.Replicate(),)).sum()))
+        """
+    assert subprocess.check_output([sys.executable, *script(code)], text=True) == "0\n"

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 from collections import Counter
 from pathlib import Path
 
@@ -123,6 +124,39 @@ def save_beside_a_full_disk():
             sk.save(sk.asarray(field(2, LARGE)), "x")
         assert is_whole(root) and len(version_folders(root)) == 2
         assert same_bits(sk.load("x"), field(0, LARGE)) and same_bits(sk.load("y"), field(1, LARGE))
+
+
+def test_a_save_that_cannot_fit_is_refused_before_it_writes():
+    run_in_lab(save_too_much)
+
+
+def save_too_much():
+    """There is room for two copies in all, but only if one disk took both of some chunks."""
+    root = small_disks(40, 6, 6)
+    with sk.Mesh(3, machines=3, store=root):
+        sk.save(sk.arange(5), "x")
+        Draft.begin = None
+        with pytest.raises(sk.StoreError, match=r"No space. It needs 27\.\d MiB.* Nothing was"):
+            sk.save(sk.asarray(field(0, LARGE)), "x")
+        assert int(sk.load("x").sum()) == 10
+
+
+def test_a_large_save_does_not_wait_for_the_old_version_to_go(tmp_path, monkeypatch):
+    def held_up(fleet, disk, method, *arguments, **more):
+        if method == "drop" and len(arguments) == 1:
+            assert has_returned.wait(60)
+        return call(fleet, disk, method, *arguments, **more)
+
+    call, has_returned = Fleet.call, threading.Event()
+    monkeypatch.setattr("skerry.io.store.places._REMOVED_LATER", 2**20)
+    monkeypatch.setattr(Fleet, "call", held_up)
+    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+        mesh._store._scrubber.stop()
+        for seed in range(2):
+            sk.save(sk.asarray(field(seed)), "x")
+        assert len(version_folders(tmp_path)) == 2
+        threading.Timer(0.5, has_returned.set).start()
+    assert version_folders(tmp_path) == {(tmp_path / "x").resolve().name}
 
 
 def test_what_a_killed_driver_left_makes_way_for_the_next_save():

@@ -15,7 +15,7 @@ import pytest
 import skerry as sk
 from skerry.io.store import standalone
 from skerry.io.store.disks.disk import Disk
-from skerry.io.store.disks.keys import key_of, split_version
+from skerry.io.store.disks.keys import key_of, pin_name, split_version
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.protocol.voter import Voter
 from skerry.tools.cli import main
@@ -119,7 +119,7 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
     servers.become("ann")
     with standalone.Standalone(servers.url).catalog() as catalog:
         roster, disk, high = catalog.view().roster, saved.homes[0][0], "f" * 16 + "-" + "0" * 8
-        own = key_of("x", "ann")
+        own, theirs = key_of("x", "ann"), pin_name(version.folder, "0" * 8, "carl")
         forged = {"name": "x", "owner": "ann", "version": high, "arrays": [[None, saved]]}
         attacks = [
             ("get", path, ""),
@@ -134,6 +134,12 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("finish", saved.folder, ["c.0.0"]),
             ("renew", version.folder),
             ("drop", version.folder),
+            ("pin", [theirs]),
+            ("pin", {pin_name(version.folder, "0" * 8, "ann"): ""}),
+            ("pin", {pin_name(version.folder, "0" * 8, "ann"): version.ticket}),
+            ("pin", {pin_name(f"{own}-{stamp}", "0" * 8, "carl"): ""}),
+            ("unpin", [theirs]),
+            ("retire", f"{own}-{stamp}", forged),
             ("reserve", roster, key, high),
             ("promise", roster, key, high),
             ("accept", roster, key, high, {"version": "", "arrays": None}),
@@ -142,12 +148,12 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
             ("propose", roster, high, roster),
             ("install", [roster.store, 99, roster.members], {}),
         ]
-        harmless = {"room", "is_busy", "pin", "unpin", "pins", "versions"}
+        harmless = {"room", "is_busy", "pins", "versions", "retired"}
         assert {x[0] for x in attacks} >= (Disk._METHODS | Voter.WRITES) - harmless
         for attack in attacks:
             with pytest.raises(OSError, match=r"not allowed|not a name"):
                 catalog.fleet.call(disk, *attack)
-        looks = [("read", roster, key), ("entries", roster), ("versions",), ("pins",)]
+        looks = [("read", roster, key), ("entries", roster), ("versions",), ("pins",), ("retired",)]
         seen = str([catalog.fleet.call(disk, *look) for look in looks])
         assert "float64" not in seen and version.folder not in seen
     assert {x: x.read_bytes() for x in before} == before

@@ -24,7 +24,7 @@ from skerry.driver.cells import cells
 from skerry.driver.data import saving
 from skerry.driver.ledger import Ledger
 from skerry.driver.program import Program
-from skerry.driver.recovery.cleanup import CheckpointCleanup
+from skerry.driver.recovery.cleanup import Cleanup
 from skerry.driver.recovery.laggards import Laggards
 from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
@@ -144,7 +144,7 @@ class Mesh:
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
         self._store = choose_store(store, cluster, machines, dry_run)
-        self._cleanup = CheckpointCleanup(store, cluster, machines)
+        self._cleanup = Cleanup(store, cluster, machines)
         if not dry_run:
             cells.make_way()
             self._launcher = choose_launcher(
@@ -161,10 +161,10 @@ class Mesh:
     def _open(self, start: Callable[[], Session], recovers: bool) -> None:
         program, launcher, store = self._program, self._launcher, self._store
         launcher.lease = self._lease if store else math.inf  # or arrays might be lost
-        launcher.preload += saving.MODULES if store else ()
+        launcher.preload += (saving.__name__,) if store else ()
         launcher.preload += ("zarr",) if "zarr" in sys.modules else ()  # likely to be wanted
-        with ThreadPoolExecutor(1) as meanwhile:  # the driver needs them too
-            meanwhile.map(import_module, saving.MODULES if store else ())
+        with ThreadPoolExecutor(1) as meanwhile:
+            meanwhile.map(import_module, [saving.DRIVERS_MODULE] if store else ())
             program.session = self._supervisor = Supervisor(program, start, recovers)
         shelve = partial(saving.shelve, self._cleanup.new_name) if store else None
         program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve)
@@ -302,11 +302,8 @@ class Mesh:
         if self._program.session:
             self._program.session.close()
             self._launcher.close()  # a failed mesh may have kept its machines
-        if self._program.checkpoints:
-            self._program.checkpoints.close()
-        self._cleanup.dismiss()
         if self._store:
-            self._store.close()
+            self._cleanup.close(self._store)
 
     @contextlib.contextmanager
     def as_default(self) -> Iterator[Self]:

@@ -29,7 +29,7 @@ from skerry.plan.steps import Task
 from skerry.worker.shards import CHECK
 
 _LOADED_WHOLE = 0.8  # of the limit. Stages can work in place on an array that is up to this large
-MODULES = __name__, "skerry.io.store.format.zarr3"  # too slow to import in each worker
+DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
 # What a dry run has pretended to save, so that it can go on to plan the load.
 _imagined: weakref.WeakKeyDictionary[Program, dict[str, dict[Label, Spec]]] = (
     weakref.WeakKeyDictionary()
@@ -73,6 +73,7 @@ def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
         return [Source(fetch, name=name, pin=pin) for fetch in fetches]
 
     program.checkpoints.saving(name, list(values.values()), attempt)
+    program.checkpoints.note_replaced(store.pins.replaced())
 
 
 def _pin_if_current(program: Program, version: Version) -> Pin | None:
@@ -87,8 +88,14 @@ def _pin_if_current(program: Program, version: Version) -> Pin | None:
 def shelve(new_name: Callable[[], str], value: Value) -> Source:
     """Save a checkpoint, under a name of its own."""
     name, store = new_name(), store_of(value.program)
-    version = _commit(value.program, name, {None: value})
-    return Source(partial(_fetch, version, None, value.layout), discard=partial(store.remove, name))
+    discard = partial(store.remove, name)
+    try:
+        version = _commit(value.program, name, {None: value})
+    except BaseException:  # it may have been committed all the same
+        assert value.program.checkpoints
+        value.program.checkpoints.lineage.unused.append(discard)
+        raise
+    return Source(partial(_fetch, version, None, value.layout), discard=discard)
 
 
 def _commit(program: Program, name: str, values: Mapping[Label, Value]) -> Version:
@@ -117,7 +124,9 @@ def load(
         if program.checkpoints is None:
             version = store.find(name)
             return None, {x: store.source(version, x, machines, check) for x in version.arrays}
+        program.owner._cleanup.arm()
         pin = store.pin(name, check)
+        program.checkpoints.note_replaced(store.pins.replaced())
         return pin, {x: pin.source(x, _machines(program), check) for x in pin.version.arrays}
 
     pin, sources = program.checkpoints.restartable(find) if program.checkpoints else find()

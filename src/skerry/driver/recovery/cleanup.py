@@ -1,11 +1,12 @@
-"""Removing the checkpoints of a driver that was killed.
+"""Removing a mesh's checkpoints and pins when it closes, or when its driver is killed.
 
 Silence proves nothing: a notebook may sleep for a week, and its checkpoints are then its only copy.
-So they are removed only by a process beside the driver, which sees the kernel close its pipe.
+So the second is the work of a process beside the driver, which sees the kernel close its pipe.
 """
 
 import contextlib
 import json
+import logging
 import os
 import secrets
 import subprocess
@@ -16,12 +17,16 @@ from datetime import date
 from skerry.booting import python_command
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store.cluster import choose_store
+from skerry.io.store.places import Store
 
 CHECKPOINTS = "skerry-checkpoints"
 _PAUSES = (0, 2, 10, 60, 600)  # seconds before each attempt
+_log = logging.getLogger("skerry")
+# These finish the work of meshes that could not reach their stores, once this process has ended.
+_waiting: list[subprocess.Popen[bytes]] = []
 
 
-class CheckpointCleanup:
+class Cleanup:
     """It names one mesh's checkpoints. The arguments are the mesh's, to find its store again."""
 
     def __init__(
@@ -35,8 +40,15 @@ class CheckpointCleanup:
             __name__, self._prefix, json.dumps([where, cluster, machines])
         )
         self._process: subprocess.Popen[bytes] | None = None
+        self._has_checkpoints = False
 
     def new_name(self) -> str:
+        self.arm()
+        self._has_checkpoints = True
+        return self._prefix + secrets.token_hex(4)
+
+    def arm(self) -> None:
+        """The mesh is about to put something of its own in the store."""
         if self._process is None:
             # It waits as a shell, which costs no memory, and where a notebook's restart misses it.
             self._process = subprocess.Popen(
@@ -46,13 +58,31 @@ class CheckpointCleanup:
                 stderr=subprocess.DEVNULL,
                 start_new_session=True,
             )
-        return self._prefix + secrets.token_hex(4)
 
-    def dismiss(self) -> None:
-        process, self._process = self._process, None
-        if process:
+    def close(self, store: Store) -> None:
+        """Close the store too. It is asked what it has, as Ctrl-C can hide a commit from us."""
+        process, self._process, is_clean = self._process, None, False
+        _waiting.extend(filter(None, [process]))
+        try:
+            if process and self._has_checkpoints:
+                _remove_checkpoints(store, self._prefix)
+            is_clean = True
+        except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
+            _log.warning("skerry: checkpoints stay in the store until this process ends: %s", error)
+        finally:
+            store.close()
+        if process and is_clean and store.pins.is_clean:
+            _waiting.remove(process)
             with process:
                 process.kill()
+
+
+def _remove_checkpoints(store: Store, prefix: str) -> None:
+    with store.catalog() as catalog:
+        names = [version.name for version in catalog.versions() if version.name.startswith(prefix)]
+    for name in names:
+        with contextlib.suppress(NotSavedError):
+            store.remove(name)
 
 
 def main() -> None:
@@ -64,8 +94,6 @@ def main() -> None:
     for pause in _PAUSES:
         time.sleep(pause)
         with contextlib.suppress(StoreError), store.catalog() as catalog:
-            for version in catalog.versions():
-                if version.name.startswith(prefix):
-                    with contextlib.suppress(NotSavedError):
-                        catalog.remove(version.name)
+            _remove_checkpoints(store, prefix)
+            catalog.persist("unpin", catalog.pinned)  # from here, the driver can be seen to be dead
             return

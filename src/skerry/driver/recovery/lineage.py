@@ -88,7 +88,3 @@ class Lineage:
         self.length = len(nodes)
         self.nbytes = len(pickle.dumps(arguments, 5)) + sum(x.nbytes for x in sources)
         self._measured = min(self.nbytes, MOST_BYTES), min(self.length, MOST_NODES)
-
-    def close(self) -> None:
-        self.unused += [x.discard for x in self._checkpoints if x.discard]
-        self._checkpoints = []

@@ -4,7 +4,7 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
 import numpy as np
@@ -19,6 +19,7 @@ from skerry.errors import NotSavedError, StoreError
 from skerry.units import MiB
 
 _LEAST_COPIED = 2 * MiB  # of small arrays, which costs too little to think about
+_LEAST_FREED = 16 * MiB  # in the store, for a checkpoint to be worth its time
 _LONG = 256  # nodes; at a `wait`, a lineage that has grown by more is cut where that is cheap
 _HARVEST_EVERY = 1.0  # seconds, at least
 _HARVEST_SHARE = 0.02  # of the job's time, at most
@@ -86,9 +87,11 @@ class CheckpointPolicy:
         if self.lineage.growth > _LONG:
             self.restartable(self._cut_small)
 
-    def close(self) -> None:
-        self.lineage.close()
-        self._discard()
+    def note_replaced(self, versions: dict[str, int]) -> None:
+        """These versions, of so many bytes, have been saved over and stay only for our pins."""
+        if sum(versions.values()) > _LEAST_FREED:
+            let_go = partial(self._let_go, versions)
+            self._program.before_next.append(partial(self.restartable, let_go))
 
     def release(self) -> bool:
         """End the workers, if every live value can then be had again."""
@@ -130,6 +133,24 @@ class CheckpointPolicy:
         smallest = sorted(self._unsourced(), key=lambda node: node.spec.nbytes)[:_HARVEST_COUNT]
         self._checkpoint(smallest, large=False, budget=_LEAST_COPIED)
         self._measure()
+
+    def _let_go(self, versions: dict[str, int]) -> None:
+        """Checkpoint what was computed from old versions, if that frees much more than it takes."""
+
+        def pinned_by(nodes: Iterable[Node]) -> set[str]:
+            pins = (x.pin for node in nodes for x in (node, *node.sources) if x.pin)
+            return versions.keys() & {pin.version.folder for pin in pins}
+
+        stored, nodes, heirs = self.lineage.stored(), self.lineage.nodes(), set[Node]()
+        for node in nodes:
+            if pinned_by([node]) or not heirs.isdisjoint(node.operands):
+                heirs.add(node)
+        copied = {x for x in stored if x in heirs and not x.rereadable}
+        others = ancestors([*stored, *self._program.graph.pending], copied.__contains__)
+        freed = sum(map(versions.__getitem__, pinned_by(nodes) - pinned_by({*others} - copied)))
+        if freed > max(_LEAST_FREED, 2 * sum(node.spec.nbytes for node in copied)):
+            self._checkpoint(copied)
+            self._measure()
 
     def _bound(self) -> None:
         own = self.lineage

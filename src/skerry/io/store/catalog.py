@@ -5,7 +5,7 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 from skerry.errors import MeshError, NotSavedError, StoreError
@@ -14,8 +14,10 @@ from skerry.io.store.disks.keys import (
     is_holder_alive,
     pinned_version,
     split_version,
+    this_holder,
     version_folder,
 )
+from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.owners import VARIABLE, Name, Person
 from skerry.io.store.protocol import membership, records
@@ -27,7 +29,9 @@ _T = TypeVar("_T")
 _PATIENCE, _WHILE_BUSY = 0.5, 20.0  # seconds
 _SEEING_THROUGH = 6.0  # seconds for which a commit holds back the news that the mesh has failed
 RENEWAL = 1.0  # seconds between a running save's signs of life
-PIN_LAPSES = 15 * 60.0  # seconds of silence from a driver on another machine
+# Seconds of silence from a driver on another machine. It may only be suspended, and one that is
+# killed has its pins removed at once, so this is only for those that die with their machine or job.
+PIN_LAPSES = 7 * 24 * 3600.0
 
 Label = str | None  # an array's key in a saved dict, or None if it was saved alone
 
@@ -49,6 +53,10 @@ class Version(NamedTuple):
         arrays = {label: Saved.of(saved) for label, saved in record["arrays"]}
         return cls(name, version_folder(key, record["version"]), arrays, record.get("ticket", ""))
 
+    @property
+    def nbytes(self) -> int:
+        return sum(saved.nbytes for saved in self.arrays.values())
+
 
 class Catalog:
     """It lasts for one operation. `copies` is how many disks each chunk must be on."""
@@ -57,6 +65,8 @@ class Catalog:
         self.fleet, self.copies, self.person = fleet, copies, person
         self.current: dict[str, str] = {}  # the folders that this operation's commits left current
         self.gives_way = False  # to jobs, as nobody is waiting for this operation
+        self.collects = True  # a commit removes the version that it replaces before it returns
+        self.pin_lapses = PIN_LAPSES
         self._view: View | None = None
 
     def view(self) -> View:
@@ -128,6 +138,22 @@ class Catalog:
             if record["arrays"] is not None
         )
 
+    def retired(self) -> list[tuple[Version, float]]:
+        """The versions that only pins keep, each with the seconds since one was last renewed."""
+        doing = "list the store"
+        members = self.persist(doing, self.view).roster.members
+        replies = self.fleet.ask(members, "retired")
+        known = {folder: record for reply in replies.values() for folder, record in reply.items()}
+        ages, versions = self.persist(doing, self.pinned) if known else {}, []
+        for folder in sorted(known.keys() & ages.keys()):
+            key, record = split_version(folder)[0], known[folder]
+            # As with any record, whoever reads it brings it to the disks that lack it.
+            self.fleet.ask(
+                [d for d in replies if folder not in replies[d]], "retire", folder, record
+            )
+            versions.append((Version.of(self.person.calls(key, record), key, record), ages[folder]))
+        return versions
+
     def remove(self, name: str) -> None:
         doing = f"remove {name!r}"
         found, _ = self._resolve(doing, name)
@@ -186,41 +212,64 @@ class Catalog:
             if split_version(folder)[0] == key and found.outdates(split_version(folder)[1])
         ]
         # The pins must be read after the record was settled; see pins.py.
-        pinned = self.pinned() if outdated else set()
+        pinned = self.pinned() if outdated else {}
         self.fleet.each([call for call in outdated if call[2] not in pinned])
 
-    def pin(self, names: Sequence[str]) -> bool:
-        """Make or renew pins, and say whether enough disks took them."""
+    def clear_replaced(self, key: str, found: Found | None = None) -> None:
+        """Remove what a name's current record has replaced. A guest can, only if it is theirs."""
+        roster, seats = self.view()
+        if not (found := found or self.fleet.run(records.look_up(roster, key))).settled:
+            found = self.fleet.run(records.settle(roster, key, *found[:2]))
+        self.collect(key, found, self.fleet.ask(list(seats), "versions"))
+
+    def pin(self, tickets: Mapping[str, str]) -> bool:
+        """Make or renew pins, each with its version's ticket. False if no disk may be written."""
         roster = self.persist("reach the store", self.view).roster
-        takers = self.fleet.ask(roster.members, "pin", names)
+        takers = self.fleet.ask(roster.members, "pin", tickets)
         if self.fleet.silent.issuperset(self.fleet.addresses):  # or the workers would wait again
             raise StoreError(f"the store has stopped answering{self.fleet.troubles()}")
-        return len(takers) >= roster.to_write
+        if not takers and any(error.errno in FULL for error in self.fleet.errors.values()):
+            raise StoreError(
+                f"the store is too full to note that a version is being read, so making room "
+                f"might destroy it. Make some room, then load again{self.fleet.troubles()}"
+            )
+        return bool(takers)
 
-    def unpin(self, names: Sequence[str]) -> bool:
-        """Remove pins, and the versions that only they kept. False if a disk was not reached."""
-        roster, seats = self.view()
-        results = self.fleet.each([(disk, "unpin", names) for disk in roster.members])
+    def unpin(self, wanted: Container[str]) -> bool:
+        """Remove this process's other pins, and what only they kept. False if a disk was missed.
+
+        The disks are asked what they have, so it does not matter how a pin came to be left there.
+        """
+        roster = self.view().roster
+        replies = self.fleet.ask(roster.members, "pins", this_holder())
+        names = sorted({pin for reply in replies.values() for pin in reply if pin not in wanted})
+        reached = self.fleet.ask(list(replies), "unpin", names) if names else replies
         for key, stamp in {split_version(pinned_version(name)) for name in names}:
-            found = self.fleet.run(records.look_up(roster, key))
-            if found.record["version"] != stamp:  # a guest cannot settle another's, and leaves it
-                found = self.fleet.run(records.settle(roster, key, *found[:2]))
-                self.collect(key, found, self.fleet.ask(list(seats), "versions"))
-        return not any(isinstance(x, (TimeoutError, ConnectionError)) for x in results)
+            if (found := self.fleet.run(records.look_up(roster, key))).record["version"] != stamp:
+                self.clear_replaced(key, found)
+        return len(reached) == len(roster.members)
 
-    def pinned(self) -> set[str]:
-        """The versions that are being read. Pins that have lapsed are removed on the way."""
-        roster, ages = self.view().roster, dict[str, float]()
+    def pinned(self) -> dict[str, float]:
+        """The versions that are being read, each with the seconds since a pin was last renewed.
+
+        Pins that have lapsed are removed on the way.
+        """
+        roster, ages, versions = self.view().roster, dict[str, float](), dict[str, float]()
         replies = self.fleet.ask(roster.members, "pins")
         if len(replies) <= len(roster.members) - roster.to_write:
             raise NoQuorum("too few disks answered to tell which versions are being read")
         for name, age in (item for reply in replies.values() for item in reply.items()):
             ages[name] = min(age, ages.get(name, age))
-        alive = {name: is_holder_alive(name) for name in ages}
-        live = {x for x in ages if (ages[x] < PIN_LAPSES if alive[x] is None else alive[x])}
-        if lapsed := ages.keys() - live:
-            self.fleet.ask(list(replies), "unpin", sorted(lapsed))
-        return set(map(pinned_version, live))
+        lapsed = []
+        for name in sorted(ages, key=ages.__getitem__):
+            is_alive = is_holder_alive(name)
+            if ages[name] < self.pin_lapses if is_alive is None else is_alive:
+                versions.setdefault(pinned_version(name), ages[name])
+            else:
+                lapsed.append(name)
+        if lapsed:
+            self.fleet.ask(list(replies), "unpin", lapsed)
+        return versions
 
     def _record(self, doing: str, name: Name) -> Document:
         found = self._read(doing, lambda roster: records.look_up(roster, name.key))
@@ -289,7 +338,8 @@ class Catalog:
             ) from None
         self._note_current(name, found)
         with contextlib.suppress(NoQuorum, MeshError):  # it is committed, and a repair can clear up
-            self.collect(key, found, self.fleet.ask(list(self.view().seats), "versions"))
+            if self.collects:
+                self.clear_replaced(key, found)
 
     def _note_current(self, name: Name, found: Found) -> None:
         if found.record["arrays"] is not None:

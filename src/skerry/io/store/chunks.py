@@ -14,10 +14,11 @@ from skerry.errors import Cancelled, MeshError, StoreError
 from skerry.io.store.disks.courier import HEDGES, Courier, courier_for
 from skerry.io.store.disks.fleet import in_parallel
 from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.format.codec import Codec
 from skerry.io.store.format.grids import edges
 from skerry.io.store.format.manifest import Index, Saved, checksum_of
 from skerry.layout import Layout
-from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
+from skerry.layout.tiles import Box, extent, inside, intersect, relative
 from skerry.net import values
 from skerry.worker import lazy, memory
 from skerry.worker.chunked import Chunked
@@ -69,21 +70,13 @@ class Unanswered(StoreError):
 
 def write(worker: Worker, shards: list[Any], disks: Disks, targets: Sequence[Target]) -> None:
     """Write and sync this rank's block of each array, and reply with what was `Written`."""
-    from skerry.io.store.format.zarr3 import Codec
 
     def put(task: tuple[Target, Codec, lazy.Local, Box, Index]) -> None:
         target, codec, shard, box, index = task
         saved = target.saved
         place = intersect(saved.box(index), box) or ()
         with computing:  # a lazy shard is not made for two threads
-            chunk = lazy.read(shard, relative(place, box))
-            if chunk.shape != saved.chunk or not chunk.flags.c_contiguous:
-                padded = np.ndarray(saved.chunk, chunk.dtype, room)
-                if chunk.shape != saved.chunk:
-                    padded[...] = 0
-                padded[whole(chunk.shape)], chunk = chunk, padded
-            data = codec.encode(chunk)
-            del chunk
+            data = codec.encode(lazy.read(shard, relative(place, box)))
         written.checksums[saved.folder][index] = checksum_of(data)
         send(target, index, data)
         worker.board[Slot.FILED] += math.prod(extent(place)) * shard.dtype.itemsize
@@ -115,7 +108,6 @@ def write(worker: Worker, shards: list[Any], disks: Disks, targets: Sequence[Tar
     courier = courier_for(disks.addresses, disks.own.get(worker.rank), "put")
     written = Written(defaultdict(dict), defaultdict(dict), defaultdict(dict), [])
     tasks, computing, begun = [], threading.Lock(), set[tuple[str, str]]()
-    room = np.empty(max(target.saved.file_size for target in targets), np.uint8)
     for shard, target in zip(shards, targets, strict=True):
         if target.layout.is_first_copy(worker.rank):
             box, codec = target.layout.box(worker.rank), Codec(target.saved)
@@ -241,8 +233,6 @@ def _courier(disks: Disks, rank: int | None) -> Courier:
 
 class _Reader:
     def __init__(self, source: Source, courier: Courier) -> None:
-        from skerry.io.store.format.zarr3 import Codec
-
         self._source, self._courier, self._codec = source, courier, Codec(source.saved)
         self._rooms = deque[memoryview]()  # a fresh one for each chunk costs as much as the copy
 

@@ -3,6 +3,9 @@
 A pin is an empty file on the voting disks, which its driver rewrites now and then. Whoever would
 remove a version reads the pins first. The driver makes its pin and then sees that the version is
 still current, so either it learns that it was too late, or the remover sees the pin.
+
+A request to pin may reach a disk late, after a Ctrl-C or a pause, and an old disk may bring pins
+back. So a driver never relies on what it has asked: it removes whatever it has no more use for.
 """
 
 import contextlib
@@ -17,6 +20,7 @@ from typing import TYPE_CHECKING
 
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store.catalog import Catalog, Label, Version, nonce
+from skerry.io.store.disks.fleet import attended
 from skerry.io.store.disks.keys import pin_name
 from skerry.io.store.protocol.terms import NoQuorum
 
@@ -30,6 +34,8 @@ _RENEWAL = 20.0  # seconds
 _RESTARTS = 20  # of a search for a version that keeps being saved over
 _LAST_WORDS = 10.0  # seconds that a closing store gives to the removal of its pins
 
+_wanted = set[str]()  # the pins of all this process's stores, since several may be the same
+
 
 class Pin:
     """A hold on one version. It ends with `release`, with this object, or with its store."""
@@ -38,7 +44,7 @@ class Pin:
 
     def __init__(self, store: "Store", version: Version, holder: "Holder") -> None:
         self.version, self._store = version, store
-        self.name = pin_name(version.folder, nonce())
+        self.name = pin_name(version.folder, nonce(), store.person.name)
         self.release = partial(holder.released.put, self.name)  # it never waits or takes a lock
 
     def source(
@@ -57,16 +63,18 @@ class Holder:
     def __init__(self, store: "Store") -> None:
         self._store, self._lock = store, threading.Lock()
         self.released = queue.SimpleQueue[str | None]()  # None asks the thread to end
-        self._held = set[str]()
+        self._held: dict[str, Version] = {}
+        self.current: dict[str, str | None] = {}  # each name's folder, when it was last seen
+        self.is_clean = True  # the disks are known to have none of its pins
         self._thread: threading.Thread | None = None
 
     def pin(self, catalog: Catalog, name: str) -> Pin:
         version = catalog.find(name)
         for _ in range(_RESTARTS):
             pin = Pin(self._store, version, self)
-            self._hold(pin.name)
+            self._hold(pin)
             # A store that may only be read takes no pins. Its chunks still cannot be mistaken.
-            if not catalog.pin([pin.name]):
+            if not catalog.pin({pin.name: version.ticket}):
                 return pin
             try:
                 if (version := catalog.find(name)).folder == pin.version.folder:
@@ -79,6 +87,11 @@ class Holder:
             f"save it less often, or under a new name each time"
         )
 
+    def replaced(self) -> dict[str, int]:
+        """The bytes of each version that is pinned here, and known to be no longer current."""
+        versions = list(self._held.values())
+        return {x.folder: x.nbytes for x in versions if self.current.get(x.name) != x.folder}
+
     def close(self) -> None:
         with self._lock:
             thread, self._thread = self._thread, None
@@ -86,36 +99,39 @@ class Holder:
             self.released.put(None)
             thread.join(_LAST_WORDS)
 
-    def _hold(self, name: str) -> None:
+    def _hold(self, pin: Pin) -> None:
+        self.current[pin.version.name], self.is_clean = pin.version.folder, False
+        self._held[pin.name] = pin.version
+        _wanted.add(pin.name)
+        if self._thread is None:
+            attended(self._start, bool, every=1)  # where Ctrl-C cannot leave it half started
+
+    def _start(self) -> None:
         with self._lock:
-            self._held.add(name)
             if self._thread is None:
                 self._thread = threading.Thread(target=self._run, name="skerry-pins", daemon=True)
                 self._thread.start()
 
     def _run(self) -> None:
-        due, unwanted, is_open = time.monotonic() + _RENEWAL, set[str](), True
+        due, is_open = time.monotonic() + _RENEWAL, True
         while is_open:
             news: list[str | None] = []
             with contextlib.suppress(queue.Empty):
                 news.append(self.released.get(timeout=max(0, due - time.monotonic())))
                 while True:
                     news.append(self.released.get_nowait())
-            with self._lock:
-                is_open = None not in news
-                ended = self._held.intersection(news) if is_open else set(self._held)
-                self._held -= ended
-                renewed = list(self._held) if time.monotonic() >= due else []
-            unwanted |= ended
+            is_open, tickets = None not in news, {}
+            for name in filter(None, news if is_open else list(self._held)):
+                self._held.pop(name, None)
+                _wanted.discard(name)
             if time.monotonic() >= due:
                 due = time.monotonic() + _RENEWAL
-            if not (renewed or unwanted):
-                continue
+                tickets = {name: version.ticket for name, version in self._held.copy().items()}
             try:
                 with self._store.catalog() as catalog:
-                    if renewed:
-                        catalog.pin(renewed)
-                    if unwanted and catalog.unpin(list(unwanted)):
-                        unwanted = set()
+                    if tickets:
+                        with contextlib.suppress(StoreError):  # unpinning may make the room
+                            catalog.pin(tickets)
+                    self.is_clean = catalog.unpin(_wanted) and not is_open
             except (OSError, NoQuorum, RuntimeError) as error:  # no threads can start at exit
                 _log.info("the store's pins cannot be brought up to date for now: %s", error)

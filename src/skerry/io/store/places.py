@@ -23,6 +23,7 @@ from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
+from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.repair import Scrubber
 from skerry.net.wire import frame
 from skerry.units import MiB
@@ -37,6 +38,7 @@ Machines = Mapping[int, int | str]  # of each rank
 
 # For more than a crowd of ranks, the driver reads small arrays and sends them with its orders.
 _CROWD, _SMALL, _MOST_CARRIED = 64, 1 * MiB, 16 * MiB
+_REMOVED_LATER = 64 * MiB  # a larger save does not wait while the version that it replaces goes
 _PATIENCE = 2.0  # seconds for killed servers to go
 _INSIDE = ".skerry"  # a shared folder keeps everything here, and links each name to its version
 _STAND_IN = re.compile(r"machine-\d+")
@@ -52,7 +54,8 @@ class Store:
         self.addresses, self.person = addresses, Person(current_user())
         self._known: dict[str, DiskAddress] = {}  # every disk so far, as one may be back later
         self._absent = frozenset[str]()
-        self._holder = Holder(self)
+        self.pins = Holder(self)
+        self._removals: list[threading.Thread] = []
 
     def disk_of(self, machine: int | str) -> str | None:
         """The disk that is on one of the mesh's machines."""
@@ -79,7 +82,7 @@ class Store:
     def pin(self, name: str, check: Check = bool) -> Pin:
         """Hold a name's current version, so that it stays readable."""
         with self.catalog(check) as catalog:
-            return self._holder.pin(catalog, name)
+            return self.pins.pin(catalog, name)
 
     def source(
         self, version: Version, label: Label, machines: Machines, check: Check = bool
@@ -106,16 +109,29 @@ class Store:
         """Save arrays that have no partials. If a disk is lost, `write` may be asked again."""
         from skerry.io.store import saving
 
+        is_small = sum(spec.nbytes for spec in specs.values()) <= _REMOVED_LATER
         for left in reversed(range(saving.ATTEMPTS)):
             with contextlib.suppress(*[Interrupted] * bool(left)), self.catalog(check) as catalog:
+                catalog.collects = is_small
                 version = saving.attempt(catalog, name, specs, self._own_disks(machines), write)
+                self.pins.current[name] = catalog.current.get(name)
                 self.publish(name, catalog.current.get(name))
                 break
+        if not is_small:
+            removal = threading.Thread(target=self._clear_replaced, args=[name], daemon=True)
+            removal.start()
+            self._removals = [*filter(threading.Thread.is_alive, self._removals), removal]
         return version
+
+    def _clear_replaced(self, name: str) -> None:
+        """Should it fail or be cut short, repair does it, or a save that needs the room."""
+        with contextlib.suppress(OSError, NoQuorum, RuntimeError), self.catalog() as catalog:
+            catalog.clear_replaced(self.person.parse(name).key)
 
     def remove(self, name: str, check: Check = bool) -> None:
         with self.catalog(check) as catalog:
             catalog.remove(name)
+        self.pins.current.pop(name, None)
         self.publish(name, None)
 
     def share(self, name: str, readers: Sequence[str]) -> None:
@@ -136,7 +152,9 @@ class Store:
         """Repair and clean up in the background, unless the machines do that themselves."""
 
     def close(self) -> None:
-        self._holder.close()
+        self.pins.close()
+        for removal in self._removals:
+            removal.join()  # it gives up by itself if a disk gets nowhere
 
 
 class _Watched(Store):

@@ -93,13 +93,21 @@ def repair(
     dead: Sequence[str] = (),
     abandoned_after: float = ABANDONED_AFTER,
 ) -> dict[str, Health]:
-    """One whole pass. Absent members in `without` lose their votes, if a majority remains."""
+    """One whole pass. Absent members in `without` lose their votes, if a majority remains.
+
+    It returns the health of each version, by its folder.
+    """
     if not catalog.persist("repair the store", catalog.view).roster.epoch:
         return {}
     with contextlib.suppress(StoreError):  # chunks can be copied even so
         catalog.persist("change the roster", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
-    return {v.name: inspect(catalog, v, deep=deep, fix=True) for v in catalog.versions()}
+    healths = {}
+    for version in (*catalog.versions(), *(old for old, _ in catalog.retired())):
+        healths[version.folder] = health = inspect(catalog, version, deep=deep, fix=True)
+        if health.copied:
+            _log.info("made %d lost copies of %r again", health.copied, version.name)
+    return healths
 
 
 def _holders(catalog: Catalog, saved: Saved, deep: bool) -> dict[Index, list[str]]:
@@ -222,8 +230,6 @@ class Scrubber:
         if any(0 <= now - when < self._grace for d, when in seen.items() if d not in view.seats):
             return  # it may only be restarting
         deep = now - self._scrubbed > _SCRUB_INTERVAL
-        for name, health in repair(catalog, deep=deep, without=view.absent).items():
-            if health.copied:
-                _log.info("made %d lost copies of %r again", health.copied, name)
+        repair(catalog, deep=deep, without=view.absent)
         if deep:
             self._scrubbed = now

@@ -19,7 +19,7 @@ from skerry.io.store.format.grids import grid_for
 from skerry.io.store.format.manifest import Index, Saved, file_name
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.layout import Spec
-from skerry.units import MiB
+from skerry.units import MiB, format_bytes
 
 Order = tuple[Disks, list[Target]]  # the last arguments of `chunks.write`
 # Brings these arrays into their grids' layouts, has every rank write, and returns the replies.
@@ -60,7 +60,7 @@ def attempt(
     catalog: Catalog, name: str, specs: Mapping[Label, Spec], own: Mapping[int, str], write: Write
 ) -> Version:
     """Write and commit a version. `own` has the disk on each rank's machine."""
-    room = _make_room(catalog, catalog.copies * sum(spec.nbytes for spec in specs.values()))
+    room = _make_room(catalog, name, sum(map(_stored_size, specs.values())))
     with catalog.saving(name) as version:
         draft = Draft(catalog, version, {disk: room.get(disk, 0) for disk in catalog.answering()})
         draft.begin(specs, own)
@@ -197,21 +197,43 @@ class Homes:
         return max(others, key=lambda disk: self._room[disk] - self.load[disk])
 
 
-def _make_room(catalog: Catalog, needed: int) -> dict[str, float]:
-    """Each disk's free bytes, once what abandoned saves have left is out of this one's way."""
+def _stored_size(spec: Spec) -> int:
+    """Of one copy. The chunks at an array's edges take as much room as the others."""
+    sides = zip(spec.shape, grid_for(spec).chunk, strict=True)
+    return math.prod(-(-size // side) * side for size, side in sides) * spec.dtype.itemsize
+
+
+def _make_room(catalog: Catalog, name: str, size: int) -> dict[str, float]:
+    """Each disk's free bytes, once what abandoned saves have left is out of this one's way.
+
+    It raises if the copies of `size` bytes cannot fit even then, before any is written.
+    """
 
     def measure() -> dict[str, float]:
         return dict(catalog.fleet.ask(catalog.answering(), "room"))
 
+    def usable() -> float:
+        return sum(min(free, size) for free in room.values())  # no disk takes two copies
+
+    needed = catalog.copies * size
     room, give_up = measure(), time.monotonic() + repair.PRESSING + 2
     while room and min(room.values()) < needed / len(room):
         are_others_saving = False
         with contextlib.suppress(NoQuorum):
             are_others_saving = repair.clear_drafts(catalog)
         room = measure()
-        fits = sum(min(free, needed / catalog.copies) for free in room.values()) >= needed
-        if fits or not are_others_saving or time.monotonic() > give_up:
+        if usable() >= needed or not are_others_saving or time.monotonic() > give_up:
             break
         catalog.fleet.check()
         time.sleep(1)  # to see whether those saves are alive
+    if usable() < needed and len(room) >= catalog.copies:
+        old = catalog.copies * sum(version.nbytes for version, _ in catalog.retired())
+        raise StoreError(
+            f"cannot save {name!r}: No space. It needs {format_bytes(needed)}"
+            f"{' for its two copies' * (catalog.copies > 1)}, and the store has room for "
+            f"{format_bytes(int(usable()))} of that. Nothing was written, and any earlier version, "
+            f"which goes only after the new one is safe, is unharmed"
+            + f". Old versions that are still being read take {format_bytes(old)}" * bool(old)
+            + f". `skerry store ls` shows what is there{catalog.fleet.troubles()}"
+        )
     return room

@@ -8,7 +8,7 @@ The actions are:
     skerry store rm STORE NAME...
     skerry store share STORE NAME [USER...]     who else may read it: '*' is everyone
 
-STORE is a folder or a URL, as given to sk.Mesh, or --cluster ADDRESS for a Ray cluster's disks.
+STORE is a folder or a URL, as given to sk.Mesh, or a cluster's ADDRESS, as for `skerry status`.
 Machines repair their own disks without being asked, and nothing here needs a mesh to stop.
 
 For a two-copy store that needs no cluster, as under Slurm:
@@ -28,7 +28,7 @@ import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from skerry.errors import NotSavedError
+from skerry.errors import MeshError, NotSavedError
 from skerry.tools.cli import _options
 from skerry.units import format_bytes
 
@@ -54,6 +54,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default=[],
         metavar="DISK",
         help="with repair: this disk is gone for good, so a majority need not include it",
+    )
+    add(
+        "--unpin-after",
+        type=float,
+        metavar="MINUTES",
+        help="with repair: take other machines' drivers for dead if they have been silent so long, "
+        "and remove the old versions that they kept (default: a week)",
     )
     add("--force", action="store_true", help="with rm: though the name is another person's")
     add = parser.add_argument_group("with serve").add_argument
@@ -97,6 +104,8 @@ def run(arguments: argparse.Namespace) -> int:
                 store.remove(name)
             return 0
         if arguments.action == "repair":
+            if arguments.unpin_after is not None:
+                catalog.pin_lapses = 60 * arguments.unpin_after
             _repair(store, catalog, arguments.forget)
         versions = [catalog.find(name) for name in names] or catalog.versions()
         if not versions:
@@ -113,7 +122,23 @@ def run(arguments: argparse.Namespace) -> int:
                 version, health = _look_at(catalog, version, deep=arguments.action == "verify")
                 print(_line(version, health, store.location(version.folder)))
                 short |= health.short > 0
+        short |= _show_retired(catalog, names, deep=arguments.action == "verify")
         return int(arguments.action != "ls" and short)
+
+
+def _show_retired(catalog: "Catalog", names: list[str], deep: bool) -> bool:
+    """List the old versions that are still being read, and say whether any is short of copies."""
+    from skerry.io.store.repair import inspect
+
+    chosen = [version for version, _ in catalog.retired() if not names or version.name in names]
+    healths = {version.folder: inspect(catalog, version, deep=deep) for version in chosen}
+    short = False
+    for version, age in catalog.retired():  # again, since one that has gone meanwhile is not lost
+        if health := healths.get(version.folder):
+            note = f"old version, kept for a reader who was last heard from {age / 60:.0f} min ago"
+            print(_line(version, health, note))
+            short |= health.short > 0
+    return short
 
 
 def _administer(arguments: argparse.Namespace) -> int:
@@ -156,16 +181,23 @@ def _look_at(catalog: "Catalog", version: "Version", deep: bool) -> "tuple[Versi
 
 
 def _open(arguments: argparse.Namespace) -> "tuple[Store, list[str]]":
+    from skerry.cluster.remote.finding import Finder
     from skerry.io.store.cluster import ClusterStore, store_at
 
     if arguments.cluster:
         return ClusterStore(arguments.cluster), arguments.words
     where, *names = [*filter(None, [arguments.store]), *arguments.words] or [None]
-    if where is None:
-        raise ValueError("say which store: a folder, a URL or --cluster")
-    if "://" not in where and not os.path.isdir(where):
+    if where and ("://" in where or os.path.isdir(where)):
+        return store_at(where), names
+    if where and "/" in where:
         raise FileNotFoundError(f"there is no store at {where}")
-    return store_at(where), names
+    try:
+        Finder(where or "auto").status(patience=3.0)
+    except (MeshError, OSError, ValueError) as error:
+        what = f"there is no store at {where}: it is no folder, and no cluster answers there"
+        ask = "say which store: a folder, a URL or a cluster's ADDRESS"
+        raise FileNotFoundError(f"{what if where else ask}\n({error})") from None
+    return ClusterStore(where or "auto"), names
 
 
 def _repair(store: "Store", catalog: "Catalog", dead: list[str]) -> None:
@@ -188,7 +220,7 @@ def _repair(store: "Store", catalog: "Catalog", dead: list[str]) -> None:
 def _line(version: "Version", health: "Health | None", location: str | None) -> str:
     arrays = version.arrays
     what = f"{arrays[None].dtype}{list(arrays[None].shape)}" if None in arrays else None
-    size = format_bytes(sum(saved.nbytes for saved in arrays.values()))
+    size = format_bytes(version.nbytes)
     state = "ok"
     if health is None:
         state = "shared with you"

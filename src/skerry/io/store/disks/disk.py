@@ -4,6 +4,7 @@ records/roster, records/<key>     the voter's documents
 versions/<key>-<stamp>/           a Zarr group, with this disk's share of its chunks
 leases/<key>-<stamp>              rewritten every second while that save is running
 pins/<key>-<stamp>.<holder>       empty; that version is being read
+retired/<key>-<stamp>             its record, if it was replaced while pinned; repair needs that
 folders                           more folders for versions, if there are any; see `Folders`
 writers/, ballast                 a folder's lock, and room put by for records; see `Folder`
 """
@@ -12,16 +13,25 @@ import contextlib
 import errno
 import math
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-from skerry.io.store.disks.documents import StoredDocuments
-from skerry.io.store.disks.keys import IN_VERSION, PIN, VERSION, checked
+from skerry.io.store.disks.documents import RETIRED, StoredDocuments
+from skerry.io.store.disks.keys import (
+    IN_VERSION,
+    PIN,
+    VERSION,
+    checked,
+    pinned_version,
+    version_folder,
+)
 from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.volume import Bytes, Conflict, Folders, Volume
 from skerry.io.store.format.manifest import checksum_of
-from skerry.io.store.protocol.voter import Voter
+from skerry.io.store.protocol.terms import MOVED, Document
+from skerry.io.store.protocol.voter import Refused, Voter
 
 _MOST_CONFLICTS = 32
 _RUNNING = 5.0  # seconds since a lease was renewed
@@ -30,12 +40,13 @@ _RUNNING = 5.0  # seconds since a lease was renewed
 class Disk:
     _METHODS = frozenset(
         {"begin", "renew", "finish", "drop", "versions", "sizes", "put", "repair", "is_sound"}
-        | {"room", "is_busy", "pin", "unpin", "pins"}
+        | {"room", "is_busy", "pin", "unpin", "pins", "retire", "retired"}
     )
 
     def __init__(self, where: str) -> None:
         self._volume = _volume_at(where)
-        self._voter = Voter(StoredDocuments(self._volume))
+        self._documents = StoredDocuments(self._volume)
+        self._voter = Voter(self._documents)
 
     def call(self, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         """The one way in, for this machine and for others. `into` is room for a chunk."""
@@ -50,10 +61,34 @@ class Disk:
             return self._voter.answer(method, *arguments)
         if method not in Voter.WRITES:
             raise PermissionError(f"a disk has no method {method!r}")
+        if method == "accept":
+            return self._accept(*arguments)
+        return self._atomically(partial(self._voter.answer, method, *arguments))
+
+    def _atomically(self, change: Callable[[], Any]) -> Any:
         for _ in range(_MOST_CONFLICTS):
             with contextlib.suppress(Conflict), self._volume.locked():
-                return self._voter.answer(method, *arguments)
+                return change()
         raise Conflict("too many others are saving under this name")
+
+    def _accept(self, roster: Sequence[Any], key: str, stamp: str, record: Document) -> Any:
+        """The pins are read afterwards, since whoever pins later will see the new record."""
+
+        def change() -> Any:
+            with contextlib.suppress(Refused):
+                old = (self._documents.get(key) or {}).get("record")
+                if old and old["arrays"] is not None:
+                    replaced[version_folder(key, old["version"])] = old
+            return self._voter.answer("accept", roster, key, stamp, record)
+
+        replaced: dict[str, Document] = {}
+        reply = self._atomically(change)
+        for version, old in replaced.items():
+            with contextlib.suppress(OSError):  # repair brings it from another disk
+                is_gone = reply != MOVED and (reply["record"] or old)["version"] != old["version"]
+                if is_gone and version in map(pinned_version, self._volume.sizes("pins")):
+                    self.retire(version, old)
+        return reply
 
     def close(self) -> None:
         """Like a link, but there is nothing to close."""
@@ -67,6 +102,7 @@ class Disk:
 
     def renew(self, version: str) -> None:
         self._volume.make_folder("leases")
+        self._volume.make_folder("pins")  # now, since by the time of a load there may be no room
         self._volume.create(f"leases/{checked(VERSION, version)}", b"")
 
     def finish(self, folder: str, strays: Sequence[str] = ()) -> int:
@@ -80,17 +116,30 @@ class Disk:
     def drop(self, version: str, keep_chunks: bool = False) -> None:
         if not keep_chunks:
             self._volume.remove(_path(checked(VERSION, version)))
+            self._volume.remove(f"{RETIRED}/{version}")
         self._volume.remove(f"leases/{checked(VERSION, version)}")
 
     def versions(self) -> dict[str, float]:
         """Each version here, and the seconds since its saver was last heard from."""
-        found = dict.fromkeys(filter(VERSION.fullmatch, self._volume.sizes("versions")), math.inf)
+        names = *self._volume.sizes("versions"), *self._volume.sizes(RETIRED)
+        found = dict.fromkeys(filter(VERSION.fullmatch, names), math.inf)
         for version in filter(VERSION.fullmatch, self._volume.sizes("leases")):
             with contextlib.suppress(FileNotFoundError):
                 found[version] = self._volume.age(f"leases/{version}")
         return found
 
-    def pin(self, names: Sequence[str]) -> None:
+    def retire(self, version: str, record: Document) -> None:
+        self._documents.put(checked(VERSION, version), record)
+
+    def retired(self) -> dict[str, Document]:
+        records = {}
+        for version in filter(VERSION.fullmatch, self._volume.sizes(RETIRED)):
+            with contextlib.suppress(Refused):
+                if record := self._documents.get(version):
+                    records[version] = record
+        return records
+
+    def pin(self, names: Iterable[str]) -> None:
         self._volume.make_folder("pins")
         for name in names:
             self._volume.create(f"pins/{checked(PIN, name)}", b"")
@@ -101,12 +150,13 @@ class Disk:
             self._volume.remove(f"pins/{checked(PIN, name)}")
             advance()
 
-    def pins(self) -> dict[str, float]:
-        """Each pin here, and the seconds since it was renewed."""
+    def pins(self, holder: str = "") -> dict[str, float]:
+        """Each pin here, or each of one holder's, and the seconds since it was renewed."""
         found = {}
         for name in filter(PIN.fullmatch, self._volume.sizes("pins")):
             with contextlib.suppress(FileNotFoundError):
-                found[name] = self._volume.age(f"pins/{name}")
+                if holder in name:
+                    found[name] = self._volume.age(f"pins/{name}")
             advance()
         return found
 

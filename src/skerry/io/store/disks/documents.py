@@ -1,16 +1,16 @@
-"""The voter's documents, as JSON with a checksum."""
+"""The voter's documents, and the records of replaced versions, as JSON with a checksum."""
 
 import json
 import zlib
 from collections.abc import Iterable
 
-from skerry.io.store.disks.keys import NAME_KEY, checked
+from skerry.io.store.disks.keys import NAME_KEY, VERSION, checked
 from skerry.io.store.disks.stalls import advance
 from skerry.io.store.disks.volume import Volume
 from skerry.io.store.protocol.terms import Document
 from skerry.io.store.protocol.voter import SEAT, Refused
 
-_FOLDER = "records"
+_FOLDER, RETIRED = "records", "retired"
 
 
 class StoredDocuments:
@@ -30,7 +30,7 @@ class StoredDocuments:
 
     def put(self, key: str, document: Document) -> None:
         text = json.dumps(document, separators=(",", ":")).encode()
-        self._volume.make_folder(_FOLDER)
+        self._volume.make_folder(_path(key).partition("/")[0])
         self._volume.replace(_path(key), _checksum(key, text) + b"\n" + text)
         if key == SEAT:
             self._volume.sync_folder("")
@@ -40,6 +40,8 @@ class StoredDocuments:
 
 
 def _path(key: str) -> str:
+    if VERSION.fullmatch(key):
+        return f"{RETIRED}/{key}"
     return f"{_FOLDER}/{key if key == SEAT else checked(NAME_KEY, key)}"
 
 

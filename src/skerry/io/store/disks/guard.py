@@ -12,7 +12,13 @@ import re
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from skerry.io.store.disks.keys import is_owned_by, key_of, version_folder
+from skerry.io.store.disks.keys import (
+    is_made_by,
+    is_owned_by,
+    key_of,
+    pinned_version,
+    version_folder,
+)
 from skerry.io.store.format.manifest import Saved
 from skerry.io.store.owners import EVERYONE
 from skerry.io.store.protocol.records import NOTHING
@@ -28,10 +34,17 @@ class Guard:
 
     def call(self, method: str, *arguments: Any) -> Any:
         match method, *arguments:
-            case ["seat" | "room" | "is_busy" | "pin" | "unpin", *_]:
-                pass  # a pin's name is known only to its holder, and to the version's owner
-            case ["versions" | "pins"]:
-                return {k: x for k, x in self._call(method).items() if self._owns(k)}
+            case ["seat" | "room" | "is_busy"]:
+                pass
+            case ["pin", dict(tickets)]:
+                for pin, ticket in tickets.items():
+                    may_read = self._may_read(pinned_version(pin), ticket)
+                    self._need(may_read and is_made_by(pin, self._person))
+            case ["unpin", list(pins)]:
+                self._need(all(map(self._is_concerned, pins)))
+            case ["versions" | "retired" | "pins", *_]:
+                reply = self._call(method, *arguments)
+                return {name: x for name, x in reply.items() if self._is_concerned(name)}
             case ["read", _, str(key)]:
                 reply = self._call(method, *arguments)
                 if reply != MOVED:
@@ -43,9 +56,7 @@ class Guard:
                     reply["entries"] = {k: self._shown(k, x) for k, x in reply["entries"].items()}
                 return reply
             case ["get", str(path), str(ticket)]:
-                version = path.partition("/")[0]
-                is_shared = hmac.compare_digest(ticket, self._ticket(version))
-                self._need(self._owns(path) or is_shared or _is_common(path))
+                self._need(self._may_read(path.partition("/")[0], ticket))
             case ["reserve", _, str(key), str(stamp)]:
                 self._need(self._owns(key) and _STAMP.fullmatch(stamp))
             case ["accept", _, str(key), str(stamp), dict(record)]:
@@ -61,6 +72,14 @@ class Guard:
 
     def _owns(self, path: str) -> bool:
         return is_owned_by(path, self._person)
+
+    def _may_read(self, version: str, ticket: str) -> bool:
+        is_shared = hmac.compare_digest(ticket, self._ticket(version))
+        return is_shared or self._owns(version) or _is_common(version)
+
+    def _is_concerned(self, name: str) -> bool:
+        """A pin concerns both the person who made it, and the owner of what it keeps."""
+        return self._owns(name) or is_made_by(name, self._person)
 
     def _need(self, condition: object) -> None:
         if not condition:

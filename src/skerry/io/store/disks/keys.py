@@ -13,8 +13,9 @@ from skerry.linux import stat_of
 # A key is the hash of a name. In a store with a namespace for each person, the owner's comes first.
 NAME_KEY = re.compile(r"(?:[0-9a-f]{32}){1,2}")
 VERSION = re.compile(rf"{NAME_KEY.pattern}-[0-9a-f]{{16}}-[0-9a-f]{{8}}")  # a key, then a stamp
-# A version, then its holder: a machine, a process and when that started, and a nonce.
-PIN = re.compile(rf"{VERSION.pattern}\.[0-9a-f]{{16}}-\d{{1,9}}-\d{{1,20}}-[0-9a-f]{{8}}", re.ASCII)
+# A version; its holder, which is a machine, a process and when that started; a nonce; a person.
+_HOLDER = r"[0-9a-f]{16}-\d{1,9}-\d{1,20}"
+PIN = re.compile(rf"{VERSION.pattern}\.{_HOLDER}-[0-9a-f]{{8}}(-[0-9a-f]{{32}})?", re.ASCII)
 _PART = r"\w[\w.%-]{0,200}"
 IN_VERSION = re.compile(rf"{VERSION.pattern}(/{_PART}){{0,2}}", re.ASCII)
 
@@ -50,8 +51,17 @@ def split_version(folder: str) -> tuple[str, str]:
     return key, stamp
 
 
-def pin_name(version: str, nonce: str) -> str:
-    return f"{version}.{_machine()}-{os.getpid()}-{_start_of(os.getpid())}-{nonce}"
+def pin_name(version: str, nonce: str, person: str) -> str:
+    return f"{version}{this_holder()}{nonce}-{_hash(person)}"
+
+
+def this_holder() -> str:
+    """The part that the names of all this process's pins have in common."""
+    return f".{_machine()}-{os.getpid()}-{_start_of(os.getpid())}-"
+
+
+def is_made_by(pin: str, person: str) -> bool:
+    return pin.endswith(f"-{_hash(person)}")
 
 
 def pinned_version(pin: str) -> str:
@@ -60,7 +70,7 @@ def pinned_version(pin: str) -> str:
 
 def is_holder_alive(pin: str) -> bool | None:
     """None if that cannot be told from here."""
-    machine, pid, start, _ = pin.partition(".")[2].split("-")
+    machine, pid, start, *_ = pin.partition(".")[2].split("-")
     if machine != _machine():
         return None
     try:

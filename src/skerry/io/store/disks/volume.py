@@ -168,7 +168,7 @@ class Folder:
             beneath.remove(folder, name)
 
     def link(self, key: str, target: str | None, among: str) -> None:
-        """Make, move or remove a link to an entry of the folder `among`. It replaces nothing else."""
+        """Make, move or remove a link to an entry of the folder `among`, and nothing else."""
         if target:
             self.make_folder(os.path.dirname(key))
         with self._entry(key) as (folder, name), self._entry(among) as (drafts, _):

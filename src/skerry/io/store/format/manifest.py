@@ -57,11 +57,10 @@ class Saved(NamedTuple):
     def indices(self, box: Sequence[slice] | None = None) -> Iterator[Index]:
         """The chunks that a box of the array touches."""
         sides = [slice(0, size) for size in self.shape] if box is None else box
+        if any(side.start >= side.stop for side in sides):
+            return iter(())  # `product` would first list each of the other sides
         return itertools.product(
-            *(
-                range(s.start // n, -(-s.stop // n) if s.start < s.stop else 0)
-                for s, n in zip(sides, self.chunk)
-            )
+            *(range(s.start // n, -(-s.stop // n)) for s, n in zip(sides, self.chunk))
         )
 
     def box(self, index: Index) -> tuple[slice, ...]:

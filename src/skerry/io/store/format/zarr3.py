@@ -1,16 +1,13 @@
-"""All that is particular to Zarr. zarr-python makes the metadata and numcodecs codes the chunks."""
+"""A version's Zarr metadata, which zarr-python makes. `codec` codes the chunks as it says."""
 
 import re
 from collections.abc import Iterable
 from typing import Any
 
-import numpy as np
 import zarr
-from numcodecs.checksum32 import CRC32C
 from zarr.codecs import BytesCodec, Crc32cCodec
 from zarr.storage import MemoryStore
 
-from skerry.io.store.disks.volume import Bytes
 from skerry.io.store.format.manifest import Saved
 
 
@@ -45,24 +42,3 @@ def metadata_files(name: str, version: str, arrays: Iterable[Saved]) -> dict[str
             dimension_names=[f"{member}_{d}" for d in range(len(saved.shape))],  # xarray needs some
         )
     return {f"{version}/{key}": text.to_bytes().decode() for key, text in written.items()}
-
-
-class Codec:
-    """The two codecs that the metadata names: little-endian bytes in C order, then a CRC-32C."""
-
-    def __init__(self, saved: Saved) -> None:
-        self._shape, self._size = saved.chunk, saved.file_size
-        self._dtype, self._checksum = np.dtype(saved.dtype).newbyteorder("<"), CRC32C()
-
-    def encode(self, chunk: np.ndarray) -> memoryview:
-        return self._checksum.encode(np.ascontiguousarray(chunk, self._dtype)).data
-
-    def decode(self, encoded: Bytes) -> np.ndarray:
-        """Raises `ValueError` for a damaged chunk."""
-        if len(encoded) != self._size:
-            raise ValueError(f"it has {len(encoded)} bytes instead of {self._size}")
-        try:
-            data = self._checksum.decode(np.frombuffer(encoded, np.uint8))
-        except RuntimeError as error:
-            raise ValueError(str(error)) from None
-        return data.view(self._dtype).reshape(self._shape)
