@@ -12,7 +12,7 @@ from skerry.driver import operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
 from skerry.io.formats import groups, netcdf, replacing, zarrs
-from skerry.io.formats.base import File, opening
+from skerry.io.formats.base import File, opening, span
 from skerry.layout.tiles import Box, tiles
 from skerry.units import MiB
 
@@ -99,17 +99,22 @@ def to_zarr(
     everything = tuple(map(range, value.shape))
 
     def write_metadata() -> None:
-        if running().session:
-            zarr.create_array(store, **options)
-            groups.refresh(parents)
+        zarr.create_array(store, **options)
+        groups.refresh(parents)
 
-    if not running().session or replacing.is_vacant(place):
-        sinks.write(sinks.Job(value, zarrs.placed_at(model, place), everything))
-        write_metadata()
+    sinks.refuse_if_saved(zarrs.location(place))
+    job = sinks.Job(value, zarrs.placed_at(model, place), everything)
+    if not running().session:
+        sinks.write(job)
+    elif replacing.is_vacant(place):
+        with replacing.unfinished(place):
+            sinks.write(job)
+            write_metadata()
     elif overwrite:
         with replacing.draft_for(model, place, write_metadata) as draft:
-            sinks.confirm(value)  # it may have yet to be read from what it replaces
-            sinks.write(sinks.Job(value, draft, everything))
+            if sinks.is_read_from(value, [zarrs.location(place)]):
+                sinks.confirm(value)  # so that `x` outlasts the array that it comes from
+            sinks.write(job._replace(target=draft))
     else:
         raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
 
@@ -142,23 +147,57 @@ def persist(x: Array) -> Array:
 @operation
 def write_into(arrays: Sequence[Array], targets: Sequence[Any], regions: Sequence[Box]) -> None:
     """`target[region] = x` for each. The workers write the Zarr arrays that they can reach."""
-    jobs = []
-    for x, target, region in zip(arrays, targets, regions, strict=True):
-        ranges = tuple(range(n)[side] for n, side in zip(target.shape, region, strict=True))
-        if not (hasattr(target, "store_path") and zarrs.is_shared(target.store)):
-            _write_through_driver(x, target, ranges)
-        elif tuple(map(len, ranges)) != x.shape:
-            raise ValueError(f"an array of shape {x.shape} does not fit the region {region}")
-        else:
+    jobs, left = [], []
+    for given, target, region in zip(arrays, targets, regions, strict=True):
+        ranges = ranges_of(region, given.shape, target)
+        ways = tuple(slice(None, None, -1 if side.step < 0 else 1) for side in ranges)
+        x = given[ways] if any(side.step < 0 for side in ranges) else given
+        ranges = tuple(side[way] for side, way in zip(ranges, ways, strict=True))
+        if hasattr(target, "store_path") and zarrs.is_shared(target.store):
             jobs.append(sinks.Job(x._get(), target, ranges))
+        else:
+            left.append((x, target, ranges))
+    for x, target, ranges in left:
+        _write_through_driver(x, target, ranges)
     sinks.write(*jobs)
+
+
+def ranges_of(region: Box, shape: tuple[int, ...], target: Any) -> tuple[range, ...]:
+    """The positions in `target` of an array that is written to `region`, which it must fill."""
+    # A NetCDF variable with an unlimited dimension grows to hold what is written.
+    may_grow, ranges = hasattr(target, "datastore") or hasattr(target, "get_dims"), []
+    for side, length, size in zip(region, shape, target.shape, strict=True):
+        positions = range(size)[side]
+        if may_grow and side.stop is None and side.step in (None, 1):
+            start = positions.start if (side.start or 0) < 0 else side.start or 0
+            positions = range(start, start + length)
+        if len(positions) != length:
+            raise ValueError(f"an array of shape {shape} does not fit the region {region}")
+        ranges.append(positions)
+    return tuple(ranges)
+
+
+def refuse_to_clear_a_source(arrays: Sequence[Array], place: Any) -> None:
+    """For a writer that starts by deleting whatever is at `place`, in a Zarr store."""
+    sinks.refuse_if_saved(location := zarrs.location(place))
+    if any(_is_read_from(x, location) for x in arrays):
+        raise ValueError(
+            f"this would delete {place} before the data that comes from it had been read; write "
+            f'to another place, or change the values where they are with mode="r+"'
+        )
+
+
+@operation
+def _is_read_from(x: Array, location: str) -> bool:
+    return sinks.is_read_from(x._get(), [location])
 
 
 def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> None:
     x = Array(operations.resolve(x._get()))
-    for box in tiles(x.shape, _THROUGH_DRIVER // x.itemsize):
-        place = tuple(slice(r.start + own.start, r.start + own.stop) for r, own in zip(ranges, box))
+    for box in tiles(x.shape, _THROUGH_DRIVER // x.itemsize) if x.size else ():
+        place = tuple(span(positions[side]) for positions, side in zip(ranges, box, strict=True))
         target[place or ...] = x[(*box, ...)].to_numpy()
 
 
-publish(globals(), but=["chunks_to_write", "from_file", "persist", "write_into"])
+_INTERNAL = "chunks_to_write from_file persist ranges_of refuse_to_clear_a_source write_into"
+publish(globals(), but=_INTERNAL.split())

@@ -74,6 +74,7 @@ class Worker:
         self.reply: Any = None  # goes back to the driver when the batch ends; see `net.values`
         self.on_wait: OnWait | None = None  # a step may set it, and raise from it to give up
         self.spans: list[Any] | None = None  # see `timeline`
+        self.fault: Fault | None = None  # that the running step's operands carry on this rank
         self.has_abandoned = False  # some instruction, so nothing that it has made since is right
 
     def is_cancelled(self) -> bool:
@@ -87,6 +88,11 @@ class Worker:
             if self.board[Slot.ALONE]:
                 raise Cancelled
             self.last_collective()
+
+    def go_on_alone(self) -> None:
+        """For a step whose transfers are over, so that it may be cancelled without agreement."""
+        self.board[Slot.ALONE] = self.board[_BATCH]
+        self.cancellation_point()
 
     def last_collective(self) -> int:
         """Wait until all have agreed where to stop. None of them starts real work after that, so

@@ -24,7 +24,7 @@ from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
 
 _SITE, _PROGRESS, _LEFT = int(Slot.SITE), int(Slot.PROGRESS), int(Slot.LEFT)
-_BATCH, _ENTERED, _ALONE = int(Slot.BATCH), int(Slot.ENTERED), int(Slot.ALONE)
+_ENTERED, _ALONE = int(Slot.ENTERED), int(Slot.ALONE)
 
 
 class _Prepared(NamedTuple):
@@ -98,8 +98,7 @@ class Executor:
                 run = timed(worker, step.name, run)
             try:
                 if step.alone:
-                    board[_ALONE] = board[_BATCH]
-                    worker.cancellation_point()
+                    worker.go_on_alone()
                 results, found = run(step, handler, shards, arguments, carried)
             except Cancelled:
                 worker.has_abandoned = True
@@ -129,6 +128,7 @@ class Executor:
         self, step: Step, handler: Any, shards: list[Any], arguments: Any, carried: list[Any]
     ) -> tuple[Sequence[Any], Sequence[Fault | None]]:
         worker, fault = self._worker, _earliest(carried) if carried else None
+        worker.fault = fault
         try:
             if not (step.reads_lazy or step.reads_patches):
                 shards[:] = [x.store() if isinstance(x, Lazy) else x for x in shards]

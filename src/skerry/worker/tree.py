@@ -40,6 +40,13 @@ class Tree:
         return [total]
 
 
+def all_agree(worker: Worker, vote: bool) -> bool:
+    """Whether every rank of the mesh votes True. All of them must call it."""
+    tree = Tree(worker, tuple(range(len(worker.mesh))), np.minimum, True)
+    with worker.uncounted():
+        return bool(tree.run([np.array([vote], np.uint8)], ())[0][0])
+
+
 class Gatherer:
     """Each rank puts its box among zeros, and the tree ORs the bytes, which keeps every bit."""
 

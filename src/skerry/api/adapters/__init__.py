@@ -4,5 +4,6 @@ from skerry.api.adapters.patching import Switch
 
 # It is turned on when xarray is first given one of our arrays. xarray hands its group-by to flox.
 for_xarray = Switch(
-    __name__, {"xarray": ("xarray_adjustments", "xarray_blocks"), "flox": ("for_flox",)}
+    __name__,
+    {"xarray": ("xarray_adjustments", "xarray_blocks", "xarray_writers"), "flox": ("for_flox",)},
 )

@@ -14,7 +14,7 @@ from skerry.api.adapters.wrapping import sk
 from skerry.api.array import Array
 from skerry.api.blocks import as_batch
 from skerry.api.chunks import bounds
-from skerry.api.files import write_into
+from skerry.api.files import ranges_of, write_into
 from skerry.errors import StoreError
 from skerry.io.formats import netcdf
 from skerry.layout.chunks import edges
@@ -54,9 +54,8 @@ def _write_special(x: Array, target: Any, region: Box) -> bool:
     """Whether the target is of a kind that has a way of its own, which has now written it."""
     kind = type(getattr(target, "store", target)).__name__
     if x.size and x.ndim and not x.mesh.dry_run and kind in _BY_WORKERS:
-        ranges = tuple(range(n)[side] for n, side in zip(target.shape, region, strict=True))
-        fits = tuple(map(len, ranges)) == x.shape and all(own.step == 1 for own in ranges)
-        return fits and bool(_BY_WORKERS[kind](x, target, ranges))
+        ranges = ranges_of(region, x.shape, target)
+        return all(side.step == 1 for side in ranges) and bool(_BY_WORKERS[kind](x, target, ranges))
     return False
 
 
@@ -167,13 +166,16 @@ def _to_netcdf(x: Array, target: Any, ranges: Sequence[range]) -> bool:
     """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The
     library makes room for it, and then the workers fill it in."""
     variable, store = target.get_array(), target.datastore
-    whole = all(len(own) == n for own, n in zip(ranges, target.shape, strict=True))
+    whole = all(side == range(n) for side, n in zip(ranges, target.shape, strict=True))
     path, name = variable.group().filepath(), f"{variable.group().path}/{variable.name}"
     if not whole or variable.chunking() not in (None, "contiguous") or not os.path.isfile(path):
         return False
     if x.nbytes < MiB or x.dtype != variable.dtype.newbyteorder("="):
         return False
-    target[(-1,) * x.ndim] = np.zeros((), x.dtype)
+    if variable.quantization() or "least_significant_digit" in variable.ncattrs():
+        return False  # the library rounds these as it writes them
+    last = (-1,) * x.ndim
+    target[last] = variable[last]  # which changes no element, but has the library make the room
     store.close()  # xarray opens it again when it needs to
     if not (extent := netcdf.extent(path, name)) or not _all_see(x.mesh, path):
         return False

@@ -28,6 +28,7 @@ class Wrapped(File):
         self.shape, self.times = tuple(array.shape), array.dtype.kind in "mM"
         self.dtype = np.dtype(np.int64 if self.times else array.dtype)
         self.name = origin.name if origin else str(path or type(array).__name__)
+        self.locations = origin.locations if origin else ()
 
     @property
     def part_shape(self) -> tuple[int, ...]:
@@ -58,6 +59,7 @@ class Selection(Wrapped):
         super().__init__(array, grain, None, None)
         source.check()
         self.name, self._source, self._stamps = source.name, source, source.survey()
+        self.locations = source.locations
 
     def read(self, key: Key) -> np.ndarray:
         block = super().read(key)
@@ -134,7 +136,8 @@ def _backend_file(backend: Any) -> File | None:
     kind = type(backend).__name__
     if kind == "ZarrArrayWrapper":
         return ZarrFile(backend.get_array())
-    if kind == "NetCDF4ArrayWrapper" and (path := _path(backend)):
+    # A complex number is a compound type, which only xarray's own handle knows to convert.
+    if kind == "NetCDF4ArrayWrapper" and backend.dtype.kind != "c" and (path := _path(backend)):
         found = backend.get_array()
         place = f"{found.group().path}/{found.name}".lstrip("/")
         return NetcdfFile(path, place, found.shape, backend.dtype, found.chunking())

@@ -1,5 +1,6 @@
 """Writing values into Zarr arrays, with exactly one writer for each chunk file."""
 
+import contextlib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -9,8 +10,8 @@ import cloudpickle
 
 from skerry.driver import operations
 from skerry.driver.graph import Node, Value, ancestors
-from skerry.errors import PlanError
-from skerry.io.formats import blocks, zarrs
+from skerry.errors import PlanError, StoreError
+from skerry.io.formats import replacing, writers, zarrs
 from skerry.layout import Spec, chunks
 from skerry.plan.steps import Task
 from skerry.units import MiB
@@ -45,14 +46,36 @@ def default_chunks(spec: Spec) -> tuple[int, ...]:
 def write(*jobs: Job) -> None:
     """It returns once all is written. In a dry run it only plans. Values that come from the same
     files are written together, so that they share a pass, if there is room for that."""
-    for group in _sharing_files(jobs):
+    locations = [zarrs.location(job.target.store_path) for job in jobs]
+    for location in locations:
+        refuse_if_saved(location)
+    if in_place := any(is_read_from(job.value, locations) for job in jobs):
+        jobs = tuple(job._replace(value=operations.resolve(job.value)) for job in jobs)
+        confirm(*(job.value for job in jobs))  # before any of their sources is overwritten
+    if len(set(locations)) < len(jobs):  # two regions of one array may share a chunk
+        groups = [[job] for job in jobs]
+    else:
+        groups = [list(jobs)] if in_place else _sharing_files(jobs)
+    for group in groups:
         try:
             _write(group)
         except PlanError:
-            if len(group) == 1:
+            if len(group) == 1 or in_place:
                 raise
             for job in group:
                 _write([job])
+
+
+def refuse_if_saved(location: str) -> None:
+    if "/.skerry/" in location:
+        raise ValueError(f"{location} belongs to an array that sk.save wrote, which never changes")
+
+
+def is_read_from(value: Value, locations: Sequence[str]) -> bool:
+    """Whether making `value` may yet take reading a Zarr array within any of these folders."""
+    needed = ancestors([value.node], lambda x: x.name is not None and not x.rereadable)
+    sources = (source for x in needed for source in getattr(x.step, "locations", ()))
+    return any(source.startswith(tuple(locations)) for source in sources)
 
 
 def unread_files(value: Value) -> set[Node]:
@@ -73,7 +96,7 @@ def _sharing_files(jobs: Sequence[Job]) -> list[list[Job]]:
 
 def _write(jobs: Sequence[Job]) -> None:
     program, values, targets = jobs[0].value.program, [], []
-    scratch, in_order = 0, True
+    scratch, in_order, probe = 0, True, replacing.temporary_name("probe")
     for given, target, region in jobs:
         value, grain = operations.resolve(given), target.shards or target.chunks
         layout = value.layout
@@ -85,15 +108,24 @@ def _write(jobs: Sequence[Job]) -> None:
         scratch = max(scratch, 2 * block) + block
         in_order &= rows or grain[0] == 1 or given.spec.shard_bytes <= BLOCK
         values.append(value)
-        targets.append((value.spec, cloudpickle.dumps(zarrs.portable(target)), region))
+        array = cloudpickle.dumps(zarrs.portable(target))
+        targets.append(writers.Target(value.spec, array, region, probe))
     replies = bool(program.session)
-    step = Write(blocks.write_shards, (), 0, scratch, True, replies, alone=True, in_order=in_order)
-    (program.ask if program.session else program.tell)(step, values, tuple(targets))
+    step = Write(writers.write_shards, (), 0, scratch, True, replies, in_order=in_order)
+    if not program.session:
+        return program.tell(step, values, tuple(targets))
+    with contextlib.ExitStack() as stack:
+        for job in jobs:
+            stack.enter_context(replacing.marked(job.target.store_path / probe))
+        finished = program.ask(step, values, tuple(targets))
+    if len(finished) < math.prod(program.mesh):
+        raise StoreError("not every worker finished writing, which is a bug in Skerry")
+    return None
 
 
-def confirm(value: Value) -> None:
-    """Work `value` out, and raise any error that it carries."""
-    program = value.program
-    program.compute([value])
+def confirm(*values: Value) -> None:
+    """Work `values` out, and raise any error that they carry."""
+    program = values[0].program
+    program.compute(values)
     if program.session:
-        program.ask(CHECK, [value])
+        program.ask(CHECK, values)

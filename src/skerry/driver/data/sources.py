@@ -45,6 +45,7 @@ class Read(Task):
     alone: bool = True
     window: Window = ()
     grain: tuple[int, ...] = ()
+    locations: tuple[str, ...] = ()  # see `File`; a writer must not overwrite these unawares
 
     produces = flows = is_file = costly = True
 
@@ -99,6 +100,7 @@ class Opened:
         block = max(math.prod(file.grain) * self.dtype.itemsize, BLOCK)
         block = min(block, self.count(window) * math.prod(file.grain) * self.dtype.itemsize)
         step = Read(blocks.read_shard, (spec,), 0, 3 * block, window=window, grain=file.grain)
+        step.locations = file.locations
         return self.program.emit(step, (), (spec, self.pickled, window, stamps, step.flow))[0]
 
     def has_room_for(self, layout: Layout) -> bool:

@@ -33,6 +33,7 @@ class File(ABC):
     grain: tuple[int, ...]  # the shape of the least that can be decoded; a side may be `Uneven`
     depth = 0  # of joins within it
     decoders: Sequence[Decoder] = ()
+    locations: tuple[str, ...] = ()  # of the Zarr arrays that it reads; see `zarrs.location`
 
     @property
     def part_shape(self) -> tuple[int, ...]:
@@ -114,7 +115,8 @@ def stamp_of_path(path: str) -> int:
         status = os.stat(path)
     except FileNotFoundError:
         return 0
-    return stamp_of(status.st_size, status.st_mtime_ns)
+    # Programs that unpack archives set the time of modification, but cannot set that of change.
+    return stamp_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns))
 
 
 def contiguous_grain(shape: Sequence[int]) -> tuple[int, ...]:

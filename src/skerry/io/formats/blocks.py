@@ -1,12 +1,9 @@
-"""A worker's part in reading and writing: its shard, cut into blocks of whole chunks."""
+"""A worker's part in reading: its shard of a file, decoded in blocks of whole chunks."""
 
-import heapq
 import itertools
 import math
 import pickle
 import weakref
-from collections.abc import Iterator
-from typing import Any
 
 import numpy as np
 
@@ -14,11 +11,10 @@ from skerry.errors import StoreError
 from skerry.io.formats.base import EMPTY, File, oriented, span
 from skerry.layout import Spec
 from skerry.layout.chunks import Window, touched
-from skerry.layout.tiles import Box, extent, inside, tiles
-from skerry.worker import memory
+from skerry.layout.tiles import Box, inside
 from skerry.worker.chunked import Chunked, blocks
 from skerry.worker.context import Worker
-from skerry.worker.lazy import Lazy, Local, read
+from skerry.worker.lazy import Local
 
 
 class Unread(Chunked):
@@ -96,39 +92,3 @@ def read_shard(
     if (found := _open.get(key)) is None:
         found = Unread(worker, pickle.loads(file), own, spec.dtype, flow, window, stamps)
     return [_open.setdefault(key, found)]
-
-
-def write_shards(
-    worker: Worker, shards: list[Local], *targets: tuple[Spec, bytes, tuple[range, ...]]
-) -> None:
-    """Each target is a pickled Zarr array, no chunk file of which lies in two different shards.
-    They advance side by side, so that a file that they are all made from is decoded once."""
-    streams = [
-        _writing(shard, spec.layout.box(worker.rank), pickle.loads(target), region, len(shards) > 1)
-        for shard, (spec, target, region) in zip(shards, targets, strict=True)
-        if spec.layout.is_first_copy(worker.rank) and 0 not in shard.shape
-    ]
-    with memory.recycling():
-        for _ in heapq.merge(*streams):
-            worker.cancellation_point()
-
-
-def _writing(
-    shard: Local, place: Box, array: Any, region: tuple[range, ...], in_step: bool
-) -> Iterator[float]:
-    """Before each read, it yields how far along the first dimension it has come."""
-    own = tuple(p[side] for p, side in zip(region, place, strict=True))
-    for box in blocks(own, array.shards or array.chunks, shard.dtype.itemsize):
-        if in_step and box and isinstance(shard, Lazy):
-            block = np.empty(extent(box), shard.dtype)
-            for part in tiles(block.shape):
-                sides = tuple(slice(a.start + b.start, a.start + b.stop) for a, b in zip(box, part))
-                yield sides[0].start / shard.shape[0]
-                block[part] = read(shard, sides)
-        else:
-            yield box[0].start / shard.shape[0] if box else 0
-            block = read(shard, box)
-        try:
-            array[tuple(span(p[side]) for p, side in zip(own, box))] = block
-        except OSError as error:
-            raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None

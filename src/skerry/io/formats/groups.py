@@ -3,7 +3,7 @@
 import contextlib
 import os
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import PurePosixPath
 from typing import Any
 
@@ -16,11 +16,11 @@ def above(where: Any, variable: str | None, options: Options) -> list[Any]:
 
     store = store_at(where, options, read_only=False)
     paths = PurePosixPath(StorePath(store, variable or "").path).parents
-    inner = (_group_at(StorePath(store, "/".join(path.parts))) for path in paths)
+    inner = (group_at(StorePath(store, "/".join(path.parts))) for path in paths)
     found = [group for group in inner if group is not None]
     with contextlib.suppress(Exception):  # what lies outside `where` may not be ours to read
         for folder in _folders_above(where):
-            if (group := _group_at(StorePath(store_at(folder, options, read_only=False)))) is None:
+            if (group := group_at(StorePath(store_at(folder, options, read_only=False)))) is None:
                 break
             found.append(group)
     return found
@@ -36,7 +36,7 @@ def format_within(groups: Sequence[Any], asked: int | None) -> int | None:
     return own
 
 
-def refresh(groups: Sequence[Any]) -> None:
+def refresh(groups: Iterable[Any]) -> None:
     """Readers believe a group's consolidated copy of its arrays' metadata, if it has one."""
     import zarr
 
@@ -46,7 +46,7 @@ def refresh(groups: Sequence[Any]) -> None:
                 zarr.consolidate_metadata(group.store_path, zarr_format=group.metadata.zarr_format)
 
 
-def _group_at(place: Any) -> Any:
+def group_at(place: Any) -> Any:
     """It looks first, as an exception from zarr is a cycle that keeps callers' arrays alive."""
     import zarr
 

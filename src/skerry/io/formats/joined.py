@@ -23,7 +23,7 @@ class Cut(File):
 
     def __init__(self, file: File, window: Sequence[range], kept: Sequence[int | None]) -> None:
         self.file, self.window, self.kept = file, window, kept
-        self.name, self.dtype = file.name, file.dtype
+        self.name, self.dtype, self.locations = file.name, file.dtype, file.locations
         self.shape = tuple(1 if d is None else len(window[d]) for d in kept)
         self.grain, self._part_shape = self._of_window(file.grain), self._of_window(file.part_shape)
         self.depth = file.depth
@@ -80,6 +80,7 @@ class Joined(File):
         self.dtype = np.result_type(*{file.dtype for file in files})
         self.grain = self._merged([file.grain for file in files], np.intersect1d)
         self._part_shape = self._merged([file.part_shape for file in files], np.union1d)
+        self.locations = tuple(location for file in files for location in file.locations)
         self.depth = 1 + max(file.depth for file in files)
         self._open: File | None = None  # only one, as there may be more than a process can open
 

@@ -1,8 +1,9 @@
-"""Putting one Zarr array in another's place, so that one of the two is whole at every moment.
+"""Putting one file or Zarr array in another's place, so that one of the two is always whole.
 
-Zarr cannot swap two arrays. So the new one is first written in full as a *draft*, in a folder
-within the old one, where the workers are sure to be able to write. Only then is the old one
-deleted, and the draft copied up a level: by hard links, or within the object store.
+A file is written as a *draft* beside the old one, and renamed. Zarr cannot swap two arrays. So the
+draft of an array is written in a folder within the old one, where the workers are sure to be able
+to write. Only then is the old one deleted, and the draft copied up a level: by hard links, or
+within the object store.
 """
 
 import asyncio
@@ -12,12 +13,16 @@ import re
 import secrets
 import shutil
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 from skerry.errors import StoreError
+from skerry.io.formats.base import stamp_of_path
 from skerry.io.formats.zarrs import Stamps, placed_at, sync
 
-_DRAFT = ".skerry-draft-"
+_OURS = ".skerry-"  # how the names of our temporary files and folders start
+_DRAFT = f"{_OURS}draft-"
+_CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
 _METADATA = ".zarray", "zarr.json"  # without which an array cannot be opened
 _AT_ONCE = 64
 
@@ -26,13 +31,75 @@ def is_vacant(place: Any) -> bool:
     return bool(sync(place.is_empty()))
 
 
+def temporary_name(purpose: str) -> str:
+    return f"{_OURS}{purpose}-{secrets.token_hex(4)}"
+
+
+@contextlib.contextmanager
+def marked(key: Any, stays: Callable[[], bool] = lambda: False) -> Iterator[None]:
+    """An empty file is at `key` while the block runs, and afterwards if it `stays`."""
+    from zarr.buffer import default_buffer_prototype
+
+    try:
+        sync(key.set(default_buffer_prototype().buffer.from_bytes(b"")))
+    except OSError as error:
+        raise StoreError(f"{key} cannot be written: {error!r}") from None
+    try:
+        yield
+    finally:
+        with contextlib.suppress(Exception):  # no reader looks at it
+            if not stays():
+                sync(key.delete())
+
+
+def unfinished(place: Any) -> contextlib.AbstractContextManager[None]:
+    """For a block that fills a vacant place. If it leaves chunks and no metadata, a mark stays to
+    tell a later `draft_for` that they are ours to delete."""
+
+    def is_half_written() -> bool:
+        return (
+            not any(sync((place / name).exists()) for name in _METADATA) and len(_keys(place)) > 1
+        )
+
+    return marked(place / temporary_name("unfinished"), is_half_written)
+
+
+@contextlib.contextmanager
+def draft_of_file(path: Any, copy: bool) -> Iterator[Any]:
+    """A path for the block to write, which starts as a `copy` of the old file if that is wanted.
+    What is not an ordinary file that may be replaced is given back, to be written or refused."""
+    if not isinstance(path, (str, os.PathLike)) or "://" in os.fspath(path):
+        yield path
+        return
+    final = Path(path).expanduser().resolve()
+    if final.exists() and not (final.is_file() and os.access(final, os.W_OK)):
+        yield path
+        return
+    # It keeps its name, from which the format is chosen.
+    draft = final.parent / temporary_name("draft") / Path(path).name
+    draft.parent.mkdir()
+    before = stamp_of_path(str(final))
+    try:
+        if copy and final.exists():
+            shutil.copyfile(final, draft)
+        yield str(draft)
+        if copy and stamp_of_path(str(final)) != before:
+            raise StoreError(f"{path} was changed by another program meanwhile; append again")
+        with contextlib.suppress(OSError):  # the file may be new, or its group not one of ours
+            shutil.copymode(final, draft)
+            os.chown(draft, -1, final.stat().st_gid)
+        draft.replace(final)
+    finally:
+        shutil.rmtree(draft.parent, ignore_errors=True)
+
+
 @contextlib.contextmanager
 def draft_for(model: Any, place: Any, write_metadata: Callable[[], None]) -> Iterator[Any]:
     """An array like `model` for the block to fill, which then replaces the one at `place`."""
     from zarr.buffer import default_buffer_prototype
 
     _check_is_one_array(place)
-    draft = place / f"{_DRAFT}{secrets.token_hex(4)}"
+    draft = place / temporary_name("draft")
     try:
         yield placed_at(model, draft)
         chunks = _keys(draft)
@@ -58,12 +125,15 @@ def _check_is_one_array(place: Any) -> None:
     """Anything else there is not ours to delete."""
     import zarr
 
+    keys = _keys(place)
+    others = [key for key in keys if not (key.startswith(_OURS) or key in (*_METADATA, ".zattrs"))]
+    if strangers := [key for key in others if not re.fullmatch(_CHUNK, key)]:
+        raise FileExistsError(f"{place} holds something other than one Zarr array: {strangers[0]}")
     try:
         zarr.open_array(place, mode="r")
     except (FileNotFoundError, ValueError):
-        # An interrupted write leaves chunks and no metadata.
-        leftover = rf"c?[\d./]*([0-9a-f]+\.partial)?|\.zattrs|{re.escape(_DRAFT)}.*"
-        if not all(re.fullmatch(leftover, key) for key in _keys(place)):
+        # An interrupted write leaves chunks, no metadata, and a draft or a mark of ours.
+        if set(keys) & set(_METADATA) or (keys and not any(key.startswith(_OURS) for key in keys)):
             raise FileExistsError(f"{place} holds something other than one Zarr array") from None
 
 

@@ -20,6 +20,7 @@ from skerry.io.formats.base import File, Key, NoSuchVariable, opening, stamp_of,
 from skerry.io.formats.packing import unpacking
 
 Options = Mapping[str, Any] | None
+METADATA = ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata"
 _MARK = np.frombuffer(b"not yet decoded.", np.uint8)
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
 
@@ -31,6 +32,7 @@ class ZarrFile(File):
         self.array = portable(array)
         self.name = str(array.store_path).removeprefix("file://")
         self.shape, self.dtype, self.grain = array.shape, array.dtype, array.chunks
+        self.locations = (location(array.store_path),)
 
     @property
     def part_shape(self) -> tuple[int, ...]:
@@ -197,6 +199,24 @@ def placed_at(array: Any, place: Any) -> Any:
     import zarr
 
     return zarr.Array(zarr.AsyncArray(array.metadata, place, array.config))
+
+
+def location(place: Any) -> str:
+    """A name for a folder in a store that does not depend on how it was reached. It ends in a
+    slash, so one folder is within another if its location starts with the other's."""
+    store, kind = _unwrapped(place.store), _kind(place.store)
+    if kind == "LocalStore":
+        root, is_local = str(store.root), True
+    elif kind == "FsspecStore":
+        root, is_local = store.fs._strip_protocol(store.path), "file" in np.ravel(store.fs.protocol)
+    elif kind == "ObjectStore":
+        config, prefix = getattr(store.store, "config", {}), getattr(store.store, "prefix", None)
+        root = os.path.join(config.get("bucket") or config.get("container_name", ""), prefix or "")
+        is_local = type(store.store).__name__ == "LocalStore"
+    else:
+        root, is_local = f"{type(store).__name__}-{id(store)}", False
+    path = os.path.join(root, place.path)
+    return os.path.join(os.path.realpath(path) if is_local else path, "")
 
 
 def is_shared(store: Any) -> bool:

@@ -1,0 +1,92 @@
+"""xarray's writers, made to leave no file that opens as if it were whole when they fail.
+
+xarray writes all of a file's metadata before it asks the chunk manager to store any data, and does
+not tell the manager which arrays are new. So the writers are wrapped, for our arrays only.
+"""
+
+import contextlib
+import inspect
+import os
+from typing import Any
+
+import xarray
+
+from skerry.api.adapters.wrapping import Function, array_in, wraps
+from skerry.api.files import refuse_to_clear_a_source
+from skerry.driver import interrupts
+from skerry.io.formats import replacing, zarrs
+
+_WRITERS = "xarray.backends.writers"
+
+
+def _by_name(function: Function, *args: Any, **kwargs: Any) -> dict[str, Any]:
+    """A call's arguments with their defaults, as keywords that would make the same call."""
+    bound = inspect.signature(function).bind(*args, **kwargs)
+    bound.apply_defaults()
+    extra = bound.arguments.pop("kwargs", {})
+    return bound.arguments | extra
+
+
+def _arrays_of(data: Any) -> list[Any]:
+    nodes = data.subtree if isinstance(data, xarray.DataTree) else [data]
+    held = (array_in([variable]) for node in nodes for variable in node.variables.values())
+    return [x for x in held if x is not None]
+
+
+@wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
+def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """A template, made with `compute=False`, is meant to open before it has been filled."""
+    if not (arrays := _arrays_of(data)):
+        return original(data, *args, **kwargs)
+    from zarr.api.asynchronous import make_store_path
+
+    from skerry.io.formats.metadata_last import MetadataLast
+
+    call = _by_name(original, data, *args, **kwargs)
+    if call["mode"] == "r+" or (call["mode"] is None and call["region"] is not None):
+        return original(**call)  # which changes no metadata
+    where = call["store"]
+    if isinstance(where, (str, os.PathLike)):
+        where = xarray.backends.common._normalize_path(where)
+    place = zarrs.sync(make_store_path(where, storage_options=call["storage_options"]))
+    if not zarrs.is_shared(place.store):
+        return original(**call)
+    if call["mode"] == "w":
+        refuse_to_clear_a_source(arrays, place / (call["group"] or ""))
+    if not call["compute"]:
+        return original(**call)
+    store = MetadataLast(place.store)
+    through = type(place)(store, place.path) if place.path else store
+    try:
+        result = original(**call | {"store": through, "storage_options": None})
+    except BaseException:
+        store.abandon()
+        raise
+    with interrupts.held_back():
+        store.commit()
+    return result
+
+
+@wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)
+def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
+    if not _arrays_of(data):
+        return original(data, *args, **kwargs)
+    call = _by_name(original, data, *args, **kwargs)
+    name = "filepath" if "filepath" in call else "path_or_file"
+    if not call["compute"] or call.get("multifile"):
+        return original(**call)
+    with replacing.draft_of_file(call[name], copy=call["mode"] == "a") as draft:
+        return original(**call | {name: draft})
+
+
+@wraps(f"{_WRITERS}:save_mfdataset")
+def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
+    call = _by_name(original, datasets, paths, *args, **kwargs)
+    if not call["compute"]:
+        return original(**call)
+    with contextlib.ExitStack() as stack:
+        drafts = {
+            path: stack.enter_context(replacing.draft_of_file(path, copy=call["mode"] == "a"))
+            for path in dict.fromkeys(paths)
+        }
+        return original(**call | {"paths": [drafts[path] for path in paths]})

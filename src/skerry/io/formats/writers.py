@@ -1,0 +1,84 @@
+"""A worker's part in writing Zarr: its shards, encoded in blocks of whole chunks."""
+
+import heapq
+import pickle
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.errors import MeshError, StoreError
+from skerry.io.formats.base import span
+from skerry.io.formats.zarrs import sync
+from skerry.layout import Spec
+from skerry.layout.tiles import Box, extent, tiles
+from skerry.worker import memory
+from skerry.worker.chunked import blocks
+from skerry.worker.context import Worker
+from skerry.worker.lazy import Lazy, Local, read
+from skerry.worker.tree import all_agree
+
+
+class Target(NamedTuple):
+    """Where one operand goes. No chunk file of the array lies in two different shards."""
+
+    spec: Spec
+    array: bytes  # a pickled Zarr array
+    region: tuple[range, ...]
+    probe: str  # the name of an empty file that the driver has put in the array's folder
+
+
+def write_shards(worker: Worker, shards: list[Local], *targets: Target) -> None:
+    """The targets advance side by side, so that a file that they are made from is decoded once.
+
+    A rank that has met an error sends zeros to the others, who cannot tell them from data. So no
+    rank writes until all have said that their operands are sound, and that they can see the target.
+    """
+    rank, streams = worker.rank, []
+    try:
+        for shard, target in zip(shards, targets, strict=True):
+            if target.spec.layout.is_first_copy(rank) and 0 not in shard.shape:
+                place, array = target.spec.layout.box(rank), _opened(target)
+                streams.append(_writing(shard, place, array, target.region, len(shards) > 1))
+    except MeshError:
+        raise
+    except Exception:
+        all_agree(worker, False)
+        raise
+    if all_agree(worker, worker.fault is None and not worker.has_abandoned):
+        worker.go_on_alone()
+        with memory.recycling():
+            for _ in heapq.merge(*streams):
+                worker.cancellation_point()
+        worker.reply = True
+
+
+def _opened(target: Target) -> Any:
+    array = pickle.loads(target.array)
+    if not sync((array.store_path / target.probe).exists()):
+        raise StoreError(
+            f"{array.store_path} is not the same place for the workers as for this program, so "
+            f"nothing was written. Write to a folder that all machines share, or an object store"
+        )
+    return array
+
+
+def _writing(
+    shard: Local, place: Box, array: Any, region: tuple[range, ...], in_step: bool
+) -> Iterator[float]:
+    """Before each read, it yields how far along the first dimension it has come."""
+    window = tuple(p[side] for p, side in zip(region, place, strict=True))
+    for box in blocks(window, array.shards or array.chunks, shard.dtype.itemsize):
+        if in_step and box and isinstance(shard, Lazy):
+            block = np.empty(extent(box), shard.dtype)
+            for part in tiles(block.shape):
+                sides = tuple(slice(a.start + b.start, a.start + b.stop) for a, b in zip(box, part))
+                yield sides[0].start / shard.shape[0]
+                block[part] = read(shard, sides)
+        else:
+            yield box[0].start / shard.shape[0] if box else 0
+            block = read(shard, box)
+        try:
+            array[tuple(span(p[side]) for p, side in zip(window, box))] = block
+        except OSError as error:
+            raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None
