@@ -23,6 +23,10 @@ np.concatenate([t, t.astype('M8[s]')]); np.stack([t, DATES]); np.broadcast_to(t,
 np.take(t, n % 5, axis=0); np.pad(d, 1); np.full_like(t, EPOCH); np.zeros_like(d)
 np.ones_like(t, bool); t.min(0); t.max(0); np.nanmin(t, 0); np.nanmax(t); t.argmax(0); t.argmin(1)
 np.sort(t); np.argsort(t); d.sum(0); d.mean(1); d.cumsum(1); np.diff(t); np.isin(t, DATES[1])
+d.mean(where=n % 2 == 0); d[2:].max(initial=0); t.min(0, initial=EPOCH); np.isin(t, DATES[0], True)
+np.searchsorted(np.sort(t[0]), list(DATES[2])); np.clip(t, EPOCH, t[0, 0], t.copy())
+np.add(t, DAY, out=t.copy(), where=n > 9); np.zeros(3, 'm8[s]', like=t); np.pad(d, 1, 'edge')
+np.concatenate([t] * 70 + [t.astype('M8[s]') + 1, t]); np.pad(t, 1, constant_values=EPOCH)
 t > pd.Timestamp('2002'); t + pd.Timedelta('1D'); t == pd.Timestamp(DATES[0, 0])
 """
 
@@ -49,11 +53,27 @@ def test_writes_show_through_views(mesh):
 
 
 @pytest.mark.parametrize(
-    "text", ["t + t", "np.sin(t)", "t.sum()", "t @ t.T", "np.std(t)", "np.add.reduce(t)"]
+    "text",
+    [
+        *("t + t", "np.sin(t)", "t.sum()", "t @ t.T", "np.std(t)", "np.add.reduce(t)"),
+        *("d.sum(initial=5)", "d.mean(dtype=float)", "np.concatenate([d, d], dtype=float)"),
+        *("np.searchsorted(d[0], [3])", "np.pad(t, 1, 'maximum')", "sk.ones(9)[d]", "t[d]"),
+    ],
 )
 def test_what_makes_no_sense_or_is_not_done_raises(mesh, text):
     with pytest.raises(TypeError):
-        eval(text, globals(), {"t": sk.asarray(DATES)})
+        eval(text, globals(), {"t": sk.asarray(DATES), "d": sk.asarray(DATES - EPOCH)})
+
+
+def test_views_of_dates_are_like_any_others(mesh):
+    t = sk.asarray(DATES)
+    assert t[1:].base is t and not np.shares_memory(t[:2], t[3:]) and np.shares_memory(t, t.T)
+    with pytest.raises(UserWarning, match="shuffling"):
+        RNG.shuffle(t)
+    sk.explain(lambda t: t[1:] - t[:-1], t, show=False)
+    t.flags.writeable = False
+    with pytest.raises(ValueError, match="read-only"):
+        t[0] = "NaT"
 
 
 @pytest.mark.filterwarnings("ignore:Consolidated")

@@ -164,3 +164,46 @@ def test_numpys_shuffle_is_refused_for_our_arrays_alone():
         with pytest.raises(UserWarning, match="shuffling"):
             np.random.default_rng(0).shuffle(sk.arange(7))
         np.random.default_rng(0).shuffle(Array())
+
+
+def test_long_runs_of_singles_do_not_drift(mesh):
+    from skerry.api.grouping import reduce_groups
+
+    x, codes = sk.full(2_000_000, 0.1, np.float32), np.zeros(2_000_000, int)
+    codes[::10] = np.arange(200_000)
+    assert abs(float(np.add.reduceat(x, [0])[0]) / 200_000 - 1) < 1e-6
+    assert abs(float(reduce_groups(x, codes, 200_000, "sum")[0]) / 180_000.1 - 1) < 1e-6
+    assert reduce_groups(sk.arange(4) // 3, np.arange(4) // 2, 2, "any").tolist() == [False, True]
+
+
+def test_same_value_casting_checks_the_values(mesh):
+    x = sk.asarray([1.0, 70000.0])
+    assert x.astype(np.int32, casting="same_value").tolist() == [1, 70000]
+    with pytest.raises(ValueError, match="same_value"):
+        x.astype(np.int16, casting="same_value").to_numpy()
+
+
+def test_variables_of_very_different_units_keep_their_spreads(mesh):
+    correlation, scales = np.array([[1, 0.9, 0.5], [0.9, 1, 0.3], [0.5, 0.3, 1]]), [1, 1e-6, 1e3]
+    cov = correlation * np.outer(scales, scales)
+    found = sk.random.default_rng(0).multivariate_normal(np.zeros(3), cov, 20_000).to_numpy()
+    np.testing.assert_allclose(np.cov((found / scales).T), correlation, atol=0.05)
+
+
+@pytest.mark.parametrize("function", [np.fmax, np.fmin])
+def test_the_greater_of_two_zeros_is_the_same_wherever_it_lies(mesh, function):
+    x = sk.asarray(np.random.default_rng(0).choice([0.0, -0.0], (301, 703)))
+    alone, whole = function(x, -0.0)[5:12, 3:10].copy().to_numpy(), function(x, -0.0).to_numpy()
+    np.testing.assert_array_equal(np.signbit(alone), np.signbit(whole[5:12, 3:10]))
+
+
+def test_explain_leaves_a_generator_as_it_was(mesh):
+    rng, twin = sk.random.default_rng(0), sk.random.default_rng(0)
+    sk.explain(lambda x: x + rng.random(x.shape), sk.zeros((30, 30)), show=False)
+    assert rng.random(5).tolist() == twin.random(5).tolist()
+
+
+def test_a_sum_of_diagonals_is_not_taken_to_be_in_c_order(mesh):
+    x = np.diagonal(sk.arange(24.0).reshape(2, 3, 4))
+    with pytest.raises(TypeError, match="order in memory"):
+        (x + x).ravel("K")

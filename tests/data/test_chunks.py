@@ -46,6 +46,14 @@ LIKE_DASK = [
     "x.reshape(3, 2, 6, 6)",
     "x[0] @ x[:, 0].T",
     "np.einsum('ijk,k->ji', x, CUBE[0, 0])",
+    "np.rot90(x)",
+    "np.rot90(x, 3, (2, 0))",
+    "np.tensordot(x, CUBE[0], (0, 1))",
+    "np.take(x, [0, 1, 3, 4], axis=0)",
+    "np.vstack([x, x])",
+    "np.nanstd(x, 0)",
+    "np.nanargmax(x, 1)",
+    "np.isclose(x, x[0])",
     "np.zeros_like(x)",
     "x.rechunk({-1: 4})",
     "x.rechunk((-1, None, (3, 3)))",
@@ -58,6 +66,14 @@ def test_results_are_chunked_as_dasks_are(mesh, text):
     expected = eval(text, globals(), {"x": da.from_array(CUBE, CHUNKS)})
     assert found.chunks == expected.chunks
     np.testing.assert_allclose(found.compute(), expected.compute())
+
+
+def test_no_dimension_gets_anothers_chunks_because_it_is_as_long(mesh):
+    x = sk.asarray(CUBE).rechunk(CHUNKS)
+    assert np.diagonal(x).chunks == (CHUNKS[2], (6,))
+    assert np.trace(x).chunks == (CHUNKS[2],)
+    assert np.quantile(x, np.arange(6) / 6, 1).chunks == ((6,), CHUNKS[0], CHUNKS[2])
+    assert np.cov(x[0], rowvar=False).chunks[0] != CHUNKS[1]
 
 
 def test_labels_move_nothing_and_change_no_other_array(mesh):

@@ -91,8 +91,11 @@ def test_a_function_that_goes_wrong_is_a_fault_on_its_result(mesh, function, err
 
 
 def test_a_function_that_workers_cannot_import_is_a_fault(mesh, tmp_path, monkeypatch):
-    (tmp_path / "only_on_the_driver.py").write_text("def twice(x): return 2 * x")
-    monkeypatch.syspath_prepend(tmp_path)
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "only_on_the_driver.py").write_text("def twice(x): return 2 * x")
+    monkeypatch.syspath_prepend(installed)
+    importlib.import_module("only_on_the_driver")
+    installed.rename(tmp_path / "out of reach")
     x = sk.asarray(DATA)
     result = sk.apply_gufunc(importlib.import_module("only_on_the_driver").twice, "()->()", x)
     with pytest.raises(ModuleNotFoundError, match="only_on_the_driver"):

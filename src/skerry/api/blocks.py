@@ -1,5 +1,6 @@
 """Functions that give an array's chunks a meaning. See `chunks` for what those are."""
 
+import contextlib
 import functools
 import inspect
 import itertools
@@ -15,16 +16,19 @@ from skerry.api import chunks as labels
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.chunks import Lengths
+from skerry.api.functions.applying import apply_gufunc, trial
 from skerry.api.functions.creation import arange, asarray
 from skerry.api.functions.manipulation import concat, permute_dims, reshape
 from skerry.api.functions.padding import pad
 from skerry.api.functions.taking import take
-from skerry.api.times import WithConstants, apply_gufunc
 from skerry.errors import PlanError
 from skerry.layout import Shard
+from skerry.ops.captured import Casting, WithConstants, as_results, name_of
 
 Names = tuple[Hashable, ...]
 Grid = Mapping[Hashable, Lengths]
+
+_SINGLE = "<the only block>"  # a dimension along which even one block can be given to one worker
 
 
 @operation
@@ -59,8 +63,9 @@ def map_blocks(
     """Call `func` on the workers, once for each chunk, as Dask's function of this name does.
 
     Each chunk is brought whole to one worker. An array that was never given chunks is one chunk.
-    Arguments that are not our arrays reach every call as they are. If `func` has a parameter
-    called `block_id`, it is given the chunk's position. `name` and `token` are ignored.
+    Where an array has only one, every call gets that. Arguments that are not our arrays reach every
+    call as they are. If `func` has a parameter called `block_id` or `block_info`, it is told where
+    the chunk lies. `name` and `token` are ignored.
 
     Args:
         dtype: The result's. By default it is `meta`'s, or is found by trying `func`.
@@ -77,15 +82,8 @@ def map_blocks(
     if not arrays:
         raise TypeError("map_blocks needs at least one array on a mesh")
     ndim = max(x.ndim for x in arrays)
-    # A dimension of length one is broadcast, and so has a name of its own.
-    operands = [
-        (x, tuple((k, d) if n == 1 else d for d, n in enumerate(x.shape, ndim - x.ndim)))
-        for k, x in enumerate(arrays)
-    ]
-    shape = np.broadcast_shapes(*(x.shape for x in arrays))
     dropped = () if drop_axis is None else normalize_axis_tuple(drop_axis, ndim)
-    grid = {d: (n,) for d, n in enumerate(shape)} | shared_chunks(operands)
-    grid |= {d: (shape[d],) for d in dropped}
+    operands, grid = _block_grid(arrays, dropped)
     dims: list[Hashable] = [d for d in range(ndim) if d not in dropped]
     if new_axis is None:
         new_axis = range(len(chunks or ()) - len(dims))
@@ -98,11 +96,37 @@ def map_blocks(
             for own, old in zip(chunks, lengths, strict=True)
         ]
     constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
-    call = _Positioned(
-        WithConstants(func, constants), kwargs, dims if _takes_block_id(func) else None
-    )
-    result = Result(tuple(dims), _dtype_of(call, arrays, dtype, meta))
-    return per_block(call, operands, grid, [result], dict(zip(dims, lengths, strict=True)))[0]
+    sizes = dict(zip(dims, lengths, strict=True))
+    places = [k for k in range(len(args)) if k not in constants]
+    layouts: dict[int | None, Grid] = {
+        k: {d: grid[d] for d in names} for k, (_, names) in zip(places, operands, strict=True)
+    }
+    call = _Positioned(WithConstants(func, constants), kwargs, layouts | {None: sizes})
+    call.dtype, casting = _dtype_of(call, arrays, dtype, meta)
+    return per_block(call, operands, grid, [Result(tuple(dims), call.dtype)], sizes, casting)[0]
+
+
+def _block_grid(
+    arrays: Sequence[Array], dropped: Sequence[int]
+) -> tuple[list[tuple[Array, Names]], dict[Hashable, Lengths]]:
+    """Blocks are matched by their number. A dimension of one chunk goes whole to every call, and
+    so has a name of its own, unless no array has more."""
+    ndim = max(x.ndim for x in arrays)
+    sides = [
+        {d: (sum(own),) if d in dropped else own for d, own in enumerate(x.chunks, ndim - x.ndim)}
+        for x in arrays
+    ]
+    grid: dict[Hashable, Lengths] = {
+        d: max((side[d] for side in sides if d in side), key=lambda own: (len(own), sum(own) != 1))
+        for d in range(ndim)
+    }
+    operands: list[tuple[Array, Names]] = []
+    for k, (x, side) in enumerate(zip(arrays, sides, strict=True)):
+        if any(len(own) > 1 and own != grid[d] for d, own in side.items()):
+            raise ValueError("the arrays' chunks differ; give them the same with rechunk()")
+        grid |= {(k, d): own for d, own in side.items() if own != grid[d]}
+        operands.append((x, tuple((k, d) if (k, d) in grid else d for d in side)))
+    return operands, grid
 
 
 def blockwise(
@@ -131,36 +155,56 @@ def blockwise(
     for own, new in (adjust_chunks or {}).items():
         lengths = list(map(new, sizes[own])) if callable(new) else new
         sizes[own] = tuple(np.broadcast_to(lengths, len(sizes[own])).tolist())
-    call = _Positioned(WithConstants(func, constants), kwargs, None)
-    result = Result(dims, _dtype_of(call, [x for x, _ in operands], dtype, meta))
-    return per_block(call, operands, grid, [result], {own: sizes[own] for own in dims})[0]
+    call = _Positioned(WithConstants(func, constants), kwargs, {})
+    dtype, casting = _dtype_of(call, [x for x, _ in operands], dtype, meta)
+    sizes = {own: sizes[own] for own in dims}
+    return per_block(call, operands, grid, [Result(dims, dtype)], sizes, casting)[0]
 
 
-def _dtype_of(call: "_Positioned", arrays: Sequence[Array], dtype: Any, meta: Any) -> np.dtype:
+def _dtype_of(
+    call: "_Positioned", arrays: Sequence[Array], dtype: Any, meta: Any
+) -> tuple[np.dtype, Casting]:
     if dtype is not None or meta is not None:
-        return np.dtype(meta.dtype if dtype is None else dtype)
-    with np.errstate(all="ignore"):
-        return np.asarray(call({}, *(np.ones((1,) * x.ndim, x.dtype) for x in arrays))[0]).dtype
-
-
-def _takes_block_id(func: Callable[..., Any]) -> bool:
-    try:
-        return "block_id" in inspect.signature(func).parameters
-    except (TypeError, ValueError):
-        return False
+        return np.dtype(meta.dtype if dtype is None else dtype), "stated"
+    dtypes, shapes = [x.dtype for x in arrays], [(1,) * x.ndim for x in arrays]
+    (tried,) = trial(lambda *blocks: call({}, *blocks)[0], dtypes, shapes, 1, "dtype")
+    return tried.dtype, "same values"
 
 
 @dataclass
 class _Positioned:
-    func: Callable[..., Any]
+    """Tells a function where its block lies, in Dask's forms, if it has a parameter for that."""
+
+    func: WithConstants
     kwargs: dict[str, Any]
-    id_dims: Sequence[Hashable] | None
+    layouts: Mapping[int | None, Grid]  # each argument's chunks, and under None the result's
+    dtype: np.dtype | None = None
+
+    def __post_init__(self) -> None:
+        self.__name__, self._parameters = name_of(self.func), set[str]()
+        with contextlib.suppress(TypeError, ValueError):
+            self._parameters = set(inspect.signature(self.func.function).parameters)
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> tuple[Any]:
         kwargs = dict(self.kwargs)
-        if self.id_dims is not None:
-            kwargs["block_id"] = tuple(position.get(d, 0) for d in self.id_dims)
+        if self.layouts and self._parameters & {"block_id", "block_info"}:
+            info = {key: _block_info(grid, position) for key, grid in self.layouts.items()}
+            info[None]["dtype"] = self.dtype
+            told = {"block_id": info[None]["chunk-location"], "block_info": info}
+            kwargs |= {name: told[name] for name in told.keys() & self._parameters}
         return (self.func(*blocks, **kwargs),)
+
+
+def _block_info(grid: Grid, position: Mapping[Hashable, int]) -> dict[str, Any]:
+    place = tuple(position.get(name, 0) for name in grid)
+    spans = [(sum(own[:k]), sum(own[: k + 1])) for own, k in zip(grid.values(), place)]
+    return {
+        "shape": tuple(map(sum, grid.values())),
+        "num-chunks": tuple(map(len, grid.values())),
+        "chunk-location": place,
+        "array-location": spans,
+        "chunk-shape": tuple(stop - start for start, stop in spans),
+    }
 
 
 class Result(NamedTuple):
@@ -183,6 +227,7 @@ def per_block(
     grid: Grid,
     results: Sequence[Result],
     result_grid: Grid,
+    casting: Casting = "stated",
 ) -> list[Array]:
     """Call `function(position, *blocks)` for each block of `grid`.
 
@@ -196,8 +241,10 @@ def per_block(
                 f"blocks and the result has {len(lengths)}"
             )
     spans = {name: range(len(lengths)) for name, lengths in grid.items() if len(lengths) > 1}
+    spans = spans or {_SINGLE: range(1)}
+    grid = {_SINGLE: (1,), **grid}
     found = _over(
-        _Blocks(function, [d for _, d in operands], grid, results, result_grid),
+        _Blocks(function, [d for _, d in operands], grid, results, result_grid, casting),
         [x for x, _ in operands],
         spans,
     )
@@ -216,10 +263,11 @@ class _Blocks:
     grid: Grid
     results: Sequence[Result]
     result_grid: Grid
+    casting: Casting
 
     @property
     def __name__(self) -> str:
-        return "map_blocks"
+        return name_of(self.function)
 
     def __call__(self, *args: Any, cut: Names, padded: Sequence[tuple[int, ...]]) -> Any:
         position = dict.fromkeys(self.grid, 0) | dict(zip(cut, map(int, args[len(self.dims) :])))
@@ -228,16 +276,16 @@ class _Blocks:
             return tuple(grid[name][position.get(name, 0)] for name in dims)
 
         blocks = [np.asarray(x)[_corner(box(self.grid, dims))] for x, dims in zip(args, self.dims)]
-        found = self.function(position, *blocks)
+        found = [as_results(block, 1)[0] for block in self.function(position, *blocks)]
         outs = []
-        for block, (dims, dtype), shape in zip(found, self.results, padded, strict=True):
+        for block, (dims, _), shape in zip(found, self.results, padded, strict=True):
             if np.shape(block) != (wanted := box(self.result_grid, dims)):
                 raise ValueError(
                     f"the function returned a block of shape {np.shape(block)}, not {wanted}; "
                     f"state the result's chunks"
                 )
-            outs.append(np.zeros(shape, dtype))
-            np.copyto(outs[-1][_corner(wanted)], block)
+            margins = [(0, full - n) for full, n in zip(shape, wanted, strict=True)]
+            outs.append(block if shape == wanted else np.pad(block, margins))
         return tuple(outs) if len(outs) > 1 else outs[0]
 
 
@@ -275,24 +323,24 @@ def _over(call: _Blocks, arrays: Sequence[Array], spans: dict[Hashable, range]) 
     )
     run = functools.partial(
         apply_gufunc,
-        call,
+        functools.partial(call, cut=cut, padded=padded),
         signature,
         vectorize=True,
         output_dtypes=[own.dtype for own in call.results],
         output_sizes={f"n{n}": n for shape in padded for n in shape},
-        cut=cut,
-        padded=padded,
+        casting=call.casting,
     )
-    try:
-        found = run(*args)
-    except PlanError:
-        if not cut:
-            raise
+    is_alone = cut == (_SINGLE,) and max(x.nbytes for x in args) > args[0]._program.policy.floor
+    found = None  # left to the planner, a single block would be copied to every worker
+    with contextlib.suppress(PlanError):
+        found = None if is_alone else run(*args)
+    if found is None:
         # There are fewer blocks than workers, and it was the user who asked for that imbalance.
         along = max(range(len(cut)), key=lambda k: len(spans[cut[k]]))
         spread = [Shard(along)] * len(arrays[0].mesh.shape)
-        placed = (x.redistribute(spread) if x.shape[along] > 1 else x for x in args[: len(arrays)])
-        found = run(*placed, *args[len(arrays) :])
+        count = len(spans[cut[along]])
+        placed = (x.redistribute(spread) if x.shape[along] == count else x for x in args)
+        found = run(*placed)
     found = found if len(outputs) > 1 else [found]
     return [_rejoined(x, own, cut) for x, own in zip(found, outputs, strict=True)]
 

@@ -9,7 +9,8 @@ from typing import Any, ParamSpec, TypeVar
 
 import numpy as np
 
-from skerry.api import chunks, memory_order, wrappers
+from skerry.api import chunks as labels
+from skerry.api import memory_order, wrappers
 from skerry.api.handle import Handle
 from skerry.driver import hooks, interrupts, sites
 from skerry.driver.data import transfers
@@ -31,19 +32,32 @@ class _Running(threading.local):
 _running, _hook, _all_plain = _Running(), hooks.around.get, wrappers.PLAIN.issuperset
 
 
-def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
+def operation(
+    function: Callable[_P, _R],
+    *,
+    chunks: labels.Rule | None = None,
+    order: memory_order.Convention | None = None,
+    elementwise: bool = False,
+) -> Callable[_P, _R]:
     """Make `function` one operation: it has the user's line, and if it raises it never runs.
 
     What it makes on the way is never stored for its own sake, so it can be built from others.
-    """
 
-    function, name = memory_order.with_convention(function), function.__name__
+    Args:
+        chunks: How its results inherit their chunks, if the operations inside it do not say.
+        order: How NumPy lays its results out in memory, if not like its operands.
+        elementwise: NumPy may write its result over a temporary operand.
+    """
+    function = memory_order.with_convention(function, order) if order else function
 
     @functools.wraps(function)
     def bracketed(*args: _P.args, **kwargs: _P.kwargs) -> _R:
         if _running.program is not None:
             interrupts.refuse_handlers()
-            return function(*args, **kwargs)
+            result = function(*args, **kwargs)
+            if chunks and labels.in_use:
+                labels.inherit(chunks, args, kwargs, result)
+            return result
         searched = kwargs or not _all_plain(map(type, args))
         if searched and (other := wrappers.handler(bracketed, args, kwargs)):
             return other(*args, **kwargs)
@@ -57,9 +71,9 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
                 try:
                     _running.program, program.in_operation = program, True
                     result = function(*args, **kwargs)
-                    _settle(result, name, (*args, *kwargs.values()) if kwargs else args)
-                    if chunks.in_use:
-                        chunks.inherit(function, args, kwargs, result)
+                    _settle(result, elementwise, (*args, *kwargs.values()) if kwargs else args)
+                    if chunks and labels.in_use:
+                        labels.inherit(chunks, args, kwargs, result)
                     return result
                 finally:
                     _running.program, program.in_operation = None, False
@@ -69,6 +83,11 @@ def operation(function: Callable[_P, _R]) -> Callable[_P, _R]:
             raise
 
     return bracketed
+
+
+def operation_with(**traits: Any) -> Callable[[Callable[_P, _R]], Callable[_P, _R]]:
+    """`@operation`, with some of its keywords."""
+    return functools.partial(operation, **traits)
 
 
 def program_for(args: Iterable[Any], kwargs: dict[str, Any]) -> Program:
@@ -144,13 +163,13 @@ def _find_program(arguments: Iterable[Any]) -> Program | None:
     return None
 
 
-def _settle(result: Any, name: str, arguments: tuple[Any, ...]) -> None:
+def _settle(result: Any, elementwise: bool, arguments: tuple[Any, ...]) -> None:
     if isinstance(result, Handle):
         if result._permuted is None:
-            result._permuted = memory_order.inherited(name, result, arguments)
+            result._permuted = memory_order.inherited(elementwise, result, arguments)
     elif isinstance(result, (list, tuple, dict)):
         for item in result.values() if isinstance(result, dict) else result:
-            _settle(item, name, arguments)
+            _settle(item, elementwise, arguments)
 
 
 def _forget_locals(error: BaseException) -> None:

@@ -5,14 +5,14 @@ spectrum and the files of a Zarr store. So an array may carry them, and results 
 Dask's do. They never move an element, and no plan depends on them.
 
 A label is the lengths of one dimension's chunks, or None where nobody has asked for any.
+
+An operation declares how its results inherit labels, by naming one of the rules here. One that is
+built from others needs no rule. Nothing is guessed: a result that no rule reaches has no labels.
 """
 
-import functools
-import inspect
 import itertools
 import math
-import re
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -26,7 +26,6 @@ Labels = tuple[Lengths | None, ...]
 Shape = tuple[int, ...]
 
 AUTO_BYTES = 128 * MiB
-_ELEMENTWISE = {name for name, x in vars(np).items() if isinstance(x, np.ufunc) and not x.signature}
 # Until some array has labels, an operation does not look for them.
 in_use = False
 
@@ -118,69 +117,46 @@ def common(labels: Iterable[Lengths | None]) -> Lengths | None:
     return tuple(np.diff(cuts).tolist()) or (0,)
 
 
-def inherit(function: Callable[..., Any], args: Any, kwargs: dict[str, Any], result: Any) -> None:
-    """Label the results of one of the user's operations from its operands."""
+def alike(new: Any, old: Any) -> Any:
+    """Give a new array the labels of one that has the same shape."""
+    return set_labels(new, labels_of(old)) if in_use else new
+
+
+# Given the shape of one result and then the call's arguments, a rule gives the result's labels, or
+# None to keep those that the operations inside it gave.
+Found = Iterable[Lengths | None] | None
+Rule = Callable[..., Found]
+_Side = tuple[Lengths | None, int]  # an operand's label and length, for one dimension
+
+
+def inherit(rule: Rule, args: Any, kwargs: dict[str, Any], result: Any) -> None:
+    """Label the new results of an operation from its operands."""
     operands = [*_arrays(args), *_arrays(kwargs.values())]
     if not any(getattr(x, "_labels", None) for x in operands):
         return
-    first = operands[0]
-    if function.__name__ in _ELEMENTWISE and type(result) is type(first) and not kwargs:
-        own, shape = getattr(first, "_labels", None), first.shape
-        alike = all(x.shape == shape and getattr(x, "_labels", own) is own for x in operands)
-        if alike and result.shape == shape and not any(result is x for x in operands):
-            result._labels = own  # the usual case, as quickly as it can be told
-            return
-    call = _Call(function, args, kwargs, operands)
-    rule = _RULES.get(function.__name__, _by_axis)
     for x in _arrays([result]):
-        if x.shape and not hasattr(x, "_labels") and not any(x is own for own in operands):
-            found = list(rule(call, x.shape))
-            set_labels(x, found if len(found) == x.ndim else _by_size(operands, x.shape))
+        is_new = x.shape and not any(x is operand for operand in operands)
+        if is_new and (labels := rule(x.shape, *args, **kwargs)) is not None:
+            set_labels(x, labels)
 
 
 def _arrays(items: Iterable[Any]) -> Iterator[Any]:
     for item in items:
         if isinstance(item, Handle):
             yield item
+        elif isinstance(item, dict):
+            yield from _arrays(item.values())
         elif isinstance(item, (list, tuple)) and item and type(item[0]) not in (int, float):
             yield from _arrays(item)
 
 
-class _Call:
-    def __init__(self, function: Any, args: Any, kwargs: dict[str, Any], arrays: list[Any]) -> None:
-        self.function, self.args, self.kwargs, self.arrays = function, args, kwargs, arrays
-        self.first = arrays[0]
-
-    def argument(self, *names: str) -> Any:
-        """The first of `names` that the function has, whether it was passed or not."""
-        known = _parameters(self.function)
-        for name in names:
-            if name in self.kwargs:
-                return self.kwargs[name]
-            if name in known:
-                place, default = known[name]
-                return self.args[place] if place < len(self.args) else default
-        return None
-
-    def axes(self, ndim: int, *names: str) -> list[int]:
-        found = self.argument(*names)
-        found = () if found is None else found if np.iterable(found) else [found]
-        return [int(d) % max(1, ndim) for d in found if isinstance(d, (int, np.integer))]
-
-
-@functools.lru_cache(maxsize=1024)
-def _parameters(function: Any) -> dict[str, tuple[float, Any]]:
-    found = enumerate(inspect.signature(function).parameters.values())
-    return {p.name: (math.inf if p.kind is p.KEYWORD_ONLY else k, p.default) for k, p in found}
-
-
-_Side = tuple[Lengths | None, int]  # an operand's label and length, for one dimension
-_Found = Iterable[Lengths | None]
-
-
 def _sides(x: Any) -> list[_Side]:
-    shape = np.shape(x)
+    shape = x._spec.shape if isinstance(x, Handle) else np.shape(x)
     return list(zip(labels_of(x) or [None] * len(shape), shape, strict=True))
+
+
+def _axes(axis: Any, ndim: int) -> list[int]:
+    return list(range(ndim)) if axis is None else [int(d) % max(1, ndim) for d in np.ravel(axis)]
 
 
 def _merged(sides: Iterable[_Side], size: int) -> Lengths | None:
@@ -192,61 +168,54 @@ def _merged(sides: Iterable[_Side], size: int) -> Lengths | None:
     return own and ((size,) if len(own) == 1 else regular(size, max(own)))
 
 
-def _broadcast(operands: Sequence[Sequence[_Side]], shape: Shape) -> _Found:
+def _broadcast(operands: Sequence[Sequence[_Side]], shape: Shape) -> list[Lengths | None]:
     return [
         _merged((own[d] for own in operands if len(own) >= -d), shape[d])
         for d in range(-len(shape), 0)
     ]
 
 
-def _by_size(arrays: Sequence[Any], shape: Shape) -> _Found:
-    """With nothing better to go by, each dimension is the operands' next one of its length."""
-    sides = [side for x in arrays for side in _sides(x)]
-    for size in shape:
-        place = next((k for k, side in enumerate(sides) if side[1] == size), None)
-        yield None if place is None else sides.pop(place)[0]
+def broadcast(shape: Shape, /, *args: Any, **kwargs: Any) -> Found:
+    """All the arrays among the arguments are broadcast together."""
+    operands = [*_arrays(args), *_arrays(kwargs.values())]
+    labels = getattr(operands[0], "_labels", None) if operands else None
+    if labels and all(x.shape == shape and labels_of(x) == labels for x in operands):
+        return labels  # the usual case, as quickly as it can be told
+    return _broadcast([_sides(x) for x in operands], shape)
 
 
-def _by_axis(call: _Call, shape: Shape) -> _Found:
-    """Elementwise functions, scans, reductions, and whatever else works along an `axis`."""
-    ndim = max(x.ndim for x in call.arrays)
-    operands = [_sides(x) for x in call.arrays]
-    if len(shape) == ndim and (call.first.ndim == ndim or "axis" not in _parameters(call.function)):
-        return _broadcast(operands, shape)
-    gone = call.axes(call.first.ndim, "axis")
-    kept = [side for d, side in enumerate(operands[0]) if d not in gone]
-    if [size for _, size in kept] == list(shape[len(shape) - len(kept) :]):
-        return _broadcast([kept], shape)
-    return _by_size(call.arrays, shape)
+def like_first(shape: Shape, x: Any, /, *_: Any, **__: Any) -> Found:
+    """The result has the first argument's dimensions, though their lengths may differ."""
+    sides = _sides(x)
+    return _broadcast([sides] if len(sides) == len(shape) else [], shape)
 
 
-def _elementwise(call: _Call, shape: Shape) -> _Found:
-    if call.function.__name__ == "array_ufunc" and call.args[1] != "__call__":
-        options = {"axis": 0, **call.args[3]}
-        return _by_axis(_Call(call.function, (), options, call.arrays), shape)
-    if getattr(call.args[0], "__name__", None) == "matmul":
-        return _matmul(call, shape)
-    return _broadcast([_sides(x) for x in call.arrays], shape)
+def reduced(shape: Shape, x: Any, /, axis: Any = None, *_: Any, **__: Any) -> Found:
+    """The result ends with the first argument's dimensions, but for `axis`."""
+    sides = _sides(x)
+    gone = _axes(axis, len(sides))
+    if len(shape) == len(sides):  # they were kept, with a length of one
+        return [None if d in gone else label for d, (label, _) in enumerate(sides)]
+    return _broadcast([[side for d, side in enumerate(sides) if d not in gone]], shape)
 
 
-def _permuted(call: _Call, shape: Shape) -> _Found:
-    """NumPy itself says where each dimension goes, on an array with no elements."""
-    ndim, name = call.first.ndim, call.function.__name__
-    model = np.empty((0, *range(2, ndim + 1)))
-    moved = getattr(np, name)(model, *call.args[1:], **call.kwargs)
-    return [labels_of(call.first)[max(0, size - 1)] for size in moved.shape]
-
-
-def _indexed(call: _Call, shape: Shape) -> _Found:
-    x, key = call.args[:2]
-    key = list(key) if isinstance(key, tuple) else [key]
-    key = [np.asarray(k) if isinstance(k, (list, range, bool)) else k for k in key]
-    spans = [
-        0 if k is None or k is ... else k.ndim if getattr(k, "dtype", None) == bool else 1  # noqa: E721
-        for k in key
+def labelled(
+    shape: Shape, arrays: Sequence[Any], inputs: Sequence[Any], output: Sequence[Hashable]
+) -> list[Lengths | None]:
+    """Dimensions are named as for `einsum`. One named None is the same as no other."""
+    pairs = [pair for x, names in zip(arrays, inputs) for pair in zip(names, _sides(x))]
+    return [
+        _merged((side for name, side in pairs if name == wanted and name is not None), size)
+        for wanted, size in zip(output, shape, strict=True)
     ]
-    if not any(k is ... for k in key):
-        key, spans = [*key, ...], [*spans, 0]
+
+
+def permuted(shape: Shape, x: Any, /, axes: Sequence[int]) -> Found:
+    return [labels_of(x)[d] for d in axes]
+
+
+def indexed(shape: Shape, x: Any, key: Any) -> Found:
+    key, spans = _spelled_out(key)
     sides, found, chosen, places = _sides(x), list[Lengths | None](), list[_Side](), list[int]()
     rest = len(sides) - sum(spans)
     for position, (k, span) in enumerate(zip(key, spans, strict=True)):
@@ -268,6 +237,17 @@ def _indexed(call: _Call, shape: Shape) -> _Found:
     return found
 
 
+def _spelled_out(key: Any) -> tuple[list[Any], list[int]]:
+    """A key's items, with an ellipsis, and how many dimensions each of the others takes."""
+    items = list(key) if isinstance(key, tuple) else [key]
+    items = [np.asarray(k) if isinstance(k, (list, range, bool)) else k for k in items]
+    items += [] if any(k is ... for k in items) else [...]
+    is_mask = [hasattr(k, "dtype") and k.dtype == bool for k in items]
+    return items, [
+        k.ndim if mask else int(k is not None and k is not ...) for k, mask in zip(items, is_mask)
+    ]
+
+
 def _sliced(lengths: Lengths | None, size: int, side: slice) -> Lengths | None:
     chosen = range(size)[side]
     if not lengths or chosen == range(size):
@@ -280,39 +260,27 @@ def _sliced(lengths: Lengths | None, size: int, side: slice) -> Lengths | None:
     return tuple(counts[counts > 0].tolist())[:: 1 if chosen.step > 0 else -1] or (0,)
 
 
-def _taken(call: _Call, shape: Shape) -> _Found:
-    sides, (axis, *_) = _sides(call.args[0]), call.axes(np.ndim(call.args[0]), "axis") or [0]
-    if (new := len(shape) - len(sides) + 1) != 1:
-        sides[axis : axis + 1] = [(None, 0)] * new
-    return _broadcast([sides], shape)
-
-
-def _flipped(call: _Call, shape: Shape) -> _Found:
-    axes = call.axes(len(shape), "axis") or range(len(shape))
-    return [own and own[:: -1 if d in axes else 1] for d, own in enumerate(labels_of(call.first))]
-
-
-def _joined(call: _Call, shape: Shape) -> _Found:
-    parts = [_sides(x) for x in call.args[0]] if call.args else []
-    if not (axes := call.axes(len(shape), "axis")) or not parts:
-        return []
-    if call.function.__name__ == "stack":
-        parts = [[*own[: axes[0]], (None, 1), *own[axes[0] :]] for own in parts]
-    found = list(_broadcast(parts, shape))
-    along = (own[axes[0]] for own in parts)
-    found[axes[0]] = tuple(n for own, size in along for n in own or (size,) if n) or (0,)
+def joined(shape: Shape, arrays: Any, /, axis: int | None = 0, **_: Any) -> Found:
+    parts = [_sides(x) for x in arrays]
+    if axis is None or not parts:
+        return None
+    found = _broadcast(parts, shape)
+    along = (own[axis] for own in parts)
+    found[axis] = tuple(n for own, size in along for n in own or (size,) if n) or (0,)
     return found
 
 
-def _reshaped(call: _Call, shape: Shape) -> _Found:
+def reshaped(shape: Shape, x: Any, _: Any = None, /, order: Any = "C", **__: Any) -> Found:
     """Chunks survive wherever each is still one run of the same elements."""
-    sides, found = [side for side in _sides(call.first) if side[1] != 1], list[Lengths | None]()
+    if order not in ("C", "c", None):
+        return None
+    sides, found = [side for side in _sides(x) if side[1] != 1], list[Lengths | None]()
     outer, old = 1, {}
     for own, size in sides:
         old[outer], outer = (own, size), outer * size
     outer = 1
     for size in shape:
-        own, was = old.get(outer, (None, 0)) if size > 1 and call.first.size else (None, 0)
+        own, was = old.get(outer, (None, 0)) if size > 1 and x.size else (None, 0)
         whole = own and all(n * size % was == 0 for n in own)
         if own and whole and size != was:
             own = tuple(n * size // was for n in own)
@@ -321,60 +289,5 @@ def _reshaped(call: _Call, shape: Shape) -> _Found:
     return found
 
 
-def _windows(call: _Call, shape: Shape) -> _Found:
-    ndim = call.first.ndim
-    return [*_broadcast([_sides(call.first)], shape[:ndim]), *[None] * (len(shape) - ndim)]
-
-
-def _matmul(call: _Call, shape: Shape) -> _Found:
-    a, b = map(_sides, call.args[2] if call.function.__name__ == "array_ufunc" else call.args[:2])
-    rows, columns = a[-2:-1], b[-1:] if len(b) > 1 else []
-    blank = [(None, 0)] * len(rows + columns)
-    return _broadcast([a[:-2] + rows + columns, b[:-2] + blank], shape)
-
-
-def _einsum(call: _Call, shape: Shape) -> _Found:
-    if not isinstance(text := call.args[0], str) or "->" not in text:
-        return []
-    inputs, output = text.replace(" ", "").replace("...", ".").split("->")
-
-    def names(term: str, ndim: int) -> list[Any]:
-        spread = list(range(len(term) - 1 - ndim, 0))
-        return [name for letter in term for name in (spread if letter == "." else [letter])]
-
-    terms = zip(inputs.split(","), call.args[1:])
-    pairs = [pair for term, x in terms for pair in zip(names(term, np.ndim(x)), _sides(x))]
-    return [
-        _merged((side for name, side in pairs if name == wanted), size)
-        for wanted, size in zip(names(output, len(shape)), shape)
-    ]
-
-
-def _gufunc(call: _Call, shape: Shape) -> _Found:
-    """The loop's dimensions keep their chunks. A function's own dimensions have none."""
-    if call.kwargs.get("axes") is not None or call.kwargs.get("axis") is not None:
-        return []
-    cores = re.findall(r"\(([^)]*)\)", call.args[1])
-    operands = zip(map(_sides, call.args[2:]), cores)
-    loops = [own[: len(own) - len(re.findall(r"\w+", core))] for own, core in operands]
-    ndim = max(map(len, loops))
-    return [*_broadcast(loops, shape[:ndim]), *[None] * (len(shape) - ndim)]
-
-
-_RULES: dict[str, Callable[[_Call, Shape], _Found]] = {
-    name: rule
-    for rule, names in {
-        _elementwise: "array_ufunc broadcast_to broadcast_arrays",
-        _permuted: "permute_dims transpose moveaxis swapaxes rollaxis matrix_transpose",
-        _indexed: "get_item",
-        _taken: "take",
-        _flipped: "flip",
-        _joined: "concat concatenate stack",
-        _reshaped: "reshape ravel squeeze expand_dims",
-        _windows: "sliding_window_view",
-        _matmul: "matmul",
-        _einsum: "einsum",
-        _gufunc: "apply_gufunc",
-    }.items()
-    for name in names.split()
-}
+def windowed(shape: Shape, x: Any, /, *_: Any, **__: Any) -> Found:
+    return [*_broadcast([_sides(x)], shape[: x.ndim]), *[None] * (len(shape) - x.ndim)]

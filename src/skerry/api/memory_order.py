@@ -5,7 +5,7 @@ shows in both arrays. `Handle._permuted` says that NumPy might hold the root of 
 in some order other than C's. If a write then depends on it, that write is refused.
 
 Most of NumPy's functions lay a result out like their operands, so that is the default. It is
-applied once, as a new array is handed to the user. The exceptions are all in `_CONVENTIONS`.
+applied once, as a new array is handed to the user. An exception declares its convention.
 """
 
 import functools
@@ -18,40 +18,37 @@ from skerry.api.handle import Handle
 from skerry.units import KiB
 
 _REUSED = 256 * KiB  # NumPy writes over a temporary operand from this size, and keeps its order
-_ELEMENTWISE = {"array_ufunc", "where", "clip"} | {
-    name for name, x in vars(np).items() if isinstance(x, np.ufunc) and not x.signature
-}
 
 # Given a result and the call's arguments: False for C order, "F" for Fortran's, True for some
 # other, None for the operands' order.
 Convention = Callable[..., bool | str | None]
 
 
-def _c_order(*_: Any, **__: Any) -> bool:
+def c_order(*_: Any, **__: Any) -> bool:
     return False
 
 
-def _other_order(*_: Any, **__: Any) -> bool:
+def other_order(*_: Any, **__: Any) -> bool:
     return True
 
 
-def _c_unless_batched(result: Handle, *_: Any, **__: Any) -> bool | None:
+def c_unless_batched(result: Handle, *_: Any, **__: Any) -> bool | None:
     return False if len(result._spec.shape) <= 2 else None
 
 
-def _line_by_line(result: Handle, x: Any, q: Any, *_: Any, **__: Any) -> bool | None:
+def line_by_line(result: Handle, x: Any, q: Any, *_: Any, **__: Any) -> bool | None:
     """Skipping NaN, NumPy moves the quantiles' axis to the front afterwards."""
     return (np.ndim(q) > 0 and len(result._spec.shape) > 1) or None
 
 
-def _counts(
+def of_counts(
     result: Handle, sample: Any, bins: Any = 0, range: Any = 0, density: Any = 0, *_: Any, **__: Any
 ) -> bool:
     """NumPy's counts are the middle of a larger array."""
     return not density and len(result._spec.shape) > 1
 
 
-def _as_asked(position: int, default: str) -> Convention:
+def as_asked(position: int, default: str) -> Convention:
     """For a function that takes NumPy's `order`. "A" and "K" follow its first argument."""
 
     def convention(result: Handle, *args: Any, **kwargs: Any) -> str | None:
@@ -72,30 +69,8 @@ def checked_order(order: str) -> str:
     return order.upper()
 
 
-_CONVENTIONS: dict[str, Convention] = {
-    **dict.fromkeys(("argsort", "ascontiguousarray", "repeat", "reshape", "take"), _c_order),
-    **dict.fromkeys(("corrcoef", "cov"), _c_order),
-    **dict.fromkeys(("matmul", "pinv", "tensordot"), _c_unless_batched),
-    **dict.fromkeys(("nanpercentile", "nanquantile"), _line_by_line),
-    "argwhere": _other_order,
-    "copy": _as_asked(1, "K"),
-    "einsum": lambda result, *_, **__: len(result._spec.shape) > 1,
-    "eye": _as_asked(4, "C"),
-    "full": _as_asked(3, "C"),
-    "full_like": _as_asked(3, "K"),
-    "histogramdd": _counts,
-    "index_by_arrays": lambda result, x, key: key.place > 0 or None,
-    "matrix_power": lambda result, x, n: result._permuted if n else None,
-    "tile": lambda result, x, _: None if result._spec.shape == np.shape(x) else False,
-    "unravel_index": lambda result, indices, shape, *_, **__: np.size(shape) > 1 or None,
-}
-
-
-def with_convention(function: Callable[..., Any]) -> Callable[..., Any]:
-    """`function`, which also sets its new results' order if NumPy's namesake has its own way."""
-    convention = _CONVENTIONS.get(function.__name__)
-    if convention is None or hasattr(function, "_strict"):  # it only passes NumPy's arguments on
-        return function
+def with_convention(function: Callable[..., Any], convention: Convention) -> Callable[..., Any]:
+    """`function`, which also sets its new results' order as NumPy's namesake does."""
 
     @functools.wraps(function)
     def ordered(*args: Any, **kwargs: Any) -> Any:
@@ -114,7 +89,7 @@ def set_order(result: Handle, order: bool | str | None) -> None:
     result._permuted = result._fortran if isinstance(order, str) else order
 
 
-def inherited(name: str, result: Handle, arguments: Iterable[Any]) -> bool:
+def inherited(is_elementwise: bool, result: Handle, arguments: Iterable[Any]) -> bool:
     """Whether a new result takes an order other than C's from the arguments of its function."""
     shape = result._spec.layout.shape
     if len(shape) < 2:
@@ -131,7 +106,7 @@ def inherited(name: str, result: Handle, arguments: Iterable[Any]) -> bool:
         return False
     full = {permuted for own, permuted in orders if own == shape}
     c_wins = False in full and (True not in full or result._spec.nbytes < _REUSED)
-    return not (c_wins and name in _ELEMENTWISE)
+    return not (c_wins and is_elementwise)
 
 
 def _orders(arguments: Iterable[Any]) -> Iterator[tuple[tuple[int, ...], bool]]:

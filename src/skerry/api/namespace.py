@@ -12,6 +12,7 @@ from skerry.api import linalg as linalg
 from skerry.api import protocols, sparse, times
 from skerry.api import random as random
 from skerry.api.array import Array as Array
+from skerry.api.black_boxes import *
 from skerry.api.blocks import *
 from skerry.api.files import *
 from skerry.api.functions.applying import *

@@ -1,18 +1,21 @@
 """Placements that the user asks for, and the way out to their own code on every rank."""
 
+import pickle
 from collections.abc import Callable, Sequence
 from typing import Any
 
-import cloudpickle
 import numpy as np
 
+from skerry.api import chunks
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish, running
+from skerry.api.wrappers import passing_on
 from skerry.driver import local_map as ranks
 from skerry.driver import operations
 from skerry.errors import PlanError
 from skerry.layout import Layout, Placement
 from skerry.ops import placing
+from skerry.ops.captured import Captured, WithConstants
 
 Placements = Sequence[Placement] | None
 
@@ -29,9 +32,10 @@ def redistribute(x: Array, placements: Sequence[Placement], donate: bool) -> Arr
     result = operations.redistribute(x._get(), layout_for(x.shape, x.dtype, placements))
     if donate:
         x._give_up()
-    return Array(result)._as_scalar(x._is_scalar)
+    return chunks.alike(Array(result), x)._as_scalar(x._is_scalar)
 
 
+@passing_on
 @operation
 def local_map(
     fn: Callable[..., Any],
@@ -63,8 +67,8 @@ def local_map(
         raise ValueError("local_map needs a function, and a timeout of more than 0 seconds")
     if program.session is None:
         raise PlanError("a dry run cannot tell the shape of what local_map's function returns")
-    others = [(index, x) for index, x in enumerate(arrays) if not isinstance(x, Array)]
-    call = cloudpickle.dumps((fn, others))
+    others = {index: x for index, x in enumerate(arrays, 1) if not isinstance(x, Array)}
+    call = pickle.dumps(Captured.of(WithConstants(fn, others)))
     values = [x._get() for x in arrays if isinstance(x, Array)]
     found = ranks.run(program, call, values, wanted, timeout)
     results = None if found is None else tuple(map(Array, found))

@@ -8,8 +8,8 @@ from typing import Any
 
 import numpy as np
 
+from skerry.api import wrappers
 from skerry.api.array import Array
-from skerry.api.calls import operation
 from skerry.api.functions.creation import asarray
 from skerry.api.functions.subscripts import write_result
 
@@ -60,6 +60,7 @@ def stand_in_for(theirs: Any, ours: dict[str, Any]) -> None:
         namesake = getattr(theirs, name, None)
         same = namesake is None or namesake is ours[name] or isinstance(namesake, np.ufunc)
         if inspect.isfunction(ours[name]) and not same and name not in UNLIKE:
+            wrappers.NAMESAKES[ours[name]] = namesake
             ours[name] = _lenient(ours[name], namesake)
 
 
@@ -116,10 +117,7 @@ def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Functi
             raise ValueError(f"out has shape {np.shape(out)}, and the result {result.shape}")
         return result if out is None else write_result(out, result)
 
-    adapted.__name__ = name.rpartition(".")[2]  # for explain and traces
-    vars(adapted)["__signature__"] = theirs
-    vars(adapted)["_strict"] = function
-    return operation(adapted)
+    return adapted
 
 
 def dtype_for(out: Any, arguments: Sequence[Any], integers: bool = False) -> np.dtype | None:

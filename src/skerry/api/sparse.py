@@ -18,7 +18,8 @@ from skerry.api.array import Array
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import asarray
 from skerry.api.functions.manipulation import moveaxis
-from skerry.api.functions.products import einsum
+from skerry.api.functions.products import dot, einsum, matmul, tensordot
+from skerry.api.ufuncs import array_ufunc
 
 _LARGEST_DENSE = 2**23  # elements
 
@@ -26,7 +27,7 @@ _LARGEST_DENSE = 2**23  # elements
 def _taker(function: Callable[..., Any], found: Sequence[Any]) -> Callable[..., Any] | None:
     if not any(wrappers.is_sparse(type(x)) for x in found):
         return None
-    return _PRODUCTS.get(function.__name__)
+    return _PRODUCTS.get(function)
 
 
 def _einsum(subscripts: Any, *operands: Any, **options: Any) -> Array:
@@ -36,6 +37,10 @@ def _einsum(subscripts: Any, *operands: Any, **options: Any) -> Array:
     pairs = list(zip(terms, operands, strict=True))
     matrices = [pair for pair in pairs if wrappers.is_sparse(type(pair[1]))]
     dense = [pair for pair in pairs if not wrappers.is_sparse(type(pair[1]))]
+    if (dtype := options.get("dtype")) is not None:  # a narrower product could overflow
+        dense = [
+            (term, x.astype(dtype, casting=options.get("casting", "safe"))) for term, x in dense
+        ]
     # The largest operand takes each matrix in turn. Anything else is left to the dense einsum.
     dense.sort(key=lambda pair: -pair[1].size)
     while matrices:
@@ -142,11 +147,11 @@ def _ufunc(ufunc: np.ufunc, method: str, inputs: Any, options: Any) -> Array:
     return _matmul(*inputs)
 
 
-_PRODUCTS: dict[str, Callable[..., Array]] = {
-    "einsum": _einsum,
-    "tensordot": _tensordot,
-    "dot": _dot,
-    "matmul": _matmul,
-    "array_ufunc": _ufunc,
+_PRODUCTS: dict[Callable[..., Any], Callable[..., Array]] = {
+    einsum: _einsum,
+    tensordot: _tensordot,
+    dot: _dot,
+    matmul: _matmul,
+    array_ufunc: _ufunc,
 }
 wrappers.TAKERS.append(_taker)

@@ -1,329 +1,276 @@
-"""Arrays of `datetime64` and `timedelta64`. The mesh holds their ticks, as `int64`.
+"""The functions that take dates and durations, each as calls on their ticks.
 
-A call that involves times comes here before it starts, and becomes calls on the ticks. So rules,
-workers and the store never see these dtypes, and a function that is not listed here is refused.
+A call that involves times comes here before it starts. Its arguments are bound to the function's
+own signature, and what is not handled exactly is refused.
 """
 
-import datetime
 import functools
-import re
+import inspect
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
-from typing import Any, NoReturn
+from typing import Any
 
 import numpy as np
 
-from skerry.api import wrappers
+from skerry.api import blocks, files, wrappers
 from skerry.api.array import Array
-from skerry.api.functions import applying, statistics
-from skerry.api.functions.creation import asarray
-from skerry.api.functions.elementwise import where
-from skerry.api.handle import Handle
+from skerry.api.functions import (
+    calculus,
+    creation,
+    elementwise,
+    making,
+    manipulation,
+    nans,
+    padding,
+    sharing,
+    sorting,
+    statistics,
+    subscripts,
+    taking,
+)
+from skerry.api.functions.applying import apply_gufunc
+from skerry.api.lib.stride_tricks import sliding_window_view
+from skerry.api.placing import redistribute
+from skerry.api.time_array import as_numpys, held_as, ticks_of, time_dtype, with_dtype
+from skerry.api.ufuncs import array_ufunc
+from skerry.ops.captured import WithConstants
 
 Function = Callable[..., Any]
 _NAT = np.iinfo(np.int64).min
-_NAMED = re.compile(r"([<=]?[mM]8|datetime64|timedelta64)(\[\w+\])?")
 
 
-class TimeArray(Array):
-    """An array of dates or durations. It shares its elements with the array of its ticks."""
+class _Call(dict[str, Any]):
+    """A call's arguments by name, which a handler replaces with ticks before it makes the call."""
 
-    __slots__ = ("_dtype", "ticks")
+    def __init__(self, function: Function, args: Any, kwargs: dict[str, Any]) -> None:
+        self.function, self._bound = function, _signature(function).bind(*args, **kwargs)
+        self._bound.apply_defaults()
+        super().__init__(self._bound.arguments)
+        self.first = next(iter(self))  # the name of the first parameter
 
-    def __init__(self, ticks: Array, dtype: np.dtype) -> None:
-        self.ticks, self._dtype, self._value, self._chain = ticks, dtype, None, ()
+    def refuse(self, *names: str) -> None:
+        if given := [name for name in names if self.get(name) is not None]:
+            raise self.refusal(f"takes no {given[0]} with")
 
-    def __getattr__(self, name: str) -> Any:
-        """What is known of any array, such as its shape and mesh, is that of the ticks."""
-        if name == "_spec":
-            return self.ticks._spec._replace(dtype=self._dtype)
-        if name in Handle.__slots__ or name == "_labels":
-            return getattr(self.ticks, name)
-        raise AttributeError(f"an array of {self._dtype} has no attribute {name!r}")
+    def refusal(self, what: str) -> TypeError:
+        return TypeError(
+            f"on a mesh, {self.function.__name__} {what} dates or durations; use view('int64')"
+        )
 
-    @property
-    def dtype(self) -> np.dtype:
-        return self._dtype
+    def in_one_unit(self, *operands: Any) -> tuple[list[Any], np.dtype]:
+        """The ticks of `operands`, which must all be times, and the dtype that they count in."""
+        arrays = list(map(_array, operands))
+        if not all(map(time_dtype, arrays)):
+            raise self.refusal("does not mix plain numbers with")
+        dtype = np.concatenate([np.empty(0, own) for own in {x.dtype for x in arrays}]).dtype
+        return [_ticks(x, dtype) for x in arrays], dtype
 
-    @property
-    def placements(self) -> Any:
-        return self.ticks.placements
-
-    def to_numpy(self) -> np.ndarray:
-        return self.ticks.to_numpy().view(self._dtype)
-
-    real = property(lambda self: self)
-    imag = property(lambda self: np.zeros_like(self))
-
-    def _get(self, *_: Any) -> NoReturn:
-        raise TypeError(f"this does not take an array of {self._dtype}; use its view('int64')")
-
-    _write = _get  # type: ignore[assignment]
-
-
-def time_dtype(x: Any) -> np.dtype | None:
-    """The dtype of an array or scalar of times, or the dtype that `x` names if it is one."""
-    if (isinstance(x, str) and _NAMED.fullmatch(x)) or x is np.datetime64 or x is np.timedelta64:
-        return np.dtype(x)
-    dtype = getattr(_as_numpys(x), "dtype", x)
-    return dtype if isinstance(dtype, np.dtype) and dtype.kind in "mM" else None
-
-
-def _as_numpys(x: Any) -> Any:
-    """Python's or pandas' date or duration, as NumPy's. Anything else stays as it is."""
-    if not isinstance(x, (datetime.date, datetime.timedelta)):
-        return x
-    if hasattr(x, "to_numpy"):
-        return x.to_numpy()
-    return np.datetime64(x) if isinstance(x, datetime.date) else np.timedelta64(x)
-
-
-def _taker(function: Function, found: Sequence[Any]) -> Function | None:
-    name = function.__name__.removesuffix("_operator")
-    dtypes = [dtype for dtype in map(time_dtype, found) if dtype is not None]
-    if not dtypes:
-        return None
-    if isinstance(ufunc := getattr(np, name, None), np.ufunc):
-        return functools.partial(_each, ufunc)
-    if name not in _FUNCTIONS:
-        return None  # it raises when it asks for the elements
-    return functools.partial(_FUNCTIONS[name], name, function, dtypes)
-
-
-def _ticks(x: Any, dtype: np.dtype) -> Any:
-    """An argument, with any times in it counted in `dtype`'s unit."""
-    if isinstance(x, (list, tuple)):
-        return type(x)(_ticks(item, dtype) for item in x)
-    if time_dtype(x) is None:
-        return x
-    if isinstance(x, TimeArray):
-        return (x if x.dtype == dtype else x.astype(dtype)).ticks  # type: ignore[attr-defined]
-    if isinstance(x, (str, type, np.dtype)):
-        return np.int64
-    return np.asarray(_as_numpys(x), dtype).view(np.int64)[()]
-
-
-def _as_times(found: Any, dtype: np.dtype) -> Any:
-    if isinstance(found, (list, tuple)):
-        return type(found)(_as_times(x, dtype) for x in found)
-    return TimeArray(found, dtype) if isinstance(found, Array) else found
-
-
-def _moved(name: str, call: Function, dtypes: list[np.dtype], *args: Any, **kwargs: Any) -> Any:
-    """For a function that only moves or repeats elements."""
-    dtype = np.result_type(*dtypes)
-    kwargs = {key: _ticks(x, dtype) for key, x in kwargs.items()}
-    return _as_times(call(*_ticks(args, dtype), **kwargs), dtype)
-
-
-def _joined(name: str, call: Function, dtypes: Any, arrays: Any, *args: Any, **kwargs: Any) -> Any:
-    np.result_type(*(np.result_type(x.dtype) for x in arrays))  # dates do not mix with numbers
-    return _moved(name, call, dtypes, arrays, *args, **kwargs)
-
-
-def _assigned(name: str, call: Function, dtypes: Any, x: Any, key: Any, new: Any) -> None:
-    new = new.astype(x.dtype) if isinstance(new, Array) else np.asarray(new, x.dtype)
-    call(_ticks(x, x.dtype), key, _ticks(new, x.dtype))
-
-
-def _cast(name: str, call: Function, dtypes: Any, x: Any, dtype: Any = None, **options: Any) -> Any:
-    """`asarray` and `astype`."""
-    if not isinstance(x, Array):
-        x = np.asarray(x, dtype)
-        if not time_dtype(x):
-            return call(x, x.dtype, **options)
-        return TimeArray(asarray(x.view(np.int64), **options), x.dtype)
-    casting = options.pop("casting", "unsafe")
-    dtype = np.empty(0, x.dtype).astype(x.dtype if dtype is None else dtype, casting=casting).dtype
-    if dtype != x.dtype:
-        return _each(functools.partial(np.asarray, dtype=dtype), x)
-    ticks = call(x.ticks, np.int64, **options)  # type: ignore[attr-defined]
-    return x if ticks is x.ticks else TimeArray(ticks, dtype)  # type: ignore[attr-defined]
-
-
-def _viewed(name: str, call: Function, dtypes: Any, x: Any, dtype: Any) -> Array:
-    dtype = x.dtype if dtype is None else np.dtype(dtype)
-    found = call(_ticks(x, x.dtype), _ticks(dtype, dtype))
-    return TimeArray(found, dtype) if time_dtype(dtype) else found
-
-
-def _filled(
-    name: str, call: Function, dtypes: Any, like: Any, fill_value: Any, dtype: Any = None, **kw: Any
-) -> Array:
-    """`full` and `full_like`."""
-    fill = np.asarray(fill_value, getattr(like, "dtype", None) if dtype is None else dtype)
-    like, own = _ticks(like, getattr(like, "dtype", fill.dtype)), _ticks(fill, fill.dtype)[()]
-    found = call(like, own, own.dtype, **kw)
-    return TimeArray(found, fill.dtype) if time_dtype(fill) else found
-
-
-def _blank(name: str, call: Function, dtypes: Any, like: Any, dtype: Any = None, **kw: Any) -> Any:
-    """`zeros`, `ones_like` and so on."""
-    dtype = np.dtype(like.dtype if dtype is None else dtype)
-    found = call(_ticks(like, getattr(like, "dtype", dtype)), _ticks(dtype, dtype), **kw)
-    return TimeArray(found, dtype) if time_dtype(dtype) else found
-
-
-def _each(function: Function, *args: Any, out: Any = None, **options: Any) -> Any:
-    """Apply one of NumPy's elementwise functions. NumPy itself gives the dtypes, or the error."""
-    args = tuple(np.asarray(x) if isinstance(x, (list, tuple)) else _as_numpys(x) for x in args)
-    arrays = {k: x for k, x in enumerate(args) if np.ndim(x) or isinstance(x, Array)}
-    constants = {k: x for k, x in enumerate(args) if k not in arrays}
-    if not arrays:
-        return asarray(function(*args, **options))
-    call = WithConstants(functools.partial(function, **options), constants)
-    tried = call(*(np.empty(0, x.dtype) for x in arrays.values()))
-    dtypes = [x.dtype for x in (tried if isinstance(tried, tuple) else [tried])]
-    signature = f"{','.join(['()'] * len(arrays))}->{','.join(['()'] * len(dtypes))}"
-    found = apply_gufunc(call, signature, *arrays.values(), output_dtypes=dtypes)
-    if out is None:
-        return found
-    (out,) = out if isinstance(out, tuple) else (out,)
-    out[...] = found.astype(out.dtype, casting="same_kind")
-    return out
-
-
-def _elementwise(name: str, call: Function, dtypes: Any, *args: Any, **kwargs: Any) -> Any:
-    if name == "array_ufunc":
-        ufunc, method, inputs, options = args
-        return _each(ufunc, *inputs, **options) if method == "__call__" else _refused(ufunc, method)
-    if name == "clip":
-        bounds = [kwargs.pop(key, kwargs.pop(f"a_{key}", None)) for key in ("min", "max")]
-        args = (*args, *bounds[len(args) - 1 :])
-    return _each(getattr(np, name), *args, **kwargs)
-
-
-def _refused(ufunc: np.ufunc, method: str) -> NoReturn:
-    raise TypeError(f"{ufunc.__name__}.{method} does not take dates or durations on a mesh")
-
-
-def _ordered(name: str, call: Function, dtypes: Any, *args: Any, **kwargs: Any) -> Any:
-    """NaT is the least of the ticks. Taking one from each makes it the greatest, by wrapping round,
-    which is where NumPy sorts it, and what lets it win or lose as NaN does."""
-    dtype, shift = np.result_type(*dtypes), int(name not in ("min", "amin", "argmin", "nanmax"))
-    with np.errstate(over="ignore"):
-        keys = [_ticks(x, dtype) - shift if time_dtype(x) else x for x in args]
-    found = call(*keys, **kwargs)
-    indices = "arg" in name or name in ("searchsorted", "digitize")
-    return found if indices else TimeArray(found + shift, dtype)
-
-
-def _among(
-    name: str, call: Function, dtypes: Any, x: Any, chosen: Any, invert: bool = False
-) -> Any:
-    x, chosen = _ticks((x, chosen), np.result_type(*dtypes))
-    found = call(x, chosen) & (x != _NAT)
-    return ~found if invert else found
-
-
-def _summed(name: str, call: Function, dtypes: Any, x: Any, axis: Any = None, **kw: Any) -> Array:
-    if x.dtype.kind == "M":
-        raise TypeError(f"dates cannot be added up, so they have no {name}")
-    kw, total = {key: own for key, own in kw.items() if own is not None}, call
-    if name == "mean":
-        total = statistics.sum
-    ticks = _ticks(x, x.dtype)
-    missing = total(ticks == _NAT, axis=axis, **kw) > 0
-    found = TimeArray(where(missing, _NAT, total(ticks, axis=axis, **kw)), x.dtype)
-    return found / (x.size // max(1, found.size)) if name == "mean" else found
-
-
-def _differences(name: str, call: Function, dtypes: Any, x: Any, n: int = 1, axis: int = -1) -> Any:
-    before = (slice(None),) * range(x.ndim)[axis]
-    for _ in range(n):
-        x = x[(*before, slice(1, None))] - x[(*before, slice(-1))]
-    return x
-
-
-def _in_place(name: str, call: Function, dtypes: Any, x: Any, other: Any) -> Any:
-    return _each(getattr(np, name.split()[0]), x, other, out=None if x._is_scalar else x)
-
-
-@dataclass
-class WithConstants:
-    """Calls a function with `constants` put back in their places among its arguments."""
-
-    function: Function
-    constants: dict[int, Any]
-
-    @property
-    def __name__(self) -> str:
-        function = getattr(self.function, "func", self.function)
-        return getattr(function, "__name__", type(function).__name__)
-
-    def __call__(self, *blocks: Any, **kwargs: Any) -> Any:
-        args = list(blocks)
-        for place, constant in sorted(self.constants.items()):
-            args.insert(place, constant)
+    def __call__(self, **replaced: Any) -> Any:
+        self._bound.arguments.update(self | replaced)
+        args, kwargs = self._bound.args, self._bound.kwargs
+        if any(map(time_dtype, wrappers.unusual((*args, *kwargs.values())))):
+            raise self.refusal("has an argument that cannot be")
         return self.function(*args, **kwargs)
 
 
-@dataclass
-class _OnTicks:
-    """A function of times, as a function of their ticks."""
-
-    function: Function
-    inputs: list[np.dtype | None]
-    outputs: dict[int, np.dtype] = field(default_factory=dict)  # given, or seen in a trial
-
-    @property
-    def __name__(self) -> str:
-        return getattr(self.function, "__name__", type(self.function).__name__)
-
-    def __call__(self, *blocks: Any, **kwargs: Any) -> Any:
-        args = (x if own is None else x.view(own) for x, own in zip(blocks, self.inputs))
-        found = self.function(*args, **kwargs)
-        results = list(found) if isinstance(found, tuple) else [found]
-        for k, x in enumerate(results):
-            if dtype := time_dtype(x):
-                results[k] = np.asarray(x, self.outputs.setdefault(k, dtype)).view(np.int64)
-        return tuple(results) if isinstance(found, tuple) else results[0]
+_signature = functools.cache(inspect.signature)
 
 
-def apply_gufunc(func: Function, signature: str, /, *args: Any, **kwargs: Any) -> Any:
-    """`sk.apply_gufunc`, for a function that may take or give times."""
-    call, stated = _OnTicks(func, list(map(time_dtype, args))), kwargs.pop("output_dtypes", None)
-    if stated is not None:
-        stated = [np.dtype(x) for x in (stated if isinstance(stated, (list, tuple)) else [stated])]
-        call.outputs = {k: dtype for k, dtype in enumerate(stated) if time_dtype(dtype)}
-        stated = [_ticks(dtype, dtype) for dtype in stated]
-    ticks = [x if own is None else _ticks(x, own) for x, own in zip(args, call.inputs)]
-    found = applying.apply_gufunc(call, signature, *ticks, output_dtypes=stated, **kwargs)
-    results = list(found) if isinstance(found, tuple) else [found]
-    for k, dtype in call.outputs.items():
-        results[k] = TimeArray(results[k], dtype)
-    return tuple(results) if isinstance(found, tuple) else results[0]
+def _taker(function: Function, found: Sequence[Any]) -> Function | None:
+    if not any(map(time_dtype, found)):
+        return None
+    if ufunc := getattr(function, "ufunc", None):
+        return functools.partial(_each_by_ufunc, ufunc)
+    if handler := _HANDLERS.get(function):
+        return lambda *args, **kwargs: handler(_Call(function, args, kwargs))
+    return None  # it raises when it asks for the elements
 
 
-def _applied(name: str, call: Function, dtypes: Any, *args: Any, **kwargs: Any) -> Any:
-    options = {
-        key: kwargs.pop(key)
-        for key in list(kwargs)
-        if key != "output_dtypes" and time_dtype(kwargs[key])
-    }
-    return apply_gufunc(functools.partial(args[0], **options), *args[1:], **kwargs)
+def _array(x: Any) -> Any:
+    if isinstance(x, (list, tuple)):
+        return np.asarray([_array(item) for item in x])
+    return x if isinstance(x, Array) else np.asarray(as_numpys(x))
 
 
-_FUNCTIONS: dict[str, Any] = {
-    name: function
-    for function, names in {
-        _moved: "get_item reshape ravel permute_dims transpose swapaxes moveaxis matrix_transpose "
-        "expand_dims squeeze flip roll broadcast_to take take_along_axis repeat tile pad copy "
-        "unstack sliding_window_view rechunk redistribute persist ascontiguousarray",
-        _joined: "concat concatenate stack",
-        _assigned: "set_item",
-        _cast: "asarray astype",
-        _viewed: "reinterpreted",
-        _filled: "full full_like",
-        _blank: "zeros ones empty zeros_like ones_like empty_like",
-        _elementwise: "array_ufunc where clip",
-        _ordered: "min amin max amax nanmin nanmax argmin argmax sort argsort searchsorted "
-        "digitize",
-        _among: "isin",
-        _summed: "sum mean cumsum",
-        _differences: "diff",
-        _applied: "apply_gufunc",
-    }.items()
-    for name in names.split()
-} | {f"{name} in place": _in_place for name in ("add", "subtract", "multiply", "divide")}
+def _ticks(x: Any, dtype: np.dtype) -> Any:
+    """What the mesh would hold of `x`, if that were converted to `dtype`."""
+    return ticks_of(x.astype(dtype, copy=False) if isinstance(x, Array) else np.asarray(x, dtype))
+
+
+def _moved(call: _Call) -> Any:
+    """For a function that only moves or repeats the elements of its first argument."""
+    if not time_dtype(x := _array(call[call.first])):
+        raise call.refusal("cannot index or count by")
+    call.refuse("dtype")
+    found = call(**{call.first: ticks_of(x)})
+    if isinstance(found, tuple):
+        return tuple(with_dtype(ticks, x.dtype) for ticks in found)
+    return None if found is None else with_dtype(found, x.dtype)
+
+
+def _padded(call: _Call) -> Any:
+    options = call["options"]
+    copies = call["mode"] in ("constant", "empty", "edge", "wrap", "reflect", "symmetric")
+    if not copies or options.get("reflect_type") == "odd":
+        raise call.refusal("only copies elements or fills in a constant, for")
+    if "constant_values" in options:
+        options["constant_values"] = _ticks(options["constant_values"], call["x"].dtype)
+    return _moved(call)
+
+
+def _joined(call: _Call) -> Array:
+    call.refuse("dtype")
+    arrays = list(map(_array, call["arrays"]))
+    np.concatenate([np.empty(0, x.dtype) for x in arrays], casting=call["casting"])  # may raise
+    ticks, dtype = call.in_one_unit(*arrays)
+    return with_dtype(call(arrays=ticks), dtype)
+
+
+def _assigned(call: _Call) -> None:
+    call(x=ticks_of(call["x"]), new=_ticks(call["new"], call["x"].dtype))
+
+
+def _cast(call: _Call) -> Array:
+    """`asarray` and `astype`."""
+    x, dtype = call[call.first], call["dtype"]
+    x = x if isinstance(x, Array) else np.asarray(x, dtype)
+    casting = call.get("casting", "unsafe")
+    dtype = np.empty(0, x.dtype).astype(x.dtype if dtype is None else dtype, casting=casting).dtype
+    if dtype != x.dtype:
+        if casting == "same_value":
+            raise call.refusal("cannot check the values of")
+        x = _each(functools.partial(np.asarray, dtype=dtype), x)
+    return with_dtype(call(**{call.first: ticks_of(x)}, dtype=held_as(dtype)), dtype)
+
+
+def _viewed(call: _Call) -> Array:
+    dtype = call["x"].dtype if call["dtype"] is None else np.dtype(call["dtype"])
+    return with_dtype(call(x=ticks_of(call["x"]), dtype=held_as(dtype)), dtype)
+
+
+def _filled(call: _Call) -> Array:
+    """`full` and `full_like`, and so `zeros` and the rest."""
+    dtype, fill = call["dtype"], call["fill_value"]
+    if "x" in call:
+        dtype, call["x"] = call["x"].dtype if dtype is None else dtype, ticks_of(call["x"])
+    if np.ndim(fill):
+        raise call.refusal("takes a single fill_value for")
+    fill = np.asarray(fill, dtype)
+    return with_dtype(call(fill_value=ticks_of(fill)[()], dtype=held_as(fill.dtype)), fill.dtype)
+
+
+def _each(
+    function: Function, *args: Any, out: Any = None, where: Any = True, **options: Any
+) -> Any:
+    """Apply one of NumPy's elementwise functions. NumPy itself gives the dtypes, or the error."""
+    args = tuple(_array(x) if isinstance(x, (list, tuple)) else as_numpys(x) for x in args)
+    arrays = {k: x for k, x in enumerate(args) if isinstance(x, Array) or np.ndim(x)}
+    constants = {k: x for k, x in enumerate(args) if k not in arrays}
+    if arrays:
+        call = WithConstants(functools.partial(function, **options), constants)
+        tried = call(*(np.empty(0, x.dtype) for x in arrays.values()))
+        dtypes = [x.dtype for x in (tried if isinstance(tried, tuple) else [tried])]
+        signature = f"{','.join(['()'] * len(arrays))}->{','.join(['()'] * len(dtypes))}"
+        found = apply_gufunc(call, signature, *arrays.values(), output_dtypes=dtypes)
+    else:
+        found = creation.asarray(function(*args, **options))
+    (out,) = out if isinstance(out, tuple) else (out,)
+    found = found if out is None else found.astype(out.dtype, casting="same_kind")
+    if where is not True:
+        found = elementwise.where(where, found, np.zeros((), found.dtype) if out is None else out)
+    if out is None:
+        return found
+    out[...] = found
+    return out
+
+
+def _each_by_ufunc(ufunc: np.ufunc, *operands: Any, **options: Any) -> Any:
+    if len(operands) > ufunc.nin:
+        operands, options["out"] = operands[: ufunc.nin], operands[ufunc.nin :]
+    return _each(ufunc, *operands, **options)
+
+
+def _ufunc(call: _Call) -> Any:
+    ufunc, method = call["ufunc"], call["method"]
+    if method != "__call__" or ufunc.signature:
+        raise TypeError(f"{ufunc.__name__}.{method} does not take dates or durations on a mesh")
+    return _each(ufunc, *call["inputs"], **call["options"])
+
+
+def _ordered(call: _Call, shift: int = 1, gives_times: bool = True) -> Any:
+    """NaT is the least of the ticks. Taking one from each makes it the greatest, by wrapping round,
+    which is where NumPy sorts it, and what lets it win or lose as NaN does."""
+    names = [name for name in ("x", "x1", "x2", "bins") if name in call]
+    ticks, dtype = call.in_one_unit(*(call[name] for name in names))
+    keys = dict(zip(names, ticks, strict=True))
+    if call.get("initial") is not None:
+        keys["initial"] = _ticks(call["initial"], dtype)
+    with np.errstate(over="ignore"):
+        found = call(**{name: x - shift for name, x in keys.items()})
+    return with_dtype(found + shift, dtype) if gives_times else found
+
+
+def _among(call: _Call) -> Array:
+    (x, chosen), _ = call.in_one_unit(call["element"], call["test_elements"])
+    found: Array = call(element=x, test_elements=chosen, invert=False) & (x != _NAT)
+    return ~found if call["invert"] else found
+
+
+def _summed(call: _Call) -> Array:
+    """`sum` and `cumsum`."""
+    call.refuse("dtype", "initial")
+    (ticks,), dtype = call.in_one_unit(call["x"])
+    if dtype.kind == "M":
+        raise TypeError("dates cannot be added up")
+    return with_dtype(elementwise.where(call(x=ticks == _NAT) > 0, _NAT, call(x=ticks)), dtype)
+
+
+def _mean(call: _Call) -> Any:
+    x, axis, where = call["x"], call["axis"], call["where"]
+    total = statistics.sum(x, axis, call["dtype"], keepdims=call["keepdims"], where=where)
+    if where is True:
+        return total / (x.size // max(1, total.size))
+    chosen = manipulation.broadcast_to(creation.asarray(where, device=total.mesh), x.shape)
+    return total / statistics.sum(chosen, axis, keepdims=call["keepdims"])
+
+
+def _differences(call: _Call) -> Any:
+    call.refuse("prepend", "append")
+    if call["n"] < 0:
+        raise ValueError(f"order must be non-negative but got {call['n']}")
+    x = creation.asarray(call["x"])
+    axis = range(x.ndim)[call["axis"]]
+    for _ in range(call["n"]):
+        x = manipulation.stretch(x, axis, 1, None) - manipulation.stretch(x, axis, None, -1)
+    return x
+
+
+_MOVING: Sequence[Function] = (
+    *(manipulation.reshape, manipulation.ravel, manipulation.permute_dims, manipulation.flip),
+    *(manipulation.expand_dims, manipulation.squeeze, manipulation.roll, manipulation.unstack),
+    *(manipulation.broadcast_to, subscripts.get_item, sliding_window_view, sharing.base_of),
+    *(taking.take, taking.take_along_axis, taking.repeat, taking.tile, making.ascontiguousarray),
+    *(creation.copy, creation.in_order, blocks.rechunk, redistribute, files.persist),
+)
+_positions = functools.partial(_ordered, gives_times=False)
+_HANDLERS: dict[Function, Callable[[_Call], Any]] = {
+    **dict.fromkeys(_MOVING, _moved),
+    padding.pad: _padded,
+    **dict.fromkeys((manipulation.concat, manipulation.stack), _joined),
+    subscripts.set_item: _assigned,
+    **dict.fromkeys((creation.asarray, creation.astype), _cast),
+    elementwise.reinterpreted: _viewed,
+    **dict.fromkeys((creation.full, creation.full_like), _filled),
+    array_ufunc: _ufunc,
+    elementwise.where: lambda call: _each(np.where, *call.values()),
+    elementwise.clip: lambda c: _each(np.clip, c["x"], c["min"], c["max"], out=c["out"]),
+    **dict.fromkeys((statistics.max, nans.nanmin, sorting.sort), _ordered),
+    **dict.fromkeys((statistics.min, nans.nanmax), functools.partial(_ordered, shift=0)),
+    **dict.fromkeys((statistics.argmax, sorting.argsort), _positions),
+    **dict.fromkeys((sorting.searchsorted, sorting.digitize), _positions),
+    statistics.argmin: functools.partial(_positions, shift=0),
+    sorting.isin: _among,
+    **dict.fromkeys((statistics.sum, statistics.cumsum), _summed),
+    statistics.mean: _mean,
+    calculus.diff: _differences,
+}
 wrappers.TAKERS.append(_taker)

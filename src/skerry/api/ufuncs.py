@@ -7,14 +7,15 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
+from skerry.api import chunks
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operands_of, operation
+from skerry.api.calls import operands_of, operation_with
 from skerry.api.functions import elementwise, products, statistics, subscripts
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import arange, full_like
 from skerry.api.functions.manipulation import expand_dims
 from skerry.api.functions.nans import nanmax, nanmin
-from skerry.api.functions.reducing import prepared, reduce, widened
+from skerry.api.functions.reducing import for_long_runs, prepared, reduce
 from skerry.api.functions.sorting import searchsorted
 from skerry.api.functions.subscripts import write_result
 from skerry.api.memory_order import set_order
@@ -24,15 +25,25 @@ from skerry.layout import MONOID_OF, MONOIDS
 from skerry.ops.captured import Captured
 from skerry.ops.elementwise import Output
 
-_PRODUCTS: dict[str, Callable[..., Array]] = {
-    "matmul": products.matmul,
-    "vecdot": products.vecdot,
-    "matvec": lambda a, v: products.matmul(a, as_array(v)[..., None])[..., 0],
-    "vecmat": lambda v, a: products.matmul(as_array(v).conj()[..., None, :], a)[..., 0, :],
+_PRODUCTS: dict[np.ufunc, Callable[..., Array]] = {
+    np.matmul: products.matmul,
+    np.vecdot: products.vecdot,
+    np.matvec: lambda a, v: products.matmul(a, as_array(v)[..., None])[..., 0],
+    np.vecmat: lambda v, a: products.matmul(as_array(v).conj()[..., None, :], a)[..., 0, :],
 }
 
 
-@operation
+def _chunks(
+    shape: tuple[int, ...], ufunc: np.ufunc, method: str, inputs: Any, options: Any
+) -> chunks.Found:
+    if method == "reduce":
+        return chunks.reduced(shape, inputs[0], options.get("axis", 0))
+    if method in ("accumulate", "reduceat"):
+        return chunks.like_first(shape, inputs[0])
+    return None if ufunc.signature or method == "outer" else chunks.broadcast(shape, *inputs)
+
+
+@operation_with(chunks=_chunks, elementwise=True)
 def array_ufunc(
     ufunc: np.ufunc, method: str, inputs: tuple[Any, ...], options: dict[str, Any]
 ) -> Any:
@@ -82,9 +93,10 @@ _captured = functools.lru_cache(maxsize=256)(Captured.of)
 
 def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
     if ufunc.signature:
-        if ufunc.__name__ in _PRODUCTS and _portable(ufunc) is ufunc:
-            return _PRODUCTS[ufunc.__name__](*inputs, **options)
-        return apply_gufunc(ufunc, ufunc.signature, *inputs, **options)
+        if ufunc in _PRODUCTS:
+            return _PRODUCTS[ufunc](*inputs, **options)
+        places = {key: options.pop(key) for key in ("axes", "axis", "keepdims") if key in options}
+        return apply_gufunc(functools.partial(ufunc, **options), ufunc.signature, *inputs, **places)
     function = _portable(ufunc)
     if options:
         function = Captured.of(functools.partial(ufunc, **options), ufunc.__name__)
@@ -138,7 +150,7 @@ def _reduceat(ufunc: np.ufunc, x: Any, indices: Any, axis: int = 0, dtype: Any =
     if ufunc not in MONOID_OF or (np.diff(starts) < 0).any():
         raise TypeError("on a mesh, reduceat needs an associative ufunc and indices that ascend")
     monoid, terms, final = prepared(MONOID_OF[ufunc], x._get(), dtype)
-    before, work = (slice(None),) * axis, widened(final)
+    before, work = (slice(None),) * axis, for_long_runs(monoid, final)
     firsts = x[(*before, starts)].astype(final, copy=False)
     if not starts.size:
         return firsts

@@ -6,17 +6,21 @@ whose protocols hand it to the wrapper, which in turn calls us with what it hold
 
 import functools
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
 from skerry.api.handle import Handle
 
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
 # We know what these libraries' arrays hold: numbers, which the caller means to put on the mesh.
 _KNOWN = ("skerry", "numpy", "pandas", "xarray", "dask", "sparse")
 _PROTOCOLS = ("__array_function__", "__array_ufunc__")
-# These give a wrapper to the user's own function untouched, or refuse it themselves.
-_PASSING_ON = ("apply_gufunc", "apply_along_axis", "local_map", "map_blocks", "map_overlap")
+# NumPy's function for each of ours that has one.
+NAMESAKES: dict[Callable[..., Any], Any] = {}
+# Operations that give a wrapper to the user's own function untouched, or refuse it themselves.
+PASSING_ON: set[Callable[..., Any]] = set()
 
 # Types that neither are wrappers nor hold any. Most calls have only these, and are not searched.
 PLAIN: set[type] = {bool, int, float, complex, range, slice, type(None), type(...), np.ufunc}
@@ -35,6 +39,11 @@ def _is_wrapper(kind: type) -> bool:
 is_wrapper: Callable[[type], bool] = functools.lru_cache(maxsize=256)(_is_wrapper)
 
 
+def passing_on(function: _Function) -> _Function:
+    PASSING_ON.add(function)
+    return function
+
+
 def is_sparse(kind: type) -> bool:
     return kind.__module__.startswith(("sparse.", "scipy.sparse.")) or kind.__module__ == "sparse"
 
@@ -45,7 +54,7 @@ def unusual(items: Iterable[Any]) -> Iterator[Any]:
         if type(x) in PLAIN:
             continue
         if isinstance(x, (list, tuple)):
-            yield from unusual(x if len(x) < 64 else (x[0], x[-1]))
+            yield from () if PLAIN.issuperset(map(type, x)) else unusual(x)
         elif hasattr(type(x), "dims"):
             yield from unusual([getattr(getattr(x, "variable", x), "_data", None)])
         else:
@@ -76,18 +85,16 @@ def handler(function: Callable[..., Any], args: Any, kwargs: Any) -> Callable[..
     """What must take this call in place of `function`, which is an operation, if anything."""
     if not kwargs and all(map(_is_plain, args)):
         return None
-    name = function.__name__.removesuffix("_operator")
-    if name not in _PASSING_ON and any(map(_holds_ours, args)):
+    if function not in PASSING_ON and any(map(_holds_ours, args)):
         # Converting it would gather it, only to put it back.
         return lambda *args, **kw: function(*(x.data if _holds_ours(x) else x for x in args), **kw)
     if not (others := list(unusual((*args, *kwargs.values())))):
         return None
     if not (found := [x for x in others if is_wrapper(type(x))]):
         return next(filter(None, (taker(function, others) for taker in TAKERS)), None)
-    section = getattr(np, function.__module__.removeprefix("skerry.api.").partition(".")[0], np)
-    namesake: Any = getattr(section if section in (np.fft, np.linalg) else np, name, None)
-    if name in _PASSING_ON:
+    if function in PASSING_ON:
         return None
+    namesake: Any = NAMESAKES.get(function) or getattr(function, "ufunc", None)
     key = (id(namesake), *map(id, found))
     if key in _deferred or not isinstance(namesake, (np.ufunc, type(np.sum))):
         refuse(found)

@@ -38,6 +38,7 @@ from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, w
 from skerry.net.transport import Endpoint
 from skerry.net.watchdog import TICK, Ticker, Watchdog, is_unanswered
 from skerry.net.wire import frame, read_message
+from skerry.ops.shipping import use_path
 from skerry.worker import interrupts
 from skerry.worker.context import Slot
 from skerry.worker.loops import compiler
@@ -251,7 +252,7 @@ def _obituary(monitor: WorkerMonitor, transport: str) -> Failed:
 
 def main() -> None:
     settings: AgentSettings = read_message(sys.stdin.buffer, AgentSettings)
-    sys.path += [entry for entry in settings.path if entry not in sys.path]
+    use_path(settings.path)
     for module in settings.preload:
         import_module(module)
     allow_many_files()  # a full transposition links every pair

@@ -11,7 +11,6 @@ from operator import attrgetter
 from typing import Any
 
 import dask.array as da
-import numpy as np
 
 from skerry.api.adapters.wrapping import Function, sk, wraps
 from skerry.api.adapters.writing import store
@@ -48,10 +47,15 @@ def _map_overlap(
         raise NotImplementedError("on a mesh, map_overlap's function must keep its blocks' shape")
     kw = {key: x for key, x in kw.items() if key not in (*_IGNORED, "align_arrays", "chunks")}
     kw.setdefault("dtype", getattr(meta, "dtype", None))
-    if isinstance(depth, list):  # one for each array
-        depth = max(depth) if np.isscalar(depth[0]) else depth[0]
-    boundary = boundary[0] if isinstance(boundary, list) else boundary
+    depth, boundary = map(_same_for_all, (depth, boundary))
     return sk.map_overlap(func, *arrays, depth=depth or 0, boundary=_mode(boundary), **kw)
+
+
+def _same_for_all(setting: Any) -> Any:
+    """A list has an entry for each array."""
+    if isinstance(setting, list) and any(own != setting[0] for own in setting):
+        raise NotImplementedError("on a mesh, map_overlap takes one depth and one boundary for all")
+    return setting[0] if isinstance(setting, list) else setting
 
 
 def _mode(boundary: Any) -> Any:
@@ -91,6 +95,7 @@ _UNLIKE: dict[str, Function] = {
     "map_overlap": _map_overlap,
     "rechunk": sk.rechunk,
     "store": store,
+    "take": lambda a, indices, axis=0: sk.take(a, indices, axis),
     "to_zarr": _to_zarr,
     "linalg.cholesky": lambda a, lower=False: sk.linalg.cholesky(a, upper=not lower),
     "linalg.svd": lambda a, **ignored: thin_svd(a),

@@ -1,21 +1,22 @@
 """Users' own functions, as they were when the operation was called."""
 
 import contextlib
-import io
 import itertools
 import pickle
-import pkgutil
-import random
-import sys
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Any, Self
+from typing import Any, Literal, Self
 
-import cloudpickle
 import numpy as np
 
+from skerry.ops import shipping
 from skerry.plan.kernel import ShapeDtype
+
+# How a result may become the dtype that was expected of it. Floats and times are rounded only to a
+# dtype that the user "stated". One that a trial suggested must keep the "same values", as integers
+# always must. "safe" goes by the dtypes alone.
+Casting = Literal["stated", "same values", "safe"]
 
 
 @dataclass(frozen=True)
@@ -32,24 +33,25 @@ class Captured:
 
     @classmethod
     def of(cls, function: Callable[..., Any], name: str | None = None) -> Self:
-        name = name or getattr(function, "__name__", type(function).__name__)
+        name = name or name_of(function)
         try:
-            pickler = _Pickler(file := io.BytesIO())
-            pickler.dump(function)
-            pickler.dump(tuple(pickler.generators))  # by reference to those within the function
-            found = cls(name, file.getvalue())
+            blob, generators = shipping.dumps(function)
         except Exception as error:
             raise TypeError(
                 f"{name} cannot be sent to the workers, because it cannot be pickled: {error}"
             ) from None
         # The driver calls the original. Unpickling here would put copies, with frozen globals, in
         # place of the methods of the user's own classes.
-        vars(found)["_loaded"] = function, pickler.generators
+        found = cls(name, blob)
+        vars(found)["_loaded"] = function, generators, None
         return found
 
     def __call__(self, *operands: Any) -> Any:
+        function, _, surroundings = self._loaded
+        if surroundings:
+            surroundings.enter()
         try:
-            return self._loaded[0](*operands)
+            return function(*operands)
         except SystemExit as error:  # which would end the worker
             raise RuntimeError(f"{self.name} raised {error!r}") from None
 
@@ -57,9 +59,8 @@ class Captured:
         return type(self), (self.name, self.blob)
 
     @cached_property
-    def _loaded(self) -> tuple[Callable[..., Any], Sequence[Any]]:
-        unpickler = pickle.Unpickler(io.BytesIO(self.blob))
-        return unpickler.load(), unpickler.load()
+    def _loaded(self) -> tuple[Callable[..., Any], Sequence[Any], shipping.Surroundings | None]:
+        return shipping.loads(self.blob)
 
     @contextlib.contextmanager
     def refusing_draws(self) -> Iterator[None]:
@@ -79,47 +80,53 @@ class Captured:
             )
 
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: io.BytesIO) -> None:
-        super().__init__(file)
-        self.generators: list[Any] = []
-
-    def reducer_override(self, obj: Any) -> Any:
-        if isinstance(obj, (np.random.BitGenerator, random.Random)):
-            self.generators.append(obj)
-        if type(obj).__module__.startswith("numba.") and (name := _imported_as(obj)):
-            # Numba would compile it again, and a copy of a cached generalised ufunc crashes.
-            return pkgutil.resolve_name, (name,)
-        return super().reducer_override(obj)
-
-
-def _imported_as(function: Any) -> str | None:
-    module, name = getattr(function, "__module__", "__main__"), getattr(function, "__name__", "")
-    by_value = module == "__main__" or module in cloudpickle.list_registry_pickle_by_value()
-    known = not by_value and getattr(sys.modules.get(module), name, None) is function
-    return f"{module}:{name}" if known else None
-
-
 @dataclass(frozen=True)
 class Guarded:
-    """Gives a user's function copies, which it may write to, and checks its results' dtypes."""
+    """Gives a user's function copies, which it may write to, and checks its results' dtypes.
+
+    Dates and durations come and go as their ticks, and the function sees them as what they are.
+    """
 
     function: Captured
     dtypes: tuple[np.dtype, ...]
+    casting: Casting = "stated"
+    operands: tuple[np.dtype, ...] = ()  # needed only if some are times
 
     def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
+        return self.on_copies(*(block.copy() for block in blocks))
+
+    def on_copies(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
         with self.function.refusing_draws():
-            return self.checked(self.function(*(block.copy() for block in blocks)))
+            return self.checked(self.function(*self.typed(blocks)))
+
+    def typed(self, blocks: Sequence[np.ndarray]) -> Sequence[np.ndarray]:
+        return [x.view(dtype) for x, dtype in zip(blocks, self.operands)] or blocks
 
     def checked(self, found: Any) -> tuple[np.ndarray, ...]:
         results = as_results(found, len(self.dtypes))
-        for result, dtype in zip(results, self.dtypes, strict=True):
-            if not np.can_cast(result.dtype, dtype, "same_kind"):
+        return tuple(self._cast(*pair) for pair in zip(results, self.dtypes, strict=True))
+
+    def _cast(self, result: np.ndarray, dtype: np.dtype) -> np.ndarray:
+        if result.dtype != dtype:
+            if not _may_cast(result, dtype, self.casting):
                 raise TypeError(
-                    f"{self.function.__name__} returned {result.dtype} where {dtype} was expected; "
+                    f"{self.function.name} returned {result.dtype} where {dtype} was expected; "
                     f"make it return one dtype throughout, or state the dtype"
                 )
-        return results
+            result = result.astype(dtype)
+        return result.view(np.int64) if dtype.kind in "mM" else result
+
+
+def _may_cast(result: np.ndarray, dtype: np.dtype, casting: Casting) -> bool:
+    is_time = dtype.kind in "mM"
+    if is_time != (result.dtype.kind in "mM") or not np.can_cast(result.dtype, dtype, "same_kind"):
+        return False
+    if not is_time and np.can_cast(result.dtype, dtype):
+        return True
+    if casting == "safe":
+        return False
+    rounds = casting == "stated" and dtype.kind not in "iu"
+    return rounds or np.array_equal(result.astype(dtype).astype(result.dtype), result, True)
 
 
 @dataclass(frozen=True)
@@ -133,18 +140,19 @@ class Looped:
 
     def __call__(self, *blocks: np.ndarray) -> tuple[np.ndarray, ...]:
         with self.function.function.refusing_draws():
-            return self._loop(blocks)
+            return self._loop(self.function.typed(blocks))
 
     def _loop(self, blocks: Sequence[np.ndarray]) -> tuple[np.ndarray, ...]:
         splits = [(x, x.ndim - core) for x, core in zip(blocks, self.cores, strict=True)]
         places = np.broadcast_shapes(*(x.shape[:d] for x, d in splits))
         whole = [(np.broadcast_to(x, places + x.shape[d:]), x.ndim - d) for x, d in splits]
         outs = tuple(np.empty(places + own.shape, own.dtype) for own in self.wanted)
-        function, (only, *more) = self.function.function, self.wanted
+        function, (dtype, *more) = self.function.function, self.function.dtypes
+        scalar = None if more or dtype.kind in "mM" else dtype.type
         for place in itertools.product(*map(range, places)):
             # A scalar cannot be written to, and checking costs more than a small function does.
             found = function(*[x[place].copy() if core else x[place] for x, core in whole])
-            if not more and type(found) is only.dtype.type:
+            if type(found) is scalar:
                 outs[0][place] = found
                 continue
             for out, result in zip(outs, self.function.checked(found), strict=True):
@@ -152,6 +160,30 @@ class Looped:
                     raise ValueError(f"{function.name} returned shape {result.shape}, not {shape}")
                 out[place] = result
         return outs
+
+
+@dataclass
+class WithConstants:
+    """Calls a function with `constants` put back in their places among its arguments."""
+
+    function: Callable[..., Any]
+    constants: dict[int, Any]
+
+    @property
+    def __name__(self) -> str:
+        return name_of(self.function)
+
+    def __call__(self, *blocks: Any, **kwargs: Any) -> Any:
+        args = list(blocks)
+        for place, constant in sorted(self.constants.items()):
+            args.insert(place, constant)
+        return self.function(*args, **kwargs)
+
+
+def name_of(function: Callable[..., Any]) -> str:
+    """For messages."""
+    function = getattr(function, "func", function)
+    return getattr(function, "__name__", type(function).__name__)
 
 
 def as_results(found: Any, count: int) -> tuple[np.ndarray, ...]:

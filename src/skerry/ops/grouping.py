@@ -57,6 +57,11 @@ def group_reduction(
     yield Operation("group", inputs, outputs, results, kernel, monoid, reduced_at_once=True)
 
 
+def runs_long(longest: int, count: int) -> bool:
+    """Whether a group of `longest` terms among `count` groups could fill an oversized block."""
+    return min(longest, _TERMS_PER_GROUP * count) > _BLOCK
+
+
 def _in_place(
     operands: Operands,
     policy: Policy,

@@ -49,4 +49,8 @@ def call(function: Function, operands: Sequence[Any], shape: tuple[int, ...], ex
         else x
         for x in operands
     ]
-    return np.reshape(function(*flat), shape)
+    result = function(*flat)
+    if getattr(function, "func", function) in (np.fmax, np.fmin) and result.dtype.kind == "f":
+        # Of two zeros, NumPy's vector loop takes one and its scalar loop the other.
+        np.copyto(result, flat[1], where=flat[0] == flat[1], casting="unsafe")
+    return np.reshape(result, shape)

@@ -184,7 +184,7 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
         found = np.take_along_axis(lines, last, -1)
         return found if n is None else np.where(steps - last <= n, found, lines)
 
-    filled: Array = sk.apply_gufunc(fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype)
+    filled: Array = times.apply_gufunc(fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype)
     return filled
 
 
@@ -327,5 +327,5 @@ def _fit(original: Function, design: Any, x: Any, /, **options: Any) -> Any:
         return terms.T.reshape(*batch, -1), residuals.reshape(batch)
 
     dtype = np.result_type(design.dtype, x.dtype)
-    results = {"output_dtypes": [dtype, dtype], "output_sizes": {"k": design.shape[1]}}
-    return sk.apply_gufunc(fit, "(n)->(k),()", x, axes=[0, 0, ()], **results)
+    results: Any = {"output_dtypes": [dtype, dtype], "output_sizes": {"k": design.shape[1]}}
+    return times.apply_gufunc(fit, "(n)->(k),()", x, axes=[0, 0, ()], **results)

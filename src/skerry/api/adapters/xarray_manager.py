@@ -134,8 +134,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             return (aggregate_func or func)(first, axis=last, keepdims=False)
 
         signature = f"({','.join(f'd{k}' for k in range(len(axes)))})->()"
-        options = {"axes": [axes], "keepdims": keepdims, "output_dtypes": dtype}
-        found = times.apply_gufunc(both, signature, arr, **options | {"keepdims": False})
+        found = times.apply_gufunc(both, signature, arr, axes=[axes], output_dtypes=dtype)
         return sk.expand_dims(found, axes) if keepdims else found
 
     def shuffle(self, x: Array, indexer: list[list[int]], axis: int, chunks: Any) -> Array:

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import DTypeLike
 
+from skerry.api import chunks
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.functions.creation import arange, generated_like
@@ -61,7 +62,7 @@ def _several_axes(name: str, last: str, default: _Ints = None) -> Callable[..., 
 def _named(function: Callable[..., Array], name: str) -> Callable[..., Array]:
     function.__name__ = function.__qualname__ = name
     function.__doc__ = f"`numpy.fft.{name}`."
-    return operation(function)
+    return operation(function, chunks=chunks.like_first)
 
 
 def _along(

@@ -6,8 +6,9 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import DTypeLike
 
+from skerry.api import memory_order
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish
+from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.elementwise import clip, conj, sqrt, unless
 from skerry.api.functions.manipulation import atleast_2d, broadcast_to, concat
 from skerry.api.functions.products import diagonal
@@ -46,7 +47,7 @@ def ptp(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
     return x.max(axis, keepdims=keepdims) - x.min(axis, keepdims=keepdims)
 
 
-@operation
+@operation_with(order=memory_order.c_order)
 def cov(
     m: Array,
     /,
@@ -83,7 +84,7 @@ def cov(
     return (products / clip(freedom, 0)).squeeze()
 
 
-@operation
+@operation_with(order=memory_order.c_order)
 def corrcoef(
     x: Array, /, y: Array | None = None, rowvar: bool = True, *, dtype: DTypeLike | None = None
 ) -> Array:

@@ -7,8 +7,9 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
+from skerry.api import chunks
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish
+from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.creation import index_along
 from skerry.api.functions.elementwise import isfinite, unless, where
 from skerry.api.functions.manipulation import atleast_1d, broadcast_to, concat, roll, stretch
@@ -20,7 +21,7 @@ from skerry.driver import operations
 _ORDERS_AT_ONCE = 4  # each one more doubles the length of the formula
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def diff(x: Array, /, n: int = 1, axis: int = -1, prepend: Any = None, append: Any = None) -> Array:
     x = as_array(x)
     if n == 0:
@@ -46,7 +47,7 @@ def ediff1d(ary: Array, /, to_end: Any = None, to_begin: Any = None) -> Array:
     return concat(parts, dtype=x.dtype) if len(parts) > 1 else parts[0]
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def gradient(f: Array, /, *varargs: Any, axis: Axis = None, edge_order: int = 1) -> Array | Any:
     f = as_array(f)
     axes = tuple(range(f.ndim)) if axis is None else normalize_axis_tuple(axis, f.ndim)

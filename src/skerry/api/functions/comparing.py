@@ -5,8 +5,9 @@ from typing import Any
 
 import numpy as np
 
+from skerry.api import chunks
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operands_of, operation, publish
+from skerry.api.calls import operands_of, operation, operation_with, publish
 from skerry.api.functions.creation import asarray
 from skerry.api.functions.elementwise import isnan, round, trunc, where
 from skerry.driver import operations
@@ -126,6 +127,7 @@ def isrealobj(x: Any, /) -> bool:
     return not iscomplexobj(x)
 
 
+@operation_with(chunks=chunks.broadcast)
 def _call(function: Any, *operands: Any) -> Array:
     return Array(operations.elementwise(function, operands_of(operands)))
 

@@ -8,8 +8,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
+from skerry.api import chunks, memory_order
 from skerry.api.array import Array
-from skerry.api.calls import operation, publish, running, unmasked, value_of
+from skerry.api.calls import operation, operation_with, publish, running, unmasked, value_of
 from skerry.api.functions.elementwise import floor, where
 from skerry.api.functions.manipulation import broadcast_to, perhaps_copied, stack
 from skerry.api.memory_order import checked_order, set_order
@@ -19,6 +20,7 @@ from skerry.driver.data import transfers
 from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh
 from skerry.ops import creation, placing
+from skerry.ops.captured import Captured
 from skerry.worker.functions import Cast
 
 Shape = int | Sequence[int]
@@ -81,7 +83,7 @@ def from_dlpack(x: Any, /, *, device: _Device = None, copy: bool | None = None) 
     return asarray(x if isinstance(x, Array) else np.from_dlpack(x), device=device, copy=copy)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def astype(
     x: Array,
     dtype: DTypeLike,
@@ -96,19 +98,22 @@ def astype(
     if dtype == value.dtype and not copy:
         return x if isinstance(x, Array) else Array(value)
     np.empty(0, value.dtype).astype(dtype, casting=casting)  # for NumPy's errors and warnings
+    if casting == "same_value":  # a value that would change is an error when the result is read
+        checked = Captured.of(operator.methodcaller("astype", dtype, casting=casting), "astype")
+        return _like(x, operations.elementwise(checked, [value]))
     # Values never change, so a copy can share one, unless that would keep a larger one alive.
     same = dtype == value.dtype and value.dense
     return _like(x, value if same else operations.elementwise(Cast(dtype), [value]))
 
 
-@operation
+@operation_with(chunks=chunks.like_first, order=memory_order.as_asked(1, "K"))
 def copy(x: Array, /, order: str = "K") -> Array:
     """`order` only decides, as in NumPy, whether a reshape of the copy is a view of it."""
     value = value_of(x)
     return _like(x, value if value.dense else operations.copy(value))
 
 
-@operation
+@operation_with(order=memory_order.as_asked(3, "C"))
 def full(
     shape: Shape,
     fill_value: Any,
@@ -126,7 +131,7 @@ def full(
     return generated(shape, fill.dtype, device, placements, creation.constant, fill)
 
 
-@operation
+@operation_with(chunks=chunks.like_first, order=memory_order.as_asked(3, "K"))
 def full_like(
     x: Array,
     /,
@@ -186,7 +191,7 @@ ones, ones_like = _filled_with("ones", 1)
 empty, empty_like = _filled_with("empty", 0)  # leftover memory would not be repeatable
 
 
-@operation
+@operation_with(order=memory_order.as_asked(4, "C"))
 def eye(
     n_rows: int,
     n_cols: int | None = None,
@@ -202,12 +207,12 @@ def eye(
     return generated(shape, np.dtype(dtype), device, placements, creation.band, k, k)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def tril(x: Array, /, k: int = 0) -> Array:
     return _banded(asarray(x), -math.inf, operator.index(k))
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def triu(x: Array, /, k: int = 0) -> Array:
     return _banded(asarray(x), operator.index(k), math.inf)
 

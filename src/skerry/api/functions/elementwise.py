@@ -7,8 +7,9 @@ from typing import Any, Protocol, TypeVar, cast, overload
 import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
+from skerry.api import chunks
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operands_of, operation, publish, value_of
+from skerry.api.calls import operands_of, operation, operation_with, publish, value_of
 from skerry.api.functions import subscripts
 from skerry.api.functions.subscripts import write_result
 from skerry.api.handle import View
@@ -56,8 +57,8 @@ def _function(ufunc: np.ufunc) -> _Ufunc[Array]:
 
     general.__name__ = general.__qualname__ = ufunc.__name__
     general.__doc__ = f"`numpy.{ufunc.__name__}`, element by element."
-    vars(general).update({name: getattr(ufunc, name) for name in _UFUNC_METHODS})
-    return cast(_Ufunc[Array], operation(general))
+    vars(general).update({name: getattr(ufunc, name) for name in _UFUNC_METHODS}, ufunc=ufunc)
+    return cast(_Ufunc[Array], operation(general, chunks=chunks.broadcast, elementwise=True))
 
 
 def _with_two_results(ufunc: np.ufunc) -> _Ufunc[tuple[Array, Array]]:
@@ -151,11 +152,15 @@ tanh = _function(np.tanh)
 trunc = _function(np.trunc)
 
 
+def _chunks_of_where(shape: tuple[int, ...], *operands: Any) -> chunks.Found:
+    return chunks.broadcast(shape, *operands) if len(operands) == 3 else None
+
+
 @overload
 def where(condition: Any, /) -> tuple[Array, ...]: ...
 @overload
 def where(condition: Any, x1: Any, x2: Any, /) -> Array: ...
-@operation
+@operation_with(chunks=_chunks_of_where, elementwise=True)
 def where(condition: Any, x1: Any = None, x2: Any = None, /) -> Any:
     """`where(condition, x1, x2)` chooses, and `where(condition)` is `nonzero`."""
     if x1 is None and x2 is None:
@@ -168,17 +173,18 @@ def where(condition: Any, x1: Any = None, x2: Any = None, /) -> Any:
 
 def unless(x: Array, wrong: Array, error: type[Exception], message: str) -> Array:
     """`x`, which carries `error` if any of `wrong` is true. Nothing is waited for."""
-    return Array(operations.elementwise(Unless(error, message), [x._get(), wrong._get()]))
+    checked = operations.elementwise(Unless(error, message), [x._get(), wrong._get()])
+    return chunks.alike(Array(checked), x) if checked.shape == x.shape else Array(checked)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def compared_with_object(compare: np.ufunc, x: Array, other: np.ndarray) -> Array:
     """`other` holds one Python object, such as a `Fraction`, that has its own idea of equality."""
     function = Captured.of(lambda block: compare(block, other), compare.__name__)
     return Array(operations.elementwise(function, [x._get()]))
 
 
-@operation
+@operation_with(chunks=chunks.broadcast, elementwise=True)
 def clip(x: Array, /, min: Any = None, max: Any = None, out: Array | None = None) -> Array:
     given = {name: bound for name, bound in (("min", min), ("max", max)) if bound is not None}
     operands = operands_of([Array(value_of(x)), *given.values()])
@@ -186,13 +192,13 @@ def clip(x: Array, /, min: Any = None, max: Any = None, out: Array | None = None
     return result if out is None else write_result(out, result)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def round(x: Array, /, decimals: int = 0) -> Array:
     operands = [value_of(x), operator.index(decimals)]
     return Array(operations.elementwise(Bound(np.round, ("decimals",)), operands))
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def nan_to_num(
     x: Array, /, copy: bool = True, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None
 ) -> Array:
@@ -208,19 +214,19 @@ def nan_to_num(
     return x
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def real(x: Array, /) -> Array:
     x = as_array(x)
     return x._view(_part("real")) if x.dtype.kind == "c" else x
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def imag(x: Array, /) -> Array:
     x = as_array(x)
     return x._view(_part("imag") if x.dtype.kind == "c" else _part("imag")._replace(put=None))
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def reinterpreted(x: Array, dtype: Any) -> Array:
     """`x.view(dtype)`."""
     old = x.dtype

@@ -9,8 +9,9 @@ from typing import Any
 
 import numpy as np
 
+from skerry.api import memory_order
 from skerry.api.array import Array
-from skerry.api.calls import operation, publish, value_of
+from skerry.api.calls import operation, operation_with, publish, value_of
 from skerry.api.functions.creation import asarray, zeros
 from skerry.api.functions.manipulation import stack, unstack
 from skerry.api.functions.quantiles import percentile
@@ -45,7 +46,7 @@ def histogram_bin_edges(
     return asarray(_edges(Array(value_of(x)), bins, range, weights))
 
 
-@operation
+@operation_with(order=memory_order.of_counts)
 def histogramdd(
     sample: Any, /, bins: Any = 10, range: Any = None, density: Any = None, weights: Any = None
 ) -> tuple[Array, list[Array]]:

@@ -9,8 +9,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
+from skerry.api import memory_order
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish
+from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.creation import arange, asarray, generated, linspace, meshgrid
 from skerry.api.functions.manipulation import atleast_1d, concat, stack
 from skerry.api.placing import Placements
@@ -38,7 +39,7 @@ def array(
 asanyarray = asarray
 
 
-@operation
+@operation_with(order=memory_order.c_order)
 def ascontiguousarray(a: Any, /, dtype: _DType = None) -> Array:
     return array(a, dtype, copy=None, order="C", ndmin=1)
 

@@ -11,8 +11,9 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import DTypeLike
 
+from skerry.api import chunks, memory_order
 from skerry.api.array import Array, as_array
-from skerry.api.calls import is_weak, operation, publish, value_of
+from skerry.api.calls import is_weak, operation, operation_with, publish, value_of
 from skerry.api.handle import View
 from skerry.api.memory_order import checked_order
 from skerry.driver import operations
@@ -24,7 +25,7 @@ Axes = int | Sequence[int]
 Sections = int | Sequence[int]
 
 
-@operation
+@operation_with(chunks=chunks.reshaped, order=memory_order.c_order)
 def reshape(x: Array, /, shape: Axes, order: str = "C", *, copy: bool | None = None) -> Array:
     x = as_array(x)
     old, new = x.shape, _full_shape(shape, x.size)
@@ -60,6 +61,7 @@ def ravel(x: Array, /, order: str = "C") -> Array:
     return reshape(x, -1, copy=None if x._mimic().flags.c_contiguous else True)
 
 
+@operation_with(chunks=chunks.like_first)
 def perhaps_copied(x: Array) -> Array:
     """For where NumPy copies `x` unless it is in C order, and we cannot tell whether it is."""
     if x._read_only and x._family is None:
@@ -68,7 +70,7 @@ def perhaps_copied(x: Array) -> Array:
     return x._view(same._replace(doubtful=x.size > 1))
 
 
-@operation
+@operation_with(chunks=chunks.permuted)
 def permute_dims(x: Array, /, axes: Sequence[int]) -> Array:
     x = as_array(x)
     if len(axes) != x.ndim:
@@ -142,7 +144,7 @@ def flip(x: Array, /, axis: Axes | None = None) -> Array:
     return x[tuple(slice(None, None, -1 if d in axes else 1) for d in range(x.ndim))]
 
 
-@operation
+@operation_with(chunks=chunks.broadcast)
 def broadcast_to(x: Array, /, shape: Axes) -> Array:
     new = np.broadcast_shapes(shape)
 
@@ -163,7 +165,7 @@ def broadcast_arrays(*arrays: Array) -> tuple[Array, ...]:
     return tuple(x if x.shape == shape else broadcast_to(x, shape) for x in found)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
     value = value_of(x)
     if axis is None:
@@ -178,7 +180,7 @@ def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
     )
 
 
-@operation
+@operation_with(chunks=chunks.joined)
 def concat(
     arrays: Sequence[Array],
     /,
@@ -225,7 +227,8 @@ def stack(
     dtype: DTypeLike | None = None,
     casting: Any = "same_kind",
 ) -> Array:
-    found = list(map(Array, _all_as(arrays, dtype, casting)))
+    arrays = list(arrays)
+    found = list(map(chunks.alike, map(Array, _all_as(arrays, dtype, casting)), arrays))
     if len(shapes := dict.fromkeys(x.shape for x in found)) != 1:
         raise ValueError(f"need one or more arrays of the same shape to stack; got {list(shapes)}")
     return concat([expand_dims(x, axis) for x in found], axis=axis)

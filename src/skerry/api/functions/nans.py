@@ -6,8 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
+from skerry.api import chunks
 from skerry.api.array import Array
-from skerry.api.calls import operation, publish
+from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions import statistics
 from skerry.api.functions.elementwise import fmax, fmin, isnan, sqrt, unless
 from skerry.api.functions.elementwise import where as _either
@@ -28,7 +29,7 @@ from skerry.ops.windows import Rolling, RollingMoment
 _DType = DTypeLike | None
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def nansum(
     x: Array,
     /,
@@ -42,7 +43,7 @@ def nansum(
     return reduce("sum", _total(x), axis, keepdims, dtype, _filled(0), initial=initial, where=where)
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def nanprod(
     x: Array,
     /,
@@ -58,7 +59,7 @@ def nanprod(
     )
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def nanmax(
     x: Array,
     /,
@@ -71,7 +72,7 @@ def nanmax(
     return _extreme("max", _total(x), axis, keepdims, initial, where)
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def nanmin(
     x: Array,
     /,
@@ -84,7 +85,7 @@ def nanmin(
     return _extreme("min", _total(x), axis, keepdims, initial, where)
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def nanmean(
     x: Array,
     /,
@@ -104,7 +105,7 @@ def nanmean(
     return (total / _count(x, axis, keepdims)).astype(final, copy=False)
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def nanvar(
     x: Array,
     /,

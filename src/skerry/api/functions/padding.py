@@ -6,8 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
+from skerry.api import chunks
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish
+from skerry.api.calls import operation_with, publish
 from skerry.api.functions.creation import linspace
 from skerry.api.functions.elementwise import rint
 from skerry.api.functions.manipulation import broadcast_to, concat, flip, stretch
@@ -23,7 +24,7 @@ _OPTIONS = {
 }
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def pad(x: Array, /, pad_width: Any, mode: str = "constant", **options: Any) -> Array:
     x = original = as_array(x)
     if mode not in _OPTIONS:

@@ -12,8 +12,9 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import DTypeLike
 
+from skerry.api import chunks, memory_order
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish, value_of
+from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.creation import eye, index_along
 from skerry.api.functions.elementwise import conj, where
 from skerry.api.functions.manipulation import moveaxis, permute_dims, stack
@@ -28,9 +29,9 @@ _Labels = tuple[str, ...]
 _LETTERS = string.ascii_uppercase + string.ascii_lowercase
 
 
-@operation
+@operation_with(order=memory_order.c_unless_batched)
 def matmul(x1: Array, x2: Array, /) -> Array:
-    a, b = value_of(x1), value_of(x2)
+    a, b = as_array(x1), as_array(x2)
     if not a.shape or not b.shape:
         raise ValueError("matmul needs operands of at least one dimension; use * for a scalar")
     left, right = ("i", "k")[-len(a.shape) :], ("k", "j")[: len(b.shape)]
@@ -39,9 +40,9 @@ def matmul(x1: Array, x2: Array, /) -> Array:
     return labelled_product(a, b, batches[0] + left, batches[1] + right, output)
 
 
-@operation
+@operation_with(order=memory_order.c_unless_batched)
 def tensordot(x1: Array, x2: Array, /, axes: int | Sequence[Any] = 2) -> Array:
-    a, b = value_of(x1), value_of(x2)
+    a, b = as_array(x1), as_array(x2)
     pairs = axes if isinstance(axes, Sequence) else (range(-axes, 0), range(axes))
     own, theirs = (
         normalize_axis_tuple(p, len(x.shape)) for p, x in zip(pairs, (a, b), strict=True)
@@ -58,9 +59,9 @@ def tensordot(x1: Array, x2: Array, /, axes: int | Sequence[Any] = 2) -> Array:
 
 @operation
 def vecdot(x1: Array, x2: Array, /, *, axis: int = -1) -> Array:
-    a, b = value_of(x1), value_of(x2)
+    a, b = as_array(x1), as_array(x2)
     if a.dtype.kind == "c":
-        a = operations.elementwise(np.conj, [a])
+        a = conj(a)
     batches = [_batch(len(x.shape) - 1) for x in (a, b)]
     places = [normalize_axis_index(axis, len(x.shape)) for x in (a, b)]
     left, right = ((*own[:d], "k", *own[d:]) for own, d in zip(batches, places, strict=True))
@@ -72,14 +73,16 @@ def _batch(count: int) -> Labels:
     return tuple(f"b{d}" for d in range(count, 0, -1))
 
 
-def labelled_product(a: Value, b: Value, left: Labels, right: Labels, output: Labels) -> Array:
+def labelled_product(x1: Array, x2: Array, left: Labels, right: Labels, output: Labels) -> Array:
+    a, b = x1._get(), x2._get()
     dtype = np.result_type(a.dtype, b.dtype)
     if dtype == np.float16:  # half-precision terms would lose too much between blocks
         a = operations.cast(a, np.dtype(np.float32))
     (result,) = operations.apply(
         products.product, [a, b], left, right, output, (a.is_transposed, b.is_transposed)
     )
-    return Array(operations.cast(result, dtype))
+    labels = chunks.labelled(result.shape, (x1, x2), (left, right), output) if chunks.in_use else ()
+    return chunks.set_labels(Array(operations.cast(result, dtype)), labels)
 
 
 class _Factor(NamedTuple):
@@ -87,7 +90,7 @@ class _Factor(NamedTuple):
     labels: _Labels
 
 
-@operation
+@operation_with(order=lambda result, *_, **__: result.ndim > 1)
 def einsum(
     *operands: Any, dtype: DTypeLike | None = None, optimize: Any = False, casting: Any = "safe"
 ) -> Array:
@@ -232,9 +235,7 @@ def _contracted(a: _Factor, b: _Factor, needed: set[str], dtype: np.dtype) -> _F
     x = a.array.astype(dtype, copy=False)
     if shared - needed and (labels != a.labels or not shared & needed):
         output = tuple(label for label in labels if label in needed)
-        return _Factor(
-            labelled_product(x._get(), b.array._get(), a.labels, b.labels, output), output
-        )
+        return _Factor(labelled_product(x, b.array, a.labels, b.labels, output), output)
     # These would be matrices of one row and column, for which multiplying and summing is faster.
     y = b.array
     if b.labels != labels[len(labels) - y.ndim :]:
@@ -266,9 +267,9 @@ def diagonal(x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1) -> Ar
         indices = [index_along(square, d)._get() for d in (-2, -1)]
         return operations.apply(products.diagonal, [square._get(), *indices])[0]
 
-    return x._view(
-        View(("diagonal", offset, axes), take, None, lambda a: a.diagonal(offset, *axes))
-    )
+    view = View(("diagonal", offset, axes), take, None, lambda a: a.diagonal(offset, *axes))
+    others = (label for d, label in enumerate(chunks.labels_of(x)) if d not in axes)
+    return chunks.set_labels(x._view(view._replace(permutes=x.ndim > 2)), [*others, None])
 
 
 @operation

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
+from skerry.api import chunks, memory_order
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish, value_of
 from skerry.api.functions.applying import apply_gufunc
@@ -18,6 +19,8 @@ from skerry.api.functions.reducing import Axis
 from skerry.driver import operations
 from skerry.ops.quantiles import Quantiles, of_weighted_lines, quantiles
 
+_SKIPPING_NAN = (np.nanmedian, np.nanquantile, np.nanpercentile)
+
 
 def _median(reference: Callable[..., Any]) -> Callable[..., Array]:
     def function(
@@ -25,7 +28,7 @@ def _median(reference: Callable[..., Any]) -> Callable[..., Array]:
     ) -> Array:
         return _reduce(reference, x, (), np.array(0.5), "median", axis, keepdims)
 
-    return _named(function, reference)
+    return operation(_named(function, reference), chunks=chunks.reduced)
 
 
 def _quantile(reference: Callable[..., Any], whole: int) -> Callable[..., Array]:
@@ -47,13 +50,20 @@ def _quantile(reference: Callable[..., Any], whole: int) -> Callable[..., Array]
         own = "lower" if method == "linear" and shares.dtype.kind != "f" else method
         return _reduce(reference, x, (q, None, None, False, method), shares, own, axis, keepdims)
 
-    return _named(function, reference)
+    order = memory_order.line_by_line if reference in _SKIPPING_NAN else None
+    return operation(_named(function, reference), chunks=_chunks, order=order)
+
+
+def _chunks(
+    shape: tuple[int, ...], x: Array, /, q: Any, axis: Axis = None, **_: Any
+) -> chunks.Found:
+    return [*[None] * np.ndim(q), *(chunks.reduced(shape[np.ndim(q) :], x, axis) or ())]
 
 
 def _named(function: Callable[..., Array], reference: Callable[..., Any]) -> Callable[..., Array]:
     function.__name__ = function.__qualname__ = reference.__name__
     function.__doc__ = f"`numpy.{reference.__name__}`. `overwrite_input` is allowed, and ignored."
-    return operation(function)
+    return function
 
 
 def _weighted(
@@ -100,7 +110,7 @@ def _reduce(
     if not (length := math.prod(value.shape[d] for d in axes)):
         found = full(shape, np.nan, dtype if dtype.kind in "fc" else float)._get()
     else:
-        skip_nan = reference.__name__.startswith("nan")
+        skip_nan = reference in _SKIPPING_NAN
         holds_places = q.dtype.kind == "f" and length <= float(np.finfo(q.dtype).max)
         precision = q.dtype if holds_places else np.dtype(float)
         wanted = Quantiles(tuple(q.ravel().tolist()), precision, method, skip_nan, axes, dtype)

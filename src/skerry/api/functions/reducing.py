@@ -10,6 +10,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import DTypeLike
 
+from skerry.api import chunks
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, value_of
 from skerry.api.functions import elementwise
@@ -19,7 +20,7 @@ from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.layout import MONOIDS
 from skerry.ops import reductions, views
-from skerry.ops.grouping import group_reduction
+from skerry.ops.grouping import group_reduction, runs_long
 from skerry.ops.windows import Rolled, Rolling, window_reduction
 from skerry.plan.kernel import Kernel
 
@@ -91,7 +92,7 @@ def over_windows(
 def reduced_once(x: Any) -> Array:
     """For an array that will be read several times, as its partial should be reduced only once."""
     x = as_array(x)
-    return x if x._windows else Array(operations.resolve(x._get()))
+    return x if x._windows else chunks.alike(Array(operations.resolve(x._get())), x)
 
 
 @operation
@@ -134,11 +135,26 @@ def _by_group(
         if places.size and (codes[places[1:]] >= codes[places[:-1]]).all():
             firsts = codes[places].searchsorted(np.arange(count))
             starts = tuple(np.append(places, codes.size)[firsts].tolist())
-    monoid, terms, final = prepared(monoid, x._get(), x.dtype if dtype is None else dtype)
-    params = monoid, axis, count, widened(final), starts, counted
+    dtype = bool if monoid in ("any", "all") else x.dtype if dtype is None else dtype
+    monoid, terms, final = prepared(monoid, x._get(), dtype)
+    longest = codes.size if isinstance(codes, Array) else _largest_group(codes)
+    work = for_long_runs(monoid, final) if runs_long(longest, count) else widened(final)
+    params = monoid, axis, count, work, starts, counted
     found, *counts = operations.apply(group_reduction, [terms, value_of(codes)], *params)
     found = operations.cast(operations.resolve(found), final)
-    return [Array(found), *(Array(operations.resolve(own)) for own in counts)]
+    before = chunks.labels_of(x)
+    labels = (*before[:axis], None, *before[axis + codes.ndim :])
+    return [chunks.set_labels(Array(operations.resolve(own)), labels) for own in (found, *counts)]
+
+
+def _largest_group(codes: np.ndarray) -> int:
+    return int(np.bincount(codes[codes >= 0].astype(np.intp)).max(initial=0))
+
+
+def for_long_runs(monoid: str, dtype: np.dtype) -> np.dtype:
+    """The dtype in which to take many terms one after another, where singles would drift."""
+    drifts = monoid in ("sum", "prod") and dtype.kind in "fc"
+    return np.promote_types(dtype, np.float64) if drifts else widened(dtype)
 
 
 def squared(x: Array) -> Array:

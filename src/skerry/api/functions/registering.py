@@ -7,12 +7,13 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.api import chunks
 from skerry.api.array import Array
 from skerry.api.calls import operation, value_of
 from skerry.driver import operations
 from skerry.layout import MONOIDS
 from skerry.ops import blockwise
-from skerry.ops.captured import Captured, Guarded
+from skerry.ops.captured import Captured, Guarded, name_of
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Labels
 
@@ -54,7 +55,7 @@ def register_rule(
     signature = _parsed("".join(subscripts.split()), whole, reduce, sizes or {})
 
     def register(kernel: Function) -> Function:
-        name = getattr(kernel, "__name__", type(kernel).__name__)
+        name = name_of(kernel)
 
         def call(*arrays: Any, **options: Any) -> Any:
             values = [value_of(x) for x in arrays]
@@ -62,11 +63,18 @@ def register_rule(
             dtypes = _dtypes(dtype, [x.dtype for x in values], len(outputs), reduce)
             function = functools.partial(kernel, **options) if options else kernel
             params = name, inputs, outputs, tuple(map(ShapeDtype, shapes, dtypes)), reduce
-            guarded = Guarded(Captured.of(function, name), dtypes)
+            # Pieces that each fit an integer dtype could still overflow it when they are combined.
+            is_strict = reduce in ("sum", "prod") and dtype is None and dtypes[0].kind in "iu"
+            guarded = Guarded(
+                Captured.of(function, name), dtypes, "safe" if is_strict else "stated"
+            )
             found = operations.apply(blockwise.labelled, values, *params, arguments=(guarded,))
-            return Array(found[0]) if len(found) == 1 else tuple(map(Array, found))
+            results = [
+                chunks.set_labels(Array(x), chunks.labelled(x.shape, arrays, inputs, output))
+                for x, output in zip(found, outputs, strict=True)
+            ]
+            return results[0] if len(results) == 1 else tuple(results)
 
-        # It takes the kernel's name last, so as not to be taken for NumPy's function of that name.
         found = functools.wraps(kernel)(operation(call))
         vars(found)["kernel"] = kernel
         return found

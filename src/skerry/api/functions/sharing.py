@@ -9,6 +9,7 @@ import numpy as np
 
 from skerry.api.array import Array
 from skerry.api.calls import operation, publish
+from skerry.api.time_array import ticks_of
 
 
 def may_share_memory(a: Any, b: Any, /, max_work: Any = 0) -> bool:
@@ -27,6 +28,7 @@ def shares_memory(a: Any, b: Any, /, max_work: Any = -1) -> bool:
 
 def _mimics(a: Any, b: Any) -> tuple[np.ndarray, np.ndarray] | bool | None:
     """Two views of one NumPy array that overlap as these do; or the answer; or None, if unsure."""
+    a, b = ticks_of(a), ticks_of(b)
     if not isinstance(a, Array) or not isinstance(b, Array) or not a.size or not b.size:
         return False
     if a is b:

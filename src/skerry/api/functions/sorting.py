@@ -11,8 +11,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
+from skerry.api import chunks, memory_order
 from skerry.api.array import Array
-from skerry.api.calls import is_weak, operation, publish, running, value_of
+from skerry.api.calls import is_weak, operation, operation_with, publish, running, value_of
 from skerry.api.functions import elementwise
 from skerry.api.functions.creation import arange, asarray, full, generated_like, ones, zeros
 from skerry.api.functions.manipulation import concat, moveaxis
@@ -31,7 +32,7 @@ from skerry.plan.kernel import ShapeDtype
 _INTP = np.dtype(np.intp)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def sort(
     x: Array,
     /,
@@ -45,7 +46,7 @@ def sort(
     return Array(operations.apply(sorting.sort, [x._get()], axis, bool(descending), False)[0])
 
 
-@operation
+@operation_with(chunks=chunks.like_first, order=memory_order.c_order)
 def argsort(
     x: Array,
     /,
@@ -78,7 +79,7 @@ def argpartition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
     return argsort(x, axis)
 
 
-@operation
+@operation_with(chunks=lambda shape, table, x, *_, **__: chunks.like_first(shape, x))
 def searchsorted(x1: Array, x2: Any, /, side: Side = "left", sorter: Any = None) -> Array:
     if side not in ("left", "right"):
         raise ValueError(f"search side must be 'left' or 'right' (got {side!r})")
@@ -91,7 +92,7 @@ def searchsorted(x1: Array, x2: Any, /, side: Side = "left", sorter: Any = None)
     return _look_up(Position(side), [table], values, _INTP)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def digitize(x: Array, /, bins: Any, right: bool = False) -> Array:
     values, table = value_of(x), _line(bins, "bins")
     known = np.zeros(1, table.dtype) if isinstance(bins, Array) else bins
@@ -101,7 +102,7 @@ def digitize(x: Array, /, bins: Any, right: bool = False) -> Array:
     return Array(operations.apply(blockwise.batched, [table, values], *params)[0])
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def isin(
     element: Any, test_elements: Any, /, assume_unique: bool = False, invert: bool = False
 ) -> Array:
@@ -120,7 +121,7 @@ def isin(
     return (~found if invert else found)._as_scalar(False)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def interp(
     x: Any, /, xp: Any, fp: Any, left: Any = None, right: Any = None, period: float | None = None
 ) -> Array:

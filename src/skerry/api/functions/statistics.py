@@ -8,8 +8,9 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import DTypeLike
 
+from skerry.api import chunks
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish, value_of
+from skerry.api.calls import operation, operation_with, publish, value_of
 from skerry.api.functions import elementwise
 from skerry.api.functions.creation import full_like
 from skerry.api.functions.manipulation import broadcast_to, concat
@@ -33,7 +34,7 @@ from skerry.ops.windows import RollingMoment
 _DType = DTypeLike | None
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def sum(
     x: Array,
     /,
@@ -47,7 +48,7 @@ def sum(
     return reduce("sum", as_array(x), axis, keepdims, dtype, initial=initial, where=where)
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def prod(
     x: Array,
     /,
@@ -61,7 +62,7 @@ def prod(
     return reduce("prod", as_array(x), axis, keepdims, dtype, initial=initial, where=where)
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def max(
     x: Array,
     /,
@@ -74,7 +75,7 @@ def max(
     return reduce("max", as_array(x), axis, keepdims, initial=initial, where=where)
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def min(
     x: Array,
     /,
@@ -90,22 +91,22 @@ def min(
 amax, amin = max, min
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def any(x: Array, /, axis: Axis = None, *, keepdims: bool = False, where: Any = True) -> Array:
     return reduce("any", as_array(x), axis, keepdims, where=where)
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def all(x: Array, /, axis: Axis = None, *, keepdims: bool = False, where: Any = True) -> Array:
     return reduce("all", as_array(x), axis, keepdims, where=where)
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def count_nonzero(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> Array:
     return reduce("sum", as_array(x), axis, keepdims, term=lambda x: x.astype(bool, copy=False))
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def mean(
     x: Array,
     /,
@@ -124,7 +125,7 @@ def mean(
 _mean = mean  # `var` has an argument of that name
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def var(
     x: Array,
     /,
@@ -192,37 +193,37 @@ def std(
     return found
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def argmax(x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
     return _position_of("max", as_array(x), axis, keepdims)
 
 
-@operation
+@operation_with(chunks=chunks.reduced)
 def argmin(x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
     return _position_of("min", as_array(x), axis, keepdims)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def cumulative_sum(
     x: Array, /, *, axis: int | None = None, dtype: _DType = None, include_initial: bool = False
 ) -> Array:
     return scan("sum", value_of(x), axis, dtype, include_initial)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def cumulative_prod(
     x: Array, /, *, axis: int | None = None, dtype: _DType = None, include_initial: bool = False
 ) -> Array:
     return scan("prod", value_of(x), axis, dtype, include_initial)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def cumsum(x: Array, /, axis: int | None = None, dtype: _DType = None) -> Array:
     x = Array(value_of(x))
     return cumulative_sum(x.reshape(-1) if axis is None else x, axis=axis, dtype=dtype)
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def cumprod(x: Array, /, axis: int | None = None, dtype: _DType = None) -> Array:
     x = Array(value_of(x))
     return cumulative_prod(x.reshape(-1) if axis is None else x, axis=axis, dtype=dtype)

@@ -6,8 +6,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from skerry.api import chunks, memory_order
 from skerry.api.array import Array
-from skerry.api.calls import operation, value_of
+from skerry.api.calls import operation, operation_with, value_of
 from skerry.api.functions.keys import Selection, fitted, rearranged, select
 from skerry.driver import operations
 from skerry.driver.data import transfers
@@ -30,7 +31,7 @@ _SHORT = 2**16
 _TURNS = 16
 
 
-@operation
+@operation_with(chunks=chunks.indexed)
 def get_item(x: Array, key: Any) -> Array:
     if is_advanced(key):
         return get_by_arrays(x, key)
@@ -212,11 +213,12 @@ class Key:
         x._write(part, None if whole else self.selection.view())
 
 
-def get_by_arrays(x: Array, items: Any) -> Array:
-    return index_by_arrays(x, Key(items, x.shape))
+@operation_with(chunks=chunks.indexed)
+def get_by_arrays(x: Array, key: Any) -> Array:
+    return index_by_arrays(x, Key(key, x.shape))
 
 
-@operation
+@operation_with(order=lambda result, x, key: key.place > 0 or None)
 def index_by_arrays(x: Array, key: Key) -> Array:
     part = operations.resolve(key.selection.take(x._get()))
     if key.is_counted:
@@ -381,7 +383,7 @@ def flatnonzero(x: Array, /) -> Array:
     return Array(operations.reshape(found, found.shape[:1]))
 
 
-@operation
+@operation_with(order=memory_order.other_order)
 def argwhere(x: Array, /) -> Array:
     mask = _truth(x)
     found = positions(mask, flat=False)

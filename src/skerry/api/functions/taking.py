@@ -7,8 +7,9 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
+from skerry.api import chunks, memory_order
 from skerry.api.array import Array
-from skerry.api.calls import operation, publish, value_of
+from skerry.api.calls import operation, operation_with, publish, value_of
 from skerry.api.functions import subscripts
 from skerry.api.functions.creation import arange, asarray, ones
 from skerry.api.functions.keys import rearranged
@@ -23,7 +24,7 @@ from skerry.ops.indexing import Digit, Ravel, takes_whole_lines
 _LONGEST_ON_DRIVER = 2**20  # of a mask
 
 
-@operation
+@operation_with(order=memory_order.c_order)
 def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "raise") -> Array:
     x, axis = along(x, axis)
     if not isinstance(indices, Array):
@@ -39,7 +40,7 @@ def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "rai
     return subscripts.get_by_arrays(x, (*[slice(None)] * axis, indices))
 
 
-@operation
+@operation_with(chunks=chunks.like_first)
 def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array:
     (x, axis), indices = along(x, axis), asarray(indices)
     _check_match(x, indices, axis)
@@ -89,7 +90,11 @@ def delete(x: Array, obj: Any, /, axis: int | None = None) -> Array:
     return x[(*before, kept)]
 
 
-@operation
+def _order_of_digits(result: Array, indices: Any, shape: Any, *_: Any, **__: Any) -> bool | None:
+    return np.size(shape) > 1 or None
+
+
+@operation_with(chunks=chunks.like_first, order=_order_of_digits)
 def unravel_index(indices: Array, /, shape: Sequence[int], order: str = "C") -> tuple[Array, ...]:
     if _is_fortran(order):
         return unravel_index(indices, np.atleast_1d(shape).tolist()[::-1])[::-1]
@@ -135,7 +140,7 @@ def along(x: Any, axis: int | None) -> tuple[Array, int]:
     value = value_of(x)
     if axis is None:
         return Array(operations.reshape(value, (value.layout.size,))), 0
-    return Array(value), normalize_axis_index(axis, len(value.shape))
+    return chunks.alike(Array(value), x), normalize_axis_index(axis, len(value.shape))
 
 
 def _check_match(x: Array, indices: Array, axis: int) -> None:
@@ -155,7 +160,7 @@ def _key_along(x: Array, indices: Array, axis: int) -> tuple[Array, ...]:
     )
 
 
-@operation
+@operation_with(chunks=chunks.like_first, order=memory_order.c_order)
 def repeat(x: Array, repeats: Any, /, axis: int | None = None) -> Array:
     x, axis = along(x if np.ndim(x) else Array(value_of(x)).reshape(1), axis)
     repeats = repeats if isinstance(repeats, Array) else np.asarray(repeats)
@@ -179,7 +184,11 @@ def repeat(x: Array, repeats: Any, /, axis: int | None = None) -> Array:
     return Array(subscripts.selected(value, (axis,), counted, axis))
 
 
-@operation
+def _order_of_tiles(result: Array, x: Any, _: Any) -> bool | None:
+    return None if result.shape == np.shape(x) else False
+
+
+@operation_with(chunks=chunks.like_first, order=_order_of_tiles)
 def tile(x: Array, repetitions: int | Sequence[int], /) -> Array:
     value, times = value_of(x), list(repetitions) if np.iterable(repetitions) else [repetitions]
     ndim = len(value.shape)

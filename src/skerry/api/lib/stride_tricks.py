@@ -5,14 +5,15 @@ import operator
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
+from skerry.api import chunks
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish
+from skerry.api.calls import operation_with, publish
 from skerry.api.functions.manipulation import Axes, broadcast_to
 from skerry.api.handle import Sliding
 from skerry.ops.windows import Windowed, reach_of
 
 
-@operation
+@operation_with(chunks=chunks.windowed)
 def sliding_window_view(x: Array, /, window_shape: Axes, axis: Axes | None = None) -> Array:
     """A read-only view of every window. Only halos move, and no window is ever copied out."""
     x = as_array(x)

@@ -15,8 +15,11 @@ from skerry.ops.blockwise import WithOptions
 from skerry.plan.kernel import ShapeDtype
 
 # The copies of its largest matrix that NumPy and LAPACK make for each function, as measured.
-_COPIES = {"eig": 7, "eigh": 5, "qr": 4, "solve": 5, "svd": 8, "inv": 4, "cholesky": 3}
-_COPIES |= dict.fromkeys(("det", "slogdet", "eigvals", "eigvalsh", "svdvals"), 2)
+_COPIES: dict[Any, int] = {
+    **{np.linalg.eig: 7, np.linalg.eigh: 5, np.linalg.qr: 4, np.linalg.solve: 5, np.linalg.svd: 8},
+    **{np.linalg.inv: 4, np.linalg.cholesky: 3, np.linalg.det: 2, np.linalg.slogdet: 2},
+    **{np.linalg.eigvals: 2, np.linalg.eigvalsh: 2, np.linalg.svdvals: 2},
+}
 
 
 def sides(x: Array) -> tuple[int, int]:
@@ -61,7 +64,7 @@ def each(
     """
     values = [value_of(x) for x in matrices]
     itemsize = 16 if any(x.dtype.kind == "c" for x in values) else 8  # NumPy works in doubles
-    workspace = itemsize * _COPIES[function.__name__]
+    workspace = itemsize * _COPIES[function]
     kernel = WithOptions(function, tuple(options.items()), workspace)
     sample = kernel(*(np.ones((1, 1), x.dtype) for x in values))
     samples = sample if isinstance(sample, tuple) else (sample,)

@@ -5,8 +5,9 @@ from typing import Any
 import numpy as np
 from numpy.linalg import LinAlgError
 
+from skerry.api import memory_order
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish
+from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import empty, zeros
 from skerry.api.functions.elementwise import where
@@ -36,7 +37,7 @@ def solve(x1: Array, x2: Array, /) -> Array:
     return found[..., 0] if b.ndim == 1 else found
 
 
-@operation
+@operation_with(order=memory_order.c_unless_batched)
 def pinv(x: Array, /, rcond: Any = None, *, rtol: Any = _NUMPYS_RTOL) -> Array:
     """Singular values up to `rtol` times the largest count as zero. None means eps times the
     longer side."""

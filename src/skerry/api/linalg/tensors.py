@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish
+from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions import products
 from skerry.api.functions.creation import eye
 from skerry.api.functions.manipulation import broadcast_to, matrix_transpose
@@ -63,7 +63,7 @@ def _chained(
     return _chained(factors, start, split, cheapest) @ _chained(factors, split, stop, cheapest)
 
 
-@operation
+@operation_with(order=lambda result, x, n: result._permuted if n else None)
 def matrix_power(x: Array, n: int, /) -> Array:
     x, length, n = as_array(x), side(x), operator.index(n)
     if not n:

@@ -175,12 +175,14 @@ class Generator:
         (n,), cov = np.shape(mean), np.asarray(cov, float)
         if cov.shape != (n, n):
             raise ValueError("mean and cov must have same length")
-        variances, axes = np.linalg.eigh(cov)
+        # Correlations are factorised, since rounding would swamp a variable of far smaller units.
+        scales = np.sqrt(np.where(cov.diagonal() > 0, cov.diagonal(), 1))
+        variances, axes = np.linalg.eigh(cov / np.outer(scales, scales))
         is_valid = variances[0] >= -tol * abs(variances[-1]) and np.allclose(cov, cov.T)
         if not is_valid and check_valid != "ignore":
             raise ValueError("covariance is not symmetric positive-semidefinite.")
         root = (axes * np.sqrt(variances.clip(0))) @ axes.T  # unlike the axes, it has no free signs
-        return self.standard_normal((*_shape(size), n), **place) @ root + mean
+        return self.standard_normal((*_shape(size), n), **place) @ (root * scales) + mean
 
     @_distribution
     def binomial(self, n: Any, p: Any, size: Size = None, **place: Any) -> Array:

@@ -5,8 +5,11 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
+from skerry.api import chunks
 from skerry.api.array import Array
 from skerry.api.handle import Family, Handle
+from skerry.api.random.generator import Generator
+from skerry.api.time_array import TimeArray, with_dtype
 from skerry.driver.data.sources import Opened
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.mesh import Mesh
@@ -22,10 +25,15 @@ class Twins:
         self._arrays: dict[int, tuple[Handle, Handle]] = {}
         self._values = weakref.WeakKeyDictionary[Value, weakref.ref[Value]]()
         self._nodes: dict[Node, Node] = {}
+        self._generators: dict[Generator, Generator] = {}
         self._files: dict[Opened, Opened] = {}
 
     def of(self, x: Any) -> Any:
         """`x`, with every array and mesh in it replaced."""
+        if isinstance(x, TimeArray):
+            return with_dtype(self.of(x.ticks), x.dtype)
+        if isinstance(x, Generator):  # a draw would use up one of its keys
+            return self._generators.setdefault(x, copy.deepcopy(x))
         if isinstance(x, Handle) and not isinstance(x._program, Recorder):
             if id(x) not in self._arrays:
                 with x._program.lock:
@@ -52,6 +60,7 @@ class Twins:
             twin = Array.__new__(Array)
             for slot in set(Handle.__slots__) - {"__weakref__"}:
                 setattr(twin, slot, getattr(member, slot))
+            chunks.alike(twin, member)
             twin._program, twin._family = self.program(x._program), None
             if member._value is not None:
                 twin._value = self._value(member._value)

@@ -39,7 +39,7 @@ class _Held(NamedTuple):
 def run(
     worker: Worker, shards: list[Any], call: bytes, timeout: float, replies: bool = True
 ) -> list[_Held]:
-    """`call` is the pickled function, and its arguments that are not shards, by position."""
+    """`call` is the pickled function, which holds its arguments that are not shards."""
     # A rank that is behind on earlier work is not late. One that has abandoned it has no shards.
     if _ABANDONED in CollectiveCheck(worker).take(
         _ABANDONED if worker.has_abandoned else Call("began")
@@ -47,12 +47,7 @@ def run(
         raise Cancelled
     comm = Comm(worker, timeout)
     try:
-        function, others = pickle.loads(call)
-        arguments = [_read_only(shard) for shard in shards]
-        for position, other in others:
-            arguments.insert(position, other)
-        results = _listed(function(comm, *arguments))
-        del arguments, function, others
+        results = _listed(pickle.loads(call)(comm, *map(_read_only, shards)))
         for index in range(len(results)):
             # The function may have kept its result, and could yet change it.
             results[index] = memory.usage.count(numeric(results[index]).copy())

@@ -1,0 +1,223 @@
+"""Generalised ufuncs and stencils of the user's own, which get the chunks that were asked for.
+
+Nothing can be known of such a function but what its caller states. Code written for Dask often
+relies on a dimension being whole because its chunks are, so chunks are honoured exactly. Only
+operands that were given none are cut wherever it suits the mesh.
+"""
+
+import functools
+import itertools
+import math
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
+from numpy.typing import DTypeLike
+
+from skerry.api.array import Array
+from skerry.api.blocks import Result, per_block, shared_chunks
+from skerry.api.calls import operation, publish
+from skerry.api.chunks import bounds, labels_of
+from skerry.api.functions import applying
+from skerry.api.functions.manipulation import broadcast_arrays
+from skerry.api.functions.padding import pad
+from skerry.api.functions.taking import take
+from skerry.api.wrappers import passing_on
+from skerry.driver import operations
+from skerry.ops.captured import Captured, Casting, Guarded
+from skerry.ops.windows import Overlapped, stencil
+from skerry.plan.kernel import ShapeDtype
+
+Function = Callable[..., Any]
+# Dask's and SciPy's names, and `pad`'s. Their "reflect" repeats the edge, and `pad`'s does not.
+_BOUNDARIES = {
+    "none": None,
+    "periodic": "wrap",
+    "nearest": "edge",
+    "reflect": "symmetric",
+    "mirror": "reflect",
+}
+
+
+def apply_gufunc(
+    func: Function,
+    signature: str,
+    /,
+    *args: Any,
+    axes: Sequence[Any] | None = None,
+    axis: int | None = None,
+    keepdims: bool = False,
+    output_dtypes: Any = None,
+    output_sizes: Mapping[str, int] | None = None,
+    vectorize: bool = False,
+    **kwargs: Any,
+) -> Array | Any:
+    """Apply `func` as a generalised ufunc, such as `"(time),(time)->()"`.
+
+    It gets blocks whose last dimensions are the named ones, whole, and whose others broadcast;
+    or with `vectorize`, only the named ones. Those others are cut into exactly the operands' chunks
+    if any of them was given chunks, and otherwise anywhere. `axes`, `axis` and `keepdims` are as
+    for NumPy's gufuncs, and `kwargs` go to `func`. If `output_dtypes`, or the `output_sizes` of new
+    dimensions, are not given, they are found by trying `func` on made-up data, and a real result
+    that does not fit them is an error.
+    """
+    return applying.apply_gufunc(
+        functools.partial(func, **kwargs) if kwargs else func,
+        signature,
+        *args,
+        axes=axes,
+        axis=axis,
+        keepdims=keepdims,
+        output_dtypes=output_dtypes,
+        output_sizes=output_sizes,
+        vectorize=vectorize,
+        runner=None if vectorize or is_ufunc(func) else _as_asked,
+    )
+
+
+def is_ufunc(func: Any) -> bool:
+    """Whether NumPy's own loops call it, one place at a time. Numba's ufuncs hold such a one."""
+    func = func.func if isinstance(func, functools.partial) else func
+    is_numbas = type(func).__module__.startswith("numba.np.ufunc.")
+    return is_numbas or isinstance(func, np.ufunc)
+
+
+def has_chunks(arrays: Sequence[Array], cores: Sequence[int]) -> bool:
+    """Whether chunks were asked for along any dimension but the last `cores` of each array."""
+    return any(any(labels_of(x)[: x.ndim - core]) for x, core in zip(arrays, cores, strict=True))
+
+
+def _as_asked(
+    function: Guarded, arrays: Sequence[Array], cores: tuple[int, ...], wanted: Any
+) -> list[Array]:
+    run = by_chunks if has_chunks(arrays, cores) else applying.batched
+    return run(function, arrays, cores, wanted)
+
+
+def by_chunks(
+    function: Guarded,
+    arrays: Sequence[Array],
+    cores: tuple[int, ...],
+    wanted: tuple[ShapeDtype, ...],
+) -> list[Array]:
+    """Call the function once for each chunk of the batch, with the core dimensions whole."""
+    batch = np.broadcast_shapes(*(x.shape[: x.ndim - core] for x, core in zip(arrays, cores)))
+    if not batch or not all(x.size for x in arrays):
+        return applying.batched(function, arrays, cores, wanted)
+    # The batch's dimensions are known by number. Any other has a name of its own, and is whole.
+    operands, whole = [], dict[Hashable, tuple[int, ...]]()
+    for k, (x, core) in enumerate(zip(arrays, cores, strict=True)):
+        sizes = dict(enumerate(x.shape, len(batch) + core - x.ndim))
+        whole |= {(k, d): (n,) for d, n in sizes.items() if (n,) != batch[d : d + 1]}
+        operands.append((x, tuple((k, d) if (k, d) in whole else d for d in sizes)))
+    grid, results = shared_chunks(operands) | whole, []
+    for k, (shape, dtype) in enumerate(wanted, len(arrays)):
+        grid |= {(k, d): (n,) for d, n in enumerate(shape)}
+        results.append(Result((*range(len(batch)), *((k, d) for d in range(len(shape)))), dtype))
+    return per_block(_Trimmed(function, {}), operands, grid, results, grid)
+
+
+@dataclass
+class _Trimmed:
+    """Calls a function on one block, and drops the halos from its results."""
+
+    function: Guarded
+    insides: Mapping[int, Sequence[slice]]  # for each axis, the part of each block that is kept
+
+    @property
+    def __name__(self) -> str:
+        return self.function.function.name
+
+    def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> Sequence[Any]:
+        results = self.function.on_copies(*blocks)
+        if self.insides and (shape := results[0].shape) != blocks[0].shape:
+            raise ValueError(f"{self.__name__} returned shape {shape}, not {blocks[0].shape}")
+        box: Any = (*(inside[position[axis]] for axis, inside in self.insides.items()), ...)
+        return [x[box] for x in results]
+
+
+@passing_on
+@operation
+def map_overlap(
+    func: Function,
+    /,
+    *arrays: Array,
+    depth: Any,
+    boundary: Any = None,
+    dtype: DTypeLike | None = None,
+    **kwargs: Any,
+) -> Array:
+    """Apply a stencil or a filter: a function that keeps its operands' shape, and whose result at
+    each place depends only on elements within `depth` of it. If the operands have chunks,
+    it is called on each of those with its halos, and otherwise on blocks of any shape.
+
+    Args:
+        depth: A number, or a (before, after) pair, for each axis: in a sequence or a dict, or one
+            number for all.
+        boundary: What lies beyond the array's edges, for all axes or for each. With None, nothing:
+            `func` sees the real edges, so the result is that of `func(*arrays)`. Otherwise a
+            number; "periodic", "reflect", "nearest" or "mirror", which mean what they do to Dask
+            and SciPy; or another of `pad`'s modes, such as "wrap" for longitude.
+        dtype: The result's. By default it is found by trying `func` on made-up data.
+    """
+    operands = list(broadcast_arrays(*arrays))
+    if not operands or not operands[0].ndim:
+        raise ValueError("map_overlap needs one or more arrays of one or more dimensions")
+    shape = operands[0].shape
+    grid = shared_chunks([(x, tuple(range(len(shape)))) for x in operands])
+    is_chunked = has_chunks(operands, [0] * len(operands)) and math.prod(shape) > 0
+    depths = tuple(tuple(np.broadcast_to(d, 2).tolist()) for d in _each(depth, len(shape), 0))
+    boundaries = [_BOUNDARIES.get(own, own) for own in _each(boundary, len(shape), None)]
+    for axis, (widths, own) in enumerate(zip(depths, boundaries, strict=True)):
+        options: Any = {"mode": own} if isinstance(own, str) else {"constant_values": own or 0}
+        operands = [pad(x, {axis: widths}, **options) if any(widths) else x for x in operands]
+    captured = Captured.of(functools.partial(func, **kwargs))
+    casting: Casting = "stated"
+    if dtype is None:
+        small = tuple(min(n, 4) + sum(widths) for n, widths in zip(shape, depths, strict=True))
+        dtypes, casting = [x.dtype for x in operands], "same values"
+        dtype = applying.trial(captured, dtypes, [small] * len(operands), 1, "dtype")[0].dtype
+    dtype = operations.checked_dtype(np.dtype(dtype))
+    ends = tuple(n if own is None else 0 for n, own in zip(shape, boundaries, strict=True))
+    guarded = Guarded(captured, (dtype,), casting)
+    if is_chunked:
+        return _overlapping_chunks(guarded, operands, grid, depths, ends)
+    values, params = [x._get() for x in operands], (Overlapped(depths, ends), dtype)
+    return Array(operations.apply(stencil, values, *params, arguments=(guarded,))[0])
+
+
+def _overlapping_chunks(
+    function: Guarded,
+    padded: list[Array],
+    grid: Mapping[Hashable, tuple[int, ...]],
+    depths: Sequence[tuple[int, ...]],
+    ends: Sequence[int],
+) -> Array:
+    """Lay the chunks side by side, each with its halos. Nothing lies beyond an axis's `end`."""
+    wide, insides = dict[Hashable, tuple[int, ...]](), {}
+    for axis, ((before, after), end) in enumerate(zip(depths, ends, strict=True)):
+        limits = (0, end) if end else (-before, sum(grid[axis]) + after)
+        chunks = list(itertools.pairwise(bounds(grid[axis])))
+        spans = [range(*np.clip((a - before, b + after), *limits)) for a, b in chunks]
+        wide[axis] = tuple(map(len, spans))
+        insides[axis] = [slice(a - s.start, b - s.start) for (a, b), s in zip(chunks, spans)]
+        if before or after:
+            index = np.concatenate([np.arange(s.start, s.stop) for s in spans]) + before
+            padded = [take(x, index, axis=axis) for x in padded]
+    dims = tuple(range(len(depths)))
+    operands, result = [(x, dims) for x in padded], Result(dims, function.dtypes[0])
+    return per_block(_Trimmed(function, insides), operands, wide, [result], grid)[0]
+
+
+def _each(setting: Any, ndim: int, default: Any) -> list[Any]:
+    if isinstance(setting, dict):
+        given = dict(zip(normalize_axis_tuple(list(setting), ndim), setting.values(), strict=True))
+        return [given.get(d, default) for d in range(ndim)]
+    if isinstance(setting, (list, tuple)) and len(setting) != ndim:
+        raise ValueError(f"{setting} should have an entry for each of {ndim} axes")
+    return list(setting) if isinstance(setting, (list, tuple)) else [setting] * ndim
+
+
+publish(globals(), but=["by_chunks", "has_chunks", "is_ufunc"])

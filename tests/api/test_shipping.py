@@ -1,0 +1,106 @@
+"""Workers run the code that the driver has, or refuse."""
+
+import importlib
+import sys
+import textwrap
+
+import numpy as np
+import pytest
+
+import skerry as sk
+
+
+@pytest.fixture
+def module(tmp_path, monkeypatch):
+    """Writes a module, and imports it or loads it again."""
+    names = set()
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+
+    def write(text, name="physics", folder="checkout"):
+        path = tmp_path / folder / f"{name.replace('.', '/')}.py"
+        path.parent.mkdir(exist_ok=True, parents=True)
+        path.write_text(textwrap.dedent(text))
+        monkeypatch.syspath_prepend(tmp_path / folder)
+        names.update({name, name.partition(".")[0]})
+        known = sys.modules.get(name)
+        return importlib.reload(known) if known else importlib.import_module(name)
+
+    yield write
+    for name in names:
+        del sys.modules[name]
+
+
+def mapped(function):
+    found = sk.apply_gufunc(function, "(n)->(n)", sk.ones((6, 4)), output_dtypes=float)
+    (value,) = np.unique(found.to_numpy())
+    return value
+
+
+WAYS = {
+    "function": "def scale(a): return a * FACTOR",
+    "helper": "def factor(): return FACTOR\ndef scale(a): return a * factor()",
+    "method": "class Model:\n def run(self, a): return a * FACTOR\nscale = Model().run",
+    "cached": "from functools import cache\nf = cache(lambda: FACTOR)\nscale = lambda a: a * f()",
+    "import inside": "def scale(a):\n import physics\n return a * physics.FACTOR",
+    "numba": "import numba\n@numba.njit\ndef scale(a): return a * FACTOR",
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_module_is_used_as_the_driver_has_it(mesh, module, way):
+    text = f"FACTOR = {{}}\n{WAYS[way]}"
+    assert mapped(module(text.format(2)).scale) == 2
+    physics = module(text.format(3))
+    assert mapped(physics.scale) == mapped(lambda a: physics.scale(a)) == 3
+    physics = module(text.format(4))
+    physics.FACTOR = 5
+    assert mapped(physics.scale) == mapped(lambda a: getattr(physics, "SCALE".lower())(a)) == 5
+
+
+def test_each_result_keeps_the_code_of_its_own_call(mesh, module):
+    physics, x = module("FACTOR = 2\ndef scale(a): return a * FACTOR"), sk.ones(12)
+    before = sk.apply_gufunc(physics.scale, "()->()", x)
+    physics.FACTOR = 3
+    assert (10 * before + sk.apply_gufunc(physics.scale, "()->()", x)).max() == 23
+    found = sk.local_map(lambda comm: physics.scale(1), placements=(sk.Replicate(),) * 2)
+    assert found == 3
+
+
+def test_a_package_imports_its_own_modules_as_the_driver_has_them(mesh, module):
+    settings = module("FACTOR = 2", "lab.settings")
+    model = module("def scale(a):\n from .settings import FACTOR\n return a * FACTOR", "lab.model")
+    settings.FACTOR = 3
+    assert mapped(model.scale) == 3
+
+
+LOCKED = """
+import threading
+LOCK = threading.Lock()
+def scale(a):
+    with LOCK:
+        return a * {}
+"""
+
+
+def test_what_cannot_be_sent_is_made_by_workers_from_the_same_file(mesh, module):
+    assert mapped(module(LOCKED.format(2), "locked").scale) == 2
+    with pytest.raises(RuntimeError, match="copy is not the driver's"):
+        mapped(module(LOCKED.format(3), "locked").scale)
+
+
+@pytest.mark.parametrize("name", ["FACTOR", "__version__"])
+def test_an_installed_package_that_differs_is_refused(mesh, module, name):
+    text = "__version__, FACTOR = 1, 2\ndef scale(a): return a * FACTOR"
+    package = module(text, f"installed{name}", "site-packages")
+    assert mapped(package.scale) == 2
+    setattr(package, name, 3)
+    with pytest.raises(RuntimeError, match=f"{name} is 3 on the driver"):
+        mapped(package.scale)
+
+
+def test_a_relative_path_is_from_the_drivers_folder(mesh, tmp_path, monkeypatch):
+    for factor in (2, 3):
+        (folder := tmp_path / f"run-{factor}").mkdir()
+        monkeypatch.chdir(folder)
+        np.save("factor.npy", factor)
+        assert mapped(lambda a: a * np.load("factor.npy")) == factor
