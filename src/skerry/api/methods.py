@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import adapters
+from skerry.api import adapters, tracebacks
 from skerry.api import namespace as sk
 from skerry.api.array import Array
 from skerry.api.calls import operation
@@ -300,6 +300,9 @@ for _name, _attribute in vars(Methods).items():
         setattr(Array, _name, _attribute)
 
 
+_array_function = tracebacks.shorten(dict(vars(Methods)))["__array_function__"]
+
+
 class _NoticingXarray:
     """`Array.__array_function__`. xarray looks for that on whatever it is given, and so tells us
     that it is time to adjust it."""
@@ -308,7 +311,7 @@ class _NoticingXarray:
         is_first = array is not None and not adapters.for_xarray.stays_on
         if is_first and sys._getframe(1).f_globals.get("__name__", "").startswith("xarray."):
             adapters.for_xarray.turn_on(for_good=True)
-        return Methods.__array_function__.__get__(array, owner)
+        return _array_function.__get__(array, owner)
 
 
 Array.__array_function__ = _NoticingXarray()  # type: ignore[method-assign, assignment]

@@ -164,7 +164,7 @@ class Graph:
 
     def store(self, node: Node, name: int) -> None:
         """The workers are about to compute it, and keep it."""
-        assert node.holds > 0, "only a held value has a hold on its operands to give up"
+        assert node.holds > 0 or not node.operands, "only a held value holds its operands"
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
         self.pending.pop(node, None)
