@@ -5,6 +5,13 @@ from pathlib import Path
 
 
 def python_command(module: str, *arguments: str) -> list[str]:
-    """Run a module's `main` from this very copy of the library, wherever that was found."""
-    boot = f"import sys; sys.path.insert(0, sys.argv.pop(1)); from {module} import main; main()"
+    """Run a module's `main` from this very copy of the library, wherever that was found.
+
+    A batch system warns every process of a job with SIGUSR1 or SIGUSR2, which would end ours just
+    when the script needs them to save its work.
+    """
+    boot = (
+        "import signal as s, sys; s.signal(s.SIGUSR1, s.SIG_IGN); s.signal(s.SIGUSR2, s.SIG_IGN); "
+        f"sys.path.insert(0, sys.argv.pop(1)); from {module} import main; main()"
+    )
     return [sys.executable, "-P", "-c", boot, str(Path(__file__).parents[1]), *arguments]

@@ -10,11 +10,11 @@ import psutil
 import pytest
 
 import skerry as sk
-from skerry.cluster.remote import slurm as launching
 from skerry.cluster.remote.protocol import Request
+from skerry.cluster.remote.slurm import commands, script
 from skerry.units import GiB
 from tests.support.faults import PROMISE, signal_all
-from tests.support.lab import ALICE, BOB, run_in_lab
+from tests.support.lab import ALICE, BOB, LOGIN, run_in_lab
 from tests.support.slurm import Notebook, Slurm, until
 
 PROGRAM = """
@@ -208,6 +208,115 @@ def a_batch_script_uses_its_own_nodes():
     slurm.wait_until_idle()
 
 
+def firewall(*ports):
+    """A tap that lets the login machine call only slurmd and these ports."""
+
+    def tap(p):
+        is_call = p[9] == 6 and p[33] & 0x12 == 0x02 and p[15] == LOGIN
+        is_open = int.from_bytes(p[22:24]) in (6818, *ports)
+        return b"\x45" + bytes(19) if is_call and not is_open else p
+
+    return tap
+
+
+def a_strict_centre():
+    slurm = Slurm(batch_only=True)
+    own, home = Notebook(slurm), Path(str(ALICE))
+    assert "error" in slurm.ask("sh", "-c", "srun true 2>&1")
+    (home / "site.toml").write_text("""
+        account = "site"
+        ports = "7400-7419"
+        output = "logs/%j.log"
+        prologue = ["echo loading modules", "export SCRATCH=$HOME/scratch-$SLURMD_NODENAME"]
+    """)
+    own(f"os.environ.update({script.DEFAULTS_VARIABLE}='site.toml', SLURM_ACCOUNT='ocean')")
+    own("job = {'python': f'env WRAPPED=1 {sys.executable}', 'mem': '600M'}")
+    own("options = dict(cluster='slurm', job=job, spares=1, spill='$SCRATCH/spill')")
+    text = own("print(sk.Mesh(2, dry_run=True, **options).job_script())")
+    assert "#SBATCH --account=ocean" in text and "echo loading" in text and not slurm.jobs("all")
+
+    slurm.lab.tap = firewall(*range(7400, 7420))
+    assert "lowered to 255.0 MiB" in own("mesh = sk.Mesh(2, memory_limit='1 GiB', **options)")
+    assert own("print(int(sk.arange(5).sum()), 3000 < mesh.time_left <= 3600)") == "10 True"
+    ((job, *_),) = slurm.jobs()
+    assert slurm.ask("squeue", "-h", "-o%a") == "ocean"
+    assert any("WRAPPED" in process.environ() for process in slurm.processes("n1"))
+    assert (home / "scratch-n1/spill").is_dir()
+    assert "loading modules" in (home / f"logs/{job}.log").read_text()
+    own("mesh.close()")
+
+    said = own("sk.Mesh(1, cluster='slurm', spill='$NO_SUCH/spill', on_failure='recover')")
+    assert "names $NO_SUCH, which is not set" in said and "trying again" not in said
+    said = own("sk.Mesh(1, cluster='slurm', job={'prologue': 'no-such-module'})")
+    assert re.search("(?s)prologue or Python failed .* no-such-module: command not found", said)
+    assert "login node" in own("print(sk.ones(3).device.size)")
+    assert own("print(sk.ones(3).device.size <= 2)") == "True"
+    slurm.wait_until_idle()
+
+
+def a_slow_python_and_a_firewall():
+    slurm = Slurm()
+    own = Notebook(slurm)
+    assert not own("sk.Mesh(1, cluster='slurm', job={'prologue': 'sleep 25'}).close()")
+
+    slurm.lab.tap = firewall()
+    said = own("sk.Mesh(1, cluster='slurm', on_failure='recover')")
+    assert said.startswith("MeshError") and "a firewall is in the way" in said
+
+
+STEPS = """
+def step(_, shard):
+    print(shard[0, 0], file=open("steps", "a"))
+    time.sleep(0.5)
+    return np.sqrt(shard + 1)
+def run(steps):
+    x, want = sk.zeros((1, 2**20)), 0.0
+    for _ in range(steps):
+        x, want = sk.local_map(step, x, placements=x.placements), np.sqrt(want + 1)
+        float(x[0, 0])
+    print(bool((x == want).all()))
+"""
+
+
+def work_outlives_the_time_limit(has_store):
+    slurm = Slurm()
+    own, options = Notebook(slurm), "store='saves'" if has_store else "on_failure='recover'"
+    own(STEPS)
+    own(f"mesh = sk.Mesh(1, cluster='slurm', job={{'time': 1}}, {options})")
+    if has_store:
+        assert own("run(130)").endswith("True")
+        assert len(Path(f"{ALICE}/steps").read_text().split()) == 130  # None was done twice.
+        assert slurm.jobs("all")[0][2] == "COMPLETED" and len(slurm.jobs("all")) > 1
+    else:
+        assert re.search("MeshError: .* out of time, .* would get no further", own("run(400)"))
+        assert len(slurm.jobs("all")) == 1
+
+
+def a_requeued_driver_carries_on():
+    slurm, benchmarks = Slurm(), Path(__file__).parents[2] / "benchmarks"
+    own, log = Notebook(slurm), Path(f"{ALICE}/log")
+    own(f"sys.path.append({str(benchmarks)!r}); import reanalysis")
+    own("mesh = sk.Mesh((1, 2), store='saves')")
+    own("sk.save(reanalysis.inputs(sk, 'small', 0), 'inputs')")
+    command = f"srun -n1 {sys.executable} -u {benchmarks}/requeued_job.py 1x2 saves"
+    sbatch = f"sbatch --parsable --requeue -c2 --open-mode=append -o log --wrap '{command}'"
+    job = own(f"os.system({sbatch!r})")
+    until(lambda: log.exists() and "from cycle 0" in log.read_text())
+    slurm.ask("scancel", "--signal=USR1", job)
+    until(lambda: slurm.jobs("PENDING") and "saved" in log.read_text())
+    slurm.ask("scontrol", "update", f"job={job}", "starttime=now")  # It would wait two minutes.
+    until(lambda: slurm.jobs("COMPLETED"), patience=180)
+    assert re.search("from cycle [1-9]", log.read_text())
+    own("want, got = reanalysis.run(sk, **sk.load('inputs')), sk.load('results')")
+    assert own("print({bool((got[name] == want[name]).all()) for name in want})") == "{True}"
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("has_store", [True, False])
+def test_a_job_that_is_longer_than_its_time_limit(has_store):
+    run_in_lab(work_outlives_the_time_limit, has_store)
+
+
 @pytest.mark.parametrize(
     "story",
     [
@@ -217,6 +326,9 @@ def a_batch_script_uses_its_own_nodes():
         slurm_ends_the_job,
         an_idle_mesh_gives_its_nodes_back,
         a_batch_script_uses_its_own_nodes,
+        a_strict_centre,
+        pytest.param(a_slow_python_and_a_firewall, marks=pytest.mark.long),
+        pytest.param(a_requeued_driver_carries_on, marks=pytest.mark.long),
     ],
 )
 def test_on_slurm(story):
@@ -242,9 +354,9 @@ def test_a_job_outlives_its_controller_and_a_node(lost):
     ],
 )
 def test_the_job_that_is_asked_for(more, job, expected):
-    request = Request("me", 512, 512, b"", {}, job=launching.job_options(job), **more)
-    nodes = {f"n{k}": launching.Node(32, "") for k in range(600)}
-    assert " ".join(launching.new_job(request, nodes)[1:]).startswith(expected)
+    request = Request("me", 512, 512, b"", {}, job=script.job_options(job), **more)
+    nodes = {f"n{k}": commands.Node(32, "") for k in range(600)}
+    assert " ".join(script.new_job(request, nodes)[1:]).startswith(expected)
 
 
 def test_options_that_make_no_sense(monkeypatch):

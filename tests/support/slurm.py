@@ -34,6 +34,12 @@ MailProg=/bin/true
 PartitionName=all Nodes=ALL Default=YES MaxTime=60
 PartitionName=urgent Nodes=ALL PriorityTier=2
 """
+BATCH_ONLY = """
+function slurm_job_submit(job, partitions, uid)
+    return (job.script == nil or job.script == "") and slurm.ERROR or slurm.SUCCESS
+end
+function slurm_job_modify(job, record, partitions, uid) return slurm.SUCCESS end
+"""
 
 
 def until(condition, patience=90):
@@ -53,7 +59,7 @@ def munge_command(folder):
 
 
 class Slurm:
-    def __init__(self):
+    def __init__(self, batch_only=False):
         self.lab, folder = Lab(nodes=False), Path("slurm").absolute()
         folder.mkdir()
         _add_users(folder)
@@ -64,6 +70,9 @@ class Slurm:
             for k, name in enumerate(NODES, 1)
         )
         config = CONFIG.format(controller=f"n{LOGIN}(10.88.0.{LOGIN})", folder=folder)
+        if batch_only:
+            (folder / "job_submit.lua").write_text(BATCH_ONLY)
+            config += "JobSubmitPlugins=lua\n"
         (folder / "slurm.conf").write_text(config + "".join(nodes))
         self._start(LOGIN, *munge_command(folder))
         until((folder / "munge.socket").exists)

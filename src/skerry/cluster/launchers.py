@@ -3,13 +3,30 @@
 import math
 from collections.abc import Mapping
 from functools import partial
+from typing import TYPE_CHECKING, NamedTuple
 
 from skerry.cluster import numerics
 from skerry.cluster.local import LocalLauncher
 from skerry.cluster.session import Launcher
 
+if TYPE_CHECKING:
+    from skerry.cluster.remote.protocol import Request
+
 SLURM = "slurm"
 _RAY_LEASE = 900.0
+
+
+class Resources(NamedTuple):
+    """What a mesh asks for. The fields are the options of `Mesh`."""
+
+    ranks: int
+    cluster: str | None
+    machines: int
+    workers_per_core: int
+    instruction_set: str | None
+    memory_limit: int | None
+    job: Mapping[str, object] | None
+    spares: int
 
 
 def default_lease(cluster: str | None) -> float:
@@ -17,46 +34,53 @@ def default_lease(cluster: str | None) -> float:
     return math.inf if cluster == SLURM else _RAY_LEASE
 
 
-def choose_launcher(
-    ranks: int,
-    cluster: str | None,
-    machines: int,
-    workers_per_core: int,
-    queue_timeout: float | None,
-    instruction_set: str | None,
-    memory_limit: int | None = None,
-    job: Mapping[str, object] | None = None,
-    spares: int = 0,
-) -> Launcher:
-    if workers_per_core < 1:
+def choose_launcher(asked: Resources, queue_timeout: float | None) -> Launcher:
+    cluster, instruction_set, spares = asked.cluster, asked.instruction_set, asked.spares
+    if asked.workers_per_core < 1:
         raise ValueError("workers_per_core must be 1 or more")
-    if spares < 0 or (spares and cluster is None and machines == 1):
+    if spares < 0 or (spares and cluster is None and asked.machines == 1):
         raise ValueError(
             "spares must be 0 or more, and only a mesh on a cluster or on several stand-in "
             "machines can have any"
         )
-    if job is not None and cluster != SLURM:
+    if asked.job is not None and cluster != SLURM:
         raise ValueError('job= gives options to Slurm, so it needs cluster="slurm"')
     if instruction_set is not None:
         known = numerics.LEVELS if cluster else numerics.instruction_sets()
         if instruction_set not in known and not (cluster and instruction_set.startswith("native ")):
             raise ValueError(f"instruction_set must be one of {known}; got {instruction_set!r}")
     if cluster is None:
-        return LocalLauncher(ranks, machines, instruction_set, spares)
-    from skerry.cluster.remote import finding, holder, launcher, protocol, slurm
+        return LocalLauncher(asked.ranks, asked.machines, instruction_set, spares)
+    from skerry.cluster.remote import finding, holder, launcher
 
-    slots = max(machines, -(-ranks // workers_per_core))
-    request = protocol.Request(
-        *(launcher.owner(), ranks, slots, b"", numerics.versions(), machines, spares),
-        memory=(memory_limit or 0) * -(-ranks // slots),
-        instruction_set=instruction_set,
-        job=slurm.job_options(job or {}),
-    )
     if cluster == SLURM:
-        start = partial(holder.start_process, slurm.__name__)
+        start = partial(holder.start_process, "skerry.cluster.remote.slurm.job")
         name = "the process that holds its Slurm job"
         engine = launcher.Engine("on Slurm", name, start, keep_failed=600.0, is_quick=False)
     else:
         name, connect = f"the head of the Ray cluster at {cluster}", finding.Finder(cluster).connect
         engine = launcher.Engine(f"at {cluster}", name, connect, keep_failed=3.0, is_quick=True)
-    return launcher.RemoteLauncher(engine, request, queue_timeout)
+    return launcher.RemoteLauncher(engine, _request(asked), queue_timeout)
+
+
+def job_script(asked: Resources) -> str:
+    from skerry.cluster.remote.slurm import commands, script
+
+    if asked.cluster != SLURM:
+        raise ValueError('only a mesh with cluster="slurm" has a job script')
+    request = _request(asked)
+    return script.script_for(request, commands.nodes_of(dict(request.job).get("partition"))).text
+
+
+def _request(asked: Resources) -> "Request":
+    from skerry.cluster.remote import launcher, protocol
+    from skerry.cluster.remote.slurm import script
+
+    ranks, slots = asked.ranks, max(asked.machines, -(-asked.ranks // asked.workers_per_core))
+    return protocol.Request(
+        *(launcher.owner(), ranks, slots, b"", numerics.versions(), asked.machines, asked.spares),
+        memory=(asked.memory_limit or 0) * -(-ranks // slots),
+        instruction_set=asked.instruction_set,
+        job=script.job_options(asked.job or {}) if asked.cluster == SLURM else (),
+        may_submit=bool(asked.job),
+    )

@@ -8,7 +8,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from skerry.booting import python_command
@@ -16,6 +16,7 @@ from skerry.cluster import numerics
 from skerry.cluster.messages import AgentInfo, AgentSettings
 from skerry.cluster.monitor import is_stopped
 from skerry.errors import MeshError
+from skerry.linux import is_readable
 from skerry.net import wire
 from skerry.net.watchdog import Watchdog
 from skerry.units import MiB
@@ -27,7 +28,8 @@ _ENVIRONMENT = {
     "MALLOC_MMAP_THRESHOLD_": str(1 * MiB),
     "MALLOC_TRIM_THRESHOLD_": str(4 * MiB),
 }
-_PATIENCE = 22.0  # seconds for an agent to start, or to end
+_PATIENCE = 22.0  # seconds for which an agent may be stopped as it starts, or take to end
+COLD_START = 900.0  # seconds for Python to start, on a busy machine or from a cold file system
 
 
 class AgentProcess:
@@ -46,14 +48,20 @@ class AgentProcess:
             self._process.stdin.write(wire.frame(settings))
             self._process.stdin.flush()
 
-    def info(self, patience: float) -> AgentInfo:
-        assert self._process.stdout
-        data, output, watchdog = b"", self._process.stdout.fileno(), Watchdog(patience)
-        with contextlib.suppress(TimeoutError):
-            watchdog.wait(output)
-            while more := os.read(output, MiB):
+    def info(self, patience: float, on_life: Callable[[], None] = lambda: None) -> AgentInfo:
+        """It waits while the agent is not stopped, and calls `on_life` at each tick of that."""
+        output, data = self._process.stdout, b""
+        assert output
+        stopped, starting = Watchdog(patience), Watchdog(COLD_START)
+        while not starting.expired():
+            if is_readable(output, stopped.remaining()):
+                if not (more := os.read(output.fileno(), MiB)):
+                    break
                 data += more
-                watchdog.wait(output)
+            elif stopped.expired(alive := not is_stopped(self._process.pid)):
+                break
+            elif alive:
+                on_life()
         try:
             info: AgentInfo = wire.parse(data, AgentInfo)
         except wire.Garbled:
@@ -81,6 +89,7 @@ class AgentProcess:
 class LocalLauncher:
     preload: tuple[str, ...] = ()
     lease, memory_needed = math.inf, 0
+    ends, can_renew, is_futile = math.inf, False, False
 
     def __init__(
         self, ranks: int, machines: int, instruction_set: str | None = None, spares: int = 0
@@ -92,7 +101,7 @@ class LocalLauncher:
         ]
         self._processes: list[AgentProcess] = []
         self.instruction_set = instruction_set
-        self.memory_per_worker = int(0.9 * machine_memory() / ranks)
+        self.memory_per_worker = int(0.9 * min(machine_memory(), _job_memory()) / ranks)
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         for machine, ranks in enumerate(self._shares):
@@ -137,6 +146,14 @@ def allow_many_files() -> None:
     with contextlib.suppress(ValueError, OSError):
         _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
+def _job_memory() -> float:
+    """What the Slurm job that we are in has of this node. Not every site enforces that."""
+    each = int(os.environ.get("SLURM_MEM_PER_CPU", 0)) * int(
+        os.environ.get("SLURM_CPUS_ON_NODE", 0)
+    )
+    return (int(os.environ.get("SLURM_MEM_PER_NODE", 0)) or each or math.inf) * MiB
 
 
 def machine_memory(root: Path = Path("/")) -> int:

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import pickle
+import re
 import signal
 import socket
 import sys
@@ -15,7 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from skerry.cluster.messages import FROM_ABOVE, AgentSettings, Done, Failed, Start, Stop, Work
-from skerry.errors import MeshError
+from skerry.errors import MeshError, misuse
 from skerry.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
 from skerry.net import values
 from skerry.net.channel import Channel
@@ -90,7 +91,7 @@ def _serve(
                 worker.transport = _transport(worker, message, settings, listeners, bell)
                 executor = Executor(worker)
                 interrupts.listen(worker)
-                free = 0 if message.spill is None else spill.open(message.spill)
+                free = 0 if message.spill is None else spill.open(_expanded(message.spill))
                 channel.send(frame(Done(0, {rank: values.encode(free // len(settings.ranks))})))
             elif isinstance(message, Work) and not message.batch:
                 board[Slot.BATCH] = message.number
@@ -130,6 +131,13 @@ def _transport(
     turns = ctypes.c_int64.from_buffer(worker.board, Slot.TURNS * worker.board.itemsize)
     transport.answer_pings(Responder(code, bell, ctypes.addressof(turns)))
     return transport
+
+
+def _expanded(folder: str) -> str:
+    """A node's scratch folder is often known only there, by a variable such as $TMPDIR."""
+    if unset := re.search(r"\$\{?\w+\}?", expanded := os.path.expandvars(folder)):
+        raise misuse(f"spill={folder!r} names {unset[0]}, which is not set on this machine")
+    return expanded
 
 
 def _printable(text: str) -> str:

@@ -1,5 +1,6 @@
 """The driver's end of one generation of workers: batches go out, and answers come back."""
 
+import math
 import os
 import pickle
 import secrets
@@ -23,7 +24,7 @@ from skerry.cluster.messages import (
     Work,
 )
 from skerry.cluster.relay import Child, Relay
-from skerry.errors import Cancelled, MeshError
+from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values, watchdog
 from skerry.net.watchdog import TICK, Ticker, Watchdog
 from skerry.net.wire import Garbled
@@ -47,6 +48,9 @@ class Launcher(Protocol):
     preload: tuple[str, ...]  # see `AgentSettings`
     memory_per_worker: int  # known once started
     instruction_set: str | None
+    ends: float  # when the engine will take the machines back, by the monotonic clock
+    can_renew: bool  # the driver will outlive that, and can ask again
+    is_futile: bool  # if the time ran out now, the next job would get no further than this one
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         """Get every agent running, or raise `MeshError`. Agents are numbered from 0, in order."""
@@ -131,7 +135,7 @@ class Session:
             try:
                 self.disk_per_worker: int = min(self.wait().values(), default=0)  # to spill to
             except MeshError as error:
-                raise FalseStart(*error.args) from None
+                raise misuse(*error.args) if self.lasting else FalseStart(*error.args) from None
         except BaseException:
             self.close()
             raise
@@ -139,6 +143,11 @@ class Session:
     @property
     def busy(self) -> bool:
         return self._finished < self._sent
+
+    @property
+    def finished(self) -> int:
+        """The last batch that every rank has finished."""
+        return self._finished
 
     @property
     def readings(self) -> Sequence[Reading]:
@@ -163,7 +172,9 @@ class Session:
         self.close()
 
     def wait_for_room(self) -> None:
-        self._wait_until(self._sent - _WINDOW + 1)
+        # A checkpoint before a job's time limit must wait for all that is in flight.
+        window = _WINDOW if math.isinf(self._launcher.ends) else 2
+        self._wait_until(self._sent - window + 1)
 
     def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None:
         packed = [(frozenset(ranks), pickle.dumps(data, 5)) for ranks, data in payloads]

@@ -17,7 +17,8 @@ from typing import Literal, NamedTuple, Self
 
 import numpy as np
 
-from skerry.cluster.launchers import choose_launcher, default_lease
+from skerry.cluster import allowance
+from skerry.cluster.launchers import Resources, choose_launcher, default_lease, job_script
 from skerry.cluster.session import Session
 from skerry.driver import current, hooks, progress, sites
 from skerry.driver.cells import cells
@@ -28,11 +29,12 @@ from skerry.driver.recovery.cleanup import Cleanup
 from skerry.driver.recovery.laggards import Laggards
 from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
+from skerry.driver.recovery.time_limit import TimeLimit
 from skerry.errors import Cancelled, MeshError
 from skerry.io.store.cluster import choose_store
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
-from skerry.units import parse_bytes
+from skerry.units import format_bytes, parse_bytes
 
 _log = logging.getLogger("skerry")
 _REPORT = Report()
@@ -64,7 +66,8 @@ class Mesh:
     Args:
         cluster: "slurm"; or `HOST[:PORT]` of a Ray cluster's head, or the list given to
             `skerry node --head`. By default the workers are local processes.
-        job: Options for Slurm, by their long names, such as `{"time": "2:00:00"}`.
+        job: Options for Slurm, by their long names, such as `{"time": "2:00:00"}`, and
+            "prologue", "python", "ports", "interface" and "output"; see docs/slurm.md.
         spares: Machines of a cluster to hold in reserve, to take over from lost or slow ones.
         machines: How many stand-in machines to spread the workers over, with TCP between them.
             On a cluster, the fewest real ones to use.
@@ -79,7 +82,8 @@ class Mesh:
             spilled. A cluster is asked for this much. By default, a worker's share of its machine.
             A dry run has no default.
         spill: A folder on each machine, for arrays that do not fit in memory. By default, a
-            temporary one on a real disk. With False, what does not fit is refused.
+            temporary one on a real disk. It may name their variables, as "$TMPDIR" does.
+            With False, what does not fit is refused.
         deadline: Seconds of silence after which a worker counts as lost.
         shard_above: Arrays of more bytes than this are sharded by default.
         on_failure: "raise", or "recover" to call `recover()` by itself and carry on, and to
@@ -145,12 +149,13 @@ class Mesh:
         self._pid, self._closing = os.getpid(), threading.Event()
         self._store = choose_store(store, cluster, machines, dry_run)
         self._cleanup = Cleanup(store, cluster, machines)
+        self._resources = Resources(
+            *(self.size, cluster, machines, workers_per_core, instruction_set),
+            *(ledger.limit, job, spares),
+        )
         if not dry_run:
             cells.make_way()
-            self._launcher = choose_launcher(
-                *(self.size, cluster, machines, workers_per_core, queue_timeout, instruction_set),
-                *(ledger.limit, job, spares),
-            )
+            self._launcher = choose_launcher(self._resources, queue_timeout)
             start = partial(self._new_session, deadline, transport, bool(encrypt), memory_limit)
             try:
                 self._open(start, recovers=on_failure == "recover")
@@ -169,6 +174,7 @@ class Mesh:
         shelve = partial(saving.shelve, self._cleanup.new_name) if store else None
         program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve)
         self._laggards = Laggards(program, self._supervisor, program.checkpoints, launcher)
+        self._time_limit = TimeLimit(program, self._supervisor, program.checkpoints, launcher)
         program.graph.keeps_lineage, program.retrying = True, self._supervisor.retrying
         program.cancel = self._supervisor.cancel
         threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
@@ -198,6 +204,12 @@ class Mesh:
             self._store.look_for_disks()
         # After a recovery, workers may have to share fewer machines.
         ledger.limit = int(memory_limit or launcher.memory_per_worker)
+        if self.cluster and ledger.limit > launcher.memory_per_worker:
+            ledger.limit = launcher.memory_per_worker
+            _log.warning(
+                "skerry: memory_limit is lowered to %s, which is all that the cluster gave",
+                format_bytes(ledger.limit),
+            )
         ledger.disk = None if self._spill is None else session.disk_per_worker
         return session
 
@@ -210,6 +222,15 @@ class Mesh:
     def instruction_set(self) -> str | None:
         """What the workers' arithmetic was held to. Results repeat wherever this is the same."""
         return None if self.dry_run else self._launcher.instruction_set
+
+    @property
+    def time_left(self) -> float:
+        """Seconds until the time limit of the mesh's Slurm job. Infinite if it has none."""
+        return math.inf if self.dry_run else max(0.0, self._launcher.ends - time.monotonic())
+
+    def job_script(self) -> str:
+        """The batch script that asks Slurm for this mesh. A dry run has it, and sends nothing."""
+        return job_script(self._resources)
 
     @property
     def workers(self) -> list[WorkerInfo]:
@@ -345,6 +366,7 @@ class Mesh:
             with contextlib.suppress(MeshError, Cancelled, CancelledError):
                 self._program.flush_if_idle()
                 self._release_if_wanted()
+                self._time_limit.look()
             self._laggards.look()
 
     def _release_if_wanted(self) -> None:
@@ -370,7 +392,7 @@ def default_mesh() -> Mesh:
     with _starting:
         if mesh := current.newest():
             return mesh
-        cores = len(os.sched_getaffinity(0))
+        cores, memory = allowance.unasked()
         rows = max(n for n in range(1, math.isqrt(cores) + 1) if cores % n == 0)
-        cells.forget(mesh := Mesh((rows, cores // rows)))
+        cells.forget(mesh := Mesh((rows, cores // rows), memory_limit=memory and memory // cores))
         return mesh

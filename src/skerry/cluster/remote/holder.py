@@ -26,8 +26,11 @@ class Allocation(Protocol):
     def poll(self) -> Waiting | Granted | Ended:
         """Its state now. This is called often, and must not wait for long."""
 
-    def confirm(self, diagnose: bool) -> None:
-        """Called before each renewal is answered. To `diagnose`, learn if the engine ended it."""
+    def confirm(self, renewal: Renew) -> None:
+        """Called before each renewal is answered, to look into any trouble that it reports."""
+
+    def time_left(self) -> float:
+        """Seconds until the engine ends it."""
 
     def is_wanted(self) -> bool:
         """Whether an idle mesh should give it back."""
@@ -63,14 +66,14 @@ def _follow(driver: Channel, allocation: Allocation) -> Ended:
         renewals = driver.receive(Renew)
         if renewals:
             lease = Watchdog(renewals[-1].lease)
-            allocation.confirm(any(renewal.diagnose for renewal in renewals))
+            allocation.confirm(max(renewals, key=lambda renewal: renewal.diagnose))
         if isinstance(state := allocation.poll(), Ended):
             return state
         if state != told:
             driver.put(told := state, PATIENCE)
         if renewals:
             wanted = renewals[-1].ask_queue and allocation.is_wanted()
-            driver.put(Renewed(renewals[-1].number, wanted), PATIENCE)
+            driver.put(Renewed(renewals[-1].number, wanted, allocation.time_left()), PATIENCE)
         if reach.expired(alive=not watchdog.is_unanswered(driver.sock)):
             raise reach.error()
         if lease.expired() and isinstance(state, Granted):

@@ -12,7 +12,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
@@ -30,6 +30,7 @@ from skerry.cluster.remote.protocol import (
     Renew,
     Renewed,
     Request,
+    Starting,
     Waiting,
     connect,
 )
@@ -47,6 +48,10 @@ _START = 20.0  # seconds for a machine to start, however short the mesh's deadli
 _ANSWER = 4.0  # seconds for a holder or a pilot that is already running to answer
 _SAY_AFTER, _SAY_AGAIN = 1.5, 10.0  # seconds before a wait is logged, and logged again
 _AT_ONCE = 256  # pilots that are called together
+_FUTILE = (
+    ", and none of its work could be checkpointed, so the next would get no further. Give the job "
+    "more time, or the mesh a store=, or call mesh.wait() between long steps"
+)
 
 
 class Engine(NamedTuple):
@@ -67,7 +72,7 @@ class _Allocation:
         self._silence = watchdog.Watchdog(patience)
         self._sent = self._answered = 0
         self.state: Waiting | Granted | Ended = Waiting("it has just been asked for")
-        self.wanted = False
+        self.wanted, self.ends = False, math.inf
         self._send(request)
 
     def hear(self, within: float = 0.0) -> None:
@@ -76,7 +81,8 @@ class _Allocation:
                 for message in self._channel.receive(FROM_A_HOLDER):
                     self._silence.feed()
                     if isinstance(message, Renewed):
-                        self._answered, self.wanted = message
+                        self._answered, self.wanted, time_left = message
+                        self.ends = time.monotonic() + time_left
                     else:
                         self.state = message
             if self._silence.expired(alive=self._answered == self._sent):
@@ -84,14 +90,14 @@ class _Allocation:
         except OSError as error:
             self._lose(error)
 
-    def renew(self, lease: float, ask_queue: bool = False, diagnose: bool = False) -> None:
+    def renew(self, lease: float, **questions: Any) -> None:
         self._sent += 1
-        self._send(Renew(self._sent, lease, ask_queue, diagnose))
+        self._send(Renew(self._sent, lease, **questions))
 
-    def confirm(self, lease: float, diagnose: bool = False) -> bool:
+    def confirm(self, lease: float, **questions: Any) -> bool:
         """Whether the holder answers now, and still has the machines."""
         self.hear()
-        self.renew(lease, diagnose=diagnose)
+        self.renew(lease, **questions)
         deadline = watchdog.Watchdog(_ANSWER)
         while isinstance(self.state, Granted) and self._answered < self._sent:
             if deadline.expired():
@@ -121,6 +127,7 @@ class RemoteLauncher:
 
     preload: tuple[str, ...] = ()
     lease, memory_needed = math.inf, 0
+    ends, can_renew, is_futile = math.inf, True, False
 
     def __init__(
         self, engine: Engine, request: Request, queue_timeout: float | None = None
@@ -154,6 +161,7 @@ class RemoteLauncher:
             self.stop()
             raise
         self._failed = self._vacating = False
+        self.trouble(0)  # which learns when the allocation ends
         return agents
 
     def trouble(self, elapsed: float) -> str | None:
@@ -162,15 +170,19 @@ class RemoteLauncher:
                 return None
             allocation.hear()
             if elapsed and not self._failed:
-                allocation.renew(self._term, time.monotonic() < self._asked_queue + _ANSWER)
+                is_asked = time.monotonic() < self._asked_queue + _ANSWER
+                allocation.renew(self._term, ask_queue=is_asked)
+            self.ends = allocation.ends
             return allocation.state.reason if isinstance(allocation.state, Ended) else None
 
     def diagnose(self) -> Failed | None:
         with self._lock:
             if allocation := self._allocation:
                 allocation.confirm(self._term, diagnose=True)
-                if isinstance(allocation.state, Ended):
-                    return Failed(allocation.state.reason, lasting=allocation.state.lasting)
+                if isinstance(ended := allocation.state, Ended):
+                    if ended.timed_out and self.is_futile:
+                        return Failed(ended.reason + _FUTILE, lasting=True)
+                    return Failed(ended.reason, lasting=ended.lasting)
             return None
 
     def was_evicted(self) -> bool:
@@ -271,12 +283,16 @@ class RemoteLauncher:
         self._allocation = allocation = _Allocation(self._engine, request, silence)
         allocation.renew(self._term)
         grant = self._await_grant(allocation)
+        allocation.renew(self._term)
+        self.can_renew = not grant.has_driver
         self._agree(grant)
         self._seats = list(grant.offers[: len(grant.offers) - grant.spares][: request.workers])
         self._blamed -= {offer.id for offer in grant.offers}
         seated = self._seat(self._call(grant.offers, request.patience))
         if len(seated) < len(self._seats):
             silent = next(offer for offer in self._seats if offer.id in self._blamed)
+            allocation.confirm(self._term, diagnose=True, unreachable=(silent.id,))
+            self._raise_if_ended(allocation)
             raise self._false_start(f"{_name(silent)} did not answer: paused, cut off or lost")
         return seated
 
@@ -305,14 +321,18 @@ class RemoteLauncher:
             if ticker.tick():
                 allocation.renew(self._term)
             allocation.hear(within=0.1)
-        if isinstance(state, Ended):
+        self._raise_if_ended(allocation)
+        assert isinstance(state, Granted)
+        if not 0 <= state.spares < len(state.offers) or min(o.cores for o in state.offers) < 1:
+            raise self._false_start("it was granted no machines")
+        return state
+
+    def _raise_if_ended(self, allocation: _Allocation) -> None:
+        if isinstance(state := allocation.state, Ended):
             self._blamed.update(state.suspects)
             if state.lasting:
                 raise misuse(f"{self._what} could not start: {state.reason}")
             raise self._false_start(state.reason)
-        if not 0 <= state.spares < len(state.offers) or min(o.cores for o in state.offers) < 1:
-            raise self._false_start("it was granted no machines")
-        return state
 
     def _agree(self, grant: Granted) -> None:
         """Every machine must have the driver's software, and run one instruction set."""
@@ -383,7 +403,9 @@ class RemoteLauncher:
         def start(offer: Offer) -> AgentInfo:
             own = settings[offer.id]
             links[offer.id].put(own, patience)
-            answer = links[offer.id].take(AgentInfo | Refused, patience)
+            answer = Starting()
+            while isinstance(answer, Starting):
+                answer = links[offer.id].take(AgentInfo | Refused | Starting, patience)
             if isinstance(answer, Refused):
                 raise OSError(answer.reason)
             if (answer.machine, tuple(answer.workers)) != (own.machine, own.ranks):
@@ -400,6 +422,9 @@ class RemoteLauncher:
         agents.sort(key=lambda agent: agent.machine)
         self._check_numerics(agents)
         self.memory_per_worker = min(offer.memory // len(ranks) for offer, ranks in shares)
+        # A recovery can ask for no more than the first machines had to give.
+        each = self.memory_per_worker * -(-self._request.workers // self._request.slots)
+        self._request = self._request._replace(memory=min(self._request.memory, each))
         return agents
 
     def _each(

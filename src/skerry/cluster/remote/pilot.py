@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 from skerry.cluster import numerics
 from skerry.cluster.local import AgentProcess
 from skerry.cluster.messages import AgentSettings
-from skerry.cluster.remote.protocol import PILOT, Offer, Refused
+from skerry.cluster.remote.protocol import PILOT, Offer, Refused, Starting
 from skerry.errors import MeshError
 from skerry.linux import is_readable
 from skerry.net import connections, tls
@@ -70,7 +70,7 @@ class Pilot:
                 self.stop()  # two generations must never share the machine's memory
                 agent = self._agent = AgentProcess(settings)
             try:
-                link.put(agent.info(_PATIENCE), _PATIENCE)
+                link.put(agent.info(_PATIENCE, lambda: link.put(Starting(), _PATIENCE)), _PATIENCE)
                 while not is_readable(link.sock, _PATIENCE) or not link.receive(AgentSettings):
                     pass
             except MeshError as error:

@@ -1,5 +1,6 @@
 """What a launcher, its holder, its pilots and the nodes of `skerry node` say to one another."""
 
+import math
 import socket
 from typing import NamedTuple
 
@@ -29,6 +30,7 @@ class Request(NamedTuple):
     avoid: tuple[str, ...] = ()  # ids of machines that have failed this mesh
     patience: float = 20.0  # seconds for the next pilot to start, once the machines are granted
     job: tuple[tuple[str, str | None], ...] = ()  # Slurm's options; a flag has no value
+    may_submit: bool = False  # a new job, if the one that the driver is in is too small
 
 
 class Offer(NamedTuple):
@@ -55,6 +57,7 @@ class Granted(NamedTuple):
     offers: tuple[Offer, ...]
     spares: int = 0  # how many of them are to be held in reserve
     instruction_sets: tuple[str, ...] = ()  # if any, those that the whole cluster can run
+    has_driver: bool = False  # the driver is inside it, and will end with it
 
 
 class Ended(NamedTuple):
@@ -64,6 +67,7 @@ class Ended(NamedTuple):
     lasting: bool = False  # to ask again would not help
     suspects: tuple[str, ...] = ()  # ids of machines whose pilots did not start
     expired: bool = False  # its lease was not renewed
+    timed_out: bool = False  # it met its time limit
 
 
 class Renew(NamedTuple):
@@ -73,11 +77,17 @@ class Renew(NamedTuple):
     lease: float  # seconds from now, after which the allocation may be given back
     ask_queue: bool = False
     diagnose: bool = False  # the mesh has just failed, perhaps because the engine ended it
+    unreachable: tuple[str, ...] = ()  # ids of machines whose pilots the driver could not call
 
 
 class Renewed(NamedTuple):
     number: int
     wanted: bool = False  # if asked: whether an idle mesh should give its machines back
+    time_left: float = math.inf  # seconds until the engine ends the allocation
+
+
+class Starting(NamedTuple):
+    """A pilot says this every tick, while its agent is still importing."""
 
 
 class Refused(NamedTuple):

@@ -6,6 +6,7 @@ holder beside the driver. On `skerry node`'s, the head runs the holders, so a dr
 
 import json
 import logging
+import math
 import os
 import re
 import secrets
@@ -20,7 +21,7 @@ import ray
 from ray.util import placement_group, placement_group_table, remove_placement_group
 from ray.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
-from skerry.cluster.local import machine_memory
+from skerry.cluster.local import COLD_START, machine_memory
 from skerry.cluster.remote import holder, probes
 from skerry.cluster.remote.pilot import Pilot
 from skerry.cluster.remote.placement import RayNode, Shape, shape_for
@@ -30,6 +31,7 @@ from skerry.cluster.remote.protocol import (
     Granted,
     MeshStatus,
     Offer,
+    Renew,
     Request,
     Waiting,
 )
@@ -180,16 +182,19 @@ class RayGroup:
         self._starting: dict[Any, dict[str, Any]] = {}  # the machine that owes each offer
         self._offers: list[Offer] = []
         self._state: Waiting | Granted | Ended = Waiting("")
-        self._heard = self._looked = 0.0
+        self._heard = self._looked = self._launched = 0.0
 
     def poll(self) -> Waiting | Granted | Ended:
         if isinstance(self._state, Waiting):
             self._state = self._start() if self._actors else self._place(self._state)
         return self._state
 
-    def confirm(self, diagnose: bool) -> None:
+    def confirm(self, renewal: Renew) -> None:
         """Any call to the head will do: while it is silent, the driver's renewals go unanswered."""
         ray.util.list_named_actors()
+
+    def time_left(self) -> float:
+        return math.inf
 
     def is_wanted(self) -> bool:
         free = sum(node.cores for node in _nodes() if node.answers)
@@ -271,7 +276,7 @@ class RayGroup:
             outline |= {"address": node["NodeManagerAddress"], "cores": resources["CPU"]}
             outline |= {"memory": resources.get("memory", 2**62)}
             self._ask(outline | {"bundle": bundles[key], "taken": cores, "tries": 1})
-        self._heard = time.monotonic()
+        self._heard = self._launched = time.monotonic()
 
     def _ask(self, node: dict[str, Any]) -> None:
         inside = PlacementGroupSchedulingStrategy(self._group, node["bundle"])
@@ -298,6 +303,11 @@ class RayGroup:
         if late and time.monotonic() - self._heard < patience:
             return self._state
         if len(late) > self._shape.spares:
+            # Where Ray still answers, the machine is only busy, or its file system cold.
+            is_early = time.monotonic() - self._launched < COLD_START
+            slow = {node.id for node in _nodes() if node.answers and is_early}
+            if len(late := [node for node in late if node["id"] not in slow]) <= self._shape.spares:
+                return self._state
             names = ", ".join(f"machine {node['name']} ({node['address']})" for node in late[:4])
             reason = f"{names} did not start in {patience:g} s: paused, cut off or lost"
             return Ended(reason, suspects=tuple(node["id"] for node in late))

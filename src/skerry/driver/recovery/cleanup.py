@@ -24,6 +24,7 @@ _PAUSES = (0, 2, 10, 60, 600)  # seconds before each attempt
 _log = logging.getLogger("skerry")
 # These finish the work of meshes that could not reach their stores, once this process has ended.
 _waiting: list[subprocess.Popen[bytes]] = []
+_AWAIT_DEATH = 'trap "" USR1 USR2; read _ || exec "$@"'  # a batch system's warnings are not for it
 
 
 class Cleanup:
@@ -52,7 +53,7 @@ class Cleanup:
         if self._process is None:
             # It waits as a shell, which costs no memory, and where a notebook's restart misses it.
             self._process = subprocess.Popen(
-                ["/bin/sh", "-c", 'read _ || exec "$@"', "skerry-cleanup", *self._command],
+                ["/bin/sh", "-c", _AWAIT_DEATH, "skerry-cleanup", *self._command],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,

@@ -51,6 +51,11 @@ class Supervisor:
         return () if self.released else self.current.agents
 
     @property
+    def newest(self) -> Session:
+        """The current one, or one that is replaying and will take its place."""
+        return self._newest
+
+    @property
     def failure(self) -> str | None:
         return self.current.failure
 

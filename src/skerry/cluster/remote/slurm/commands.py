@@ -1,0 +1,89 @@
+"""Questions to Slurm, in the output formats that its manual pages define."""
+
+import contextlib
+import math
+import os
+import re
+import subprocess
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from skerry.units import parse_bytes
+
+_ANSWER = 3.0  # seconds for the controller to answer
+# These say where the cluster is. Slurm's other variables would be taken for options.
+_KEPT = ("SLURM_CONF", "SLURM_CONF_SERVER", "SLURM_CLUSTERS", "SLURM_JWT")
+_PREFIXES = ("SLURM_", "SLURMD_", "SRUN_", "SQUEUE_", "SINFO_", "SCANCEL_")
+
+
+class Node(NamedTuple):
+    cpus: int
+    kind: str  # what Slurm knows of its processors
+
+
+class JobStatus(NamedTuple):
+    state: str
+    start: str  # as 2030-01-31T23:59:00. For a job that is pending, it is an estimate
+    time_left: float  # seconds
+    nodes: str  # as n[1-4]
+    reason: str
+
+
+def environment() -> dict[str, str]:
+    """Ours, as it would be outside any job."""
+    return {k: v for k, v in os.environ.items() if k in _KEPT or not k.startswith(_PREFIXES)}
+
+
+def ask(*command: str, patience: float | None = _ANSWER) -> str:
+    """What one of Slurm's commands prints, or nothing if it fails or the controller is away."""
+    return _run(command, patience)[0]
+
+
+def _run(command: Sequence[str], patience: float | None) -> tuple[str, str]:
+    with contextlib.suppress(OSError, subprocess.SubprocessError):
+        done = subprocess.run(
+            command,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=patience,
+            env=environment(),
+        )
+        return done.stdout.strip(), done.stderr
+    return "", ""
+
+
+def status_of(job: str, patience: float | None = _ANSWER) -> JobStatus | None:
+    """None if the controller is away."""
+    command = "squeue", "--noheader", "--states=all", f"--jobs={job}", "--format=%T|%S|%L|%N|%r"
+    output, complaint = _run(command, patience)
+    for line in output.splitlines():
+        if len(fields := line.split("|", 4)) == 5:
+            state, start, left, nodes, reason = fields
+            return JobStatus(state, start, _seconds(left), nodes, reason)
+    return JobStatus("FORGOTTEN", "", 0.0, "", "") if "Invalid job id" in complaint else None
+
+
+def _seconds(duration: str) -> float:
+    """Slurm writes [[days-]hours:]minutes:seconds, "UNLIMITED", or "INVALID" past the limit."""
+    if not duration[:1].isdigit():
+        return 0.0 if duration == "INVALID" else math.inf
+    parts = reversed(re.split("[-:]", duration))
+    return float(sum(int(part) * unit for part, unit in zip(parts, (1, 60, 3600, 86400))))
+
+
+def memory_of(job: str) -> tuple[int, bool] | None:
+    """The job's bytes, and whether they are for each CPU or each node. None if it has no limit."""
+    description = ask("scontrol", "show", "job", job, patience=None)
+    if not (match := re.search(r"MinMemory(CPU|Node)=([\d.]+[KMGT])", description)):
+        return None
+    return parse_bytes(match[2]), match[1] == "CPU"
+
+
+def nodes_of(partition: str | None) -> dict[str, Node]:
+    rows = (line.split("|") for line in ask("sinfo", "-hN", "-o%P|%N|%c|%z %f").splitlines())
+    return {
+        name: Node(int(cpus), kind)
+        for listed, name, cpus, kind in (row for row in rows if len(row) == 4 and row[2].isdigit())
+        if (listed.rstrip("*") in partition.split(",") if partition else listed.endswith("*"))
+    }

@@ -1,0 +1,301 @@
+"""The life of a mesh's Slurm job, as its holder leads it: submitted, queued, started and ended."""
+
+import contextlib
+import math
+import os
+import re
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Iterable
+from functools import partial
+from pathlib import Path
+from typing import TextIO
+
+from skerry.cluster.remote import holder
+from skerry.cluster.remote.protocol import Ended, Granted, Renew, Request, Waiting
+from skerry.cluster.remote.slurm import commands
+from skerry.cluster.remote.slurm.commands import JobStatus
+from skerry.cluster.remote.slurm.script import USABLE, Script, script_for
+from skerry.cluster.remote.slurm.step import Step
+from skerry.linux import end_with_parent
+from skerry.net.watchdog import Watchdog
+
+_ASK_SOONEST, _ASK_LATEST = 0.1, 30.0  # seconds between questions about the job
+_COMPLETING = 2.0  # seconds to wait for a job that is ending to say how
+_QUEUED = ("PENDING", "CONFIGURING")
+_ALIVE = (*_QUEUED, "RUNNING", "RESIZING", "SIGNALING")
+_ENDINGS = {
+    "TIMEOUT": "ran out of time",
+    "DEADLINE": "ran out of time",
+    "PREEMPTED": "was pre-empted",
+    "SUSPENDED": "was pre-empted, and suspended",
+    "CANCELLED": "was cancelled",
+    "NODE_FAIL": "lost a node",
+    "OUT_OF_MEMORY": "ran out of memory",
+}
+_REASONS = {
+    "Resources": "the nodes that it needs are busy",
+    "Priority": "jobs of higher priority are ahead of it",
+}
+
+
+def _fits_this_job(request: Request) -> bool:
+    """Whether the driver is in a job already, and one that will do."""
+    if "SLURM_JOB_ID" not in os.environ:
+        return False
+    # Slurm writes [4, 4, 2] as "4(x2),2".
+    runs = re.findall(r"(\d+)(?:\(x(\d+)\))?", os.environ.get("SLURM_JOB_CPUS_PER_NODE", ""))
+    cpus = [int(count) for count, times in runs for _ in range(int(times or 1))]
+    working = cpus[: max(0, len(cpus) - request.spares)]
+    if sum(working) >= request.slots and len(working) >= request.machines:
+        return True
+    if request.may_submit:  # A notebook may itself be a small job.
+        return False
+    raise ValueError(
+        f"it needs {request.slots} cores on at least {request.machines} nodes, with "
+        f"{request.spares} spare nodes, and this script is in Slurm job "
+        f"{os.environ['SLURM_JOB_ID']}, which has {sum(cpus)} cores on {len(cpus)} nodes. Raise "
+        f"workers_per_core, or pass job={{...}} to submit another job"
+    )
+
+
+class SlurmJob:
+    """A thread talks to Slurm, so that a slow controller never makes the holder seem lost."""
+
+    def __init__(self, request: Request) -> None:
+        if not shutil.which("srun"):
+            raise ValueError("there is no `srun` here. Run this on a login node of the cluster")
+        self._request, self._options = request, dict(request.job)
+        self._is_ours = not _fits_this_job(request)
+        self._id = "" if self._is_ours else os.environ["SLURM_JOB_ID"]
+        self._state: Waiting | Granted | Ended = Waiting("Slurm has not answered yet")
+        self._step: Step | None = None
+        self._salloc: subprocess.Popen[str] | None = None
+        self._ends = math.inf  # by the monotonic clock
+        self._released = threading.Event()
+        self._thread = threading.Thread(target=self._live, daemon=True)
+        self._thread.start()
+
+    def poll(self) -> Waiting | Granted | Ended:
+        return self._state
+
+    def confirm(self, renewal: Renew) -> None:
+        if not (self._step and isinstance(self._state, Granted)):
+            return
+        if renewal.unreachable and self._step.answering(renewal.unreachable):
+            offer = self._step.offers[renewal.unreachable[0]]
+            self._state = Ended(
+                f"machine {offer.name} answers through Slurm, but not on port {offer.place[1]} of "
+                f"{offer.place[0]}, so a firewall is in the way. Name ports that are open, as in "
+                f"job={{'ports': '7400-7499'}}, or another 'interface', or run this in a batch job",
+                lasting=True,
+            )
+        elif renewal.diagnose and (ended := self._ending(commands.status_of(self._id))):
+            self._state = ended
+
+    def is_wanted(self) -> bool:
+        """Idle nodes are charged for, and a site may hide its queue."""
+        return self._is_ours
+
+    def time_left(self) -> float:
+        return self._ends - time.monotonic()
+
+    def release(self) -> None:
+        self._released.set()
+        self._thread.join()
+
+    def _live(self) -> None:
+        try:
+            ended = self._follow()
+        except Exception as error:  # A driver that was not told would wait for ever.
+            ended = Ended(str(error), lasting=True)
+        if not isinstance(self._state, Ended):
+            self._state = ended
+        self._give_back()
+
+    def _follow(self) -> Ended:
+        nodes = commands.nodes_of(self._options.get("partition")) if self._is_ours else {}
+        script = script_for(self._request, nodes)
+        if self._is_ours and (refusal := self._submit(script)):
+            return refusal
+        if not (status := self._queue()):
+            return Ended("the mesh was closed")
+        if status.state not in _ALIVE:
+            return self._ending(status) or Ended(f"Slurm job {self._id} ended before it started")
+        self._note_time_left(status)
+        self._state = Waiting(f"Slurm job {self._id} is starting", placed=True)
+        names = commands.ask("scontrol", "show", "hostnames", status.nodes, patience=None).split()
+        words = ["own" if self._is_ours else "step", self._request.key.hex()]
+        words += [self._options.get(key) or "" for key in ("interface", "ports")]
+        step = self._step = Step(self._id, names, script.text, words, self._open_log(script))
+        if isinstance(grant := self._await_pilots(step), Ended):
+            return grant
+        # The next job may get other processors, and must give the same bits.
+        if len(set(nodes.values())) > 1 and "constraint" not in self._options:
+            grant = grant._replace(instruction_sets=("x86-64-v3", "x86-64-v2"))
+        self._state, asked = grant, time.monotonic()
+        while not (step.has_ended or self._released.wait(_ASK_SOONEST)):
+            if time.monotonic() - asked > _ASK_LATEST:  # Its limit may have been changed.
+                asked, status = time.monotonic(), commands.status_of(self._id)
+                if ended := self._ending(status):
+                    return ended
+                self._note_time_left(status)
+        return self._obituary(step) if step.has_ended else Ended("the mesh was closed")
+
+    def _submit(self, script: Script) -> Ended | None:
+        """Slurm ends a batch job that loses its first node, however many spares it has.
+
+        So a mesh with spares first asks for an allocation with no script, if the site allows that.
+        """
+        if self._request.spares and self._allocate(script):
+            return None
+        command = "sbatch", "--parsable", "--no-requeue", "--output=/dev/null", *script.arguments
+        environment = commands.environment()
+        sent = subprocess.run(
+            command, input=script.text, capture_output=True, text=True, env=environment
+        )
+        if not sent.returncode and (number := re.search(r"^\d+", sent.stdout, re.MULTILINE)):
+            self._id = number[0]
+            return None
+        said = _quoted(sent.stderr.splitlines())
+        if "contact slurm controller" in said or "timed out" in said:
+            return Ended(f"Slurm's controller cannot be reached:{said}")
+        return Ended(f"Slurm rejected the job:{said}", lasting=True)
+
+    def _allocate(self, script: Script) -> bool:
+        """The allocation lasts as long as `cat`, which ends when its input closes."""
+        self._salloc = subprocess.Popen(
+            ["salloc", "--no-bell", *script.arguments, "cat"],
+            stdin=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            env=commands.environment(),
+            preexec_fn=partial(end_with_parent, signal.SIGHUP),
+        )
+        assert self._salloc.stderr
+        for line in self._salloc.stderr:
+            if number := re.search(r"job allocation (\d+)", line):
+                self._id = number[1]
+                return True
+        self._salloc = None
+        return False
+
+    def _queue(self) -> JobStatus | None:
+        """Wait for the job to start. The longer that takes, the less often Slurm is asked."""
+        began, pause = time.monotonic(), 0.0
+        while not self._released.wait(pause):
+            if status := commands.status_of(self._id, patience=None):
+                if status.state not in _QUEUED:
+                    return status
+                self._state = Waiting(_why_it_waits(self._id, status))
+            pause = min(max(_ASK_SOONEST, (time.monotonic() - began) / 10), _ASK_LATEST)
+        return None
+
+    def _open_log(self, script: Script) -> TextIO | None:
+        if not (pattern := self._options.get("output")):
+            return None
+        path = Path(pattern.replace("%j", self._id)).expanduser()
+        path.parent.mkdir(parents=True, exist_ok=True)
+        log = path.open("a")
+        print(f"Slurm job {self._id}: {' '.join(script.arguments)}", file=log, flush=True)
+        return log
+
+    def _await_pilots(self, step: Step) -> Granted | Ended:
+        """A node that says that Python is still starting is waited for, unless a spare will do."""
+        request, count = self._request, 0
+        memory, quiet = commands.memory_of(self._id), Watchdog(request.patience)
+        while missing := [name for name in step.nodes if name not in step.offers]:
+            is_quiet, count = quiet.expired(alive=len(missing) != count), len(missing)
+            if is_quiet and len(missing) <= request.spares:
+                break
+            if step.has_ended or len(step.failed) > request.spares:
+                return self._obituary(step)
+            if len(silent := step.silent(request.patience)) > request.spares:
+                reason = (
+                    f"machine {', '.join(silent[:4])} of Slurm job {self._id} did not start in "
+                    f"{request.patience:g} s: paused, cut off or lost"
+                )
+                if len(silent) == len(step.nodes):
+                    reason += ". If it is sound, a firewall may keep it from the ports of `srun`"
+                return Ended(reason + _quoted(step.said), suspects=tuple(silent))
+            if self._released.wait(0.02):
+                return Ended("the mesh was closed")
+        offers = [step.offers[name] for name in step.nodes if name not in missing]
+        if memory:
+            each, is_per_cpu = USABLE * memory[0], memory[1]
+            offers = [o._replace(memory=int(each * (o.cores if is_per_cpu else 1))) for o in offers]
+        return Granted(tuple(offers), request.spares - len(missing), has_driver=not self._is_ours)
+
+    def _note_time_left(self, status: JobStatus | None) -> None:
+        if status and status.state == "RUNNING":
+            self._ends = time.monotonic() + status.time_left
+
+    def _ending(self, status: JobStatus | None) -> Ended | None:
+        """While a job is completing, Slurm does not say how it ended, unless by its time limit."""
+        deadline = Watchdog(_COMPLETING)
+        while status and status.state == "COMPLETING" and not deadline.expired():
+            if status.reason == "TimeLimit":
+                status = status._replace(state="TIMEOUT")
+            else:
+                time.sleep(0.2)
+                status = commands.status_of(self._id)
+        if not status or status.state not in _ENDINGS:
+            return None
+        # Somebody chose to cancel it, so it should not be submitted again unasked.
+        reason, lasting = (
+            f"Slurm job {self._id} {_ENDINGS[status.state]}",
+            status.state == "CANCELLED",
+        )
+        return Ended(reason, lasting, timed_out=status.state == "TIMEOUT")
+
+    def _obituary(self, step: Step) -> Ended:
+        if ended := self._ending(commands.status_of(self._id)):
+            return ended
+        if step.failed:
+            reason = f"the prologue or Python failed on machine {step.failed[0]}"
+            is_everywhere = not step.offers and len(step.failed) == len(step.nodes)
+            return Ended(reason + _quoted(step.said), is_everywhere, tuple(step.failed))
+        if silent := step.silent(self._request.patience / 4):
+            reason = f"Slurm job {self._id} could not be started on machine {silent[0]}"
+            return Ended(reason + _quoted(step.said), suspects=tuple(silent))
+        return Ended(f"Slurm job {self._id} has ended" + _quoted(step.said))
+
+    def _give_back(self) -> None:
+        """A job whose script ends by itself is recorded as completed, and not as cancelled."""
+        if self._step:
+            self._step.stop()
+        if not (self._is_ours and self._id):
+            return
+        if self._step and self._step.offers:
+            if self._salloc:
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    self._salloc.communicate(timeout=_COMPLETING)
+            else:
+                commands.ask("scancel", "--batch", "--signal=HUP", self._id)
+            deadline = Watchdog(_COMPLETING)
+            while (status := commands.status_of(self._id)) and not deadline.expired():
+                if status.state not in (*_ALIVE, "SUSPENDED"):
+                    return
+                time.sleep(_ASK_SOONEST)
+        commands.ask("scancel", "--quiet", self._id, patience=None)
+
+
+def _why_it_waits(job: str, status: JobStatus) -> str:
+    text = f"Slurm job {job} is {status.state.lower()}"
+    text += f" ({status.reason})" * (status.reason != "None")
+    text += f": {_REASONS[status.reason]}" if status.reason in _REASONS else ""
+    # An estimate that has passed is moved on at every look, and would only fill the log.
+    soon = time.strftime("%Y-%m-%dT%H:%M", time.localtime(time.time() + 60))
+    is_later = status.start[:1].isdigit() and status.start[:16] > soon
+    return text + f". Slurm expects it to start at {status.start[:16]}" * is_later
+
+
+def _quoted(lines: Iterable[str]) -> str:
+    return "".join(f"\n  {line}" for line in list(lines))
+
+
+def main() -> None:
+    holder.serve_process(SlurmJob)

@@ -1,0 +1,106 @@
+"""The pilots of a running job, which an `srun` beside the driver starts and listens to."""
+
+import collections
+import contextlib
+import re
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Collection, Sequence
+from functools import partial
+from typing import TextIO
+
+from skerry.cluster.local import COLD_START
+from skerry.cluster.remote.protocol import Offer
+from skerry.cluster.remote.slurm import commands
+from skerry.linux import end_with_parent
+from skerry.net import wire
+from skerry.net.watchdog import Watchdog
+
+_OPTIONS = (
+    *("--job-name=skerry", "--export=ALL", "--ntasks-per-node=1", "--whole", "--cpu-bind=none"),
+    "--overlap",  # The driver may itself be a step.
+    # The loss of one pilot or one node must not end the rest.
+    *("--no-kill", "--kill-on-bad-exit=0", "--wait=0"),
+)
+# A prologue may hold a token. Other users can read a command line, but not the environment.
+_RUN_SCRIPT = ("/bin/bash", "-c", 'eval "$SKERRY_SCRIPT"', "skerry")
+_ANSWER = 2.0  # seconds for running pilots to answer, or to end
+
+
+class Step:
+    def __init__(
+        self, job: str, nodes: Sequence[str], script: str, words: Sequence[str], log: TextIO | None
+    ) -> None:
+        """`words` are for `task.main`. It must be made by a thread that outlives it."""
+        self.nodes, self._log = nodes, log
+        self.offers: dict[str, Offer] = {}
+        self.failed: list[str] = []  # nodes whose prologue or Python ended with no offer
+        self.said: collections.deque[str] = collections.deque(maxlen=6)  # the last lines printed
+        self._heard: dict[str, float] = {}  # when each node last spoke
+        self._began = time.monotonic()
+        size = f"--jobid={job}", f"--nodes={len(nodes)}", f"--ntasks={len(nodes)}"
+        self._srun = subprocess.Popen(
+            ["srun", *size, *_OPTIONS, *_RUN_SCRIPT, *words],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            errors="replace",
+            env=commands.environment() | {"SKERRY_SCRIPT": script},
+            preexec_fn=partial(end_with_parent, signal.SIGTERM),
+        )
+        self._reader = threading.Thread(target=self._read, daemon=True)
+        self._reader.start()
+
+    @property
+    def has_ended(self) -> bool:
+        return not self._reader.is_alive()
+
+    def silent(self, seconds: float) -> list[str]:
+        """The nodes that have no pilot yet, and have not said for so long that one is starting."""
+        now = time.monotonic()
+        starting = (name for name in self.nodes if name not in self.offers)
+        if now - self._began > COLD_START:
+            return list(starting)
+        return [name for name in starting if now - self._heard.get(name, self._began) > seconds]
+
+    def answering(self, nodes: Collection[str]) -> bool:
+        """Whether all these pilots answer now, over Slurm's own links."""
+        asked, deadline = time.monotonic(), Watchdog(_ANSWER)
+        with contextlib.suppress(OSError):
+            print(file=self._srun.stdin, flush=True)
+        while any(self._heard.get(name, 0.0) < asked for name in nodes):
+            if deadline.expired():
+                return False
+            time.sleep(0.02)
+        return True
+
+    def stop(self) -> None:
+        """Pilots end when their input does, so that Slurm records the step as completed."""
+        assert self._srun.stdin
+        with contextlib.suppress(OSError):
+            self._srun.stdin.close()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._srun.wait(_ANSWER if self.offers else 0)
+        self._srun.terminate()
+
+    def _read(self) -> None:
+        assert self._srun.stdout
+        for line in self._srun.stdout:
+            if news := re.search(r"skerry-pilot (\S+) (starting|failed|here|[0-9a-f]+)$", line):
+                name, word = news.groups()
+                self._heard[name] = time.monotonic()
+                if word == "failed":
+                    self.failed.append(name)
+                elif word not in ("starting", "here"):
+                    self.offers[name] = wire.parse(bytes.fromhex(word), Offer)
+                continue
+            self.said.append(line.strip())
+            with contextlib.suppress(OSError):  # A full disk must not end the mesh.
+                if self._log:
+                    print(line, end="", file=self._log, flush=True)
+                elif not line.startswith(("srun: ", "slurmstepd")):  # Errors quote these.
+                    print(line, end="", file=sys.stderr, flush=True)

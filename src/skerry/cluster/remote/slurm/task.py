@@ -1,0 +1,69 @@
+"""What a job runs on each node: a pilot, which speaks to the holder through `srun`."""
+
+import os
+import socket
+import sys
+
+from skerry.cluster.local import machine_memory
+from skerry.cluster.remote.pilot import Pilot, address_of, addresses_facing
+from skerry.cluster.remote.slurm.commands import ask
+from skerry.cluster.remote.slurm.script import USABLE, port_range
+from skerry.linux import is_readable
+from skerry.net import wire
+
+_ANSWER = 3.0  # seconds for `srun` to answer a call
+_ORPHAN_CHECK, _ORPHANED = 15.0, 300.0
+
+
+def main() -> None:
+    role, key, interface, ports = sys.argv[1:]
+    name, cores = os.environ["SLURMD_NODENAME"], int(os.environ["SLURM_CPUS_ON_NODE"])
+    if interface and interface not in [known for _, known in socket.if_nameindex()]:
+        sys.exit(f"machine {name} has no interface called {interface}")
+    address = address_of(interface) if interface else _own_address()
+    memory = _memory_by_cores(cores)
+    pilot = Pilot(bytes.fromhex(key), name, name, address, cores, memory, ports=port_range(ports))
+    print(f"skerry-pilot {name} {wire.frame(pilot.offer).hex()}", flush=True)
+    unanswered, gone = 0.0, False
+    while not gone:
+        if is_readable(sys.stdin, _ORPHAN_CHECK):
+            if not os.read(sys.stdin.fileno(), 1):
+                break
+            print(f"skerry-pilot {name} here", flush=True)  # see `Step.answering`
+            continue
+        error = _call_srun()
+        unanswered = unanswered + _ORPHAN_CHECK if error else 0.0
+        gone = isinstance(error, ConnectionRefusedError) or unanswered > _ORPHANED
+    pilot.stop()
+    # If `srun` was killed outright, or its machine lost, nobody else would give the nodes back.
+    if role == "own" and (gone or isinstance(_call_srun(), ConnectionRefusedError)):
+        ask("scancel", os.environ["SLURM_JOB_ID"])
+
+
+def _call_srun() -> OSError | None:
+    place = os.environ["SLURM_LAUNCH_NODE_IPADDR"], int(os.environ["SLURM_SRUN_COMM_PORT"])
+    try:
+        socket.create_connection(place, _ANSWER).close()
+    except OSError as error:
+        return error
+    return None
+
+
+def _own_address() -> str:
+    """The one that faces the driver or, on the driver's own node, the job's other nodes."""
+    (address,) = addresses_facing([os.environ["SLURM_LAUNCH_NODE_IPADDR"]])
+    if address.startswith("127."):
+        hosts = ask("scontrol", "show", "hostnames", os.environ["SLURM_STEP_NODELIST"]).split()
+        others = addresses_facing(hosts[:2])
+        return next((other for other in others if not other.startswith("127.")), address)
+    return address
+
+
+def _memory_by_cores(cores: int) -> int:
+    """What a job may take of this node, if Slurm does not count memory."""
+    whole = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return int(USABLE * min(whole * cores / (os.cpu_count() or 1), machine_memory()))
+
+
+if __name__ == "__main__":
+    main()
