@@ -16,6 +16,7 @@ import reanalysis
 
 import skerry as sk
 
+Arrays = dict[str, sk.Array]
 FINAL = "ensemble", "zonal_ranks"  # Each cycle replaces these, and adds a row to the others.
 
 
@@ -32,13 +33,13 @@ def main() -> None:
         observed = inputs.pop("observed")
         try:
             state = sk.load(f"progress-{job}")
-        except sk.NotSavedError:
+        except FileNotFoundError:
             state = {"ensemble": inputs["ensemble"]}
         del inputs["ensemble"]
         first = len(state.get("heat", ()))
         print(f"starting from cycle {first}")
         for cycle in range(first, len(observed)):
-            state = advance(state, observed=observed[cycle : cycle + 1], **inputs)
+            state = advance(state, observed[cycle : cycle + 1], inputs)
             if warned.is_set() and cycle + 1 < len(observed):
                 sk.save(state, f"progress-{job}")  # One unit, so it is never of two cycles.
                 print(f"saved after cycle {cycle}")
@@ -49,9 +50,20 @@ def main() -> None:
     subprocess.run(["scontrol", "requeue", job], check=True)
 
 
-def advance(state: dict[str, sk.Array], **inputs: sk.Array) -> dict[str, sk.Array]:
-    """One cycle. It takes the ensemble out of `state`, so that its memory can be used again."""
-    results = reanalysis.run(sk, ensemble=state.pop("ensemble"), **inputs)
+def advance(state: Arrays, observed: sk.Array, inputs: Arrays) -> Arrays:
+    """One cycle. Nothing here holds the old ensemble, as `**` would, so it can be written over."""
+    results: Arrays = reanalysis.run(
+        sk,
+        ensemble=state.pop("ensemble"),
+        observed=observed,
+        u=inputs["u"],
+        v=inputs["v"],
+        ocean=inputs["ocean"],
+        area=inputs["area"],
+        precision=inputs["precision"],
+        basis_y=inputs["basis_y"],
+        basis_x=inputs["basis_x"],
+    )
     histories = (name for name in state if name not in FINAL)
     return results | {name: sk.concat([state[name], results[name]]) for name in histories}
 

@@ -41,6 +41,24 @@ So no library serves, and PBS does not come with it. The price is that the parti
 - At a time limit the workers die before anyone has said why. The session now asks the holder once, as the mesh fails.
 - A node that is paused before the job starts makes `srun` abandon the whole step, spares or not, after 22 s. The next attempt excludes that node.
 
+## A strict centre
+
+A centre that allows only batch jobs refused our `srun`, so the choice above was reopened.
+
+| Option | What was found |
+|---|---|
+| A batch script that runs `srun` itself, with the offers in its log | Not built. It needs a shared folder, and the pilots' link would end with the first node |
+| Pilots that call the driver | Not built. Nothing would prove who called, short of a secret in the script |
+| **A batch script that only waits, and `srun --jobid` beside the driver** | One way to start pilots serves a new job and the driver's own. Their output still comes by Slurm's links |
+
+A batch job still ends with its first node, so a mesh with spares tries `salloc` first. A job's state, nodes and time come from `squeue --format`. Only two things are
+read from messages: the number in `salloc`'s "job allocation N", and whether a refusal was the controller's absence.
+
+- **Slow or dead?** One limit of 20 s served both. Now the shell on each node speaks every 2 s until Python has started, a pilot does so for its agent, and on Ray the raylet's answer counts. Silence still has 20 s.
+- **Firewall or dead?** If a pilot cannot be called, the holder asks it through `srun`'s input. One that answers there is alive.
+- **The time limit.** The mesh is released, as an idle one is, a margin before the end. The margin is a guess made large: 15 s, 2% of the job, the arrays at 10 MiB/s a worker, and three of the longest batch.
+  Cancelling at a fixed moment was ruled out on paper, since a stage that is cut short has written over its only input. So a job whose batches are longer than its limit cannot be helped, and is told so.
+
 ## Placement groups
 
 A mesh is a bundle for each core, or one for each machine if it must be spread. What is kept of the old code:

@@ -10,7 +10,8 @@ SECTIONS = {
     "Analysing": "data xarray packages numpy-functions indexing-and-sorting saving "
     "your-own-rule local-map",
     "Seeing what it does": "placements explain watching memory",
-    "Running it": "deployment clusters slurm own-disks transports security recovery troubleshooting",
+    "Running it": "deployment clusters slurm own-disks transports security recovery "
+    "troubleshooting",
     "The promises": "reliability accuracy failures scaling",
     "Reference": "api api-numpy commands array-api rules ../CHANGELOG",
     "Contributing": (

@@ -301,7 +301,7 @@ def a_requeued_driver_carries_on():
     command = f"srun -n1 {sys.executable} -u {benchmarks}/requeued_job.py 1x2 saves"
     sbatch = f"sbatch --parsable --requeue -c2 --open-mode=append -o log --wrap '{command}'"
     job = own(f"os.system({sbatch!r})")
-    until(lambda: log.exists() and "from cycle 0" in log.read_text())
+    assert "from cycle 0" in until(lambda: log.exists() and log.read_text().partition("\n")[0])
     slurm.ask("scancel", "--signal=USR1", job)
     until(lambda: slurm.jobs("PENDING") and "saved" in log.read_text())
     slurm.ask("scontrol", "update", f"job={job}", "starttime=now")  # It would wait two minutes.

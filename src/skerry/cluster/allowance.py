@@ -21,8 +21,8 @@ class Allowance(NamedTuple):
 def unasked() -> Allowance:
     """For the mesh that the first array starts, if none is open."""
     cores = len(os.sched_getaffinity(0))
-    if "SLURM_JOB_ID" in os.environ:  # Not every site binds a job to its cores.
-        return Allowance(min(cores, int(os.environ.get("SLURM_CPUS_ON_NODE", 1))), None)
+    if granted := os.environ.get("SLURM_CPUS_ON_NODE"):  # Not every site binds a job to its cores.
+        return Allowance(min(cores, int(granted)), None)
     if not _is_login_node():
         return Allowance(cores, None)
     cores, memory = min(cores, _LOGIN_CORES), min(_LOGIN_MEMORY, machine_memory() // _LOGIN_SHARE)
