@@ -304,7 +304,8 @@ def a_requeued_driver_carries_on():
     assert "from cycle 0" in until(lambda: log.exists() and log.read_text().partition("\n")[0])
     slurm.ask("scancel", "--signal=USR1", job)
     until(lambda: slurm.jobs("PENDING") and "saved" in log.read_text())
-    slurm.ask("scontrol", "update", f"job={job}", "starttime=now")  # It would wait two minutes.
+    # It would wait for two minutes. A node refuses a job in the second in which it was killed.
+    slurm.ask("scontrol", "update", f"job={job}", "starttime=now+3")
     until(lambda: slurm.jobs("COMPLETED"), patience=180)
     assert re.search("from cycle [1-9]", log.read_text())
     own("want, got = reanalysis.run(sk, **sk.load('inputs')), sk.load('results')")
