@@ -14,10 +14,11 @@ import time
 
 from skerry.booting import python_command
 from skerry.cluster import numerics
+from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
-from skerry.cluster.remote.finding import ask_nodes, best_head
+from skerry.cluster.remote.finding import NodeLink, ask_nodes, best_head
 from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus
-from skerry.linux import adopt_orphans
+from skerry.linux import adopt_orphans, is_readable
 from skerry.net import connections, tls, watchdog
 from skerry.net.channel import Channel
 from skerry.node import processes
@@ -84,11 +85,13 @@ class Node:
         )
         self._membership: Membership | None = None
         self._followers = Followers()
+        self._head = NodeLink(config.heads[0], self._key)
         self._head_silent, self._next_call, self._said = 0.0, 0.0, ""
 
     def run(self) -> None:
         """Until an exception, such as `KeyboardInterrupt`, ends it."""
         config = self._config
+        allow_many_files()  # A head keeps a link to every follower.
         listener = socket.create_server(config.place(Port.NODE), backlog=1024)
         connections.acceptor([listener], tls.issue(self._key, NODE)).attend(
             lambda link: threading.Thread(target=self._answer, args=(link,), daemon=True).start()
@@ -134,7 +137,9 @@ class Node:
         ]
         if head := best_head(answers):
             place, status = head
-            ask_nodes([place], self._key, NodeCall(self._machine))  # so that it knows to expect us
+            self._head.close()
+            self._head = NodeLink(place, self._key)
+            self._head.ask(NodeCall(self._machine))  # so that it knows to expect us
             if status.gateway:
                 self._membership = Membership(config, self._key, place, status.term)
             else:  # a thousand callers must not keep it from starting
@@ -164,8 +169,7 @@ class Node:
             return f"{best[0][0]} is the head now" if best and best[0] != self._own else None
         if time.monotonic() < self._next_call:
             return None
-        call = NodeCall(self._machine, membership.ready)
-        (answer,) = ask_nodes([membership.head], self._key, call).values()
+        answer = self._head.ask(NodeCall(self._machine, membership.ready))
         if isinstance(answer, NodeStatus):
             if membership.ready and answer.term == membership.term:
                 self._say("{} has joined {}:{}".format(config.name, *membership.head))
@@ -187,17 +191,23 @@ class Node:
 
     def _answer(self, caller: Channel) -> None:
         with caller.sock, contextlib.suppress(OSError):
-            call, membership = caller.take(NodeCall, _ANSWER), self._membership
-            if call.follower:
-                self._followers.note(call.follower, call.joined)
-            status = NodeStatus(self._config.heads, "", self._followers.count(), None)
-            if membership and membership.head is None:
-                gateway = self._config.place(Port.GATEWAY) if membership.ready else None
-                status = status._replace(term=membership.term, gateway=gateway)
-                if call.ask_machines:
-                    machines = sorted([self._machine, *self._followers.joined()])
-                    status = status._replace(machines=tuple(machines))
-            caller.put(status, _ANSWER)
+            while True:
+                call = caller.take(NodeCall, _ANSWER)
+                caller.put(self._status(call), _ANSWER)
+                if not (call.follower and is_readable(caller.sock, 2 * _SELDOM)):
+                    return
+
+    def _status(self, call: NodeCall) -> NodeStatus:
+        if call.follower:
+            self._followers.note(call.follower, call.joined)
+        status = NodeStatus(self._config.heads, "", self._followers.count(), None)
+        if (membership := self._membership) and membership.head is None:
+            gateway = self._config.place(Port.GATEWAY) if membership.ready else None
+            status = status._replace(term=membership.term, gateway=gateway)
+            if call.ask_machines:
+                machines = sorted([self._machine, *self._followers.joined()])
+                status = status._replace(machines=tuple(machines))
+        return status
 
     def _say(self, news: str) -> None:
         if news != self._said:

@@ -1,5 +1,6 @@
 """From the address of a Ray cluster that the user gave to a link with a holder there."""
 
+import contextlib
 import importlib.util
 import secrets
 import socket
@@ -39,17 +40,38 @@ class Status(NamedTuple):
     meshes: tuple[MeshStatus, ...] = ()
 
 
+class NodeLink:
+    """It stays open between questions, since a handshake costs a node far more than an answer."""
+
+    def __init__(self, place: Place, key: bytes) -> None:
+        self._place, self._key = place, key
+        self._channel: Channel | None = None
+
+    def ask(self, call: NodeCall) -> NodeStatus | OSError:
+        is_new = self._channel is None
+        try:
+            host, port = self._place
+            self._channel = self._channel or connect((host, port + 1), self._key, NODE, _ANSWER)
+            self._channel.put(call, _ANSWER)
+            status: NodeStatus = self._channel.take(NodeStatus, _ANSWER)
+        except OSError as error:
+            self.close()
+            # An old link that was closed says nothing of whether the node is there now.
+            return error if is_new or isinstance(error, TimeoutError) else self.ask(call)
+        return status
+
+    def close(self) -> None:
+        if self._channel:
+            self._channel.close()
+        self._channel = None
+
+
 def ask_nodes(
     places: Sequence[Place], key: bytes, call: NodeCall = _HELLO
 ) -> dict[Place, NodeStatus | OSError]:
     def ask(place: Place) -> NodeStatus | OSError:
-        try:
-            channel = connect((place[0], place[1] + 1), key, NODE, _ANSWER)
-            with channel.sock:
-                channel.put(call, _ANSWER)
-                return channel.take(NodeStatus, _ANSWER)
-        except OSError as error:
-            return error
+        with contextlib.closing(NodeLink(place, key)) as link:
+            return link.ask(call)
 
     with ThreadPoolExecutor(min(32, len(places))) as pool:
         return dict(zip(places, pool.map(ask, places), strict=True))
