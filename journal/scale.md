@@ -54,6 +54,18 @@ each replicated array to every rank. Reading once and passing it down a tree wou
 look asks every disk about every array, every 35 s. Ray's head process used two cores while machines joined and
 a fifth of one afterwards, and grew from 450 to 780 MiB over eight meshes; we did not see where that ends.
 
+## The head's whole core
+
+At 518 machines the head's `skerry node` used a whole core. Its followers call it 200 times a second in all, and each call was a new TLS handshake and a new thread.
+`benchmarks/head_load.py 128 512 1000` showed the same on one computer, which was busy, with threads for followers. Each figure is from one run of 20 s.
+
+| Followers | 128 | 512 | 1,000 |
+|---|---|---|---|
+| A link for each call: share of a core, and memory | 77%, 53 MiB | 100%, 55 MiB | 101%, 57 MiB |
+| **Each follower keeps its link** | 10%, 62 MiB | 15%, 91 MiB | 16%, 122 MiB |
+
+The price is a socket and 70 KiB for each machine. Fewer calls would have cost nothing, but the store would then ask a dead machine's disk for longer. Ray's own sockets and memory are unchanged.
+
 ## Weak scaling: 63% to 79%
 
 At first 64 machines took 44.2 s and four took 27.8 s, and the model left 7 s unexplained. Each machine's

@@ -11,6 +11,7 @@ import signal
 import socket
 import sys
 import time
+import traceback
 from importlib import import_module
 
 from skerry.cluster import numerics
@@ -214,6 +215,10 @@ class Agent:
         if self._parent:
             self._relay.send(self._parent, frame(message))
 
+    def report_crash(self) -> None:
+        """Under Ray, what an agent prints is in a file that goes with the cluster."""
+        self._tell(Failed(f"the agent of {describe(self.info)} failed:\n{traceback.format_exc()}"))
+
     def stop(self, stop: Stop) -> None:
         self._relay.broadcast(stop)
         left = {monitor.pid for monitor in self._monitors.values()}
@@ -263,6 +268,9 @@ def main() -> None:
         sys.stdout.flush()
         os.dup2(2, 1)
         stop = agent.serve()
+    except Exception:
+        agent.report_crash()
+        raise
     finally:
         agent.stop(stop)
     os._exit(0)
