@@ -9,11 +9,12 @@ import sys
 import warnings
 from collections.abc import ItemsView, Iterator, KeysView, ValuesView
 from types import FrameType, ModuleType
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import numpy as np
 from numpy.typing import DTypeLike
 
+from skerry.api import copies
 from skerry.api.calls import operation, value_of
 from skerry.api.chunks import chunks_of
 from skerry.api.handle import Handle
@@ -132,11 +133,23 @@ class Array(Handle, Methods):
                 f"function instead, or call to_numpy() to gather it on purpose. If it was a "
                 f"package that expects Dask's arrays, call sk.compat.enable() first"
             )
-        found = np.asarray(self.to_numpy(), dtype)
-        # Where NumPy would share memory, a write to this copy would be lost, so it must raise.
-        if not copy and found.dtype == self.dtype and not self._is_scalar:
-            found.flags.writeable = False
-        return found
+        return self._as_numpy(dtype, copy)
+
+    def _as_numpy(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:
+        elements = np.asarray(self.to_numpy(), dtype)
+        if not copy and elements.dtype == self.dtype and not self._is_scalar:
+            copies.protect(elements, getattr(self, "ticks", self))
+        return elements
+
+    @property
+    def _numba_type_(self) -> NoReturn:
+        """Numba asks each argument for this, and its own error would not say what to do."""
+        if not caller().f_globals.get("__name__", "").startswith("numba."):
+            raise AttributeError("_numba_type_")
+        raise TypeError(
+            "a function compiled by Numba was given an array on a mesh. Run it on the workers with "
+            "sk.apply_gufunc, or pass to_numpy(). For datashader, call sk.compat.enable() first"
+        )
 
     def __array_namespace__(self, *, api_version: str | None = None) -> ModuleType:
         if api_version not in (None, "2021.12", "2022.12", "2023.12", "2024.12"):

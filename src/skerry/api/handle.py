@@ -6,7 +6,7 @@ goes back up the writer's chain, and the others go down theirs again when they a
 """
 
 import weakref
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, MutableMapping
 from functools import lru_cache, partial
 from typing import NamedTuple, Self
 
@@ -56,6 +56,8 @@ class Family:
         self.members[id(member)] = weakref.ref(member, later)
         self.fresh.add(id(member))
         member._family = self
+        if member._copies:
+            member._copies.clear()
 
     def leave(self, key: int) -> None:
         """A last survivor needs no root, which frees the root's memory and its own chain."""
@@ -88,6 +90,7 @@ class Handle:
     __slots__ = (
         "__weakref__",
         "_chain",
+        "_copies",
         "_family",
         "_fortran",
         "_is_scalar",
@@ -104,6 +107,7 @@ class Handle:
         self._program, self._spec = value.program, value.spec
         self._family: Family | None = None
         self._chain: tuple[View, ...] = ()
+        self._copies: MutableMapping[int, np.ndarray] | None = None  # see `copies`
         self._read_only = False
         self._locked = False  # by the user, through `flags`
         self._permuted: bool | None = None  # see `memory_order`

@@ -15,6 +15,7 @@ _switch = Switch(
     {
         "dask": ("for_dask_compute",),
         "dask.array": ("for_dask",),
+        "datashader": ("for_datashader",),
         "icechunk.xarray": ("for_icechunk",),
         "sparse": ("for_sparse",),
         "xarray_regrid": ("for_regrid",),

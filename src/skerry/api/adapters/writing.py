@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api.adapters.wrapping import sk
-from skerry.api.array import Array
+from skerry.api.array import Array, caller
 from skerry.api.blocks import as_batch
 from skerry.api.chunks import bounds
 from skerry.api.files import ranges_of, write_into
@@ -47,7 +47,38 @@ def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **k
 
     if kwargs.get("compute", True):
         return write_all()
-    return importlib.import_module("dask").delayed(write_all)()
+    return importlib.import_module("dask").delayed(DelayedWrite(write_all), "store", pure=False)()
+
+
+class DelayedWrite:
+    """A task that writes. Only the driver can use its mesh, so it writes as a Dask `Client` sends
+    it away, and what is sent only reports how that went."""
+
+    def __init__(self, write: Callable[[], None]) -> None:
+        self._write = write
+        self._outcome: list[Exception | None] = []
+
+    def __call__(self) -> None:
+        self._write()
+
+    def __reduce__(self) -> Any:
+        if not self._outcome:  # the client may pickle a graph several times
+            if not caller().f_globals["__name__"].startswith("distributed."):
+                raise TypeError("a write from a mesh cannot be pickled; use scheduler='threads'")
+            try:
+                self._write()
+                self._outcome.append(None)
+            except Exception as error:
+                self._outcome.append(error)
+        return _report, tuple(self._outcome)
+
+
+def _report(error: Exception | None) -> Callable[[], None]:
+    def report() -> None:
+        if error:
+            raise error
+
+    return report
 
 
 def _write_special(x: Array, target: Any, region: Box) -> bool:

@@ -37,9 +37,9 @@ def _suits_flox(original: Function, obj: Any) -> bool:
 
 @wraps("xarray.namedarray.parallelcompat:get_chunked_array_type")
 def _manager(original: Function, *args: Any) -> Any:
-    """Arrays of numbers, of dates and with units are of different types, but all are ours."""
-    ours = array_in(args)
-    return original(*(ours if mesh_of(x) else x for x in args))
+    """Arrays of numbers, of dates and with units are of different types, but all are ours. Our
+    manager also deals with any of Dask's that are beside them."""
+    return original(array_in(args))
 
 
 @wraps("xarray:Dataset.chunk")
@@ -285,6 +285,34 @@ def _one_index(original: Function, self: Any, key: Any) -> Any:
     if isinstance(key, Mapping):
         return original(self, {name: read(side) for name, side in key.items()})
     return original(self, tuple(map(read, key)) if isinstance(key, tuple) else read(key))
+
+
+@wraps("xarray.core.variable:_as_array_or_item")
+def _values(original: Function, data: Any) -> Any:
+    """`.values`, `to_series` and plots read on purpose, so only the driver's memory limits them."""
+    return original(data._as_numpy() if isinstance(data, Array) else data)
+
+
+@wraps("xarray.core.common:AbstractArray.__array__")
+def _implicit(original: Function, self: Any, dtype: Any = None, **options: Any) -> Any:
+    """But a conversion that nobody asked for would go through `.values` too."""
+    if isinstance(self.data, Array) and options.get("copy") is not False:
+        return self.data.__array__(dtype, **options)
+    return original(self, dtype, **options)
+
+
+_LOGIC = ("and", "rand", "or", "ror", "xor", "rxor", "invert")
+
+
+@wraps(*(f"xarray.core._typed_ops:VariableOpsMixin.__{name}__" for name in _LOGIC))
+def _logic(original: Function, /, *operands: Any) -> Any:
+    """Booleans with gaps are floats. Once the gaps are filled, `&` and `|` must take them again."""
+
+    def as_booleans(x: Any) -> Any:
+        are_floats = isinstance(getattr(x, "_data", None), Array) and x.dtype.kind == "f"
+        return x.astype(bool) if are_floats and ((x == 0) | (x == 1)).all() else x
+
+    return original(*map(as_booleans, operands))
 
 
 @wraps("xarray.core.common:AbstractArray.__bool__")

@@ -11,7 +11,7 @@ import xarray as xr
 from skerry.api.adapters.wrapping import mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.blocks import Grid, Result, per_block, shared_chunks
-from skerry.api.chunks import AUTO_BYTES, bounds
+from skerry.api.chunks import AUTO_BYTES, bounds, labels_of
 
 _LABELLED = (xr.DataArray, xr.Dataset)
 _UNNAMED = "<the array>"
@@ -42,11 +42,13 @@ def _map_blocks(
             if len(own) > 1 and own != grid[name]:
                 raise ValueError(f"the arguments' chunks differ along {name!r}; call unify_chunks")
 
-    if (
-        all(len(own) == 1 for own in grid.values())
-        and sum(x.nbytes for x, _ in operands) > AUTO_BYTES
-    ):
-        return func(*given, **kwargs)  # no worker should hold it, so its one block is our array
+    is_one_block = all(len(cut) == 1 for cut in grid.values())
+    if is_one_block and sum(x.nbytes for x, _ in operands) > AUTO_BYTES:
+        if not any(any(labels_of(x)) for x, _ in operands):
+            return func(*given, **kwargs)  # as for NumPy's arrays, since no chunks were asked for
+        # No worker may hold a large array whole, so the driver does, if it can.
+        result = func(*(x.compute() if k in places else x for k, x in enumerate(given)), **kwargs)
+        return result.chunk(chunked_array_type="skerry", from_array_kwargs={"mesh": mesh_of(obj)})
 
     if template is None:
         model = _Parts(_inferred(func, given, kwargs))
@@ -59,9 +61,10 @@ def _map_blocks(
         model.indexes = {name: indexes.get(name, own) for name, own in model.indexes.items()}
     else:
         model = _Parts(template)
-        if not template.chunksizes:
-            raise ValueError("the template must have chunks, one for each block of the input")
-        sizes = {name: (n,) for name, n in model.sizes.items()} | dict(template.chunksizes)
+        sizes = {name: (n,) for name, n in model.sizes.items()}
+        # A template in memory is cut as the input is, along the dimensions that keep their length.
+        kept = {name: cut for name, cut in grid.items() if (sum(cut),) == sizes.get(name)}
+        sizes |= dict(template.chunksizes) or kept
     # Coordinates come from the template, as the labels that stay on the driver must.
     names = [
         name

@@ -7,15 +7,17 @@ every operation moves what it needs.
 import functools
 import math
 from collections.abc import Callable
+from operator import methodcaller
 from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
 import pandas as pd
+from xarray.namedarray.daskmanager import DaskManager
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
 from skerry.api import adapters, times
-from skerry.api.adapters import writing, xarray_files, xarray_ufuncs
+from skerry.api.adapters import dask_client, writing, xarray_files, xarray_ufuncs
 from skerry.api.adapters.wrapping import sk
 from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
@@ -57,6 +59,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         small = not in_memory and math.prod(data.shape) < _MOST_TIMES
         if kind not in "biufcmM" or (kind in "mM" and small):
             return data.array if lazy else data
+        if lazy and dask_client.opens_for_a_client():
+            return dask_client.Selection(dask_client.File(data, chunks, kwargs))
         mesh, placements = kwargs.get("mesh") or kwargs.get("device"), kwargs.get("placements")
         if in_memory:
             return sk.asarray(np.asarray(data), device=mesh, placements=placements).rechunk(chunks)
@@ -70,7 +74,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         return found.rechunk(asked) if any(len(own) > 1 for own in asked) else found
 
     def rechunk(self, data: Array, chunks: Any, **kwargs: Any) -> Array:
-        return _inside(data, lambda x: x.rechunk(chunks))
+        return _inside(data, methodcaller("rechunk", chunks))
 
     def unify_chunks(self, *args: Any, **kwargs: Any) -> Any:
         pairs = list(zip(args[::2], args[1::2], strict=True))
@@ -81,10 +85,10 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         ]
 
     def compute(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
-        return tuple(_inside(x, lambda own: own.to_numpy()) for x in data)
+        return tuple(_inside(x, lambda array: np.asarray(array.compute(**kwargs))) for x in data)
 
     def persist(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
-        return tuple(_inside(x, lambda own: own.persist()) for x in data)
+        return tuple(_inside(x, methodcaller("persist")) for x in data)
 
     @property
     def array_api(self) -> Any:
@@ -143,15 +147,27 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         return found.rechunk({axis: [len(group) for group in indexer if len(group)]})
 
     def store(self, sources: Any, targets: Any, **kwargs: Any) -> Any:
-        return writing.store(sources, targets, **kwargs)
+        """Any of Dask's arrays among them are left to Dask."""
+        if isinstance(sources, Array) or not any(map(_is_dasks, sources)):
+            return writing.store(sources, targets, **kwargs)
+        jobs, writes = list(zip(sources, targets, kwargs.pop("regions"), strict=True)), []
+        for manager in (self, DaskManager()):
+            theirs = [job for job in jobs if manager.is_chunked_array(job[0])]
+            arrays, files, regions = map(list, zip(*theirs))
+            writes.append(manager.store(arrays, files, regions=regions, **kwargs))
+        return writes
 
     def get_auto_chunk_size(self) -> int:
         return AUTO_BYTES
 
 
+def _is_dasks(x: Any) -> bool:
+    return type(x).__module__ == "dask.array.core"
+
+
 def _inside(x: Any, function: Callable[[Array], Any]) -> Any:
-    """Apply `function` if `x` is one of our arrays, or one of Pint's quantities that holds one."""
-    if isinstance(x, Array):
+    """Apply `function` if `x` is our array or Dask's, or a quantity of Pint's that holds ours."""
+    if isinstance(x, Array) or _is_dasks(x):
         return function(x)
     held = getattr(x, "_magnitude", None)
     return type(x)(function(held), x.units) if isinstance(held, Array) else x
