@@ -1,6 +1,7 @@
 import csv
 import io
 import os
+import re
 import signal
 import threading
 import time
@@ -119,3 +120,10 @@ def test_a_mesh_that_recovers_by_itself_prints_the_number():
         while "failed" not in repr(mesh):
             time.sleep(0.01)
         assert str(total) == "3.0"
+
+
+def test_pictures_use_xarrays_names(mesh):
+    x = xr.DataArray(sk.ones((4, 6), placements=(sk.Shard(1), sk.Shard(0))), dims=("time", "lat"))
+    assert re.search(r"time +4 \[.*\n +lat +6 \[", repr(x)) and "dim 0" in repr(x.data)
+    for card in (x._repr_html_(), x.to_dataset(name="sst")._repr_html_()):
+        assert "splits lat" in card and "dim 0" not in card

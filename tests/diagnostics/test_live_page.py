@@ -76,3 +76,15 @@ def test_the_next_mesh_can_have_the_same_port_at_once(mesh):
         port = urllib.parse.urlsplit(first.dashboard()).port
     with urllib.request.urlopen(mesh.dashboard(port)) as answer:
         assert answer.status == 200
+
+
+def test_a_meshs_card_leads_to_the_page_and_its_history(page):
+    with sk.Mesh(2) as mesh:
+        card = mesh._repr_html_()
+        assert card == mesh._repr_html_()  # from one server
+        page.set_content(card)
+        page.goto(page.get_by_role("link").get_attribute("href"))
+        expect(page.locator("#memory .span")).to_contain_text("MiB at most, since", **PATIENCE)
+        page.locator("#memory .history").hover()
+        expect(page.locator("#worker")).to_contain_text(re.compile(r"At .*: idle\s+Memory: \d"))
+    assert "href" not in mesh._repr_html_()

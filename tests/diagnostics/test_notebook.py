@@ -55,3 +55,20 @@ def test_a_mistakes_traceback_ends_at_the_users_line(tmp_path):
         tmp_path,
     )
     assert shown.count("Traceback") == 12 and len(shown.splitlines()) < 12 * 10
+
+
+THROUGH_XARRAY = """
+import xarray as xr, skerry as sk
+x = xr.DataArray(sk.ones((3, 4)), dims=("time", "lat"))
+def analyse(x):
+    return x.rolling(time=2).mean().quantile(7, "lat")
+analyse(x)
+"""
+
+
+def test_a_traceback_through_xarray_shows_only_the_users_lines(tmp_path):
+    in_notebook = in_ipython(f"run('sk.Mesh(1)'); run({THROUGH_XARRAY!r})", tmp_path)
+    script = f"import skerry; skerry.Mesh(1){THROUGH_XARRAY}"
+    in_script = subprocess.run([sys.executable, "-c", script], text=True, capture_output=True)
+    for shown in (in_notebook, in_script.stderr):
+        assert "ValueError" in shown and "in analyse" in shown and "site-packages" not in shown

@@ -251,14 +251,14 @@ class Array(Handle, Methods):
     def __repr__(self) -> str:
         from skerry.tools import forms
 
-        return forms.array_text(self)
+        return forms.array_text(self, names=_names_in_xarray(self))
 
     def _repr_html_(self) -> str:
         from skerry.tools import forms
 
         # xarray asks this of every variable in a dataset, whose summary must not wait for them.
-        for_xarray = sys._getframe(1).f_globals.get("__name__", "").startswith("xarray.")
-        return forms.array_html(self, with_values=not for_xarray)
+        for_xarray = caller().f_globals.get("__name__", "").startswith("xarray.")
+        return forms.array_html(self, not for_xarray, _names_in_xarray(self))
 
     def _repr_inline_(self, max_width: int) -> str:
         from skerry.tools import forms
@@ -312,6 +312,14 @@ def caller() -> FrameType:
     while frame.f_back and frame.f_globals.get("__name__", "").startswith("skerry."):
         frame = frame.f_back
     return frame
+
+
+def _names_in_xarray(x: Array) -> tuple[str, ...]:
+    """The dimensions' names, if it is xarray that shows `x`. It has no way to pass them."""
+    frame = caller()
+    is_shown = frame.f_code.co_name.startswith("short_data_repr")
+    names = getattr(frame.f_locals.get("array"), "dims", ()) if is_shown else ()
+    return tuple(map(str, names)) if len(names) == x.ndim else ()
 
 
 def _refuse_numpys_shuffle() -> None:

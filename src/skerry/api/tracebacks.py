@@ -6,6 +6,7 @@ Logging `skerry.tracebacks` at the level DEBUG keeps our own frames.
 import functools
 import inspect
 import logging
+import sys
 from collections.abc import Callable
 from types import TracebackType
 from typing import Any
@@ -15,17 +16,15 @@ from skerry.driver import sites
 _log = logging.getLogger("skerry.tracebacks")
 # What we raise on purpose. Anything else is a bug, whose report needs every frame.
 _MISTAKES = (ValueError, TypeError, IndexError, ArithmeticError, RuntimeError, OSError)
-# It looks at its caller's frame.
-_LEFT_ALONE = ("_repr_html_",)
 
 
 def shorten(functions: dict[str, Any]) -> dict[str, Any]:
     """The functions among `functions` that users call, wrapped. Aliases stay aliases."""
-    wrap = functools.cache(_shortened)
+    wrap = functools.cache(shortened)
     return {
         name: wrap(x)
         for name, x in functions.items()
-        if inspect.isfunction(x) and name not in _LEFT_ALONE and (name[0] != "_" or name[-1] == "_")
+        if inspect.isfunction(x) and (name[0] != "_" or name[-1] == "_")
     }
 
 
@@ -34,7 +33,7 @@ def shorten_methods(cls: type) -> None:
         setattr(cls, name, method)
 
 
-def _shortened(function: Callable[..., Any]) -> Callable[..., Any]:
+def shortened(function: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(function)
     def call(*args: Any, **kwargs: Any) -> Any:
         try:
@@ -42,6 +41,7 @@ def _shortened(function: Callable[..., Any]) -> Callable[..., Any]:
         except _MISTAKES as error:
             if not _log.isEnabledFor(logging.DEBUG):
                 error.__traceback__ = _from_users_code(error.__traceback__)
+                _hide_libraries(error)
             raise  # which, unlike `raise error`, does not put this frame back
 
     return call
@@ -52,3 +52,31 @@ def _from_users_code(entry: TracebackType | None) -> TracebackType | None:
     while entry and sites.is_library(entry.tb_frame.f_code.co_filename):
         entry = entry.tb_next
     return entry
+
+
+def _hide_libraries(error: Exception) -> None:
+    """On its way out the error gains the frames of whatever called us, such as xarray. So they are
+    left out as it is shown: by IPython, or by Python unless the user has a hook of their own."""
+    if (ipython := sys.modules.get("IPython")) and ipython.get_ipython():
+        vars(error)["_render_traceback_"] = _render
+    elif sys.excepthook in (sys.__excepthook__, _show):
+        vars(error)["_is_skerrys"], sys.excepthook = True, _show
+
+
+def _render() -> list[str]:
+    formatter = sys.modules["IPython"].get_ipython().InteractiveTB
+    entries = _only_users_code(sys.last_traceback)
+    return formatter.structured_traceback(sys.last_type, sys.last_value, entries, tb_offset=0)
+
+
+def _show(kind: type[BaseException], error: BaseException, entry: TracebackType | None) -> None:
+    if hasattr(error, "_is_skerrys"):
+        error.__traceback__ = entry = _only_users_code(entry) or entry
+    sys.__excepthook__(kind, error, entry)
+
+
+def _only_users_code(entry: TracebackType | None) -> TracebackType | None:
+    if not (entry := _from_users_code(entry)):
+        return None
+    rest = _only_users_code(entry.tb_next)
+    return TracebackType(rest, entry.tb_frame, entry.tb_lasti, entry.tb_lineno)

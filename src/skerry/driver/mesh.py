@@ -356,9 +356,10 @@ class Mesh:
         return forms.mesh_text(self)
 
     def _repr_html_(self) -> str:
-        from skerry.tools import forms
+        from skerry.tools import forms, live
 
-        return forms.mesh_html(self)
+        has_page = not (self.dry_run or self._program.closed)
+        return forms.mesh_html(self, live.link_to(self) if has_page else None)
 
     def _send_when_idle(self) -> None:
         while not self._closing.wait(_IDLE):

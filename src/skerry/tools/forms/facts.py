@@ -13,6 +13,8 @@ from skerry.layout.dims import Factor
 from skerry.layout.layout import parts_by_rank
 from skerry.units import format_bytes
 
+Names = tuple[str, ...]  # xarray's, for the dimensions; or none
+
 
 class Bar(NamedTuple):
     """A dimension, or one factor of a dimension that was made by merging others."""
@@ -34,17 +36,21 @@ class Bar(NamedTuple):
         return parts + (f" and {empty} empty" if empty else "") + f", by mesh {by}"
 
 
-def bars(layout: Layout) -> Iterator[Bar]:
+def name_of(dim: int, names: Names) -> str:
+    return names[dim] if names else f"dim {dim}"
+
+
+def bars(layout: Layout, names: Names = ()) -> Iterator[Bar]:
     for index, dim in enumerate(layout.dims):
         for k, factor in enumerate(dim.factors):
-            yield Bar("" if k else f"dim {index}", f"{'x ' * bool(k)}{factor.size}", factor)
+            yield Bar("" if k else name_of(index, names), f"{'x ' * bool(k)}{factor.size}", factor)
 
 
-def role(layout: Layout, axis: int) -> str:
+def role(layout: Layout, axis: int, names: Names = ()) -> str:
     """What the workers along one mesh axis hold."""
     placement, count = layout.placements[axis], layout.mesh[axis]
     if isinstance(placement, Shard):
-        return f"splits dim {placement.dim}"
+        return f"splits {name_of(placement.dim, names)}"
     if isinstance(placement, Partial):
         return f"{count} term{'s' * (count > 1)} of a pending {placement.op}"
     return f"{count} equal copies" if count > 1 else "one copy"

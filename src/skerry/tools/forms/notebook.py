@@ -14,7 +14,7 @@ if TYPE_CHECKING:  # they import this package, when they are shown
     from skerry.driver.mesh import Mesh
 
 
-def array_html(x: Array, with_values: bool) -> str:
+def array_html(x: Array, with_values: bool, names: facts.Names = ()) -> str:
     spec, shown = x._spec, values.preview(x) if with_values else ""
     fields = {
         "shape": str(spec.shape),
@@ -25,10 +25,12 @@ def array_html(x: Array, with_values: bool) -> str:
         "mesh": grid(spec.layout.mesh),
     }
     body = f'<pre style="margin:0 0 10px;overflow:auto">{escape(shown)}</pre>' if shown else ""
-    return _card("skerry.Array", facts.remark(x), fields, body + pictures.layout_picture(spec))
+    return _card(
+        "skerry.Array", facts.remark(x), fields, body + pictures.layout_picture(spec, names)
+    )
 
 
-def mesh_html(mesh: Mesh) -> str:
+def mesh_html(mesh: Mesh, link: str | None) -> str:
     program, names = mesh._program, [worker.machine for worker in mesh.workers]
     numbers = {name: number for number, name in enumerate(dict.fromkeys(names))}
     fields = {"shape": grid(mesh.shape), "workers": str(mesh.size)}
@@ -39,6 +41,8 @@ def mesh_html(mesh: Mesh) -> str:
     body = pictures.machines_picture(
         mesh.shape, [numbers[name] for name in names] or [0] * mesh.size
     )
+    if link:
+        body += f'<div><a href="{escape(link)}" target="_blank">Open the live page</a></div>'
     state = facts.state(program)
     if program.session and state == "failed":
         body += f'<pre style="white-space:pre-wrap">{escape(program.session.failure or "")}</pre>'

@@ -22,9 +22,9 @@ _ROW, _BAR, _BARS_AT, _GRID_AT = 36, 256, 112, 410
 _GRID = 290, 150  # the most room that the workers take
 
 
-def layout_picture(spec: Spec) -> str:
+def layout_picture(spec: Spec, names: facts.Names = ()) -> str:
     layout, held = spec.layout, facts.held(spec)
-    bars = list(facts.bars(layout))
+    bars = list(facts.bars(layout, names))
     marks = [mark for row, bar in enumerate(bars) for mark in _bar(bar, 4 + row * _ROW)]
     # The workers that hold the same elements as the first that holds any.
     piece = parts_by_rank(layout.mesh, tuple(a for dim in layout.dims for a in dim.axes))
@@ -38,7 +38,7 @@ def layout_picture(spec: Spec) -> str:
     for axis in range(len(layout.mesh)):
         bottom += 16
         arrow = ":" if len(layout.mesh) == 1 else " \u2192" if axis else " \u2193"
-        label = f"mesh axis {axis}{arrow} {facts.role(layout, axis)}"
+        label = f"mesh axis {axis}{arrow} {facts.role(layout, axis, names)}"
         marks.append(_text(left, bottom, label, _colour(axis)))
     height = max(bottom, len(bars) * _ROW) + 18
     key = "Solid: one piece of the array, and every worker that holds "
@@ -61,7 +61,7 @@ def columns_of(mesh: Sequence[int]) -> int:
 def _bar(bar: facts.Bar, top: int) -> Iterator[str]:
     size, axes, cuts = bar.factor
     colour = _colour(axes[0]) if axes else _GREY
-    yield _text(0, top + 12, bar.label)
+    yield _text(0, top + 12, bar.label if len(bar.label) < 10 else f"{bar.label[:7]}\u2026")
     yield _text(_BARS_AT - 8, top + 12, bar.size, anchor="end")
     ends = sorted({_BAR * cut // max(size, 1) for cut in cuts})
     if len(ends) > _BAR // 3:  # too fine to draw each

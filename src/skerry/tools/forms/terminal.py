@@ -30,7 +30,7 @@ def array_values(x: Array, form: str | None = None) -> str:
     return array_text(x) if x.ndim else f"Array({x._spec}, {facts.remark(x)})"
 
 
-def array_text(x: Array, with_values: bool = False) -> str:
+def array_text(x: Array, with_values: bool = False, names: facts.Names = ()) -> str:
     shown = values.preview(x) if with_values else ""
     spec, layout, remark = x._spec, x._spec.layout, facts.remark(x)
     lines = [
@@ -38,11 +38,14 @@ def array_text(x: Array, with_values: bool = False) -> str:
         f"  {format_bytes(spec.nbytes)}, {facts.per_worker(spec)} per worker, on a mesh of "
         f"{grid(layout.mesh)}" + (f" ({remark})" if remark else ""),
     ]
-    bars = list(facts.bars(layout))
+    bars = list(facts.bars(layout, names))
     digits = max((len(bar.size) for bar in bars), default=0)
-    lines += [f"  {b.label:<6} {b.size:>{digits}} [{_drawn(b.factor)}] {b.note}" for b in bars]
+    width = max([6, *map(len, names)])
     lines += [
-        f"  mesh axis {axis}: {facts.role(layout, axis)}"
+        f"  {b.label:<{width}} {b.size:>{digits}} [{_drawn(b.factor)}] {b.note}" for b in bars
+    ]
+    lines += [
+        f"  mesh axis {axis}: {facts.role(layout, axis, names)}"
         for axis, placement in enumerate(layout.placements)
         if not isinstance(placement, Shard)
     ]

@@ -44,9 +44,14 @@ def serve(mesh: Mesh, port: int, host: str) -> str:
     server = _Server(mesh, (host, port))
     _serving[server.server_address[1]] = server
     threading.Thread(target=server.serve_forever, name="skerry-page", daemon=True).start()
-    threading.Thread(target=server.end_with_mesh, daemon=True).start()
-    name = socket.gethostname() if host in ("", "0.0.0.0") else host
-    return f"http://{name}:{server.server_address[1]}/?token={server.token}"
+    threading.Thread(target=server.follow_mesh, daemon=True).start()
+    return server.link
+
+
+def link_to(mesh: Mesh) -> str:
+    """The link to this mesh's page, which is served from now on if it was not already."""
+    links = (server.link for server in _serving.values() if server.mesh is mesh)
+    return next(links, None) or serve(mesh, 0, "127.0.0.1")
 
 
 class _Server(ThreadingHTTPServer):
@@ -57,7 +62,8 @@ class _Server(ThreadingHTTPServer):
         # Derived from the secret, so that a link which gets out cannot be used to run code.
         message = f"skerry live page {self.server_address[1]}".encode()
         self.token = hmac.new(key, message, "sha256").hexdigest()[:32]
-        self.mesh = mesh
+        name = socket.gethostname() if address[0] in ("", "0.0.0.0") else address[0]
+        self.mesh, self.link = mesh, f"http://{name}:{self.server_address[1]}/?token={self.token}"
         self.snapshots, self.room = Snapshots(mesh), threading.Semaphore(_MOST_CALLERS)
 
     def verify_request(self, *_: object) -> bool:
@@ -72,8 +78,9 @@ class _Server(ThreadingHTTPServer):
         finally:
             self.room.release()
 
-    def end_with_mesh(self) -> None:
-        self.mesh._closing.wait()
+    def follow_mesh(self) -> None:
+        while not self.mesh._closing.wait(self.snapshots.interval):
+            self.snapshots.record()
         time.sleep(_LINGER)
         self.end()
 

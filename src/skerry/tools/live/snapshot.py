@@ -5,6 +5,7 @@ from __future__ import annotations
 import re
 import time
 from collections.abc import Sequence
+from statistics import fmean
 from typing import TYPE_CHECKING, Any
 
 from skerry.cluster.messages import Reading
@@ -17,12 +18,30 @@ if TYPE_CHECKING:  # they import this package, when they are shown
 
 _LATE = 3.0  # seconds without a new reading, after which a worker is shown as silent
 _NOTICEABLE = 0.1  # how much more of its time a rank must be busy than the median, to be slowest
+_MOST_POINTS = 600
+_FIGURES: Any = {"memory": max, "receiving": sum, "busy_now": fmean, "waiting_now": fmean}
 
 
 class Snapshots:
     def __init__(self, mesh: Mesh) -> None:
         self._mesh = mesh
         self._seen: dict[int, tuple[Reading, float]] = {}
+        self._history: list[dict[str, Any]] = []
+        self.interval = 1.0  # seconds from one point of the history to the next
+
+    def record(self) -> None:
+        """Add a point to the history. A full one loses every other point, and so covers it all."""
+        assert self._mesh._supervisor
+        session = self._mesh._supervisor.current
+        if not (readings := list(session.readings)) or facts.state(self._mesh._program):
+            return
+        site = session.busy and session.oldest_site()
+        point = {"time": time.time(), "line": sites.brief(site) if site else None}
+        for field, combined in _FIGURES.items():
+            point[field] = combined([getattr(reading, field) for reading in readings])
+        self._history.append(point)
+        if len(self._history) > _MOST_POINTS:
+            self._history, self.interval = self._history[::2], 2 * self.interval
 
     def take(self) -> dict[str, Any]:
         mesh, supervisor = self._mesh, self._mesh._supervisor
@@ -52,6 +71,7 @@ class Snapshots:
             "slowest": _slowest(list(readings.values()), states) if running else None,
             "laggard": None if state else mesh._laggards.named,
             "workers": workers,
+            "history": list(self._history),
         }
 
     def _state(self, reading: Reading) -> str:
