@@ -37,7 +37,10 @@ def test_values_can_be_edited_once_no_array_could_show_the_edit(ours):
     assert not first.flags.writeable and not part.flags.writeable
     lone, parent = mean + 1, mean + 2
     of_lone, of_parent, view = lone.values, parent.values, parent[0]
-    del lone, parent
+    twice = mean + 3
+    of_twice = twice.values, twice.values
+    del lone, parent, twice
+    assert not of_twice[0].flags.writeable
     assert of_lone.flags.writeable and not of_parent.flags.writeable and view.size
 
 
@@ -102,6 +105,8 @@ def test_a_client_opens_files_and_runs_delayed_writes(ours, tmp_path, downloads)
         write = ours.to_zarr(tmp_path / "out.zarr", compute=False)
         assert xr.open_zarr(tmp_path / "out.zarr", chunks=None).v.isnull().all()
         dask.compute(write, ours.to_netcdf(tmp_path / "out.nc", compute=False))
+        xr.zeros_like(PLAIN).to_zarr(tmp_path / "out.zarr", mode="r+")
+        write.compute()  # which writes again
         failing = xr.apply_ufunc(lambda a: 1 // 0, ours, dask="parallelized", output_dtypes=[float])
         with pytest.raises(ZeroDivisionError):
             failing.to_zarr(tmp_path / "failing", compute=False).compute()

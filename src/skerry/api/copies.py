@@ -33,7 +33,7 @@ class _Copies(weakref.WeakValueDictionary[int, np.ndarray]):
     """Only its array holds it. If that gains a view, `Family.join` empties it."""
 
     def __del__(self) -> None:
-        for copy in self.values():
+        for copy in self.values() if len(self) == 1 else ():  # two would miss each other's writes
             copy.flags.writeable = True
 
 

@@ -4,14 +4,17 @@ import functools
 import importlib
 import math
 import os
+import sys
+import traceback
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
+from types import FrameType
 from typing import Any
 
 import numpy as np
 
 from skerry.api.adapters.wrapping import sk
-from skerry.api.array import Array, caller
+from skerry.api.array import Array
 from skerry.api.blocks import as_batch
 from skerry.api.chunks import bounds
 from skerry.api.files import ranges_of, write_into
@@ -56,21 +59,24 @@ class DelayedWrite:
 
     def __init__(self, write: Callable[[], None]) -> None:
         self._write = write
-        self._outcome: list[Exception | None] = []
+        self._submission: FrameType | None = None  # the client's call that last wrote
+        self._error: Exception | None = None
 
     def __call__(self) -> None:
         self._write()
 
     def __reduce__(self) -> Any:
-        if not self._outcome:  # the client may pickle a graph several times
-            if not caller().f_globals["__name__"].startswith("distributed."):
-                raise TypeError("a write from a mesh cannot be pickled; use scheduler='threads'")
+        frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
+        call = next((x for x in frames if x.f_code.co_name == "_graph_to_futures"), None)
+        if call is None:
+            raise TypeError("a write from a mesh cannot be pickled; use scheduler='threads'")
+        if call is not self._submission:  # the client may pickle one graph several times
+            self._submission, self._error = call, None
             try:
                 self._write()
-                self._outcome.append(None)
             except Exception as error:
-                self._outcome.append(error)
-        return _report, tuple(self._outcome)
+                self._error = error
+        return _report, (self._error,)
 
 
 def _report(error: Exception | None) -> Callable[[], None]:
