@@ -30,6 +30,7 @@ lint: setup
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/lint-imports --no-logo
+	$(BIN)/python -m tests.limits
 
 .PHONY: docs
 docs: setup
@@ -156,7 +157,7 @@ array-api: setup
 		--xfails-file=$(CURDIR)/tests/array_api/expected_failures.txt --rootdir=. \
 		--skips-file=$(CURDIR)/tests/array_api/left_to_chance.txt array_api_tests $(TESTS)
 
-# The main job beside its peers, and the README's chart. About half an hour on 32 cores, with
+# The main job beside its peers, and a chart of that. About half an hour on 32 cores, with
 # 128 GiB of memory. For a quick look: make bench-main-job TRIALS=small
 .PHONY: bench bench-main-job
 bench: bench-main-job bench-analyses

@@ -1,4 +1,4 @@
-"""Draw compare.py's results for the README: python benchmarks/chart.py [PICTURE]"""
+"""Draw compare.py's results: python benchmarks/chart.py [PICTURE]"""
 
 import json
 import statistics

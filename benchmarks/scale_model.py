@@ -1,4 +1,4 @@
-"""What the main job would cost, from a dry run and four rates. docs/scaling.md has their source.
+"""What the main job would cost, from a dry run and four rates. journal/scale.md has their source.
 
     python benchmarks/scale_model.py --size tidewell --mesh 16x32 --machines 128
 

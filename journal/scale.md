@@ -122,3 +122,27 @@ On 16 real machines, three runs then gave 1.43, 1.59 and 1.55.
   second, on warmer machines; and the transposition 18.1 and 16.5 s against 15.0 and 16.0. Not kept.
 - **That more chunks would suit Dask on 64 cores.** Tuned, it took 60.6, 34.1, 30.3 and 33.6 s with 8, 16,
   32 and 64 chunks. With the stencil by hand, 32.2, 24.3 and 28.1 s with 16, 32 and 64.
+
+## A prediction for 3 TB, before it was run
+
+The real run, on 512 machines, is in [the scaling page](../docs/scaling.md). It needed 1.08 shards a worker, where this expected four.
+
+**No run was larger than 128 GiB.** `benchmarks/scale_model.py` adds up a fixed 1.8 s (the size
+"small" on 64 machines), a machine's share of the ensemble at 71.5 MB/s (the slowest machine alone),
+and the halos that leave it at 140 MB/s (the transposition). These rates are from an earlier cluster and
+an earlier commit, as are the rows for 16 machines, and none was fitted to the runs below.
+
+| Size | Mesh | Machines | `run`, predicted | Measured | Peak in a dry run | Measured |
+|---|---|---|---|---|---|---|
+| 2.1 GB | 8x8 | 16 | 4.6 s | 5.1 s | 147 MB | 105 MB |
+| 8.6 GB | 4x8 | 4 | 36.5 s | 25.9 and 30.7 s | 1,149 MB | |
+| 17 GB | 8x8 | 16 | 20.3 s | 24.6 s | 1,136 MB | 813 MB |
+| 137 GB | 16x32 | 64 | 37.1 s | 34.3, 38.8 and 46.4 s | 1,149 MB | 822 MB |
+| 137 GB | 32x16 | 64 | 41.5 s | 41.7 s | 1,149 MB | |
+| **3 TB** | 16x32 | 128 | **358 s** | | **24.2 GB** | |
+
+From 16 machines up, runs took from 8% less to 25% more than predicted. So on 128 four-core machines
+like these, expect **6 to 8 minutes** for `run`, and 2 more to save at the 170 to 195 MB/s that each reached.
+Loading from a cold disk was not measured. Workers held 72% of the dry run's peak, which would be
+17 GB each. But `memory_limit` goes by the dry run's figure, so allow **25 GB a worker**, or 13 TB in
+all. Each machine needs 47 GB of disk for every saved version of the ensemble.

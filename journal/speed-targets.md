@@ -5,7 +5,10 @@
 Each ratio comes from one sitting on one idle 32-core AMD EPYC VM, the systems taking turns for
 three rounds, each in a fresh process. Every answer was checked: against NumPy at "small", and
 against the job fused by hand at "medium". Every run is listed, and `benchmarks/results.json` has
-the same figures. `make bench` repeats it all and redraws the README's chart.
+the same figures. `make bench` repeats it all and redraws this chart, which is from before stages.
+
+![The main job's time on Skerry and its peers](../docs/images/main-job.svg)
+
 
     python benchmarks/compare.py small medium --seed 4171
     python benchmarks/latency.py; .venv-peers/bin/python benchmarks/peers/run.py dtensor dispatch

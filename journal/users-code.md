@@ -1,6 +1,6 @@
 # Users' functions are black boxes
 
-This supersedes two parts of [chunks.md](chunks.md): the trial of a function, and labels by name.
+This supersedes two parts of [chunks as labels](chunks-as-labels.md): the trial of a function, and labels by name.
 
 ## What was wrong
 

@@ -184,21 +184,14 @@ class Handle:
 
     def _write(self, new: Value, through: View | None = None) -> None:
         """Replace this array's elements, or those of one more view of it."""
-        if self._read_only or self._locked:
-            if any(view.doubtful for view in self._chain):
-                raise ValueError(_DOUBTFUL)  # NumPy's reshape may have made a writable copy
-            raise ValueError("assignment destination is read-only; write to a copy() of it")
+        self._check_writable()
         if self._family and len(self._family.members) == 1:
             self._get()  # as a read would have, or reads would change the layout that it gets
         family, chain = self._family, (*self._chain, *([through] if through else []))
         wholes = [family.root if family else self._get()]
         operations.program_of([wholes[0], new])
         layout = wholes[0].layout
-        if (
-            family
-            and family.doubtful
-            and any(v.doubtful for m in self._relatives() for v in m._chain)
-        ):
+        if family and family.doubtful and any(x._is_doubtful for x in self._relatives()):
             raise ValueError(_DOUBTFUL)
         for view in chain[:-1]:
             wholes.append(view.take(wholes[-1]))
@@ -219,6 +212,16 @@ class Handle:
                 family.fresh.add(id(self))
             self._value, self._spec = new, new.spec
 
+    def _check_writable(self) -> None:
+        if self._read_only or self._locked:
+            if self._is_doubtful:
+                raise ValueError(_DOUBTFUL)  # NumPy's reshape may have made a writable copy
+            raise ValueError("assignment destination is read-only; write to a copy() of it")
+
+    @property
+    def _is_doubtful(self) -> bool:
+        return any(view.doubtful for view in self._chain)
+
     def _give_up(self) -> None:
         if self._family:
             del self._family.members[id(self)]
@@ -231,7 +234,7 @@ class Handle:
 
     @property
     def _order_is_unknown(self) -> bool:
-        return (bool(self._permuted) and not self._fortran) or any(x.doubtful for x in self._chain)
+        return (bool(self._permuted) and not self._fortran) or self._is_doubtful
 
     def _is_contiguous(self, order: str) -> bool:
         """Whether NumPy's array is known to be, in order "C" or "F"."""

@@ -47,12 +47,8 @@ def _chunks(
 def array_ufunc(
     ufunc: np.ufunc, method: str, inputs: tuple[Any, ...], options: dict[str, Any]
 ) -> Any:
-    if method == "at" and type(inputs[0]) is np.ndarray:
-        subscripts.ufunc_at(ufunc, copy := as_array(inputs[0]), *inputs[1:], wait=True)
-        write_result(inputs[0], copy)
-        return None
     if method == "at":
-        return subscripts.ufunc_at(ufunc, *inputs, wait=True)
+        return _at(ufunc, *inputs)
     if method == "__call__" and not options and not ufunc.signature and ufunc.nout == 1:
         return Array(operations.elementwise(_portable(ufunc), operands_of(inputs)))
     order = options.get("order")
@@ -81,6 +77,13 @@ def array_ufunc(
             set_order(result, order)
         results.append(result if out is None else write_result(out, result))
     return results[0] if ufunc.nout == 1 else tuple(results)
+
+
+def _at(ufunc: np.ufunc, target: Any, *others: Any) -> None:
+    on_mesh = as_array(target) if type(target) is np.ndarray else target
+    subscripts.ufunc_at(ufunc, on_mesh, *others, wait=True)
+    if on_mesh is not target:
+        write_result(target, on_mesh)
 
 
 def _portable(ufunc: np.ufunc) -> Any:

@@ -9,6 +9,7 @@ import errno
 import select
 import socket
 import time
+from collections.abc import Iterator
 
 TICK = 1.0  # seconds between looks at anything that has a deadline
 # A longer gap between two looks means that we were paused, and the rest of it is not counted.
@@ -52,11 +53,12 @@ class Watchdog:
     """Expires after `limit` seconds without a sign of life. Look at it at least once a tick.
 
     Where life shows only once a tick, a silence starts up to a tick before the pause that caused
-    it. `slack` is added to the limit, so that no shorter pause is blamed.
+    it. `slack` is added to the limit, so that no shorter pause is blamed. A caller that blocks
+    between looks says for how long it may, as `blocking`, or that time would pass for a pause.
     """
 
-    def __init__(self, limit: float, slack: float = 0.0) -> None:
-        self.limit, self.slack = limit, slack
+    def __init__(self, limit: float, slack: float = 0.0, blocking: float = 0.0) -> None:
+        self.limit, self.slack, self._longest_gap = limit, slack, _LONGEST_GAP + blocking
         self.feed()
 
     def feed(self) -> None:
@@ -66,7 +68,8 @@ class Watchdog:
     def expired(self, alive: bool = False) -> bool:
         """Count the time since the last look as silence, unless `alive`."""
         present = clock.now()
-        self.silence = 0.0 if alive else self.silence + min(present - self._looked, _LONGEST_GAP)
+        elapsed = min(present - self._looked, self._longest_gap)
+        self.silence = 0.0 if alive else self.silence + elapsed
         self._looked = present
         return self.silence >= self.limit + self.slack
 
@@ -85,6 +88,15 @@ class Watchdog:
 
     def error(self) -> TimeoutError:
         return TimeoutError(f"no answer for {self.limit:g} s")
+
+
+def attempts(limit: float, pause: float, blocking: float = 0.0) -> Iterator[None]:
+    """One turn at once, and another after each `pause` until a `Watchdog` of `limit` expires."""
+    watchdog = Watchdog(limit, blocking=blocking)
+    yield
+    while not watchdog.expired():
+        time.sleep(pause)
+        yield
 
 
 # A busy peer is as silent as one that is cut off, but its kernel still answers. So we ask ours.

@@ -3,10 +3,10 @@
 import contextlib
 import os
 import signal
-import time
 from collections.abc import Collection
 
 from skerry.linux import stat_of
+from skerry.net.watchdog import attempts
 
 
 def reap() -> None:
@@ -16,13 +16,13 @@ def reap() -> None:
 
 
 def kill_descendants(spare: Collection[int] = ()) -> None:
-    give_up = time.monotonic() + 10
-    while (found := _descendants(spare)) and time.monotonic() < give_up:
+    for _ in attempts(10, pause=0.02):
+        reap()
+        if not (found := _descendants(spare)):
+            return
         for pid in found:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-        time.sleep(0.02)
-        reap()
 
 
 def _descendants(spare: Collection[int]) -> list[int]:

@@ -115,16 +115,8 @@ class Exchanger:
         spill.trim()
         if self._send_ahead:
             self._send_ahead.before_round(index, partial(self._messages, shards[0]))
-        sends, receives, terms = [], [], []
+        sends, receives, terms = self._sends(index, shards), [], []
         copies: list[tuple[np.ndarray, np.ndarray]] = []
-        for operand, window, peers in self._outgoing:
-            if not self._is_due(peers[0], index):
-                continue
-            gone = self._send_ahead.gone.pop(peers[0], 0) if self._send_ahead else 0
-            for view in self._to_send(window, shards[operand], index)[gone:]:
-                if not view.flags.c_contiguous:
-                    view = memory.usage.count(view.copy())
-                sends += [(peer, view) for peer in peers]
         for number, (piece, target) in enumerate(targets):
             if not self._is_due(piece.peer, index):
                 continue
@@ -154,6 +146,19 @@ class Exchanger:
             for into, term in zip(terms[parent], terms[child], strict=True):
                 _fold(str(self._step.sources[0].layout.monoid), into, term)
         return sum(into.nbytes for into, _ in copies)
+
+    def _sends(self, index: int, shards: list[Any]) -> list[tuple[int, np.ndarray]]:
+        """The chunks that are due in this round, but for those that were sent ahead."""
+        sends = []
+        for operand, window, peers in self._outgoing:
+            if not self._is_due(peers[0], index):
+                continue
+            gone = self._send_ahead.gone.pop(peers[0], 0) if self._send_ahead else 0
+            for view in self._to_send(window, shards[operand], index)[gone:]:
+                if not view.flags.c_contiguous:
+                    view = memory.usage.count(view.copy())
+                sends += [(peer, view) for peer in peers]
+        return sends
 
     def _messages(self, shard: Any, index: int) -> Iterator[tuple[int, list[np.ndarray]]]:
         for _, window, (peer,) in self._outgoing:

@@ -226,7 +226,23 @@ def unique(
             inverse = elementwise.where(elementwise.isnan(x), inverse + earlier, inverse)
     firsts = full(values.size, x.size, _INTP) if return_index else None
     counts = zeros(values.size, _INTP) if return_counts and not few else None
-    for turn in _turns(x) if firsts is not None or counts is not None else ():
+    if firsts is not None or counts is not None:
+        _note_occurrences(x, numbers, inverse, firsts, counts)
+    if return_counts and few:
+        params = lookups.occurrences, 1, ShapeDtype(numbers.shape, _INTP)
+        (tally,) = operations.apply(lookups.tally, [numbers._get(), x._get()], *params)
+        rest = full(values.size - numbers.size, nans if equal_nan else 1, _INTP)
+        counts = concat([Array(operations.resolve(tally)), rest])
+    results = (values, firsts, inverse if return_inverse else None, counts)
+    found = [result for result in results if result is not None]
+    return tuple(found) if len(found) > 1 else values
+
+
+def _note_occurrences(
+    x: Array, numbers: Array, inverse: Array | None, firsts: Array | None, counts: Array | None
+) -> None:
+    """Write where each distinct value first occurs in `x`, and how often it does."""
+    for turn in _turns(x):
         if inverse is None:  # fused, the turns would all be looked up at once
             search = Position("left", separable=False)
             places = _look_up(search, [numbers._get()], x[turn]._get(), _INTP)
@@ -237,14 +253,6 @@ def unique(
         if counts is not None:
             ufunc_at(np.add, counts, places, 1)
         del places
-    if return_counts and few:
-        params = lookups.occurrences, 1, ShapeDtype(numbers.shape, _INTP)
-        (tally,) = operations.apply(lookups.tally, [numbers._get(), x._get()], *params)
-        rest = full(values.size - numbers.size, nans if equal_nan else 1, _INTP)
-        counts = concat([Array(operations.resolve(tally)), rest])
-    results = (values, firsts, inverse if return_inverse else None, counts)
-    found = [result for result in results if result is not None]
-    return tuple(found) if len(found) > 1 else values
 
 
 @operation

@@ -25,6 +25,7 @@ from skerry.cluster.remote.protocol import (
 )
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
+from skerry.net.watchdog import Watchdog
 
 AUTO = "auto"  # as Ray has it: whichever cluster this machine is in
 _ANSWER = 2.0  # seconds for one node
@@ -95,13 +96,13 @@ class Finder:
 
     def connect(self, patience: float = _NO_HEAD) -> Channel:
         """A link to a new holder."""
-        give_up = time.monotonic() + patience
+        waiting = Watchdog(patience, blocking=patience)
         while head := self._find(patience, _HELLO):
             try:
                 assert head.gateway
                 return connect(head.gateway, self._key, GATEWAY, 2 * _ANSWER)
             except OSError as error:
-                if time.monotonic() > give_up:
+                if waiting.expired():
                     raise MeshError(f"the head at {self.address} is silent: {error}") from None
                 time.sleep(0.25)
         if not importlib.util.find_spec("ray"):
@@ -126,12 +127,9 @@ class Finder:
 
     def settled_status(self) -> Status:
         """The machines, once those that were joining have. Ray's own clusters list none."""
-        give_up = time.monotonic() + _JOINING
+        waiting = Watchdog(_JOINING, blocking=_NOBODY)
         while head := self._find(_NOBODY, _MACHINES):
-            if (
-                sum(not m.silent for m in head.machines) > head.followers
-                or time.monotonic() > give_up
-            ):
+            if sum(not m.silent for m in head.machines) > head.followers or waiting.expired():
                 return Status(self.address, head.machines)
             time.sleep(0.2)
         return Status(self.address, ())
@@ -142,7 +140,7 @@ class Finder:
             head = best_head(ask_nodes([self._last], self._key, call))
             if head and head[1].gateway:
                 return head[1]
-        began, path = time.monotonic(), secret.location()
+        waiting, path = Watchdog(patience, blocking=_NO_HEAD), secret.location()
         self._key = secret.read(path) if path.exists() else secrets.token_bytes(32)
         while True:
             answers = ask_nodes(self._places, self._key, call)
@@ -161,7 +159,8 @@ class Finder:
                 return head[1]
             if not nodes and not self._last and self._is_plain_ray(answers):
                 return None
-            if time.monotonic() - began > min(patience, _NO_HEAD if nodes else _NOBODY):
+            waiting.limit = min(patience, _NO_HEAD if nodes else _NOBODY)
+            if waiting.expired():
                 why = "its nodes have no head yet" if nodes else answers[self._places[0]]
                 raise MeshError(f"no cluster answers at {self.address}: {why}")
             time.sleep(0.25)

@@ -36,24 +36,13 @@ def software_label(versions: dict[str, str]) -> str:
 
 
 def shape_for(request: Request, nodes: Sequence[RayNode], waited: float) -> Shape:
-    if not (  # one head serves everyone, so no request may be able to overwhelm it
-        1 <= request.machines <= request.slots <= request.workers <= _MOST
-        and 0 <= request.spares <= _MOST
-        and (request.fewest is None or request.fewest >= 1)
-    ):
-        raise ValueError("the request makes no sense")
-    suited = [node for node in nodes if node.answers and node.cores]
-    suited = [node for node in suited if _suits(request, node)] or suited  # or a pilot says why not
+    _check(request)
+    suited = _suited(request, nodes)
     avoid = request.avoid if waited < _FORGIVE else ()
     usable = [node for node in suited if node.id not in avoid] or suited
     width = _cores_per_slot(request, usable)
     room = sorted((node.cores // width for node in usable if node.cores >= width), reverse=True)
-    slots, machines, spares = request.slots, request.machines, request.spares
-    if request.fewest is not None:
-        spares = 0
-        if sum(room) >= request.fewest or (room and waited > _REJOINING):
-            slots = min(slots if waited < _BUSY else request.fewest, sum(room))
-            machines = min(machines if waited < _BUSY else 1, len(room), slots)
+    slots, machines, spares = _settled_for(request, room, waited)
     bundles, strategy = _bundles(slots, machines, spares, room)
     shortage, spread = "", len(bundles) if strategy == "STRICT_SPREAD" else machines
     if sum(room) < sum(bundles) or len(room) < spread:
@@ -70,6 +59,32 @@ def shape_for(request: Request, nodes: Sequence[RayNode], waited: float) -> Shap
     excluded = sorted({node.id for node in nodes} - {node.id for node in usable})
     cores = tuple(size * width for size in bundles)
     return Shape(cores, strategy, tuple(excluded), spares, common, shortage)
+
+
+def _check(request: Request) -> None:
+    if not (  # one head serves everyone, so no request may be able to overwhelm it
+        1 <= request.machines <= request.slots <= request.workers <= _MOST
+        and 0 <= request.spares <= _MOST
+        and (request.fewest is None or request.fewest >= 1)
+    ):
+        raise ValueError("the request makes no sense")
+
+
+def _settled_for(request: Request, room: list[int], waited: float) -> tuple[int, int, int]:
+    """The slots, machines and spares to ask for. A recovery takes fewer the longer it waits."""
+    slots, machines, spares = request.slots, request.machines, request.spares
+    if request.fewest is not None:
+        spares = 0
+        if sum(room) >= request.fewest or (room and waited > _REJOINING):
+            slots = min(slots if waited < _BUSY else request.fewest, sum(room))
+            machines = min(machines if waited < _BUSY else 1, len(room), slots)
+    return slots, machines, spares
+
+
+def _suited(request: Request, nodes: Sequence[RayNode]) -> list[RayNode]:
+    """If none suits, all are offered, so that a pilot can say why not."""
+    alive = [node for node in nodes if node.answers and node.cores]
+    return [node for node in alive if _suits(request, node)] or alive
 
 
 def _suits(request: Request, node: RayNode) -> bool:

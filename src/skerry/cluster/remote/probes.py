@@ -7,14 +7,14 @@ process can greet a caller, or hang up on one that has nothing to say.
 import contextlib
 import select
 import socket
-import time
 from collections.abc import Collection
 
 from skerry.cluster.remote.protocol import Place
+from skerry.net.watchdog import Watchdog
 
 
 def answering(places: Collection[Place], patience: float) -> set[Place]:
-    give_up, poller, answered = time.monotonic() + patience, select.poll(), set()
+    waiting, poller, answered = Watchdog(patience, blocking=patience), select.poll(), set()
     calls: dict[int, tuple[Place, socket.socket]] = {}
     with contextlib.ExitStack() as stack:
         for place in places:
@@ -24,7 +24,10 @@ def answering(places: Collection[Place], patience: float) -> set[Place]:
                 sock.connect_ex((socket.gethostbyname(place[0]), place[1]))
                 poller.register(sock, select.POLLOUT)
                 calls[sock.fileno()] = place, sock
-        while calls and (ready := poller.poll(1000 * max(0.0, give_up - time.monotonic()))):
+        while calls:
+            is_late = waiting.expired()
+            if not (ready := poller.poll(1000 * waiting.remaining())) and is_late:
+                break
             for fd, events in ready:
                 place, sock = calls[fd]
                 with contextlib.suppress(OSError):

@@ -24,6 +24,7 @@ from skerry.io.store.protocol import membership, records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import Busy, Document, NoQuorum, Procedure, Roster, just_above
+from skerry.net.watchdog import Watchdog
 
 _T = TypeVar("_T")
 _PATIENCE, _WHILE_BUSY = 0.5, 20.0  # seconds
@@ -83,13 +84,14 @@ class Catalog:
 
     def persist(self, doing: str, attempt: Callable[[], _T]) -> _T:
         """Try a few times, since a refusal may only mean that the roster is being changed."""
-        start, pause = time.monotonic(), 0.01
+        waiting, pause = Watchdog(_PATIENCE, blocking=_WHILE_BUSY), 0.01
         while True:
             try:
                 return attempt()
             except NoQuorum as error:
-                self._view, patience = None, _WHILE_BUSY if isinstance(error, Busy) else _PATIENCE
-                if time.monotonic() - start > patience and pause > 0.04:
+                self._view = None
+                waiting.limit = _WHILE_BUSY if isinstance(error, Busy) else _PATIENCE
+                if waiting.expired() and pause > 0.04:
                     raise StoreError(f"cannot {doing}: {error}{self.fleet.troubles()}") from None
             self.fleet.check()
             time.sleep(random.uniform(0, pause := min(2 * pause, 2.0)))

@@ -19,6 +19,7 @@ from skerry.io.store.format.grids import grid_for
 from skerry.io.store.format.manifest import Index, Saved, file_name
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.layout import Spec
+from skerry.net.watchdog import Watchdog
 from skerry.units import MiB, format_bytes
 
 Order = tuple[Disks, list[Target]]  # the last arguments of `chunks.write`
@@ -216,13 +217,13 @@ def _make_room(catalog: Catalog, name: str, size: int) -> dict[str, float]:
         return sum(min(free, size) for free in room.values())  # no disk takes two copies
 
     needed = catalog.copies * size
-    room, give_up = measure(), time.monotonic() + repair.PRESSING + 2
+    room, waiting = measure(), Watchdog(repair.PRESSING + 2, blocking=repair.PRESSING)
     while room and min(room.values()) < needed / len(room):
         are_others_saving = False
         with contextlib.suppress(NoQuorum):
             are_others_saving = repair.clear_drafts(catalog)
         room = measure()
-        if usable() >= needed or not are_others_saving or time.monotonic() > give_up:
+        if usable() >= needed or not are_others_saving or waiting.expired():
             break
         catalog.fleet.check()
         time.sleep(1)  # to see whether those saves are alive

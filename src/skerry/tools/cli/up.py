@@ -10,7 +10,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 from skerry.errors import MeshError
@@ -80,10 +79,9 @@ def run(arguments: argparse.Namespace) -> int:
 
 def _wait_for_all(address: str, nodes: list[subprocess.Popen[bytes]]) -> None:
     from skerry.cluster.remote.finding import Finder
+    from skerry.net.watchdog import attempts
 
-    give_up = time.monotonic() + _PATIENCE
-    while time.monotonic() < give_up:
-        time.sleep(0.3)
+    for _ in attempts(_PATIENCE, pause=0.3):
         if any(node.poll() is not None for node in nodes):
             raise MeshError("a machine did not start. If its ports are taken, give another --port")
         with contextlib.suppress(MeshError, OSError):
