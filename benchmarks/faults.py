@@ -11,6 +11,7 @@ import argparse
 import hashlib
 import sys
 import time
+from typing import Any
 
 import numpy as np
 import reanalysis
@@ -18,6 +19,7 @@ from main_job import shape_of
 from scale_common import log
 
 import skerry as sk
+from skerry.net.transport import Tag
 
 
 def run_job(options: argparse.Namespace, expected: dict[str, np.ndarray]) -> str:
@@ -30,6 +32,11 @@ def run_job(options: argparse.Namespace, expected: dict[str, np.ndarray]) -> str
     return digest.hexdigest()
 
 
+def wait_for_neighbour(comm: Any) -> None:
+    """No public call can do this, so it goes under them, as a bug of ours might."""
+    comm._worker.transport.transfer(Tag(0, 0), [], [((comm.rank + 1) % comm.size, np.empty(1))])
+
+
 def main(argv: list[str]) -> None:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("--cluster", required=True, help="its address")
@@ -40,9 +47,14 @@ def main(argv: list[str]) -> None:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seconds", type=float, default=600)
     parser.add_argument("--on-failure", choices=("raise", "recover"), default="raise")
+    parser.add_argument("--transport", choices=("tcp", "mpi"), default="tcp")
+    parser.add_argument("--minutes", type=int, help="on Slurm, the time limit of each job")
+    parser.add_argument("--deadlock", action="store_true", help="first, make every rank wait")
     options = parser.parse_args(argv)
     expected = reanalysis.run(np, **reanalysis.inputs(np, shape_of(options.size), options.seed))
     settings = {key: getattr(options, key) for key in ("cluster", "machines", "on_failure")}
+    settings |= {"transport": options.transport}
+    settings |= {"job": {"time": options.minutes}} if options.minutes else {}
     settings |= {"spares": options.spares} if options.spares else {}
     end, digests = time.monotonic() + options.seconds, set()
 
@@ -57,6 +69,9 @@ def main(argv: list[str]) -> None:
             with sk.Mesh(shape_of(options.mesh), queue_timeout=120, **settings) as mesh:
                 log("opened", after=time.monotonic() - began, instruction_set=mesh.instruction_set)
                 try:
+                    if options.deadlock:
+                        options.deadlock = False
+                        sk.local_map(wait_for_neighbour, placements=(sk.Replicate(),) * mesh.ndim)
                     while time.monotonic() < end:
                         job(mesh)
                 except sk.MeshError as error:

@@ -22,11 +22,14 @@ from skerry.node import ray_keys
 from skerry.node.config import Config, Port
 from skerry.units import MiB
 
-_FIRST_ANSWER = 90.0  # seconds for Ray to start
+_FIRST_ANSWER = 300.0  # seconds for Ray to start, on a busy machine or from a cold file system
+_HEADS_ANSWER = 4.0  # seconds, as the gateway may be serving a crowd
 _RAY_SETTINGS = {
     "RAY_USAGE_STATS_ENABLED": "0",
     # Near a full machine Ray would kill any mesh's actor. The kernel picks the greedy worker.
     "RAY_memory_monitor_refresh_ms": "0",
+    # At Ray's niceness of 15, a pilot and all below it get 3% of a core that another program wants.
+    "RAY_worker_niceness": "0",
     "RAY_health_check_period_ms": "1000",
     "RAY_enable_worker_prestart": "0",
     "RAY_prestart_worker_first_driver": "0",
@@ -65,10 +68,11 @@ class Membership:
         if any(process.poll() is not None for process in self._processes):
             last = self._log.read_text(errors="replace").strip().splitlines()[-6:]
             return "Ray has ended here, saying:\n  " + "\n  ".join(last)
+        asked = time.monotonic()
         if self._answers():
             self.ready, self._silent = True, 0.0
         else:
-            self._silent += elapsed
+            self._silent += max(elapsed, min(time.monotonic() - asked, _HEADS_ANSWER))
         limit = self._config.patience if self.ready else _FIRST_ANSWER
         return f"Ray has not answered here for {limit:g} s" if self._silent >= limit else None
 
@@ -83,10 +87,10 @@ class Membership:
         if self.head is not None:
             return probes.all_answer([place(Port.RAYLET)], 1.0)
         try:
-            connect(place(Port.GATEWAY), self._key, GATEWAY, 1.0).sock.close()
+            connect(place(Port.GATEWAY), self._key, GATEWAY, _HEADS_ANSWER).sock.close()
         except OSError:
             return False
-        return probes.all_answer([place(Port.RAYLET), place(Port.RAY_HEAD)], 1.0)
+        return probes.all_answer([place(Port.RAYLET), place(Port.RAY_HEAD)], _HEADS_ANSWER)
 
     def _run(self, command: list[str]) -> subprocess.Popen[bytes]:
         with self._log.open("ab") as log:
