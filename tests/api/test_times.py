@@ -4,6 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 
 import skerry as sk
 from tests.data.conftest import downloads  # noqa: F401
@@ -63,6 +64,11 @@ def test_writes_show_through_views(mesh):
 def test_what_makes_no_sense_or_is_not_done_raises(mesh, text):
     with pytest.raises(TypeError):
         eval(text, globals(), {"t": sk.asarray(DATES), "d": sk.asarray(DATES - EPOCH)})
+
+
+def test_dates_are_written_to_zarr(mesh, tmp_path):
+    sk.to_zarr(sk.asarray(DATES), tmp_path / "dates")
+    np.testing.assert_array_equal(zarr.open_array(tmp_path / "dates")[...], DATES, strict=True)
 
 
 def test_views_of_dates_are_like_any_others(mesh):

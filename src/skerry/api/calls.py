@@ -1,11 +1,12 @@
 """The boundary that every public function crosses, once, however many others it is built from."""
 
 import functools
+import inspect
 import sys
 import threading
 import traceback
 from collections.abc import Callable, Iterable
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 
@@ -20,6 +21,7 @@ from skerry.driver.program import Program
 from skerry.ops.placing import layout_for
 
 _P = ParamSpec("_P")
+_T = TypeVar("_T")
 _R = TypeVar("_R")
 
 SCALARS = (bool, int, float, complex, np.generic)
@@ -58,7 +60,8 @@ def operation(
             if chunks and labels.in_use:
                 labels.inherit(chunks, args, kwargs, result)
             return result
-        searched = kwargs or not _all_plain(map(type, args))
+        given = (*args, *kwargs.values()) if kwargs else args
+        searched = not _all_plain(map(type, given))
         if searched and (other := wrappers.handler(bracketed, args, kwargs)):
             return other(*args, **kwargs)
         if hook := _hook():
@@ -71,7 +74,7 @@ def operation(
                 try:
                     _running.program, program.in_operation = program, True
                     result = function(*args, **kwargs)
-                    _settle(result, elementwise, (*args, *kwargs.values()) if kwargs else args)
+                    _settle(result, elementwise, given)
                     if chunks and labels.in_use:
                         labels.inherit(chunks, args, kwargs, result)
                     return result
@@ -88,6 +91,20 @@ def operation(
 def operation_with(**traits: Any) -> Callable[[Callable[_P, _R]], Callable[_P, _R]]:
     """`@operation`, with some of its keywords."""
     return functools.partial(operation, **traits)
+
+
+def variant(
+    name: str, function: Callable[Concatenate[_T, _P], _R], first: _T, **traits: Any
+) -> Callable[_P, _R]:
+    """One of several operations that share a function, and differ in its first argument."""
+
+    def call(*args: _P.args, **kwargs: _P.kwargs) -> _R:
+        return function(first, *args, **kwargs)
+
+    call.__name__ = call.__qualname__ = name
+    call.__module__, call.__doc__ = function.__module__, function.__doc__
+    vars(call)["__signature__"] = inspect.signature(functools.partial(function, first))
+    return operation(call, **traits)
 
 
 def program_for(args: Iterable[Any], kwargs: dict[str, Any]) -> Program:

@@ -5,9 +5,10 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from skerry.api.array import Array, Loaded, as_array
-from skerry.api.calls import operation, publish, running, value_of
+from skerry.api.calls import operation, publish, running
 from skerry.api.chunks import labels_of, normalized
 from skerry.api.placing import Placements, layout_for
+from skerry.api.time_array import ticks_of, time_dtype
 from skerry.driver import operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
@@ -80,16 +81,17 @@ def to_zarr(
     """
     import zarr
 
-    value = operations.resolve(value_of(x))
+    dtype, x = time_dtype(x), as_array(ticks_of(x))
+    value = operations.resolve(x._get())
     where, store = store, zarrs.store_at(store, storage_options, read_only=False)
     if not zarrs.is_shared(store):
         raise TypeError(f"workers cannot write to {store!r}; use a path or a URL")
-    chunks = chunks or options.get("shards") or chunks_to_write(as_array(x))
+    chunks = chunks or options.get("shards") or chunks_to_write(x)
     # Looking for chunks that hold only the fill value takes longer than writing them.
     options = {"config": {"write_empty_chunks": True}, **options}
     if given := options.keys() & {"name", "shape", "dtype", "data"}:
         raise TypeError(f"to_zarr takes no {min(given)}; it writes `x` as it is, at `variable`")
-    options.update(name=variable, shape=value.shape, dtype=value.dtype, chunks=tuple(chunks))
+    options.update(name=variable, shape=x.shape, dtype=dtype or x.dtype, chunks=tuple(chunks))
     parents = groups.above(where, variable, storage_options) if running().session else []
     options["zarr_format"] = groups.format_within(parents, options.get("zarr_format"))
     if options["zarr_format"] == 2:  # xarray would take the default, 0, to mean missing

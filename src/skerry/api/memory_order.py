@@ -18,6 +18,7 @@ from skerry.api.handle import Handle
 from skerry.units import KiB
 
 _REUSED = 256 * KiB  # NumPy writes over a temporary operand from this size, and keeps its order
+_WITH_ORDERS = (np.ndarray, list, tuple, dict)  # arguments that have an order, or may hold one
 
 # Given a result and the call's arguments: False for C order, "F" for Fortran's, True for some
 # other, None for the operands' order.
@@ -95,9 +96,7 @@ def inherited(is_elementwise: bool, result: Handle, arguments: Iterable[Any]) ->
     if len(shape) < 2:
         return False
     for x in arguments:  # the usual case, as quickly as it can be told
-        if isinstance(x, (np.ndarray, list, tuple, dict)):
-            break
-        if isinstance(x, Handle) and (x._permuted or x._chain):
+        if x._permuted or x._chain if isinstance(x, Handle) else isinstance(x, _WITH_ORDERS):
             break
     else:
         return False

@@ -30,11 +30,13 @@ from skerry.api.functions.subscripts import get_item, set_item, write_result
 from skerry.api.placing import redistribute
 from skerry.api.protocols import array_function
 from skerry.api.ufuncs import array_ufunc
-from skerry.api.wrappers import is_sparse, is_wrapper
+from skerry.api.wrappers import PLAIN, is_sparse, is_wrapper
 from skerry.driver.mesh import Mesh
 from skerry.layout import Placement
 
 OPERANDS = (Array, float, int, complex, np.generic, np.ndarray, list, tuple, range)
+_USUAL = {Array, float, int}
+_OURS = {vars(x)["ufunc"]: x for x in vars(sk).values() if "ufunc" in getattr(x, "__dict__", ())}
 _Operator = Callable[[Array, Any], Array]
 
 
@@ -50,6 +52,8 @@ def _operators(function: Callable[..., Any]) -> tuple[_Operator, _Operator, _Ope
     """The forward, reflected and in-place forms of one operator."""
 
     def apply(a: Any, b: Any) -> Any:
+        if type(a) in _USUAL and type(b) in _USUAL:
+            return function(a, b)
         if isinstance(a, np.matrix) or isinstance(b, np.matrix):
             raise TypeError(
                 "operators mean something else for an np.matrix; convert it with np.asarray, and "
@@ -123,6 +127,8 @@ class Methods:
         return redistribute(self, placements, donate)
 
     def __array_ufunc__(self: Array, ufunc: np.ufunc, how: str, *inputs: Any, **kwargs: Any) -> Any:
+        if how == "__call__" and not kwargs and PLAIN.issuperset(map(type, inputs)):
+            return _OURS[ufunc](*inputs) if ufunc in _OURS else array_ufunc(ufunc, how, inputs, {})
         operands = inputs[::2] if how == "at" else inputs  # the key may be a slice
         if not all(_is_operand(x) and not is_wrapper(type(x)) for x in operands):
             return NotImplemented

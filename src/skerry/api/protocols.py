@@ -47,7 +47,7 @@ def counterpart(func: Function) -> Function:
     function: Function = ours[name]
     function = getattr(function, "_strict", function)
     with contextlib.suppress(ValueError):  # older NumPy has no signatures for its C functions
-        return _adapted(f"{func.__module__}.{name}", inspect.signature(func), function)
+        return _adapted(func, inspect.signature(func), function)
     return function
 
 
@@ -86,30 +86,42 @@ def _takes(function: Function, args: tuple[Any, ...], kwargs: dict[str, Any]) ->
     return True
 
 
-def _adapted(name: str, theirs: inspect.Signature, function: Function) -> Function:
+def _adapted(func: Function, theirs: inspect.Signature, function: Function) -> Function:
     """Our positional-only parameters are NumPy's first ones, and the rest go by name."""
-    ours = inspect.signature(function).parameters
+    name, ours = f"{func.__module__}.{func.__name__}", inspect.signature(function).parameters
     kinds = [parameter.kind for parameter in ours.values()]
     leading = list(theirs.parameters)[: kinds.count(inspect.Parameter.POSITIONAL_ONLY)]
+    known, takes_any = set(ours), inspect.Parameter.VAR_KEYWORD in kinds
 
-    def adapted(*args: Any, **kwargs: Any) -> Any:
-        given = theirs.bind(*args, **kwargs).arguments
-        positional = [given.pop(key) for key in leading if key in given]
-        keywords = {}
-        for key, value in given.items():
+    @functools.cache
+    def bound(count: int, *names: str) -> tuple[list[int], list[tuple[str, int, Any]]]:
+        """For calls of one form, which arguments go by position, and each other's name and
+        default. Binding takes longer than most operations do, so it is done on their numbers."""
+        given = theirs.bind(*range(count), **{x: k for k, x in enumerate(names, count)}).arguments
+        positional, named = [given.pop(key) for key in leading if key in given], []
+        for key, place in given.items():
             parameter = theirs.parameters[key]
             if parameter.kind is parameter.VAR_POSITIONAL:
-                positional += value
+                positional += place
             elif parameter.kind is parameter.VAR_KEYWORD:
-                keywords.update(value)
-            elif not _is_among(value, (parameter.default,)):
-                keywords[key if key in ours else _OTHER_KEYWORDS.get(key, key)] = value
+                named += [(extra, k, parameter.empty) for extra, k in place.items()]
+            else:
+                key = key if key in ours else _OTHER_KEYWORDS.get(key, key)
+                named.append((key, place, parameter.default))
+        return positional, named
+
+    def adapted(*args: Any, **kwargs: Any) -> Any:
+        places, named = bound(len(args), *kwargs)
+        values = (*args, *kwargs.values())
+        positional = [values[k] for k in places]
+        keywords = {key: values[k] for key, k, default in named if not _is(values[k], default)}
         out = None if "out" in ours else keywords.pop("out", None)
-        for key in [] if inspect.Parameter.VAR_KEYWORD in kinds else keywords.keys() - ours.keys():
-            if not _is_among(value := keywords.pop(key), _HARMLESS.get(key, ())):
+        for key in () if takes_any else keywords.keys() - known:
+            value = keywords.pop(key)
+            if not any(_is(value, setting) for setting in _HARMLESS.get(key, ())):
                 raise TypeError(f"{name} does not take {key}={value!r} for arrays on a mesh")
         if out is not None and "dtype" in ours and keywords.get("dtype") is None:
-            keywords["dtype"] = dtype_for(out, positional, integers=name == "numpy.einsum")
+            keywords["dtype"] = dtype_for(out, positional, integers=func is np.einsum)
         elif out is not None and "initial" in keywords and "dtype" not in ours:  # as `max`
             positional[0] = asarray(positional[0], np.result_type(positional[0], out))
         result = function(*positional, **keywords)
@@ -133,8 +145,8 @@ def dtype_for(out: Any, arguments: Sequence[Any], integers: bool = False) -> np.
     return out.dtype if wider else None
 
 
-def _is_among(value: Any, settings: tuple[Any, ...]) -> bool:
-    return any(value is x or (type(value) is type(x) is str and value == x) for x in settings)
+def _is(value: Any, setting: Any) -> bool:
+    return value is setting or (type(value) is type(setting) is str and value == setting)
 
 
 def describe(ours: dict[str, Any], theirs: Any, prefix: str) -> None:

@@ -62,8 +62,8 @@ def unusual(items: Iterable[Any]) -> Iterator[Any]:
 
 
 def _is_plain(x: Any) -> bool:
-    """Keys and shapes are tuples, and too common to be searched."""
-    return type(x) in PLAIN or (type(x) is tuple and PLAIN.issuperset(map(type, x)))
+    """Keys, shapes and lists of our arrays are too common to be searched."""
+    return type(x) in PLAIN or (type(x) in (tuple, list) and PLAIN.issuperset(map(type, x)))
 
 
 def _holds_ours(x: Any) -> bool:
@@ -83,7 +83,7 @@ def refuse(items: Iterable[Any]) -> None:
 
 def handler(function: Callable[..., Any], args: Any, kwargs: Any) -> Callable[..., Any] | None:
     """What must take this call in place of `function`, which is an operation, if anything."""
-    if not kwargs and all(map(_is_plain, args)):
+    if all(map(_is_plain, (*args, *kwargs.values()))):
         return None
     if function not in PASSING_ON and any(map(_holds_ours, args)):
         # Converting it would gather it, only to put it back.

@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any, TypeVar
 
+import numpy as np
+
 if TYPE_CHECKING:
     from skerry.driver.program import Program
     from skerry.plan.plans import Plan
@@ -48,6 +50,7 @@ def intercepting(hook: Around) -> contextlib.AbstractContextManager[None]:
 
 
 def name_of(call: Call, args: tuple[Any, ...]) -> str:
-    """NumPy's protocols pass the function that the user called as their first argument."""
-    named = args[0] if call.__name__ in ("array_ufunc", "array_function") else call
+    """NumPy's protocol passes the ufunc that the user called, and then the name of its method."""
+    is_ufunc = args and isinstance(args[0], np.ufunc) and isinstance(args[-1], dict)
+    named = args[0] if is_ufunc else call
     return str(named.__name__).strip("_")

@@ -8,7 +8,7 @@ from numpy.typing import DTypeLike
 
 from skerry.api import chunks
 from skerry.api.array import Array
-from skerry.api.calls import operation, operation_with, publish
+from skerry.api.calls import operation, operation_with, publish, variant
 from skerry.api.functions import statistics
 from skerry.api.functions.elementwise import fmax, fmin, isnan, sqrt, unless
 from skerry.api.functions.elementwise import where as _either
@@ -24,13 +24,14 @@ from skerry.api.functions.reducing import (
     squared,
     widened,
 )
+from skerry.layout import MONOIDS
 from skerry.ops.windows import Rolling, RollingMoment
 
 _DType = DTypeLike | None
 
 
-@operation_with(chunks=chunks.reduced)
-def nansum(
+def _combined(
+    monoid: str,
     x: Array,
     /,
     axis: Axis = None,
@@ -40,27 +41,16 @@ def nansum(
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return reduce("sum", _total(x), axis, keepdims, dtype, _filled(0), initial=initial, where=where)
+    skipped = _filled(MONOIDS[monoid].combine.identity)
+    return reduce(monoid, _total(x), axis, keepdims, dtype, skipped, initial=initial, where=where)
 
 
-@operation_with(chunks=chunks.reduced)
-def nanprod(
-    x: Array,
-    /,
-    axis: Axis = None,
-    dtype: _DType = None,
-    *,
-    keepdims: bool = False,
-    initial: Any = None,
-    where: Any = True,
-) -> Array:
-    return reduce(
-        "prod", _total(x), axis, keepdims, dtype, _filled(1), initial=initial, where=where
-    )
+nansum = variant("nansum", _combined, "sum", chunks=chunks.reduced)
+nanprod = variant("nanprod", _combined, "prod", chunks=chunks.reduced)
 
 
-@operation_with(chunks=chunks.reduced)
-def nanmax(
+def _best(
+    monoid: str,
     x: Array,
     /,
     axis: Axis = None,
@@ -69,20 +59,11 @@ def nanmax(
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return _extreme("max", _total(x), axis, keepdims, initial, where)
+    return _extreme(monoid, _total(x), axis, keepdims, initial, where)
 
 
-@operation_with(chunks=chunks.reduced)
-def nanmin(
-    x: Array,
-    /,
-    axis: Axis = None,
-    *,
-    keepdims: bool = False,
-    initial: Any = None,
-    where: Any = True,
-) -> Array:
-    return _extreme("min", _total(x), axis, keepdims, initial, where)
+nanmax = variant("nanmax", _best, "max", chunks=chunks.reduced)
+nanmin = variant("nanmin", _best, "min", chunks=chunks.reduced)
 
 
 @operation_with(chunks=chunks.reduced)
@@ -105,8 +86,8 @@ def nanmean(
     return (total / _count(x, axis, keepdims)).astype(final, copy=False)
 
 
-@operation_with(chunks=chunks.reduced)
-def nanvar(
+def _spread(
+    is_root: bool,
     x: Array,
     /,
     axis: Axis = None,
@@ -119,7 +100,7 @@ def nanvar(
 ) -> Array:
     x = _total(x, where)
     if x.dtype.kind not in "fc":
-        return statistics.var(
+        return (statistics.std if is_root else statistics.var)(
             x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction, where=where
         )
     if correction and ddof:
@@ -127,31 +108,18 @@ def nanvar(
     final = np.finfo(x.dtype).dtype if dtype is None else _inexact(x, dtype)
     moment = RollingMoment, True, correction or ddof
     if (found := over_windows(x, axis, keepdims, final, *moment)) is not None:
-        return found
+        return sqrt(found) if is_root else found
     work, count = widened(np.result_type(final, x.dtype)), _total(_count(x, axis, keepdims))
     mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
     gap = x - (mean if keepdims else expand_dims(mean, axes_of(x, axis)))
     total = _either(isnan(x), 0, squared(gap)).sum(axis, keepdims=keepdims)
     freedom = count - (correction or ddof)
-    return _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
+    found = _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
+    return sqrt(found) if is_root else found
 
 
-@operation
-def nanstd(
-    x: Array,
-    /,
-    axis: Axis = None,
-    dtype: _DType = None,
-    *,
-    ddof: float = 0,
-    keepdims: bool = False,
-    correction: float = 0,
-    where: Any = True,
-) -> Array:
-    found: Array = sqrt(
-        nanvar(x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction, where=where)
-    )
-    return found
+nanvar = variant("nanvar", _spread, False, chunks=chunks.reduced)
+nanstd = variant("nanstd", _spread, True, chunks=chunks.reduced)
 
 
 @operation

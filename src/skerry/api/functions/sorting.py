@@ -13,7 +13,7 @@ from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks, memory_order
 from skerry.api.array import Array
-from skerry.api.calls import is_weak, operation, operation_with, publish, running, value_of
+from skerry.api.calls import is_weak, operation, operation_with, publish, running, value_of, variant
 from skerry.api.functions import elementwise
 from skerry.api.functions.creation import arange, asarray, full, generated_like, ones, zeros
 from skerry.api.functions.manipulation import concat, moveaxis
@@ -32,8 +32,8 @@ from skerry.plan.kernel import ShapeDtype
 _INTP = np.dtype(np.intp)
 
 
-@operation_with(chunks=chunks.like_first)
-def sort(
+def _sorted(
+    gives_indices: bool,
     x: Array,
     /,
     axis: int | None = -1,
@@ -43,21 +43,13 @@ def sort(
     stable: bool | None = True,
 ) -> Array:
     x, axis = along(x, axis)
-    return Array(operations.apply(sorting.sort, [x._get()], axis, bool(descending), False)[0])
+    return Array(
+        operations.apply(sorting.sort, [x._get()], axis, bool(descending), gives_indices)[0]
+    )
 
 
-@operation_with(chunks=chunks.like_first, order=memory_order.c_order)
-def argsort(
-    x: Array,
-    /,
-    axis: int | None = -1,
-    kind: str | None = None,
-    *,
-    descending: bool = False,
-    stable: bool | None = True,
-) -> Array:
-    x, axis = along(x, axis)
-    return Array(operations.apply(sorting.sort, [x._get()], axis, bool(descending), True)[0])
+sort = variant("sort", _sorted, False, chunks=chunks.like_first)
+argsort = variant("argsort", _sorted, True, chunks=chunks.like_first, order=memory_order.c_order)
 
 
 @operation

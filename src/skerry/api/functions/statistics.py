@@ -10,7 +10,7 @@ from numpy.typing import DTypeLike
 
 from skerry.api import chunks
 from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, operation_with, publish, value_of
+from skerry.api.calls import operation_with, publish, value_of, variant
 from skerry.api.functions import elementwise
 from skerry.api.functions.creation import full_like
 from skerry.api.functions.manipulation import broadcast_to, concat
@@ -34,8 +34,8 @@ from skerry.ops.windows import RollingMoment
 _DType = DTypeLike | None
 
 
-@operation_with(chunks=chunks.reduced)
-def sum(
+def _total(
+    monoid: str,
     x: Array,
     /,
     axis: Axis = None,
@@ -45,25 +45,15 @@ def sum(
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return reduce("sum", as_array(x), axis, keepdims, dtype, initial=initial, where=where)
+    return reduce(monoid, as_array(x), axis, keepdims, dtype, initial=initial, where=where)
 
 
-@operation_with(chunks=chunks.reduced)
-def prod(
-    x: Array,
-    /,
-    axis: Axis = None,
-    dtype: _DType = None,
-    *,
-    keepdims: bool = False,
-    initial: Any = None,
-    where: Any = True,
-) -> Array:
-    return reduce("prod", as_array(x), axis, keepdims, dtype, initial=initial, where=where)
+sum = variant("sum", _total, "sum", chunks=chunks.reduced)
+prod = variant("prod", _total, "prod", chunks=chunks.reduced)
 
 
-@operation_with(chunks=chunks.reduced)
-def max(
+def _extreme(
+    monoid: str,
     x: Array,
     /,
     axis: Axis = None,
@@ -72,22 +62,11 @@ def max(
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return reduce("max", as_array(x), axis, keepdims, initial=initial, where=where)
+    return reduce(monoid, as_array(x), axis, keepdims, initial=initial, where=where)
 
 
-@operation_with(chunks=chunks.reduced)
-def min(
-    x: Array,
-    /,
-    axis: Axis = None,
-    *,
-    keepdims: bool = False,
-    initial: Any = None,
-    where: Any = True,
-) -> Array:
-    return reduce("min", as_array(x), axis, keepdims, initial=initial, where=where)
-
-
+max = variant("max", _extreme, "max", chunks=chunks.reduced)
+min = variant("min", _extreme, "min", chunks=chunks.reduced)
 amax, amin = max, min
 
 
@@ -125,8 +104,8 @@ def mean(
 _mean = mean  # `var` has an argument of that name
 
 
-@operation_with(chunks=chunks.reduced)
-def var(
+def _spread(
+    is_root: bool,
     x: Array,
     /,
     axis: Axis = None,
@@ -155,42 +134,19 @@ def var(
     moment = RollingMoment, False, ddof
     plain = where is True and mean is None
     if plain and (found := over_windows(value, axis, keepdims, final, *moment)) is not None:
-        return found
+        return elementwise.sqrt(found) if is_root else found
     if mean is None:
         mean = _mean(value, axis, work, keepdims=True, where=where)
     gap = value - mean
     total = sum(squared(gap), axis, np.finfo(work).dtype, keepdims=keepdims, where=where)
     freedom = _number_of(value, axis, keepdims, where) - ddof
     freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
-    return (total / freedom).astype(final, copy=False)
+    found = (total / freedom).astype(final, copy=False)
+    return elementwise.sqrt(found) if is_root else found
 
 
-@operation
-def std(
-    x: Array,
-    /,
-    axis: Axis = None,
-    dtype: _DType = None,
-    *,
-    correction: float = 0,
-    keepdims: bool = False,
-    ddof: float = 0,
-    where: Any = True,
-    mean: Any = None,
-) -> Array:
-    found: Array = elementwise.sqrt(
-        var(
-            x,
-            axis,
-            dtype,
-            correction=correction,
-            keepdims=keepdims,
-            ddof=ddof,
-            where=where,
-            mean=mean,
-        )
-    )
-    return found
+var = variant("var", _spread, False, chunks=chunks.reduced)
+std = variant("std", _spread, True, chunks=chunks.reduced)
 
 
 @operation_with(chunks=chunks.reduced)

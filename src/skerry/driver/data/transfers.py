@@ -1,8 +1,10 @@
 """Data between the driver and the workers: `asarray` one way, and `to_numpy` the other."""
 
+import _thread
 import contextlib
 import itertools
 import math
+import threading
 import warnings
 from collections.abc import Hashable, Sequence
 from functools import lru_cache, partial
@@ -30,6 +32,8 @@ from skerry.worker.shards import CHECK
 _UPLOAD = Upload()
 _INLINE = 16 * KiB  # arrays up to this size travel inside their instruction
 _IN_FLIGHT = 64 * MiB
+_COPIERS = 4  # threads
+_Turn = list[tuple[list[int], Box, np.ndarray]]  # a tile for each shard, and the ranks that hold it
 
 
 def upload(program: Program, data: np.ndarray, layout: Layout) -> Value:
@@ -102,24 +106,27 @@ def download(value: Value) -> np.ndarray:
     step, layout = _download(value.spec), value.layout
     out = np.empty(value.shape, value.dtype)
     program, index, missing = value.program, 0, out.size
-    mailbox = _mailbox(value.spec)
+    # The workers fill one mailbox while the other is being emptied.
+    mailboxes = _mailboxes(value.spec)
+    copying = _Copying([])
 
     def read_next() -> int:
-        nonlocal index, mailbox
-        agents = program.session and program.session.agents
+        nonlocal index, mailboxes, copying
+        agents, mailbox = program.session and program.session.agents, mailboxes[index % 2]
         replies = program.ask(step, [value], (index, mailbox and mailbox.slot(0)))
         if mailbox and program.session and program.session.agents is not agents:
-            mailbox = _mailbox(value.spec)  # a worker that was replaced might still write to it
+            mailboxes = _mailboxes(value.spec)  # a worker that was replaced might still write there
             return 0
-        index, count = index + 1, 0
+        index, copies = index + 1, []
         if missing and not replies:
             raise MeshError("no worker sent the rest of this array, which is a bug in Skerry")
         for rank, (box, tile) in replies.items():
             if tile is None and mailbox:
                 tile = mailbox.array(rank, extent(box), out.dtype)
-            inside(out, layout.box(rank))[box] = tile
-            count += tile.size
-        return count
+            copies.append((inside(inside(out, layout.box(rank)), box), tile))
+        copying.wait()
+        copying = _Copying(copies)
+        return sum(tile.size for _, tile in copies)
 
     missing -= read_next()  # which first waits for the value to be computed
     if missing:
@@ -127,6 +134,7 @@ def download(value: Value) -> np.ndarray:
             while missing:
                 missing -= (count := read_next())
                 job.stage(count * out.itemsize)
+    copying.wait()
     return out
 
 
@@ -147,35 +155,79 @@ def _fill(value: Value, data: np.ndarray) -> None:
     limit = _tile_size(value.spec)
     shards = [(ranks, data[tuple(slice(*s) for s in box)]) for box, ranks in holders.items()]
     queues = [(ranks, shard, tiles(shard.shape, limit)) for ranks, shard in shards]
-    mailbox = _mailbox(value.spec)
+    mailboxes = _mailboxes(value.spec)
 
-    def send(turn: list[tuple[list[int], Box, np.ndarray]]) -> bool:
-        payloads: list[Payload] = []
-        for ranks, box, tile in turn:
-            if mailbox:
-                mailbox.array(ranks[0], tile.shape, value.dtype)[...] = tile
-            sent = mailbox.slot(ranks[0]) if mailbox else np.ascontiguousarray(tile)
-            payloads.append((ranks, (box, sent)))
+    def take_turn(mailbox: Mailbox | None) -> tuple[_Turn, _Copying]:
+        turn = [
+            (ranks, box, shard[box])
+            for ranks, shard, boxes in queues
+            for box in itertools.islice(boxes, 1)
+        ]
+        copies = [(mailbox.array(r[0], x.shape, value.dtype), x) for r, _, x in turn if mailbox]
+        return turn, _Copying(copies)
+
+    def send(turn: _Turn, mailbox: Mailbox | None) -> bool:
+        payloads: list[Payload] = [
+            (ranks, (box, mailbox.slot(ranks[0]) if mailbox else np.ascontiguousarray(tile)))
+            for ranks, box, tile in turn
+        ]
         value.program.tell(_UPLOAD, [value], payloads=payloads)
         was_read = value.program.wait()
         return not mailbox or all(was_read.get(r) is True for ranks, _ in payloads for r in ranks)
 
-    while turn := [
-        (ranks, box, shard[box])
-        for ranks, shard, boxes in queues
-        for box in itertools.islice(boxes, 1)
-    ]:
-        if not send(turn):
-            mailbox = None
-            send(turn)
+    # The workers empty one mailbox while the other is being filled.
+    turn, copying = take_turn(mailboxes[0])
+    while turn:
+        copying.wait()
+        following, copying = take_turn(mailboxes[1])
+        if not send(turn, mailboxes[0]):
+            mailboxes = [None, None]
+            send(turn, None)
+        turn, mailboxes = following, mailboxes[::-1]
 
 
-def _mailbox(spec: Spec) -> Mailbox | None:
-    """One with a slot for each rank, unless the array is too small to gain by it."""
+class _Copying:
+    """Copies tiles on a few threads, or at once if they are small.
+
+    It waits on plain locks, since Ctrl-C can leave one of `threading`'s conditions held for good.
+    """
+
+    def __init__(self, copies: Sequence[tuple[np.ndarray, np.ndarray]]) -> None:
+        self._copies, self._running = iter(copies), list[threading.Lock]()
+        self._error: Exception | None = None
+        nbytes = sum(into.nbytes for into, _ in copies)
+        for _ in range(min(len(copies), nbytes // MiB, _COPIERS)):
+            (running := threading.Lock()).acquire()
+            with contextlib.suppress(RuntimeError):  # no more threads are allowed
+                _thread.start_new_thread(self._help, (running,))
+                self._running.append(running)
+
+    def wait(self) -> None:
+        self._copy()
+        while self._running:
+            self._running.pop().acquire()
+        if self._error:
+            raise self._error
+
+    def _help(self, running: threading.Lock) -> None:
+        try:
+            self._copy()
+        except Exception as error:
+            self._error = error
+        running.release()
+
+    def _copy(self) -> None:
+        for into, tile in self._copies:  # each goes to the one thread that takes it
+            into[...] = tile
+
+
+def _mailboxes(spec: Spec) -> list[Mailbox | None]:
+    """Two, each with a slot for each rank, unless the array is too small to gain by them."""
     with contextlib.suppress(OSError):
         if spec.nbytes > MiB:
-            return Mailbox(math.prod(spec.layout.mesh), _tile_size(spec) * spec.dtype.itemsize)
-    return None
+            slots, slot_bytes = math.prod(spec.layout.mesh), _tile_size(spec) * spec.dtype.itemsize
+            return [Mailbox(slots, slot_bytes), Mailbox(slots, slot_bytes)]
+    return [None, None]
 
 
 def _pick(positions: list[range], data: np.ndarray) -> np.ndarray:

@@ -2,11 +2,14 @@
 
 import sys
 from collections.abc import Callable
+from inspect import unwrap
 from typing import Any
 
 import numpy as np
 
+from skerry.api.array import Array
 from skerry.api.calls import program_for
+from skerry.api.functions.subscripts import set_item
 from skerry.driver import hooks, sites
 from skerry.driver.current import entered_here
 from skerry.errors import PlanError
@@ -96,13 +99,13 @@ class _Run:
             self.entries.pop()  # it never ran, and may be tried again with NumPy's signature
             raise
         except ValueRead:
-            if not self.past_reads or entry.name != "to_numpy":
+            if not self.past_reads or unwrap(call) is not unwrap(Array.to_numpy):
                 raise
             self.reads += 1
             return np.zeros(own[0].shape, own[0].dtype)
         finally:
             program.entry, entry.upper_bound = None, program.ledger.bounds > bounds
-        for x in arrays_in(own[:1] if entry.name == "set_item" else result):
+        for x in arrays_in(own[:1] if call is set_item else result):
             entry.results.append(x._spec)
             if x._value is not None:
                 program.returned(x._value, entry)
