@@ -35,6 +35,7 @@ lint: setup
 .PHONY: docs
 docs: setup
 	$(BIN)/python -m docs.write_rules
+	$(BIN)/python -m docs.write_help
 
 # An extra that only one target needs.
 .venv/.extra-%: .venv/.installed

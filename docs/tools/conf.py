@@ -41,6 +41,7 @@ nb_execution_show_tb = True
 nb_execution_timeout = 600
 nb_merge_streams = True
 
+napoleon_google_docstring = False
 default_role = "code"  # docstrings quote code as Markdown does
 add_module_names = False
 autodoc_typehints = "none"

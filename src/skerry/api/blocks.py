@@ -37,10 +37,6 @@ def rechunk(x: Array, /, chunks: Any = "auto", **ignored: Any) -> Array:
 
     `chunks` takes the forms that Dask's does. They matter only to `map_blocks`, to `to_zarr`, and
     to other packages that read `x.chunks`. Dask's settings for how to rechunk are ignored.
-
-    Examples:
-        >>> sk.rechunk(sk.zeros((5, 4)), {0: 2}).chunks
-        ((2, 2, 1), (4,))
     """
     x = as_array(x)
     found = labels.normalized(chunks, x.shape, x.itemsize, labels.labels_of(x))
@@ -67,16 +63,18 @@ def map_blocks(
     call as they are. If `func` has a parameter called `block_id` or `block_info`, it is told where
     the chunk lies. `name` and `token` are ignored.
 
-    Args:
-        dtype: The result's. By default it is `meta`'s, or is found by trying `func`.
-        chunks: The result's chunks, or the shape of each, if `func` changes the shape.
-        drop_axis: Axes that `func` removes. It gets them whole.
-        new_axis: Where the result has new axes.
-
-    Examples:
-        >>> x = sk.asarray([0.0, 2, 10, 12]).rechunk(2)
-        >>> sk.map_blocks(lambda block: block - block.mean(), x).to_numpy()
-        array([-1.,  1., -1.,  1.])
+    Parameters
+    ----------
+    func
+        Your function.
+    dtype
+        The result's. By default it is `meta`'s, or is found by trying `func`.
+    chunks
+        The result's chunks, or the shape of each, if `func` changes the shape.
+    drop_axis
+        Axes that `func` removes. It gets them whole.
+    new_axis
+        Where the result has new axes.
     """
     arrays = [x for x in args if isinstance(x, Array)]
     if not arrays:

@@ -33,13 +33,21 @@ def open_zarr(
 ) -> Loaded:
     """Open a Zarr array, or a group as a dict of its numeric arrays. No chunk is read yet.
 
-    Args:
-        store: A path that every worker can see, a URL, or a store, group or array of zarr's.
-        variable: The path of an array or a group inside `store`.
-        decode: Apply the attributes `scale_factor` and `add_offset`, and turn `_FillValue` and
-            `missing_value` into NaN, as xarray does.
-        storage_options: For a URL: obstore's options for an object store, and otherwise fsspec's.
-        placements: By default, each worker gets whole chunks.
+    Parameters
+    ----------
+    store
+        A path that every worker can see, a URL, or a store, group or array of zarr's.
+    variable
+        The path of an array or a group inside `store`.
+    decode
+        Apply the attributes `scale_factor` and `add_offset`, and turn `_FillValue` and
+        `missing_value` into NaN, as xarray does.
+    storage_options
+        For a URL: obstore's options for an object store, and otherwise fsspec's.
+    placements
+        By default, each worker gets whole chunks.
+    device
+        The mesh to use, in place of the default one.
     """
     return from_file(zarrs.open_zarr(store, variable, decode, storage_options), placements)
 
@@ -72,12 +80,19 @@ def to_zarr(
 ) -> None:
     """Write a plain Zarr array, and wait. Its metadata comes last, so half of one cannot be opened.
 
-    Args:
-        store: A path that every worker can see, a URL, or a store of zarr's.
-        variable: Where to put it inside `store`, which is then a group.
-        chunks: By default those that `x` was given. Without any, they are a few MiB each, and suit
-            where `x` lies.
-        options: For `zarr.create_array`, such as `shards`, `compressors` or `dimension_names`.
+    Parameters
+    ----------
+    x
+        Data. Anything that is not on the mesh is put there.
+    store
+        A path that every worker can see, a URL, or a store of zarr's.
+    variable
+        Where to put it inside `store`, which is then a group.
+    chunks
+        By default those that `x` was given. Without any, they are a few MiB each, and suit where
+        `x` lies.
+    **options
+        For `zarr.create_array`, such as `shards`, `compressors` or `dimension_names`.
     """
     import zarr
 

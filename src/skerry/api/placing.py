@@ -48,13 +48,22 @@ def local_map(
     Shards are read-only NumPy arrays, evenly cut, with any partial reduced. An argument that is
     not one of our arrays reaches every rank as it is. See docs/local-map.md for `comm`.
 
-    Args:
-        placements: The result's. If `fn` returns a tuple, a list with each result's.
-        timeout: Seconds that ranks wait in a collective for one that has not reached it.
+    Parameters
+    ----------
+    fn
+        Your function.
+    *arrays
+        The arrays, all on one mesh.
+    placements
+        The result's. If `fn` returns a tuple, a list with each result's.
+    timeout
+        Seconds that ranks wait in a collective for one that has not reached it.
 
-    Raises:
-        MeshError: If `fn` raises, ranks disagree on a collective, or the results do not fit
-            `placements`. The mesh has then failed, until `mesh.recover()`.
+    Raises
+    ------
+    MeshError
+        If `fn` raises, ranks disagree on a collective, or the results do not fit `placements`. The
+        mesh has then failed, until `mesh.recover()`.
     """
     program = running()
     several = not isinstance(placements, Placement) and not any(

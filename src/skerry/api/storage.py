@@ -41,8 +41,14 @@ def load(
 
     On machines' own disks, `"~ann/name"` is one that Ann has shared with you.
 
-    Args:
-        placements: For a dict, either those of every array, or a dict with some of its keys.
+    Parameters
+    ----------
+    name
+        The name in the mesh's store, such as "run-7/analysis".
+    placements
+        For a dict, either those of every array, or a dict with some of its keys.
+    device
+        The mesh to use, in place of the default one.
     """
 
     def choose(label: Any, shape: tuple[int, ...], dtype: np.dtype) -> Layout:
@@ -62,9 +68,15 @@ def share(name: str, readers: str | Iterable[str], *, device: Mesh | None = None
     It holds for later saves under that name too. Only machines' own disks need it: in a folder or a
     bucket, the file permissions say who may read.
 
-    Args:
-        readers: A user's name or several, in place of any before. `"*"` is everyone, and an empty
-            list makes it private again.
+    Parameters
+    ----------
+    name
+        The name in the mesh's store, such as "run-7/analysis".
+    readers
+        A user's name or several, in place of any before. `"*"` is everyone, and an empty list makes
+        it private again.
+    device
+        The mesh to use, in place of the default one.
     """
     program, names = running(), [readers] if isinstance(readers, str) else list(readers)
     if not program.owner.dry_run:

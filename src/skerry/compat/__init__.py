@@ -47,6 +47,7 @@ def enable() -> None:
     Examples
     --------
     >>> import dask.array
+    >>> import skerry as sk
     >>> sk.compat.enable()
     >>> dask.array.mean(sk.arange(5)).item()
     2.0
@@ -70,6 +71,7 @@ def disable() -> None:
 
     Examples
     --------
+    >>> import skerry as sk
     >>> sk.compat.enable()
     >>> sk.compat.disable()
     """

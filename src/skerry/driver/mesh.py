@@ -63,38 +63,58 @@ class Mesh:
     that is open and is not a dry run. In a notebook, running a cell again closes the meshes that it
     opened before, as it opens the next.
 
-    Args:
-        cluster: "slurm"; or `HOST[:PORT]` of a Ray cluster's head, or the list given to
-            `skerry node --head`. By default the workers are local processes.
-        job: Options for Slurm, by their long names, such as `{"time": "2:00:00"}`, and
-            "prologue", "python", "ports", "interface" and "output"; see docs/slurm.md.
-        spares: Machines of a cluster to hold in reserve, to take over from lost or slow ones.
-        machines: How many stand-in machines to spread the workers over, with TCP between them.
-            On a cluster, the fewest real ones to use.
-        store: Where `save` and `load` keep arrays: a folder, or a `file://` or `s3://` URL.
-            With several stand-in machines, each has its own disk at `<store>/machine-<k>`.
-            Under `skerry node`, the default is the machines' own disks.
-        workers_per_core: Above 1, the mesh takes fewer of a cluster's cores than it has workers.
-        queue_timeout: Seconds to wait for a cluster's cores before raising. By default, no limit.
-        instruction_set: Pins the loops that NumPy and BLAS use, as "x86-64-v3" does, for the same
-            bits on other processors. By default, the best that all the cluster's machines have.
-        memory_limit: Bytes per worker, or text such as "4 GiB". What does not fit is
-            spilled. A cluster is asked for this much. By default, a worker's share of its machine.
-            A dry run has no default.
-        spill: A folder on each machine, for arrays that do not fit in memory. By default, a
-            temporary one on a real disk. It may name their variables, as "$TMPDIR" does.
-            With False, what does not fit is refused.
-        deadline: Seconds of silence after which a worker counts as lost.
-        shard_above: Arrays of more bytes than this are sharded by default.
-        on_failure: "raise", or "recover" to call `recover()` by itself and carry on, and to
-            move work off a slow machine.
-        lease: Seconds for which the mesh may be idle before it calls `release()`, which on Ray it
-            does only while others queue. None means for ever, and "auto" 900, or None on Slurm.
-        fuse: Whether workers may run several operations in one pass. It never changes a bit.
-        encrypt: Whether array traffic between machines is encrypted. It is always checked for
-            damage and forgery, and all other links are always encrypted; see docs/security.md.
-        transport: "tcp", or "mpi" to reach a fast fabric; see docs/transports.md.
-        dry_run: Start no workers. Everything is planned and counted, and reading a value raises.
+    Parameters
+    ----------
+    shape
+        The number of workers along each mesh axis.
+    cluster
+        "slurm"; or `HOST[:PORT]` of a Ray cluster's head, or the list given to `skerry node
+        --head`. By default the workers are local processes.
+    job
+        Options for Slurm, by their long names, such as `{"time": "2:00:00"}`, and "prologue",
+        "python", "ports", "interface" and "output"; see docs/slurm.md.
+    spares
+        Machines of a cluster to hold in reserve, to take over from lost or slow ones.
+    machines
+        How many stand-in machines to spread the workers over, with TCP between them. On a cluster,
+        the fewest real ones to use.
+    store
+        Where `save` and `load` keep arrays: a folder, or a `file://` or `s3://` URL. With several
+        stand-in machines, each has its own disk at `<store>/machine-<k>`. Under `skerry node`, the
+        default is the machines' own disks.
+    workers_per_core
+        Above 1, the mesh takes fewer of a cluster's cores than it has workers.
+    queue_timeout
+        Seconds to wait for a cluster's cores before raising. By default, no limit.
+    instruction_set
+        Pins the loops that NumPy and BLAS use, as "x86-64-v3" does, for the same bits on other
+        processors. By default, the best that all the cluster's machines have.
+    memory_limit
+        Bytes per worker, or text such as "4 GiB". What does not fit is spilled. A cluster is asked
+        for this much. By default, a worker's share of its machine. A dry run has no default.
+    spill
+        A folder on each machine, for arrays that do not fit in memory. By default, a temporary one
+        on a real disk. It may name their variables, as "$TMPDIR" does. With False, what does not
+        fit is refused.
+    deadline
+        Seconds of silence after which a worker counts as lost.
+    shard_above
+        Arrays of more bytes than this are sharded by default.
+    on_failure
+        "raise", or "recover" to call `recover()` by itself and carry on, and to move work off a
+        slow machine.
+    lease
+        Seconds for which the mesh may be idle before it calls `release()`, which on Ray it does
+        only while others queue. None means for ever, and "auto" 900, or None on Slurm.
+    fuse
+        Whether workers may run several operations in one pass. It never changes a bit.
+    encrypt
+        Whether array traffic between machines is encrypted. It is always checked for damage and
+        forgery, and all other links are always encrypted; see docs/security.md.
+    transport
+        "tcp", or "mpi" to reach a fast fabric; see docs/transports.md.
+    dry_run
+        Start no workers. Everything is planned and counted, and reading a value raises.
     """
 
     def __init__(

@@ -18,6 +18,24 @@ def movement_limit(nbytes: float) -> contextlib.AbstractContextManager[None]:
     The bytes are those sent between all workers, as `explain` shows them. The operation does not
     run, and the arrays stay usable. Movement that is asked for is allowed: `redistribute`, any
     call given `placements=`, reads, saves and loads. The limit applies to this thread.
+
+    Parameters
+    ----------
+    nbytes
+        A number of bytes.
+
+    Notes
+    -----
+    It changes no plan and no placement. It only refuses.
+
+    Examples
+    --------
+    >>> import skerry as sk
+    >>> with sk.Mesh((16, 32), dry_run=True), sk.movement_limit(10**9):
+    ...     x = sk.ones((600_000, 600_000))
+    ...     x + x.T  # doctest: +IGNORE_EXCEPTION_DETAIL
+    Traceback (most recent call last):
+    PlanError: ...
     """
     if not nbytes >= 0:
         raise ValueError(f"the limit must be 0 or more bytes; got {nbytes!r}")

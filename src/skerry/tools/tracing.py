@@ -34,9 +34,23 @@ def record_trace(
 
     The driver and each worker get a track, of the user's lines with the steps of each below it.
 
-    Args:
-        path: A JSON file, which is compressed if its name ends in `.gz`.
-        ranks: The workers to follow. By default, up to 64 from all over the mesh.
+    Parameters
+    ----------
+    path
+        A JSON file, which is compressed if its name ends in `.gz`.
+    ranks
+        The workers to follow. By default, up to 64 from all over the mesh.
+
+    Notes
+    -----
+    It changes no plan and no placement. The workers send their records when the block ends.
+
+    Examples
+    --------
+    >>> import tempfile
+    >>> import skerry as sk
+    >>> with sk.Mesh(2), sk.record_trace(tempfile.mkdtemp() + "/run.json"):
+    ...     total = sk.ones(4).sum()
     """
     mesh = mesh or default_mesh()
     program, count = mesh._program, min(mesh.size, _MOST_RANKS)

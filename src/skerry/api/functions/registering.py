@@ -41,16 +41,22 @@ def register_rule(
     with the call's keyword arguments. It stays at hand as the operation's `kernel`. Check
     the labels with `sk.testing.check_rule`.
 
-    Args:
-        subscripts: A letter for each dimension of each operand and result, as for `einsum`, such as
-            `"z...,z...->z..."`. One that the results have may be split, and splits them too. The
-            dimensions under `...` broadcast.
-        whole: The letters of the dimensions that the function needs whole.
-        reduce: How to combine the results for pieces of any other dimension that the results lack:
-            "sum", "prod", "max", "min", "any" or "all". Splitting one leaves a partial.
-        dtype: The results', or a function that gives it from the operands'. For several results
-            it may be a list. By default it is the operands' common dtype.
-        sizes: The lengths of the dimensions that only results have. They are whole.
+    Parameters
+    ----------
+    subscripts
+        A letter for each dimension of each operand and result, as for `einsum`, such as
+        `"z...,z...->z..."`. One that the results have may be split, and splits them too. The
+        dimensions under `...` broadcast.
+    whole
+        The letters of the dimensions that the function needs whole.
+    reduce
+        How to combine the results for pieces of any other dimension that the results lack: "sum",
+        "prod", "max", "min", "any" or "all". Splitting one leaves a partial.
+    dtype
+        The results', or a function that gives it from the operands'. For several results it may be
+        a list. By default it is the operands' common dtype.
+    sizes
+        The lengths of the dimensions that only results have. They are whole.
     """
     signature = _parsed("".join(subscripts.split()), whole, reduce, sizes or {})
 

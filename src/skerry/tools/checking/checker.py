@@ -53,17 +53,38 @@ def check_rule(
     must be equal, and it must move the bytes that were predicted. Pieces of a result, computed
     alone from made-up data, must have the bits that they have in the whole.
 
-    Args:
-        function: What `sk.register_rule` returned, or any function of arrays on a mesh.
-        examples: Small NumPy arrays, one for each operand. A few dozen elements are enough.
-        reference: The same function for NumPy's arrays. By default it is a rule's own kernel, given
-            the whole examples, which tests the rule's labels; or else `function` itself.
-        meshes: Meshes, or the shapes of local ones to start.
-        trials: How many combinations of placements to try on each. `math.inf` tries them all.
-        exact: Ask for the reference's bits. Otherwise floats may differ by 200 times their `eps`.
+    Parameters
+    ----------
+    function
+        What `sk.register_rule` returned, or any function of arrays on a mesh.
+    *examples
+        Small NumPy arrays, one for each operand. A few dozen elements are enough.
+    reference
+        The same function for NumPy's arrays. By default it is a rule's own kernel, given the whole
+        examples, which tests the rule's labels; or else `function` itself.
+    meshes
+        Meshes, or the shapes of local ones to start.
+    trials
+        How many combinations of placements to try on each. `math.inf` tries them all.
+    exact
+        Ask for the reference's bits. Otherwise floats may differ by 200 times their `eps`.
 
-    Raises:
-        AssertionError: With the placements and the plan that went wrong, in its notes.
+    Raises
+    ------
+    AssertionError
+        With the placements and the plan that went wrong, in its notes.
+
+    Notes
+    -----
+    It tries placements of its own, on meshes of its own unless you give it some.
+
+    Examples
+    --------
+    >>> import numpy as np
+    >>> import skerry as sk
+    >>> row_peaks = sk.register_rule("ij->i", reduce="max")(lambda block: block.max(axis=1))
+    >>> sk.testing.check_rule(row_peaks, np.eye(4), meshes=[(2,)], trials=2) > 0
+    True
     """
     if not examples:
         raise TypeError("check_rule needs an example of each operand, as a small NumPy array")

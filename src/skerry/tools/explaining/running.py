@@ -29,11 +29,31 @@ def explain(
 
     If `fn` is one operation, the plans that lost are shown too; otherwise see the result's `why`.
 
-    Args:
-        costliest_first: Order the lines by bytes moved and then by peak memory.
-        past_reads: Where `fn` reads a value, give it zeros and go on. By default
-            the explanation stops there.
-        show: False only returns the explanation.
+    Parameters
+    ----------
+    fn
+        Your function.
+    *arrays
+        The arrays, all on one mesh.
+    costliest_first
+        Order the lines by bytes moved and then by peak memory.
+    past_reads
+        Where `fn` reads a value, give it zeros and go on. By default the explanation stops there.
+    show
+        False only returns the explanation.
+
+    Notes
+    -----
+    It runs nothing, and places and moves no array.
+
+    Examples
+    --------
+    >>> import skerry as sk
+    >>> with sk.Mesh((16, 32), dry_run=True):
+    ...     x = sk.ones((600_000, 600_000))
+    ...     plan = sk.explain(lambda x: 2 * x + 1, x, show=False)
+    >>> plan.bytes_moved
+    0
     """
     run = _Run(past_reads)
     real = program_for(arrays, {})
