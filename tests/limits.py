@@ -15,7 +15,6 @@ MOST_LINES = 35_500  # of code, without comments, blanks or docstrings
 MOST_COMPLEXITY = 25
 # Functions that are still too complex. This list may only shrink.
 EXCEPTIONS = {
-    "api/adapters/xarray_blocks.py:_map_blocks",
     "driver/passes/cones.py:_anchors",
     "driver/passes/goals.py:choose",
     "driver/passes/memory.py:_arranged",

@@ -11,8 +11,8 @@ import pytest
 
 import skerry as sk
 from skerry.cluster.remote import secret
+from skerry.driver.live.snapshot import Snapshots
 from skerry.driver.recovery import laggards
-from skerry.tools.live.snapshot import Snapshots
 from skerry.worker.probe import PROBE
 from tests.support import network
 from tests.support.clusters import command, has, wait_for

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import numpy as np
 from numpy.typing import DTypeLike
 
-from skerry.api import copies
+from skerry.api import copies, forms
 from skerry.api.calls import operation, value_of
 from skerry.api.chunks import chunks_of
 from skerry.api.handle import Handle
@@ -231,38 +231,26 @@ class Array(Handle, Methods):
         return operator.index(self._scalar())
 
     def __format__(self, spec: str) -> str:
-        from skerry.tools import forms
-
         # Pint puts this text in the AttributeError of every `hasattr`, which must not wait.
         is_for_error = caller().f_code.co_name == "__getattr__"
         return repr(self) if is_for_error else forms.array_values(self, spec)
 
     def __str__(self) -> str:
         """A small array is waited for, and gives NumPy's text. Any other gives its `repr`."""
-        from skerry.tools import forms
-
         return forms.array_values(self)
 
     def _repr_pretty_(self, printer: Any, cycle: bool) -> None:
-        from skerry.tools import forms
-
         printer.text(forms.array_text(self, with_values=True))
 
     def __repr__(self) -> str:
-        from skerry.tools import forms
-
         return forms.array_text(self, names=_names_in_xarray(self))
 
     def _repr_html_(self) -> str:
-        from skerry.tools import forms
-
         # xarray asks this of every variable in a dataset, whose summary must not wait for them.
         for_xarray = caller().f_globals.get("__name__", "").startswith("xarray.")
         return forms.array_html(self, not for_xarray, _names_in_xarray(self))
 
     def _repr_inline_(self, max_width: int) -> str:
-        from skerry.tools import forms
-
         return forms.array_inline(self, max_width)
 
     def __len__(self) -> int:

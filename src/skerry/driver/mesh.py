@@ -23,6 +23,7 @@ from skerry.cluster.session import Session
 from skerry.driver import current, hooks, progress, sites
 from skerry.driver.cells import cells
 from skerry.driver.data import saving
+from skerry.driver.forms.meshes import mesh_html, mesh_text
 from skerry.driver.ledger import Ledger
 from skerry.driver.program import Program
 from skerry.driver.recovery.cleanup import Cleanup
@@ -366,20 +367,18 @@ class Mesh:
 
     def dashboard(self, port: int = 0, *, host: str = "127.0.0.1") -> str:
         """Serve a live page of the workers until the mesh closes. Returns its secret link."""
-        from skerry.tools import live
+        from skerry.driver import live  # its web server is slow to import
 
         return live.serve(self, port, host)
 
     def __repr__(self) -> str:
-        from skerry.tools import forms
-
-        return forms.mesh_text(self)
+        return mesh_text(self)
 
     def _repr_html_(self) -> str:
-        from skerry.tools import forms, live
+        from skerry.driver import live
 
         has_page = not (self.dry_run or self._program.closed)
-        return forms.mesh_html(self, live.link_to(self) if has_page else None)
+        return mesh_html(self, live.link_to(self) if has_page else None)
 
     def _send_when_idle(self) -> None:
         while not self._closing.wait(_IDLE):

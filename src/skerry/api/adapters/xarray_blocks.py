@@ -12,6 +12,7 @@ from skerry.api.adapters.wrapping import mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.blocks import Grid, Result, per_block, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of
+from skerry.ops.captured import Casting
 
 _LABELLED = (xr.DataArray, xr.Dataset)
 _UNNAMED = "<the array>"
@@ -31,59 +32,71 @@ def _map_blocks(
 
     given = [obj, *args]
     places = [k for k, x in enumerate(given) if isinstance(x, _LABELLED)]
-    for k, x in zip(places, xr.align(*(given[k] for k in places), join="exact", copy=False)):
+    labelled = xr.align(*map(given.__getitem__, places), join="exact", copy=False)
+    for k, x in zip(places, labelled):
         given[k] = x
     parts = [_Parts(x) if k in places else x for k, x in enumerate(given)]
     operands = [pair for k in places for pair in parts[k].take_arrays()]
-    grid: dict[Hashable, Any] = {name: (n,) for k in places for name, n in given[k].sizes.items()}
-    grid |= shared_chunks(operands)
-    for x, dims in operands:
-        for name, own in zip(dims, x.chunks, strict=True):
-            if len(own) > 1 and own != grid[name]:
-                raise ValueError(f"the arguments' chunks differ along {name!r}; call unify_chunks")
-
-    is_one_block = all(len(cut) == 1 for cut in grid.values())
-    if is_one_block and sum(x.nbytes for x, _ in operands) > AUTO_BYTES:
-        if not any(any(labels_of(x)) for x, _ in operands):
-            return func(*given, **kwargs)  # as for NumPy's arrays, since no chunks were asked for
-        # No worker may hold a large array whole, so the driver does, if it can.
-        result = func(*(x.compute() if k in places else x for k, x in enumerate(given)), **kwargs)
-        return result.chunk(chunked_array_type="skerry", from_array_kwargs={"mesh": mesh_of(obj)})
+    grid = _grid(labelled, operands)
+    has_chunks = any(any(labels_of(x)) for x, _ in operands)
+    if not has_chunks and sum(x.nbytes for x, _ in operands) > AUTO_BYTES:
+        return func(*given, **kwargs)  # as for NumPy's arrays, since no chunks were asked for
 
     if template is None:
-        model = _Parts(_inferred(func, given, kwargs))
-        sizes = {name: grid.get(name, (n,)) for name, n in model.sizes.items()}
-        known = {n: v for k in places[::-1] for n, v in given[k].coords.variables.items()}
-        for name in known.keys() & set(model.coords):
-            attrs, model.variables[name] = model.variables[name].attrs, known[name].copy(deep=False)
-            model.variables[name].attrs = attrs
-        indexes = {n: i for k in places[::-1] for n, i in given[k].xindexes.items()}
-        model.indexes = {name: indexes.get(name, own) for name, own in model.indexes.items()}
+        model, sizes = _from_trial(_inferred(func, given, kwargs), labelled, grid)
     else:
-        model = _Parts(template)
-        sizes = {name: (n,) for name, n in model.sizes.items()}
-        # A template in memory is cut as the input is, along the dimensions that keep their length.
-        kept = {name: cut for name, cut in grid.items() if (sum(cut),) == sizes.get(name)}
-        sizes |= dict(template.chunksizes) or kept
+        model, sizes = _from_template(template, grid)
     # Coordinates come from the template, as the labels that stay on the driver must.
-    names = [
-        name
-        for name, variable in model.variables.items()
-        if name not in model.coords or (template is None and _is_blank(variable, sizes))
-    ]
+    names = [name for name in model.variables if name not in model.coords]
+    names += _blank_coordinates(model, sizes) if template is None else []
     results = [Result(model.variables[n].dims, model.variables[n].dtype) for n in names]
     wanted = {name: model.variables[name].dims for name in names}
     expected = {name: model.variables[name] for name in model.indexes}
     call = _OneBlock(func, parts, dict(kwargs), grid, sizes, wanted, set(model.variables), expected)
-    for name, x in zip(names, per_block(call, operands, grid, results, sizes) if names else ()):
+    casting: Casting = "same values" if template is None else "stated"
+    made = per_block(call, operands, grid, results, sizes, casting) if names else ()
+    for name, x in zip(names, made):
         old = model.variables[name]
         model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
     return model.assembled(model.variables, model.indexes)
 
 
-def _is_blank(variable: Any, sizes: Grid) -> bool:
-    """Whether this coordinate is one that the function made, from the made-up empty arrays."""
-    return any(sum(sizes[name]) != n for name, n in variable.sizes.items())
+def _grid(labelled: Sequence[Any], operands: Sequence[tuple[Array, Any]]) -> Grid:
+    grid: dict[Hashable, Any] = {name: (n,) for x in labelled for name, n in x.sizes.items()}
+    grid |= shared_chunks(operands)
+    for x, dims in operands:
+        for name, own in zip(dims, x.chunks, strict=True):
+            if len(own) > 1 and own != grid[name]:
+                raise ValueError(f"the arguments' chunks differ along {name!r}; call unify_chunks")
+    return grid
+
+
+def _from_trial(result: Any, labelled: Sequence[Any], grid: Grid) -> tuple["_Parts", Grid]:
+    """The result's parts and chunks. The trial's empty coordinates give way to the arguments'."""
+    model = _Parts(result)
+    known = {name: v for x in labelled[::-1] for name, v in x.coords.variables.items()}
+    for name in known.keys() & set(model.coords):
+        attrs, model.variables[name] = model.variables[name].attrs, known[name].copy(deep=False)
+        model.variables[name].attrs = attrs
+    indexes = {name: index for x in labelled[::-1] for name, index in x.xindexes.items()}
+    model.indexes = {name: indexes.get(name, own) for name, own in model.indexes.items()}
+    return model, {name: grid.get(name, (n,)) for name, n in model.sizes.items()}
+
+
+def _from_template(template: Any, grid: Grid) -> tuple["_Parts", Grid]:
+    """A template in memory is cut as the input is, along the dimensions that keep their length."""
+    sizes = {name: (n,) for name, n in template.sizes.items()}
+    kept = {name: cut for name, cut in grid.items() if (sum(cut),) == sizes.get(name)}
+    return _Parts(template), sizes | (dict(template.chunksizes) or kept)
+
+
+def _blank_coordinates(model: "_Parts", sizes: Grid) -> list[Hashable]:
+    """Those that the function made, from the made-up empty arrays."""
+    return [
+        name
+        for name in model.coords
+        if any(sum(sizes[d]) != n for d, n in model.variables[name].sizes.items())
+    ]
 
 
 def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:

@@ -3,10 +3,10 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
+from skerry.driver.forms.text import brief, placed, table
 from skerry.plan.engine import Candidate, candidates
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
-from skerry.tools.text import brief, placed, table
 from skerry.units import format_bytes
 
 _MOST_SHOWN = 5  # of those that cost more, and again of those that are not allowed

@@ -5,9 +5,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from skerry.driver import sites
+from skerry.driver.forms.text import brief, grid, placed, table
 from skerry.tools.explaining.alternatives import compare
 from skerry.tools.explaining.recorder import Entry
-from skerry.tools.text import brief, grid, placed, table
 from skerry.units import format_bytes
 
 _KEY = "S(d): Shard(d).  R: Replicate().  P(op): Partial(op).  Fused results are never stored."

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING
 from urllib.parse import parse_qs
 
 from skerry.cluster.remote import secret
-from skerry.tools.live.snapshot import Snapshots
+from skerry.driver.live.snapshot import Snapshots
 
 if TYPE_CHECKING:  # they import this package, when they are shown
     from skerry.driver.mesh import Mesh

@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skerry.api.handle import Handle
 from skerry.driver.program import Program
 from skerry.layout import Layout, Partial, Shard, Spec
 from skerry.layout.dims import Factor
@@ -78,13 +77,6 @@ def state(program: Program) -> str:
     if getattr(session, "released", False):
         return "released"
     return "" if session.failure is None else "failed"
-
-
-def remark(x: Handle) -> str:
-    x = getattr(x, "ticks", x)  # which hold an array of dates
-    if x._value is None and x._family is None:
-        return "donated"
-    return state(x._program)
 
 
 def _between(low: str, high: str) -> str:

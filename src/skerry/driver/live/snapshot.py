@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from skerry.cluster.messages import Reading
 from skerry.driver import sites
-from skerry.tools.forms import facts, pictures
+from skerry.driver.forms import facts, pictures
 from skerry.worker.context import State
 
 if TYPE_CHECKING:  # they import this package, when they are shown

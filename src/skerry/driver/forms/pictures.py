@@ -11,9 +11,9 @@ from html import escape
 
 import numpy as np
 
+from skerry.driver.forms import facts
 from skerry.layout import Spec
 from skerry.layout.layout import parts_by_rank
-from skerry.tools.forms import facts
 
 # Mid-tones, which read on both light and dark pages.
 COLOURS = ("#2f7fd0", "#d9730d", "#1a9c77", "#b45fb0", "#c9484a", "#8a8f1f")

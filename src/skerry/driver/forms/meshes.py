@@ -1,33 +1,21 @@
-"""Arrays and meshes as HTML, with no scripts and no style sheets, so that any viewer keeps it."""
+"""Meshes as text and as HTML. The HTML has no scripts or style sheets, so any viewer keeps it."""
 
 from __future__ import annotations
 
 from html import escape
 from typing import TYPE_CHECKING
 
-from skerry.tools.forms import facts, pictures, values
-from skerry.tools.text import grid
+from skerry.driver.forms import facts, pictures
+from skerry.driver.forms.text import grid
 from skerry.units import format_bytes
 
-if TYPE_CHECKING:  # they import this package, when they are shown
-    from skerry.api.array import Array
+if TYPE_CHECKING:  # it imports this module
     from skerry.driver.mesh import Mesh
 
 
-def array_html(x: Array, with_values: bool, names: facts.Names = ()) -> str:
-    spec, shown = x._spec, values.preview(x) if with_values else ""
-    fields = {
-        "shape": str(spec.shape),
-        "dtype": str(spec.dtype),
-        "size": format_bytes(spec.nbytes),
-        "per worker": facts.per_worker(spec),
-        "placements": str(spec.layout.placements),
-        "mesh": grid(spec.layout.mesh),
-    }
-    body = f'<pre style="margin:0 0 10px;overflow:auto">{escape(shown)}</pre>' if shown else ""
-    return _card(
-        "skerry.Array", facts.remark(x), fields, body + pictures.layout_picture(spec, names)
-    )
+def mesh_text(mesh: Mesh) -> str:
+    state = facts.state(mesh._program)
+    return f"Mesh({mesh.shape}{', ' * bool(state)}{state})"
 
 
 def mesh_html(mesh: Mesh, link: str | None) -> str:
@@ -46,10 +34,10 @@ def mesh_html(mesh: Mesh, link: str | None) -> str:
     state = facts.state(program)
     if program.session and state == "failed":
         body += f'<pre style="white-space:pre-wrap">{escape(program.session.failure or "")}</pre>'
-    return _card("skerry.Mesh", state, fields, body)
+    return card("skerry.Mesh", state, fields, body)
 
 
-def _card(title: str, remark: str, fields: dict[str, str], body: str) -> str:
+def card(title: str, remark: str, fields: dict[str, str], body: str) -> str:
     items = "".join(
         f'<div><div style="opacity:.6;font-size:11px">{name}</div>{escape(text)}</div>'
         for name, text in fields.items()

@@ -1,3 +1,3 @@
 """The live page. The driver serves it from what the agents already tell it each second."""
 
-from skerry.tools.live.server import link_to, serve
+from skerry.driver.live.server import link_to, serve

@@ -1,0 +1,124 @@
+"""Arrays as text and as HTML. Only the elements of a small array are ever waited for."""
+
+from __future__ import annotations
+
+import itertools
+import logging
+from html import escape
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from skerry.api.handle import Handle
+from skerry.driver.forms import facts, pictures
+from skerry.driver.forms.meshes import card
+from skerry.driver.forms.text import grid, placed
+from skerry.errors import MeshError
+from skerry.layout import Shard
+from skerry.layout.dims import Factor
+from skerry.units import format_bytes
+
+if TYPE_CHECKING:  # it imports this module
+    from skerry.api.array import Array
+
+_log = logging.getLogger("skerry")
+_WIDTH = 31
+_MOST_ELEMENTS = 10_000
+
+
+def array_values(x: Array, form: str | None = None) -> str:
+    """`str(x)`, or `format(x, form)`."""
+    if form:
+        format(np.zeros((1,) * x.ndim, x.dtype), form)  # for NumPy's errors
+    if (found := _read_if_small(x)) is not None:
+        return str(found) if form is None else format(found, form)
+    return array_text(x) if x.ndim else f"Array({x._spec}, {_remark(x)})"
+
+
+def array_text(x: Array, with_values: bool = False, names: facts.Names = ()) -> str:
+    shown = _preview(x) if with_values else ""
+    spec, layout, remark = x._spec, x._spec.layout, _remark(x)
+    lines = [
+        f"Array({spec})",
+        f"  {format_bytes(spec.nbytes)}, {facts.per_worker(spec)} per worker, on a mesh of "
+        f"{grid(layout.mesh)}" + (f" ({remark})" if remark else ""),
+    ]
+    bars = list(facts.bars(layout, names))
+    digits = max((len(bar.size) for bar in bars), default=0)
+    width = max([6, *map(len, names)])
+    lines += [
+        f"  {b.label:<{width}} {b.size:>{digits}} [{_drawn(b.factor)}] {b.note}" for b in bars
+    ]
+    lines += [
+        f"  mesh axis {axis}: {facts.role(layout, axis, names)}"
+        for axis, placement in enumerate(layout.placements)
+        if not isinstance(placement, Shard)
+    ]
+    return "\n".join([*lines, shown] if shown else lines)
+
+
+def array_inline(x: Handle, width: int) -> str:
+    """The longest form that fits beside a variable's name in xarray's list."""
+    spec = x._spec
+    forms = (
+        f"skerry.Array<{spec.layout.placements}, {facts.per_worker(spec)} per worker>",
+        f"skerry.Array<{spec.layout.placements}>",
+        f"skerry.Array<{placed([spec])}>",
+    )
+    return next((form for form in forms if len(form) <= width), "skerry.Array")
+
+
+def array_html(x: Array, with_values: bool, names: facts.Names = ()) -> str:
+    spec, shown = x._spec, _preview(x) if with_values else ""
+    fields = {
+        "shape": str(spec.shape),
+        "dtype": str(spec.dtype),
+        "size": format_bytes(spec.nbytes),
+        "per worker": facts.per_worker(spec),
+        "placements": str(spec.layout.placements),
+        "mesh": grid(spec.layout.mesh),
+    }
+    body = f'<pre style="margin:0 0 10px;overflow:auto">{escape(shown)}</pre>' if shown else ""
+    return card("skerry.Array", _remark(x), fields, body + pictures.layout_picture(spec, names))
+
+
+def _remark(x: Handle) -> str:
+    x = getattr(x, "ticks", x)  # which hold an array of dates
+    if x._value is None and x._family is None:
+        return "donated"
+    return facts.state(x._program)
+
+
+def _read_if_small(x: Array) -> Any:
+    """What NumPy would have in its place. None if it is large, or its mesh has no values."""
+    # A mesh that comes back by itself must, or a failure would change what a script writes.
+    recovers = getattr(x._program.session, "automatic", False)
+    readable = ("", "released", "failed") if recovers else ("", "released")
+    if x.size > _MOST_ELEMENTS or _remark(x) not in readable:
+        return None
+    try:
+        found = x.to_numpy()
+    except MeshError as error:
+        _log.warning("skerry: an array is shown without its values, because: %s", error)
+        return None
+    return found[()] if x._is_scalar else found
+
+
+def _preview(x: Array) -> str:
+    """For a notebook, where an error in the data is shown in the place of the values."""
+    try:
+        found = _read_if_small(x)
+    except Exception as error:
+        return f"{type(error).__name__}: {error}"
+    return "" if found is None else str(found)
+
+
+def _drawn(factor: Factor) -> str:
+    """One worker's part is filled in, and the cuts are marked."""
+    cells = ["."] * _WIDTH
+    ends = [cut * (_WIDTH + 1) // max(factor.size, 1) - 1 for cut in sorted(set(factor.cuts))]
+    for end in ends[1:-1]:
+        cells[max(end, 0)] = "|"
+    for start, stop in itertools.islice(itertools.pairwise(ends), 1):
+        cells[start + 1 : max(stop, 1)] = "#" * (max(stop, 1) - start - 1)
+    return "".join(cells)

@@ -1,0 +1,1 @@
+"""How layouts and meshes show themselves. Nothing here waits, or takes a lock."""
