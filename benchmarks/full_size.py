@@ -87,6 +87,7 @@ def open_mesh(options: argparse.Namespace) -> sk.Mesh:
         spares=options.spares,
         store=options.store,
         memory_limit=options.memory_limit,
+        spill=False,
         on_failure="recover",
     )
 
