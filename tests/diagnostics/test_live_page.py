@@ -43,7 +43,6 @@ def test_the_page_follows_a_run_a_failure_and_a_recovery(page, tmp_path):
             expect(page.locator("#line")).to_contain_text("# <b>slow</b>", **PATIENCE)
             expect(page.locator("#slowest")).to_contain_text("rank 2 on machine 1:", **PATIENCE)
             expect(page.locator("#counts")).to_contain_text("3 waiting", **PATIENCE)
-            expect(page.locator("#laggard")).to_have_text("none")  # it only has more to do
             page.locator("#waiting .grid div").nth(3).hover()
             expect(page.locator("#worker")).to_contain_text(f"{mesh.workers[3].pid}: waiting for")
         finally:

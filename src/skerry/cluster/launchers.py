@@ -50,7 +50,7 @@ def choose_launcher(asked: Resources, queue_timeout: float | None) -> Launcher:
         if instruction_set not in known and not (cluster and instruction_set.startswith("native ")):
             raise ValueError(f"instruction_set must be one of {known}; got {instruction_set!r}")
     if cluster is None:
-        return LocalLauncher(asked.ranks, asked.machines, instruction_set, spares)
+        return LocalLauncher(asked.ranks, asked.machines, instruction_set)
     from skerry.cluster.remote import finding, holder, launcher
 
     if cluster == SLURM:

@@ -91,10 +91,7 @@ class LocalLauncher:
     lease, memory_needed = math.inf, 0
     ends, can_renew, is_futile = math.inf, False, False
 
-    def __init__(
-        self, ranks: int, machines: int, instruction_set: str | None = None, spares: int = 0
-    ) -> None:
-        self._spares = spares
+    def __init__(self, ranks: int, machines: int, instruction_set: str | None = None) -> None:
         self._shares = [
             tuple(range(k * ranks // machines, (k + 1) * ranks // machines))
             for k in range(machines)
@@ -127,12 +124,6 @@ class LocalLauncher:
 
     def note_failure(self, suspect: int | None) -> None:
         """A stand-in machine is only a process, and the next start makes a new one."""
-
-    def crowding_without(self, machine: int) -> float | None:
-        return 1.0 if self._spares else None
-
-    def vacate(self, machine: int) -> None:
-        self._spares -= 1
 
     def stop(self) -> None:
         give_up = time.monotonic() + 3.0

@@ -88,7 +88,7 @@ class Entered(NamedTuple):
 
 
 class Reading(NamedTuple):
-    """One worker as its agent last saw it, for people, `deadlocks` and `pace`."""
+    """One worker as its agent last saw it, for people and for `deadlocks`."""
 
     rank: int
     state: int
@@ -109,8 +109,6 @@ class Reading(NamedTuple):
     turns: int = 0  # under MPI, how often it has answered pings and looked for answers
     callee: int = 0  # who owes an answer to its oldest ping
     call: int = 0  # that ping's number, if there is one
-    ran: float = 0.0  # seconds on a core so far, by the kernel's count
-    queued: float = 0.0  # and ready to run, while others had the core
     read: float = 0.0  # seconds of `busy` that went on loading
     wrote: float = 0.0  # and on saving
 

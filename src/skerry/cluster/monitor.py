@@ -97,7 +97,6 @@ class WorkerMonitor:
             *totals[1:],
             *(min(busy, 1), min(waiting, 1), self._lately, receiving),
             *(board[Slot.TURNS], board[Slot.CALLEE], board[Slot.CALL]),
-            *_scheduled(self.pid),
             *(board[Slot.READ] / 1e9, board[Slot.WROTE] / 1e9),
         )
 
@@ -155,15 +154,6 @@ def _from_kernel(pid: int) -> tuple[str, int, int]:
         with contextlib.suppress(OSError):
             work += sum(map(int, Path(f"/proc/{pid}/io").read_text().split()[1::2]))
     return fields[0], work, int(fields[21]) * mmap.PAGESIZE
-
-
-def _scheduled(pid: int) -> tuple[float, float]:
-    """Seconds on a core, and in the queue for one. Some kernels do not count them."""
-    try:
-        ran, queued = Path(f"/proc/{pid}/schedstat").read_text().split()[:2]
-    except (OSError, ValueError):
-        return 0.0, 0.0
-    return int(ran) / 1e9, int(queued) / 1e9
 
 
 def _private_bytes(pid: int) -> int:

@@ -70,13 +70,6 @@ class Launcher(Protocol):
     def note_failure(self, suspect: int | None) -> None:
         """The next start is a recovery, which should do without the machine that is suspected."""
 
-    def crowding_without(self, machine: int) -> float | None:
-        """How many times as many workers a core would have without this machine: 1 if there is a
-        spare. None if the machines that the mesh holds have no room. It must return at once."""
-
-    def vacate(self, machine: int) -> None:
-        """The next start should do without this machine, and ask for no new ones if it can."""
-
     def stop(self) -> None:
         """End every agent that is left. It must not hang, and may be called twice."""
 
@@ -119,6 +112,7 @@ class Session:
         self.cause: str | None = None  # the same, but not for an orderly close
         self.lasting = False  # the failure would happen again
         self._failed_idle = False  # no line was running, so errors name the one that hears of it
+        self.worked = 0.0  # seconds for which the workers have had something to do
         self.last_site = 0  # the newest line sent, for a failure that knows of none
         self._cancelled_at: float | None = None  # until `resume`, nothing is sent or awaited
         self._entered: list[int] = []  # the agents' answers to a `Cancel`
@@ -184,9 +178,9 @@ class Session:
                 self._sent += 1
                 self._relay.broadcast(Work(self._sent, batch, packed))
 
-    def wait(self, meanwhile: Callable[[], None] | None = None) -> dict[int, Any]:
+    def wait(self) -> dict[int, Any]:
         """Wait for everything sent, and return the ranks' replies to the last batch."""
-        self._wait_until(self._sent, meanwhile)
+        self._wait_until(self._sent)
         with self._lock:
             self._check_cancelled()
             replies, self._replies = self._replies, {}
@@ -262,7 +256,7 @@ class Session:
         self._relay.close()
         os.close(self._wake)
 
-    def _wait_until(self, number: int, meanwhile: Callable[[], None] | None = None) -> None:
+    def _wait_until(self, number: int) -> None:
         """This needs no deadline of its own: the listener fails a mesh that gets nowhere."""
         first = self._finished
         if not self._reaches(number):
@@ -273,8 +267,6 @@ class Session:
                     share = (max(hindmost, self._finished) - first) / (number - first)
                     filed = sum(reading.filed for reading in own if reading.batch == number)
                     onlooker.show(share, filed, self.oldest_site())
-                    if meanwhile:
-                        meanwhile()
 
     def _reaches(self, number: int) -> bool:
         until = watchdog.now() + _GLANCE
@@ -331,6 +323,7 @@ class Session:
             self._report(child.lost(f"was lost: {error}"))
 
     def _tick(self, elapsed: float) -> None:
+        self.worked += elapsed * self.busy
         if reason := self._launcher.trouble(elapsed):
             self._report(Failed(reason))
         news = self._relay.tick()

@@ -27,7 +27,6 @@ from skerry.driver.forms.meshes import mesh_html, mesh_text
 from skerry.driver.ledger import Ledger
 from skerry.driver.program import Program
 from skerry.driver.recovery.cleanup import Cleanup
-from skerry.driver.recovery.laggards import Laggards
 from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.driver.recovery.time_limit import TimeLimit
@@ -75,7 +74,7 @@ class Mesh:
         Options for Slurm, by their long names, such as `{"time": "2:00:00"}`, and "prologue",
         "python", "ports", "interface" and "output"; see docs/slurm.md.
     spares
-        Machines of a cluster to hold in reserve, to take over from lost or slow ones.
+        Machines of a cluster to hold in reserve, to take over from lost ones.
     machines
         How many stand-in machines to spread the workers over, with TCP between them. On a cluster,
         the fewest real ones to use.
@@ -102,8 +101,7 @@ class Mesh:
     shard_above
         Arrays of more bytes than this are sharded by default.
     on_failure
-        "raise", or "recover" to call `recover()` by itself and carry on, and to move work off a
-        slow machine.
+        "raise", or "recover" to call `recover()` by itself and carry on.
     lease
         Seconds for which the mesh may be idle before it calls `release()`, which on Ray it does
         only while others queue. None means for ever, and "auto" 900, or None on Slurm.
@@ -194,7 +192,6 @@ class Mesh:
             program.session = self._supervisor = Supervisor(program, start, recovers)
         shelve = partial(saving.shelve, self._cleanup.new_name) if store else None
         program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve)
-        self._laggards = Laggards(program, self._supervisor, program.checkpoints, launcher)
         self._time_limit = TimeLimit(program, self._supervisor, program.checkpoints, launcher)
         program.graph.keeps_lineage, program.retrying = True, self._supervisor.retrying
         program.cancel = self._supervisor.cancel
@@ -387,7 +384,6 @@ class Mesh:
                 self._program.flush_if_idle()
                 self._release_if_wanted()
                 self._time_limit.look()
-            self._laggards.look()
 
     def _release_if_wanted(self) -> None:
         supervisor, lock = self._supervisor, self._program.lock

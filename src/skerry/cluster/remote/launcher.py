@@ -144,7 +144,7 @@ class RemoteLauncher:
         self._blamed: set[str] = set()
         self._sample: dict[str, str] | None = None
         self._deadline = self._asked_queue = 0.0
-        self._failed = self._closed = self._vacating = False
+        self._failed = self._closed = False
         self.instruction_set = request.instruction_set
         self.memory_per_worker = 0
 
@@ -160,7 +160,7 @@ class RemoteLauncher:
                 self._give_back()
             self.stop()
             raise
-        self._failed = self._vacating = False
+        self._failed = False
         self.trouble(0)  # which learns when the allocation ends
         return agents
 
@@ -200,25 +200,6 @@ class RemoteLauncher:
         self._failed = True
         self._blamed |= {offer.id for k, offer in enumerate(self._working) if k == suspect}
 
-    def crowding_without(self, machine: int) -> float | None:
-        state, working = self._allocation and self._allocation.state, self._working
-        if not isinstance(state, Granted) or machine >= len(working):
-            return None
-        taken = self._blamed | {seat.id for seat in self._seats}
-        spare = [offer for offer in state.offers if offer.id not in taken][:1]
-        after = [*working[:machine], *spare, *working[machine + 1 :]]
-        if not self._has_memory(after):
-            return None
-        now, then = (
-            max(1, *(len(ranks) / o.cores for o, ranks in _shares(self._request.workers, offers)))
-            for offers in (working, after)
-        )
-        return max(1.0, then / now)
-
-    def vacate(self, machine: int) -> None:
-        self._vacating = True
-        self.note_failure(machine)
-
     def stop(self) -> None:
         with self._lock:
             while self._links:
@@ -253,7 +234,7 @@ class RemoteLauncher:
         links = self._call([offer for offer in offers if offer.id not in self._blamed], _ANSWER)
         seated = self._seat(links)
         if len(seated) < len(self._seats):
-            if self._engine.is_quick and not self._vacating:
+            if self._engine.is_quick:
                 return []
             # A machine that was blamed may be sound again.
             if not self._has_memory([offer for offer, _ in seated]):

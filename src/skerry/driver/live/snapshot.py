@@ -69,7 +69,6 @@ class Snapshots:
             "recoveries": mesh.recoveries,
             "line": sites.brief(site) if running and (site := session.oldest_site()) else None,
             "slowest": _slowest(list(readings.values()), states) if running else None,
-            "laggard": None if state else mesh._laggards.named,
             "workers": workers,
             "history": list(self._history),
         }

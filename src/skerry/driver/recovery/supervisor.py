@@ -9,6 +9,7 @@ import traceback
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
+from skerry.cluster import pace
 from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, FalseStart, Payload, Session
 from skerry.driver import interrupts
@@ -23,6 +24,7 @@ _T = TypeVar("_T")
 
 ATTEMPTS = 5  # automatic recoveries in a row, with nothing achieved between them
 GRACE = 10.0  # seconds for workers to leave cancelled work, before they are replaced
+_LONG_JOB = 60.0  # seconds of work, after which slow machines are worth a warning
 _NOTHING = pickle.dumps(Batch({}, [], ([], []), {}))
 _log = logging.getLogger("skerry")
 
@@ -40,7 +42,6 @@ class Supervisor:
         self.last_cause: str | None = None  # of the failure that was last recovered from
         self.last_used = time.monotonic()
         self.on_rest: Callable[[], None] = lambda: None  # the workers have just caught up
-        self.on_long_wait: Callable[[], None] | None = None  # called a few times a second
         self._counted, self._carried = (0, 0, 0, 0), (0, 0, 0, 0)
         self._given_up = self._reported = False
         self._restartable = False
@@ -77,7 +78,7 @@ class Supervisor:
 
     def wait(self) -> dict[int, Any]:
         try:
-            replies = self.current.wait(self.on_long_wait)
+            replies = self.current.wait()
         except KeyboardInterrupt:  # so that a save's writers stop before its draft is cleared away
             self.cancel()
             raise
@@ -110,7 +111,12 @@ class Supervisor:
         self.current.fail(reason, lasting)
 
     def close(self) -> None:
-        self.current.close()
+        session = self.current
+        if session.failure is None and (readings := session.readings):
+            slow = pace.slow_machines(session.agents, readings)
+            level = logging.WARNING if slow and session.worked > _LONG_JOB else logging.INFO
+            _log.log(level, "skerry: %s%s", pace.summary(readings), f"; {slow}" if slow else "")
+        session.close()
 
     def restartable(self, work: Callable[[], _T]) -> _T:
         """Do work that cannot be resumed halfway, such as a save: a recovery starts it anew."""
