@@ -1,4 +1,4 @@
-"""Where a mesh's time has gone, and which machines the others have waited for. All of it is pure."""
+"""Where a mesh's time has gone, and which machines the others have waited for. It is pure."""
 
 from collections.abc import Callable, Sequence
 from statistics import median_low

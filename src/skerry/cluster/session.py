@@ -11,6 +11,7 @@ from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
 from skerry.cluster.deadlocks import Deadlocks
+from skerry.cluster.mending import Mending
 from skerry.cluster.messages import (
     DRIVER,
     AgentInfo,
@@ -19,6 +20,7 @@ from skerry.cluster.messages import (
     Entered,
     Failed,
     Reading,
+    Replace,
     Start,
     Stop,
     Work,
@@ -70,6 +72,9 @@ class Launcher(Protocol):
     def note_failure(self, suspect: int | None) -> None:
         """The next start is a recovery, which should do without the machine that is suspected."""
 
+    def replace(self, machine: int, is_suspect: bool, generation: int) -> AgentInfo | None:
+        """Start one machine's agent again, on a spare if it is suspect. None if that fails."""
+
     def stop(self) -> None:
         """End every agent that is left. It must not hang, and may be called twice."""
 
@@ -95,6 +100,7 @@ class Session:
         transport: str = "tcp",
         encrypt: bool = True,
         spill: str | None = None,
+        mends: bool = False,
     ) -> None:
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
         self._relay, self._onlooker = Relay(deadline), onlooker
@@ -113,14 +119,17 @@ class Session:
         self.lasting = False  # the failure would happen again
         self._failed_idle = False  # no line was running, so errors name the one that hears of it
         self.worked = 0.0  # seconds for which the workers have had something to do
+        self.secured = 0.0  # of those, the ones that new workers would not have to repeat
         self.last_site = 0  # the newest line sent, for a failure that knows of none
         self._cancelled_at: float | None = None  # until `resume`, nothing is sent or awaited
         self._entered: list[int] = []  # the agents' answers to a `Cancel`
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
         try:
-            secret = secrets.token_bytes(32)
+            self._secret = secret = secrets.token_bytes(32)
             self.agents = tuple(launcher.start(secret, deadline))
-            start = Start(mesh, self.agents, FAN_OUT, transport, encrypt, spill)
+            mends = mends and transport == "tcp" and len(self.agents) > 1
+            start = Start(mesh, self.agents, FAN_OUT, transport, encrypt, spill, mends)
+            self.mending = Mending(start, deadline)
             if failure := self._relay.connect(DRIVER, start, secret, lambda: None):
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
@@ -147,6 +156,10 @@ class Session:
     def readings(self) -> Sequence[Reading]:
         """Each worker as it was a second or so ago."""
         return self._relay.latest().readings
+
+    def note_secured(self) -> None:
+        """New workers would start from what has just been saved."""
+        self.secured = self.worked
 
     def oldest_site(self) -> int:
         """The line that the hindmost worker is on."""
@@ -176,7 +189,7 @@ class Session:
             self.check()
             if self._cancelled_at is None:
                 self._sent += 1
-                self._relay.broadcast(Work(self._sent, batch, packed))
+                self._relay.broadcast(self.mending.keep(Work(self._sent, batch, packed)))
 
     def wait(self) -> dict[int, Any]:
         """Wait for everything sent, and return the ranks' replies to the last batch."""
@@ -189,6 +202,9 @@ class Session:
     def cancel(self) -> None:
         """Abandon all that has been sent. It returns at once, and may be called from any thread."""
         with self._lock:
+            self.mending.works = None  # ranks stop at different places, which no batch records
+            if self.failure is None and self.mending.is_catching_up(self.readings, self._finished):
+                self.fail("work was cancelled while a lost machine's part was being repeated")
             if self.failure is None and self._cancelled_at is None:
                 self._cancelled_at, self._entered = watchdog.now(), []
                 self._relay.broadcast(Cancel(self._sent))
@@ -330,7 +346,9 @@ class Session:
         if isinstance(news, Failed):
             self._report(news)
             return
-        if self._progress.expired(alive=news.progress or not self.busy):
+        if self.mending.start.mends and (cut := self.mending.watch_links(news.readings, elapsed)):
+            self._report(cut)
+        if self._progress.expired(news.progress or self.mending.is_holding or not self.busy):
             waits = "".join(f"; rank {rank} waits for rank {peer}" for rank, peer, _ in news.waits)
             site = news.waits[0][2] if news.waits else 0
             self._report(
@@ -353,6 +371,8 @@ class Session:
             self._report(Failed(reason, caller.site))
 
     def _report(self, report: Failed) -> None:
+        if self.mending.is_stale(report):
+            return
         if not self._reports:
             self._first_report = watchdog.now()
         self._reports.append(report)
@@ -373,7 +393,30 @@ class Session:
             if ended := self._launcher.diagnose():
                 sign = f"\n  first noticed as: {cause.reason}" * (cause.reason != ended.reason)
                 cause = cause._replace(reason=ended.reason + sign, lasting=ended.lasting)
+            elif self.failure is None and self._replace(cause):
+                return
             where = f"\n  while running {self._describe_site(site)}" if site else ""
             if not cause.site and not self.busy and self.failure is None:
                 where, self._failed_idle = "\n  while the mesh was idle", True
             self.fail(cause.reason + where, cause.lasting, cause.suspect)
+
+    def _replace(self, cause: Failed) -> bool:
+        """Whether a successor has taken over from the machine that failed."""
+        mending = self.mending
+        # A successor repeats everything, where new workers would start from the last checkpoint.
+        if self.secured > self.worked / 3:
+            return False
+        if not (cause.origin and mending.can_replace(cause, self.readings, self._finished)):
+            return False
+        if not all(report.origin == cause.origin for report in self._reports):
+            return False
+        machine, generation = cause.origin[0], mending.start.generation + 1
+        if not (agent := self._launcher.replace(machine, cause.suspect == machine, generation)):
+            return False
+        mending.replace(cause, agent, self._finished, self._sent)
+        order = Replace(machine, mending.start, mending.works or [])
+        if self._relay.replace(DRIVER, order, self._secret, lambda: None):
+            return False
+        self.agents, self._reports = mending.start.agents, []
+        self._progress.feed()
+        return True

@@ -175,9 +175,10 @@ class Mesh:
         if not dry_run:
             cells.make_way()
             self._launcher = choose_launcher(self._resources, queue_timeout)
-            start = partial(self._new_session, deadline, transport, bool(encrypt), memory_limit)
+            recovers = on_failure == "recover"
+            settings = deadline, transport, bool(encrypt), memory_limit, recovers
             try:
-                self._open(start, recovers=on_failure == "recover")
+                self._open(partial(self._new_session, *settings), recovers)
             except BaseException:
                 self._launcher.close()
                 raise
@@ -191,7 +192,8 @@ class Mesh:
             meanwhile.map(import_module, [saving.DRIVERS_MODULE] if store else ())
             program.session = self._supervisor = Supervisor(program, start, recovers)
         shelve = partial(saving.shelve, self._cleanup.new_name) if store else None
-        program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve)
+        has_room = partial(saving.has_room, program)
+        program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve, has_room)
         self._time_limit = TimeLimit(program, self._supervisor, program.checkpoints, launcher)
         program.graph.keeps_lineage, program.retrying = True, self._supervisor.retrying
         program.cancel = self._supervisor.cancel
@@ -203,7 +205,12 @@ class Mesh:
             store.watch()
 
     def _new_session(
-        self, deadline: float, transport: str, encrypt: bool, memory_limit: float | None
+        self,
+        deadline: float,
+        transport: str,
+        encrypt: bool,
+        memory_limit: float | None,
+        mends: bool,
     ) -> Session:
         launcher, ledger = self._launcher, self._program.ledger
         launcher.memory_needed = ledger.peak
@@ -216,6 +223,7 @@ class Mesh:
             transport,
             encrypt,
             self._spill,
+            mends,
         )
         _log.info("skerry: the workers are ready (%d of them)", self.size)
         if self._store and self._supervisor:  # disks go and come with their machines

@@ -26,6 +26,7 @@ class Endpoint(NamedTuple):
     unix: str
     direct: bool  # workers of its machine may read one another's memory
     name: str = ""  # its machine's, if that has more than a number
+    generation: int = 0  # above 0 if it has taken a lost worker's place
 
 
 class Peers(NamedTuple):
@@ -54,7 +55,7 @@ class Peers(NamedTuple):
 
     def cut_off(self, peer: int, cause: object) -> MeshError:
         error = LinkCut(f"the link to {self.describe(peer)} is cut: {cause}")
-        error.machine = self.endpoints[peer].machine
+        error.peer, error.machine = peer, self.endpoints[peer].machine
         return error
 
 
@@ -63,8 +64,9 @@ class LinkFault(MeshError):
 
 
 class LinkCut(MeshError):
-    """The network no longer joins this worker to `machine`."""
+    """The network no longer joins this worker to `peer`, on `machine`."""
 
+    peer: int
     machine: int
 
 

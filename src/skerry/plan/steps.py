@@ -46,6 +46,7 @@ class Step:
     may_raise = False  # the data may make it fail
     foreign = False  # it runs the user's own code
     alone = False  # no other rank takes part, so each may abandon it without agreement
+    repeatable = False  # it has no results, and a lost worker's successor may run it again
 
     # What the driver hears of it.
     may_fault = False  # it is local, so an error in it can be carried by its results
@@ -145,7 +146,7 @@ class Download(Step):
     source: Spec
     tile: int  # elements
     results = ()
-    replies = alone = True
+    replies = alone = repeatable = True
 
 
 @dataclass(eq=False)
@@ -180,4 +181,4 @@ class Report(Step):
     """Reply with this worker's counters."""
 
     results = ()
-    replies = alone = True
+    replies = alone = repeatable = True

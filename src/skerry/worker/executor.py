@@ -14,7 +14,7 @@ from skerry.errors import Cancelled, MeshError, misuse
 from skerry.plan.exchange import Exchange
 from skerry.plan.instructions import DIGEST, Batch, Fault, Inventory
 from skerry.plan.stages import Stage
-from skerry.plan.steps import Step
+from skerry.plan.steps import Step, Upload
 from skerry.worker import memory
 from skerry.worker.context import Slot, Worker
 from skerry.worker.handlers import prepare
@@ -82,6 +82,9 @@ class Executor:
                 if worker.sequence > worker.last_collective():
                     worker.sequence = end
                     return
+            if worker.log and self._is_left_out(step):
+                self._drop(drops)
+                continue
             shards = [values[name] for name in operands]
             for name in set(operands) if spill.mapped else ():
                 if name not in faults and (error := spill.damage(values[name])):
@@ -107,13 +110,29 @@ class Executor:
             values.update(zip(names, results, strict=True))
             if worker.has_abandoned:
                 self._void += names
-            if found:
+            if any(found):
+                worker.unrepeatable("a step that failed")
                 faults.update((name, own) for name, own in zip(names, found) if own)
             for name in names if batch.digests and not worker.has_abandoned else ():
                 if name in batch.digests:
                     self._check(name, batch.digests[name])
             del shards, results
         self._drop(batch.drops[1])
+
+    def _is_left_out(self, step: Step) -> bool:
+        """A successor makes every value again, but has no effect on the outside a second time."""
+        worker, board = self._worker, self._worker.board
+        if step.foreign or (type(step) is Stage and any(x.step.foreign for x in step.members)):
+            worker.unrepeatable("a user's function")
+        if step.results or type(step) is Upload:
+            return False
+        if board[Slot.BATCH] <= worker.finished:
+            return True
+        if not step.repeatable:
+            board[Slot.UNREPEATABLE] = max(board[Slot.UNREPEATABLE], board[Slot.BATCH])
+            if worker.is_repeating:
+                worker.unrepeatable(f"a {step.name}")
+        return False
 
     def inventory(self) -> Inventory:
         """End a cancellation."""

@@ -57,7 +57,7 @@ class Spill:
     def open(self, folder: str) -> int:
         """Choose the folder, and return the bytes that are free there."""
         try:
-            self.folder = os.path.expanduser(folder) or _default_folder()
+            self.folder = os.path.expanduser(folder) or default_folder()
             os.makedirs(self.folder, 0o700, exist_ok=True)
             return shutil.disk_usage(self.folder).free
         except OSError:
@@ -190,7 +190,7 @@ def _checksums(file: _File, array: np.ndarray) -> Iterator[tuple[int, int]]:
         file.madvise(mmap.MADV_DONTNEED, block * _BLOCK, _BLOCK)
 
 
-def _default_folder() -> str:
+def default_folder() -> str:
     for folder in (tempfile.gettempdir(), "/var/tmp"):
         if not is_in_memory(folder):
             return folder

@@ -1,5 +1,6 @@
 """Saves and loads, as instructions. The driver handles manifests, and the workers all the data."""
 
+import contextlib
 import math
 import warnings
 import weakref
@@ -38,7 +39,7 @@ _imagined: weakref.WeakKeyDictionary[Program, dict[str, dict[Label, Spec]]] = (
 
 @dataclass(eq=False)
 class Save(Task):
-    reads_lazy = True
+    reads_lazy = repeatable = True
 
 
 @dataclass(eq=False)
@@ -96,6 +97,13 @@ def shelve(new_name: Callable[[], str], value: Value) -> Source:
         value.program.checkpoints.lineage.unused.append(discard)
         raise
     return Source(partial(_fetch, version, None, value.layout), discard=discard)
+
+
+def has_room(program: Program, nbytes: int) -> bool:
+    with contextlib.suppress(StoreError), store_of(program).catalog() as catalog:
+        room: float = sum(catalog.fleet.ask(catalog.answering(), "room").values())
+        return room >= catalog.copies * nbytes
+    return False
 
 
 def _commit(program: Program, name: str, values: Mapping[Label, Value]) -> Version:

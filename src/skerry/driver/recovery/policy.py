@@ -9,6 +9,7 @@ from functools import partial
 
 import numpy as np
 
+from skerry.cluster.session import Session
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery import lineage
@@ -17,6 +18,7 @@ from skerry.driver.recovery.lineage import Lineage, Source
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import NotSavedError, StoreError
 from skerry.units import MiB
+from skerry.worker.shards import CHECK
 
 _LEAST_COPIED = 2 * MiB  # of small arrays, which costs too little to think about
 _LEAST_FREED = 16 * MiB  # in the store, for a checkpoint to be worth its time
@@ -24,11 +26,24 @@ _LONG = 256  # nodes; at a `wait`, a lineage that has grown by more is cut where
 _HARVEST_EVERY = 1.0  # seconds, at least
 _HARVEST_SHARE = 0.02  # of the job's time, at most
 _HARVEST_BYTES, _HARVEST_COUNT = 16 * MiB, 64  # so that no one pause is long
+# The seconds between faults that checkpoints are planned for. It is pessimistic for a few machines,
+# but then checkpoints are cheap, and the time that they take grows only with the square root.
+MEAN_UPTIME = 3600.0
+_SAVE_RATE, _SAVE_LATENCY = 80e6, 0.25  # for one worker, until a checkpoint has been timed
 _log = logging.getLogger("skerry")
 
 
 class CheckpointPolicy:
-    def __init__(self, program: Program, supervisor: Supervisor, shelve: Shelve | None) -> None:
+    def __init__(
+        self,
+        program: Program,
+        supervisor: Supervisor,
+        shelve: Shelve | None,
+        has_room: Callable[[int], bool],
+    ) -> None:
+        self._has_room = has_room
+        self._slowness = 1.0  # how many times its estimate the last periodic checkpoint took
+        self._tried: tuple[Session, float] | None = None  # when, in that session's seconds of work
         self._program, self._supervisor, self._shelve = program, supervisor, shelve
         self.lineage = Lineage(program.graph)
         self.restartable = supervisor.restartable
@@ -44,6 +59,8 @@ class CheckpointPolicy:
         self.lineage.nbytes += nbytes
         if self.lineage.has_grown and self._on_full not in self._program.before_next:
             self._program.before_next.append(self._on_full)
+        if self._is_due() and self._periodic not in self._program.before_next:
+            self._program.before_next.append(self._periodic)
 
     def uploading(self, data: np.ndarray, put: Callable[[np.ndarray, Program], Value]) -> Value:
         """`put(data, program)`, keeping what is needed to do it again."""
@@ -85,6 +102,8 @@ class CheckpointPolicy:
             if value.node.name is not None and not value.layout.partial:  # which is saved reduced
                 (self.lineage.cut if source.pin else self.lineage.offer)(value.node, source)
         self._measure()
+        if all(is_small(x.spec) for x in self._unsourced()):
+            self._supervisor.current.note_secured()
 
     def waited(self) -> None:
         """The workers have just caught up, so a few small reads cost little."""
@@ -103,10 +122,6 @@ class CheckpointPolicy:
             self._supervisor.release()
         return ready
 
-    def can_keep(self, nodes: Collection[Node]) -> bool:
-        """Whether there is anywhere to checkpoint these."""
-        return bool(self._shelve) or all(is_safe(x) or is_small(x.spec) for x in nodes)
-
     def secure(self) -> bool:
         """Checkpoint the live values. Returns whether all can now be had, whatever others do."""
 
@@ -119,7 +134,33 @@ class CheckpointPolicy:
             lost = (x for x in ancestors(faulty, is_safe) if x.is_cut)
             return all(map(is_safe, {*unsafe, *lost} - {*faulty}))
 
-        return self.restartable(prepare)
+        if is_secure := self.restartable(prepare):
+            self._supervisor.current.note_secured()
+        return is_secure
+
+    def _is_due(self) -> bool:
+        """Young's interval, which makes the least of the time spent and the work that is lost."""
+        session, graph = self._supervisor.current, self._program.graph
+        tried = self._tried[1] if self._tried and self._tried[0] is session else 0.0
+        cost = self._slowness * (_SAVE_LATENCY + (graph.nbytes + graph.disk_bytes) / _SAVE_RATE)
+        at_risk = session.worked - max(session.secured, tried)
+        return self._supervisor.automatic and at_risk**2 > 2 * cost * MEAN_UPTIME
+
+    def _periodic(self) -> None:
+        if not (self._shelve and self._is_due()):
+            return
+        with self._program.aside():
+            self._program.ask(CHECK)  # so that work which was under way is not timed
+        unsafe = [x for x in self.lineage.stored() if not is_safe(x) and not x.rereadable]
+        estimate = _SAVE_LATENCY + sum(x.nbytes for x in unsafe) / _SAVE_RATE
+        began = time.monotonic()
+        # The job's own save, or the next checkpoint, must still fit beside this one.
+        if not self._has_room(2 * sum(x.spec.nbytes for x in unsafe)):
+            _log.warning("skerry: the store has too little room for this job to checkpoint")
+        elif self.secure():
+            self._slowness = (seconds := time.monotonic() - began) / estimate
+            _log.info("skerry: the job's arrays were checkpointed in %.1f s", seconds)
+        self._tried = self._supervisor.current, self._supervisor.current.worked
 
     def _harvest_if_due(self) -> None:
         if time.monotonic() >= self._harvest_at and not self._supervisor.current.busy:

@@ -38,8 +38,8 @@ class Supervisor:
     def __init__(self, program: Program, start: Callable[[], Session], automatic: bool) -> None:
         self._program, self._start, self.automatic = program, start, automatic
         self.current = self._first_start()
-        self.recoveries = self.last_site = 0
-        self.last_cause: str | None = None  # of the failure that was last recovered from
+        self._recoveries = self.last_site = 0
+        self._last_cause: str | None = None
         self.last_used = time.monotonic()
         self.on_rest: Callable[[], None] = lambda: None  # the workers have just caught up
         self._counted, self._carried = (0, 0, 0, 0), (0, 0, 0, 0)
@@ -55,6 +55,15 @@ class Supervisor:
     def newest(self) -> Session:
         """The current one, or one that is replaying and will take its place."""
         return self._newest
+
+    @property
+    def recoveries(self) -> int:
+        return self._recoveries + self.current.mending.count
+
+    @property
+    def last_cause(self) -> str | None:
+        """Of the failure that was last recovered from."""
+        return self.current.mending.cause or self._last_cause
 
     @property
     def failure(self) -> str | None:
@@ -125,13 +134,14 @@ class Supervisor:
         attempts = 0
         while True:
             self._revive_if_down()
-            self._restartable, attempts = True, attempts + 1
+            self._restartable, attempts, recoveries = True, attempts + 1, self.recoveries
             try:
                 return work()
             except (MeshError, StoreError) as error:
                 self._given_up |= attempts > ATTEMPTS
                 # A lost machine's disk may be missed before its workers are.
-                if (self.automatic and self._answers()) or not self._may_revive():
+                is_unharmed = self.automatic and self._answers() and self.recoveries == recoveries
+                if is_unharmed or not self._may_revive():
                     raise
                 traceback.clear_frames(error.__traceback__)  # half-made values need no replay
             finally:
@@ -283,12 +293,12 @@ class Supervisor:
         return answer
 
     def _recovered(self, lost: Session, failed: bool) -> None:
-        self.last_cause = lost.cause or self.last_cause
+        self._last_cause = lost.cause or lost.mending.cause or self._last_cause
         self._reported = self._given_up = False
         if self._program.closed:  # by another thread, meanwhile
             self.current.close()
             raise misuse("the mesh was closed while it was recovering")
-        self.recoveries += failed
+        self._recoveries += failed + lost.mending.count
 
     def _before_next(self, callback: Callable[[], None]) -> None:
         if callback not in self._program.before_next:

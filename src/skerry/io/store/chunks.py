@@ -71,6 +71,10 @@ class Unanswered(StoreError):
 def write(worker: Worker, shards: list[Any], disks: Disks, targets: Sequence[Target]) -> None:
     """Write and sync this rank's block of each array, and reply with what was `Written`."""
 
+    if worker.is_repeating:  # its predecessor may yet wake and write, so the draft must be left
+        worker.reply = Written({}, {}, {}, [(f"rank {worker.rank}", OSError("it was replaced"))])
+        return
+
     def put(task: tuple[Target, Codec, lazy.Local, Box, Index]) -> None:
         target, codec, shard, box, index = task
         saved = target.saved

@@ -1,0 +1,229 @@
+"""A fault costs what it broke: survivors keep their processes and shards, and the bits stay."""
+
+import contextlib
+import hashlib
+import os
+import signal
+import threading
+import time
+
+import numpy as np
+import psutil
+import pytest
+
+import skerry as sk
+from skerry.cluster import session
+from skerry.driver.recovery import policy
+from tests.support import network
+
+ROWS = (sk.Shard(0),)
+
+
+def start():
+    data = np.random.default_rng(0).random((240, 500))
+    return sk.asarray(data, placements=ROWS)
+
+
+def stir(x, turns=1):
+    """Halos, an all-to-all of several records, an all-reduce and a read."""
+    for _ in range(turns):
+        x = sk.sin(x + sk.roll(x, 1, axis=0)).redistribute((sk.Shard(1),)).redistribute(ROWS)
+        x = x / x.std()
+        float(x[0, 0])
+    return x
+
+
+def bits(x):
+    return hashlib.sha256(x.to_numpy()).hexdigest()
+
+
+def calm(turns, ranks=4):
+    with sk.Mesh(ranks):
+        return bits(stir(start(), turns))
+
+
+def lose(mesh, machine, number=signal.SIGKILL):
+    pid = next(worker.pid for worker in mesh.workers if worker.machine == machine)
+    os.killpg(os.getpgid(pid), number)
+
+
+def restarted(before, mesh):
+    return sorted({old.machine for old, new in zip(before, mesh.workers) if old.pid != new.pid})
+
+
+def recovering(ranks=4, machines=4, **options):
+    return sk.Mesh(ranks, machines=machines, on_failure="recover", **options)
+
+
+@pytest.mark.parametrize(("ranks", "machines"), [(4, 4), (6, 3)])
+def test_machines_are_replaced_one_after_another_and_the_rest_stay(ranks, machines):
+    with recovering(ranks, machines) as mesh:
+        x = stir(start(), 2)
+        for count, machine in enumerate((1, 0, 2), 1):
+            before = mesh.workers
+            lose(mesh, machine)
+            x = stir(x, 2)
+            assert restarted(before, mesh) == [machine] and mesh.recoveries == count
+        found = bits(x)
+    assert found == calm(8, ranks)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_machine_below_another_is_replaced_and_one_above_others_is_not(monkeypatch, number):
+    monkeypatch.setattr(session, "FAN_OUT", 2)
+    with recovering(deadline=3) as mesh:
+        x, before = stir(start()), mesh.workers
+        lose(mesh, 3, number)
+        x = stir(x)
+        assert restarted(before, mesh) == [3]
+        lose(mesh, 0)
+        found = bits(stir(x))
+        assert restarted(before, mesh) == [0, 1, 2, 3] and mesh.recoveries == 2
+    assert found == calm(3)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_main_job_loses_a_worker_at_a_random_moment(tmp_path, seed, thorough):
+    import reanalysis  # which a process in a network of its own would not find
+
+    def job(mesh, timer=None):
+        began = time.monotonic()
+        if timer:
+            timer.start()
+        sk.save(reanalysis.run(sk, **sk.load("inputs")), "results")
+        seconds = time.monotonic() - began
+        if timer:
+            timer.join()
+        return {name: bits(x) for name, x in sk.load("results").items()}, seconds
+
+    rng, options = np.random.default_rng(seed), {"store": tmp_path, "shard_above": 0}
+    with recovering((2, 2), **options) as mesh:
+        inputs = reanalysis.inputs(sk, (6, 3, 96, 120), seed)
+        sk.save(inputs | {"observed": inputs["observed"][:4]}, "inputs")
+        want, seconds = job(mesh)
+    for _ in range(10 if thorough else 1):
+        with recovering((2, 2), **options) as mesh:
+            before = mesh.workers
+            victim = before[rng.integers(4)]
+            timer = threading.Timer(rng.uniform(0, seconds), os.kill, (victim.pid, signal.SIGKILL))
+            assert job(mesh, timer)[0] == want
+            assert victim not in mesh.workers and mesh.recoveries == 1
+
+
+def test_a_save_that_loses_a_machine_is_written_afresh(tmp_path):
+    with recovering(store=tmp_path) as mesh:
+        x, before = stir(start()), mesh.workers
+        os.kill(before[2].pid, signal.SIGSTOP)
+        threading.Timer(1, lose, (mesh, 2)).start()
+        sk.save(x, "x")
+        assert restarted(before, mesh) == [2] and bits(sk.load("x")) == bits(x)
+
+
+def test_a_finished_write_is_not_repeated(tmp_path):
+    with recovering() as mesh:
+        x, before = stir(start()), mesh.workers
+        sk.to_zarr(x, tmp_path / "x.zarr", chunks=(60, 500))
+        (chunk := tmp_path / "x.zarr/c/1/0").write_bytes(b"since changed")
+        lose(mesh, 1)
+        stir(x)
+        assert restarted(before, mesh) == [1] and chunk.read_bytes() == b"since changed"
+
+
+def test_a_users_function_is_never_run_again_on_one_machine_alone():
+    with recovering() as mesh:
+        x = sk.apply_gufunc(np.copy, "(i)->(i)", start(), output_dtypes=float)
+        x, before = stir(x), mesh.workers
+        lose(mesh, 1)
+        found = bits(stir(x))
+        assert restarted(before, mesh) == [0, 1, 2, 3]
+    assert found == calm(2)
+
+
+def test_what_a_lost_worker_sent_in_place_of_a_failed_read_is_never_used(tmp_path):
+    """Only the lost worker knew of the error, and its successor's read succeeds."""
+    data = np.arange(1.0, 1 + 240 * 500).reshape(240, 500)
+    with recovering() as mesh:
+        sk.to_zarr(sk.asarray(data, placements=ROWS), tmp_path / "x.zarr", chunks=(60, 500))
+        x, chunk = sk.open_zarr(tmp_path / "x.zarr"), tmp_path / "x.zarr/c/1/0"
+        chunk.rename(tmp_path / "aside")
+        everywhere = (x + 0).redistribute((sk.Replicate(),))
+        mesh.wait()
+        (tmp_path / "aside").rename(chunk)
+        lose(mesh, 1)
+        with contextlib.suppress(sk.StoreError):
+            np.testing.assert_array_equal(everywhere.to_numpy(), data)
+
+
+def logs_of(worker):
+    paths = [f"/proc/{worker.pid}/fd/{fd}" for fd in os.listdir(f"/proc/{worker.pid}/fd")]
+    return [x for x in paths if os.readlink(x).endswith("(deleted)") and "/logs/" in os.readlink(x)]
+
+
+def test_a_damaged_log_is_never_sent(tmp_path):
+    (tmp_path / "logs").mkdir()
+    with recovering(spill=tmp_path / "logs") as mesh:
+        x, before = stir(start()), mesh.workers
+        (log,) = logs_of(before[0])
+        with open(log, "r+b") as file:
+            for offset in range(100, os.path.getsize(log), 9000):
+                os.pwrite(file.fileno(), b"damage", offset)
+        lose(mesh, 1)
+        found = bits(stir(x))
+        assert restarted(before, mesh) == [0, 1, 2, 3]
+    assert found == calm(2)
+
+
+def test_a_cancellation_frees_the_logs_and_the_mesh_still_recovers(tmp_path):
+    (tmp_path / "logs").mkdir()
+    with recovering(spill=tmp_path / "logs") as mesh:
+        x = stir(start())
+        mesh.cancel()
+        x = stir(x)
+        assert [os.path.getsize(log) for w in mesh.workers for log in logs_of(w)] == [0] * 4
+        lose(mesh, 1)
+        found = bits(stir(x))
+    assert found == calm(3)
+
+
+def cut_link(heals):
+    with recovering(deadline=2) as mesh:
+        x, before = stir(start()), mesh.workers
+        ends = [psutil.Process(worker.pid).net_connections() for worker in before[1:3]]
+        (ports,) = {(c.laddr.port, c.raddr.port) for c in ends[0] if c.raddr} & {
+            (c.raddr.port, c.laddr.port) for c in ends[1] if c.raddr
+        }
+        for source, target in (ports, ports[::-1]):
+            network.drop(f"ipproto tcp sport {source} dport {target}")
+
+        def heal_once_noticed():
+            while not mesh._supervisor.current.mending.is_holding:
+                time.sleep(0.05)
+            network.heal()
+
+        if heals:
+            threading.Thread(target=heal_once_noticed, daemon=True).start()
+        found = bits(stir(x))
+        while not mesh.recoveries:
+            time.sleep(0.05)
+        assert restarted(before, mesh) == ([] if heals else [0, 1, 2, 3])
+        assert "the link from rank" in mesh._supervisor.last_cause
+    assert found == calm(2)
+
+
+@pytest.mark.parametrize("heals", [True, False])
+def test_a_silent_link_costs_no_worker_unless_it_stays_silent(heals):
+    network.run_isolated(cut_link, heals)
+
+
+def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(policy, "MEAN_UPTIME", 1.0)
+    caplog.set_level("INFO", "skerry")
+    with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover") as mesh:
+        x, turns = sk.ones((1500, 1500), placements=ROWS), 0
+        while "were checkpointed in" not in caplog.text:
+            x, turns = sk.cumsum(x, axis=0) * 0 + x + 1, turns + 1
+            float(x[0, 0])
+        lose(mesh, 0)
+        assert float(x.min()) == float(x.max()) == turns + 1
+    steps = int(caplog.text.rpartition(" arrays and ")[2].split()[0])
+    assert mesh.recoveries == 1 and steps < 30 < turns * 10
