@@ -113,6 +113,9 @@ class LocalLauncher:
         self._processes += map(AgentProcess, self._settings)
         return [process.info(_PATIENCE) for process in self._processes]
 
+    def prefer(self, homes: object) -> bool:
+        return False
+
     def replace(self, machine: int, is_suspect: bool, generation: int) -> AgentInfo | None:
         self._processes[machine].stop(grace=0)
         settings = self._settings[machine]._replace(generation=generation)

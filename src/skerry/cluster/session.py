@@ -6,7 +6,7 @@ import pickle
 import secrets
 import select
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
@@ -32,6 +32,7 @@ from skerry.net.watchdog import TICK, Ticker, Watchdog
 from skerry.net.wire import Garbled
 
 Payload = tuple[Sequence[int], Any]  # some ranks, and what only they need
+Homes = Callable[[str], Collection[int]]  # the ranks whose chunks are on a machine of that name
 
 RELEASED = "the mesh's workers were released while it was idle"
 FAN_OUT = 32
@@ -71,6 +72,9 @@ class Launcher(Protocol):
 
     def note_failure(self, suspect: int | None) -> None:
         """The next start is a recovery, which should do without the machine that is suspected."""
+
+    def prefer(self, homes: Homes) -> bool:
+        """Seat the ranks by these from the next start on. Returns whether that would gain much."""
 
     def replace(self, machine: int, is_suspect: bool, generation: int) -> AgentInfo | None:
         """Start one machine's agent again, on a spare if it is suspect. None if that fails."""
@@ -172,6 +176,11 @@ class Session:
         self.close(RELEASED)
         self.failure, self.lasting = RELEASED, False
         self.resume()
+
+    def would_gain_by(self, homes: Homes) -> bool:
+        """Whether new workers would be much nearer to these chunks."""
+        with self._lock:
+            return self.failure is None and self._launcher.prefer(homes)
 
     def give_up(self) -> None:
         """Close after a replay that failed, so that the next start is still a recovery."""

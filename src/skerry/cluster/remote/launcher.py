@@ -12,6 +12,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from functools import cache
 from typing import Any, NamedTuple, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -19,6 +20,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from skerry.cluster import numerics
 from skerry.cluster.local import allow_many_files
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
+from skerry.cluster.remote import seating
 from skerry.cluster.remote.pilot import link_secret
 from skerry.cluster.remote.protocol import (
     FROM_A_HOLDER,
@@ -34,7 +36,7 @@ from skerry.cluster.remote.protocol import (
     Waiting,
     connect,
 )
-from skerry.cluster.session import FalseStart
+from skerry.cluster.session import FalseStart, Homes
 from skerry.errors import MeshError, misuse
 from skerry.linux import is_readable
 from skerry.net import watchdog, wire
@@ -142,6 +144,7 @@ class RemoteLauncher:
         self._seats: list[Offer] = []  # the machines that should have workers, in order of rank
         self._working: list[Offer] = []  # those that last did
         self._settings: list[AgentSettings] = []  # and what their agents were told
+        self._homes: Homes = lambda machine: ()
         self._blamed: set[str] = set()
         self._sample: dict[str, str] | None = None
         self._deadline = self._asked_queue = 0.0
@@ -201,6 +204,15 @@ class RemoteLauncher:
         self._failed = True
         self._blamed |= {offer.id for k, offer in enumerate(self._working) if k == suspect}
 
+    def prefer(self, homes: Homes) -> bool:
+        if not (self._allocation and isinstance(grant := self._allocation.state, Granted)):
+            return False
+        self._homes = homes
+        better = self._rearranged([x for x in grant.offers if x.id not in self._blamed])
+        is_home = self._is_home()
+        now, then = (sum(not is_home(*x) for x in enumerate(own)) for own in (self._seats, better))
+        return 2 * then < now
+
     def replace(self, machine: int, is_suspect: bool, generation: int) -> AgentInfo | None:
         if not (self._allocation and isinstance(grant := self._allocation.state, Granted)):
             return None
@@ -208,6 +220,7 @@ class RemoteLauncher:
         self._blamed |= {lost.id} if is_suspect else set()
         taken = self._blamed | {seat.id for seat in self._seats}
         spares = [x for x in grant.offers if x.id not in taken and x.memory >= lost.memory]
+        spares.sort(key=lambda offer: -offer.speed)
         for offer in [lost] * (not is_suspect) + spares:
             if link := self._call([offer], _ANSWER).get(offer.id):
                 self._seats[self._seats.index(lost)] = self._working[machine] = offer
@@ -370,7 +383,7 @@ class RemoteLauncher:
         return links
 
     def _seat(self, links: dict[str, Channel]) -> list[tuple[Offer, Channel]]:
-        """A spare takes the lost machine's place, so the others find their chunks at home."""
+        """A spare takes a lost machine's place, unless the chunks call for another order."""
         assert self._allocation
         offers = (
             self._allocation.state.offers if isinstance(self._allocation.state, Granted) else ()
@@ -378,7 +391,21 @@ class RemoteLauncher:
         taken = {seat.id for seat in self._seats}
         spares = (offer for offer in offers if offer.id in links and offer.id not in taken)
         self._seats = [seat if seat.id in links else next(spares, seat) for seat in self._seats]
+        self._seats = self._rearranged([offer for offer in offers if offer.id in links])
         return [(seat, links[seat.id]) for seat in self._seats if seat.id in links]
+
+    def _rearranged(self, offers: Sequence[Offer]) -> list[Offer]:
+        """Slow machines become the spares, and ranks go where their chunks are."""
+        slow = seating.too_slow(offers, max(0, len(offers) - len(self._seats)))
+        return seating.seated(self._seats, [x for x in offers if x not in slow], self._is_home())
+
+    def _is_home(self) -> Callable[[int, Offer], bool]:
+        """Whether a machine has the chunks of most of a seat's ranks."""
+        ranks = {x.id: own for x, own in _shares(self._request.workers, self._seats)}
+        by_seat, homes = [ranks.get(seat.id, range(0)) for seat in self._seats], cache(self._homes)
+        return lambda k, offer: (
+            2 * sum(r in by_seat[k] for r in homes(offer.name)) > len(by_seat[k])
+        )
 
     def _start_agents(self, seated: list[tuple[Offer, Channel]], secret: bytes) -> list[AgentInfo]:
         shares = list(_shares(self._request.workers, [offer for offer, _ in seated]))

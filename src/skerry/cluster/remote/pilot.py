@@ -17,6 +17,7 @@ from skerry.cluster import numerics
 from skerry.cluster.local import AgentProcess
 from skerry.cluster.messages import AgentSettings
 from skerry.cluster.remote.protocol import PILOT, Offer, Refused, Starting
+from skerry.cluster.remote.seating import measure_speed
 from skerry.errors import MeshError
 from skerry.linux import is_readable
 from skerry.net import connections, tls
@@ -55,7 +56,9 @@ class Pilot:
         )
         place, key = listener.getsockname(), own.public_key().public_bytes_raw()
         software = numerics.versions(), numerics.instruction_sets()
-        self.offer = Offer(id, name, place, key, cores, memory, *software, data, ports)
+        self.offer = Offer(
+            id, name, place, key, cores, memory, *software, data, ports, measure_speed()
+        )
 
     def stop(self, only: AgentProcess | None = None) -> None:
         with self._lock:

@@ -46,6 +46,7 @@ class Offer(NamedTuple):
     instruction_sets: tuple[str, ...]
     data: str | None = None  # the machine's own disk, if `skerry node` runs it
     ports: range | None = None  # for agents and workers to listen on
+    speed: float = 1.0  # see `seating.measure_speed`
 
 
 class Waiting(NamedTuple):

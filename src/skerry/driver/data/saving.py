@@ -1,9 +1,11 @@
 """Saves and loads, as instructions. The driver handles manifests, and the workers all the data."""
 
 import contextlib
+import itertools
 import math
 import warnings
 import weakref
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -21,14 +23,20 @@ from skerry.errors import StoreError
 from skerry.io.store import chunks
 from skerry.io.store.catalog import Label, Version
 from skerry.io.store.format.grids import grid_for, reading_layout, trade
+from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.pins import Pin
 from skerry.io.store.places import Machines, Store
 from skerry.io.store.saving import Order, batches, check_names
 from skerry.layout import Layout, Spec
+from skerry.layout.tiles import Box
 from skerry.plan.movement import resolved
 from skerry.plan.steps import Task
+from skerry.units import MiB
 from skerry.worker.shards import CHECK
 
+Choose = Callable[[Label, tuple[int, ...], np.dtype], Layout]  # where a saved array is to lie
+
+WORTH_MOVING = 512 * MiB  # of a shard, which takes about as long to fetch as workers do to start
 _LOADED_WHOLE = 0.8  # of the limit. Stages can work in place on an array that is up to this large
 DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
 # What a dry run has pretended to save, so that it can go on to plan the load.
@@ -116,9 +124,7 @@ def _commit(program: Program, name: str, values: Mapping[Label, Value]) -> Versi
         return store_of(program).save(name, specs, _machines(program), write, _check(program))
 
 
-def load(
-    program: Program, name: str, choose: Callable[[Label, tuple[int, ...], np.dtype], Layout]
-) -> dict[Label, Value]:
+def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:
     """The version is found and pinned now. The workers read it in the background, and again
     whenever they have had to drop it."""
     if specs := _imagined.get(program, {}).get(name):
@@ -135,6 +141,7 @@ def load(
         program.owner._cleanup.arm()
         pin = store.pin(name, check)
         program.checkpoints.note_replaced(store.pins.replaced())
+        _go_to_chunks(program, pin.version, choose)
         return pin, {x: pin.source(x, _machines(program), check) for x in pin.version.arrays}
 
     pin, sources = program.checkpoints.restartable(find) if program.checkpoints else find()
@@ -144,6 +151,36 @@ def load(
         )
         for label, x in sources.items()
     }
+
+
+def _go_to_chunks(program: Program, version: Version, choose: Choose) -> None:
+    """A machine reads its own disk several times as fast as another's, so for a large array it
+    pays to start the workers again."""
+    label = max(version.arrays, key=lambda label: version.arrays[label].nbytes, default=None)
+    saved, size = version.arrays.get(label), math.prod(program.mesh)
+    if not (
+        saved and saved.nbytes >= size * WORTH_MOVING and isinstance(program.session, Supervisor)
+    ):
+        return
+    layout, store = choose(label, saved.shape, np.dtype(saved.dtype)), store_of(program)
+    ranks = defaultdict[str | None, list[int]](list)
+    for rank in range(size) if layout.plain else ():
+        blocks = Counter(map(saved.block_of, _corners(saved, layout.box(rank))))
+        for block, count in blocks.items():
+            for disk in saved.homes[block] if 2 * count > blocks.total() else ():
+                ranks[disk].append(rank)
+    program.session.move_to(lambda machine: ranks[store.disk_of(machine)])
+
+
+def _corners(saved: Saved, box: Box) -> Iterable[Index]:
+    """The chunks at a quarter and at three quarters of each side of a box."""
+    sides = (
+        {(side.start + k * (side.stop - side.start) // 4) // size for k in (1, 3)}
+        if side.start < side.stop
+        else ()
+        for side, size in zip(box, saved.chunk, strict=True)
+    )
+    return itertools.product(*sides)
 
 
 def _imagine(program: Program, spec: Spec) -> Value:

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from skerry.cluster import pace
 from skerry.cluster.messages import AgentInfo
-from skerry.cluster.session import RELEASED, FalseStart, Payload, Session
+from skerry.cluster.session import RELEASED, FalseStart, Homes, Payload, Session
 from skerry.driver import interrupts
 from skerry.driver.program import Program
 from skerry.driver.recovery.cancelling import roll_back
@@ -161,6 +161,14 @@ class Supervisor:
     def release(self) -> None:
         """End the workers. They come back when next needed."""
         self.current.close(RELEASED)
+
+    def move_to(self, homes: Homes) -> None:
+        """Start the workers again where their chunks are, if they hold nothing yet."""
+        self._program.graph.collect()
+        if self.current.would_gain_by(homes) and not self._program.graph.stored:
+            _log.info("skerry: moving the ranks to the machines that have their chunks")
+            self.current.dismiss()
+            self._revive(lambda: None)
 
     def cancel(self) -> None:
         """Tell the workers to stop. It returns at once, and may be called from any thread."""
