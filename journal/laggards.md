@@ -1,5 +1,10 @@
 # Slow machines: suspect by the job's figures, convict by others, and move by a planned recovery
 
+> This policy has been deleted, with its benchmark. At 512 machines it named nine and moved none. On eight
+> it blamed a processor during a load, and spent 58 s moving it. On 16 it did the same during a checksum, and
+> then named the spare that it had moved to. A move costs a checkpoint, which at the real shard size takes as
+> long as eight cycles. Machines are now chosen [before anything is loaded](seating.md).
+
 **Problem.** A mesh goes at its slowest machine's pace. With other processes busy on one of eight
 machines and a spare idle, the main job took 38 s in place of 27, and nothing said why. The aim: a job
 of three minutes takes at most 1.4 times as long with one processor or link at a quarter speed.

@@ -1,6 +1,7 @@
 # Recovery by replay
 
 > The log of instructions has since been replaced by [the pending graph](pending-graph.md), which is its own lineage.
+> One lost machine is now usually [replaced on its own](mending.md), and this is the fallback.
 
 **The problem.** A job should end with the same bits when a machine dies, in at most 1.7 times its
 undisturbed time if that happens halfway, and an undisturbed job should pay nothing for it.
