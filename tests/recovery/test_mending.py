@@ -1,6 +1,5 @@
 """A fault costs what it broke: survivors keep their processes and shards, and the bits stay."""
 
-import contextlib
 import hashlib
 import os
 import signal
@@ -13,6 +12,7 @@ import pytest
 
 import skerry as sk
 from skerry.cluster import session
+from skerry.cluster.mending import Mending
 from skerry.driver.recovery import policy
 from tests.support import network
 
@@ -125,7 +125,7 @@ def test_a_finished_write_is_not_repeated(tmp_path):
         sk.to_zarr(x, tmp_path / "x.zarr", chunks=(60, 500))
         (chunk := tmp_path / "x.zarr/c/1/0").write_bytes(b"since changed")
         lose(mesh, 1)
-        stir(x)
+        sk.to_zarr(stir(x), tmp_path / "y.zarr")
         assert restarted(before, mesh) == [1] and chunk.read_bytes() == b"since changed"
 
 
@@ -139,19 +139,20 @@ def test_a_users_function_is_never_run_again_on_one_machine_alone():
     assert found == calm(2)
 
 
-def test_what_a_lost_worker_sent_in_place_of_a_failed_read_is_never_used(tmp_path):
+def test_what_a_lost_worker_sent_in_place_of_a_failed_read_is_never_used(tmp_path, monkeypatch):
     """Only the lost worker knew of the error, and its successor's read succeeds."""
+    # It is as if the lost worker's last report had not arrived.
+    monkeypatch.setattr(Mending, "can_replace", lambda self, *_: not self.count)
     data = np.arange(1.0, 1 + 240 * 500).reshape(240, 500)
     with recovering() as mesh:
         sk.to_zarr(sk.asarray(data, placements=ROWS), tmp_path / "x.zarr", chunks=(60, 500))
-        x, chunk = sk.open_zarr(tmp_path / "x.zarr"), tmp_path / "x.zarr/c/1/0"
+        x, chunk = sk.open_zarr(tmp_path / "x.zarr"), tmp_path / "x.zarr/c/1"
         chunk.rename(tmp_path / "aside")
         everywhere = (x + 0).redistribute((sk.Replicate(),))
         mesh.wait()
         (tmp_path / "aside").rename(chunk)
         lose(mesh, 1)
-        with contextlib.suppress(sk.StoreError):
-            np.testing.assert_array_equal(everywhere.to_numpy(), data)
+        np.testing.assert_array_equal(everywhere.to_numpy(), data)
 
 
 def logs_of(worker):

@@ -25,6 +25,7 @@ from skerry.net.message_log import MessageLog
 from skerry.net.mpi.joining import join
 from skerry.net.mpi.messages import MpiTransport
 from skerry.net.mpi.pings import Responder
+from skerry.net.seal import Incarnation
 from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
@@ -126,7 +127,7 @@ def _serve(
 def _message_log(folder: str | None, settings: AgentSettings) -> MessageLog:
     """It lies where spill would, and leaves most of that disk to saves and spill."""
     with contextlib.suppress(OSError):
-        folder = os.path.expanduser(folder or default_folder())
+        folder = os.path.expanduser(_expanded(folder) if folder else default_folder())
         room = shutil.disk_usage(folder).free // (_LOG_SHARE * len(settings.ranks))
         return MessageLog(folder, min(room, _LARGEST_LOG))
     return MessageLog(None, 0)
@@ -143,7 +144,8 @@ def _transport(
     endpoints = [found[rank] for rank in range(len(found))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
     on_cut = worker.note_cut if start.mends else None
-    sockets = SocketTransport(peers, listeners, worker.note_wait, on_cut, worker.log)
+    which = Incarnation(start.generation, start.repeated)
+    sockets = SocketTransport(peers, listeners, worker.note_wait, on_cut, worker.log, which)
     if start.transport == "tcp" or len(endpoints) == 1:
         return sockets
     mpi, code = join(worker.rank, endpoints, sockets, settings.ports, worker.note_work)

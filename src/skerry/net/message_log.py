@@ -34,6 +34,8 @@ class MessageLog:
         """With no folder it is empty, and cannot serve a successor."""
         self.lock = threading.RLock()
         self.is_whole = folder is not None  # it has everything that has been sent
+        # While a step runs only for its effect, which no successor repeats: its batch. Otherwise 0.
+        self.effect_of = 0
         self.readers, self._end, self._budget = 0, 0, budget
         if folder is not None:
             self._file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
@@ -76,17 +78,19 @@ class LoggedLink(RemoteLink):
 
     def __init__(self, rank: int, peer: int, encrypt: bool, log: MessageLog) -> None:
         super().__init__(rank, peer, encrypt)
-        self._log, self._offsets = log, array("q")
+        self._log, self._offsets, self._effects = log, array("q"), array("q")
+        self._repeated_batch = 0  # the last that the peer repeats, if it is a successor
         self._received = Tally()
         self._was_opened = False
         self._resending: object | None = None  # while a thread has the sending side
         # In a successor: what the peer had from the lost worker, and how much has been made again.
         self._delivered = self._repeated = Tally()
 
-    def hang_up(self) -> Tally:
+    def hang_up(self, repeated: int) -> Tally:
         """A successor is calling. Returns what it need not send."""
         if self._was_opened and not self._log.is_whole:
             return _REFUSED
+        self._repeated_batch = repeated
         self._unfilled.clear()
         self.sock = self.connector = None
         return self._received
@@ -123,6 +127,7 @@ class LoggedLink(RemoteLink):
         if self._log.is_whole or self._resending:
             try:
                 self._offsets.append(self._log.append(header, record))
+                self._effects.append(self._log.effect_of)
             except OSError as error:
                 if self._resending:
                     raise MeshError(f"a message could not be logged: {error}") from None
@@ -133,7 +138,8 @@ class LoggedLink(RemoteLink):
             super()._queue(header, record)
 
     def _arrived(self, record: np.ndarray) -> None:
-        self._received = self._received.after(record)
+        if not self._log.effect_of:
+            self._received = self._received.after(record)
 
     def _resend(self, opened: Opened, seal: Seal) -> None:
         """The worker itself may be computing, or idle. It gets the link back at the log's end."""
@@ -141,13 +147,15 @@ class LoggedLink(RemoteLink):
         poller.register(opened.sock, select.POLLOUT)
         try:
             while (offset := self._next_offset(seal, sent)) is not None:
+                sent += 1
+                if 0 < self._effects[sent - 1] <= self._repeated_batch:
+                    continue
                 header, record = log.read(offset)
                 for buffer in (header, *seal.wrap(record)):
                     rest = memoryview(buffer)
                     while rest and poller.poll():
                         with contextlib.suppress(BlockingIOError):
                             rest = rest[opened.sock.send(rest) :]
-                sent += 1
         except (OSError, struct.error):  # the successor sees its link end, and reports that
             with contextlib.suppress(OSError):
                 opened.sock.shutdown(socket.SHUT_RDWR)
@@ -160,7 +168,7 @@ class LoggedLink(RemoteLink):
     def _next_offset(self, seal: Seal, sent: int) -> int | None:
         with self._log.lock:
             if self._resending is not seal:
-                return None  # a later successor has called
+                return None  # the successor has called again
             if sent < len(self._offsets):
                 return self._offsets[sent]
             self._resending = None

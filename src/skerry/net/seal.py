@@ -29,7 +29,7 @@ _TAG = 16
 _SHORT = 2 * KiB  # a record up to this size is always encrypted, which makes it one buffer
 
 _NONCE, _PROOF = 16, 32
-_CLAIM = struct.Struct(f"<qq{_NONCE}s{_PROOF}s")
+_CLAIM = struct.Struct(f"<qqq{_NONCE}s{_PROOF}s")
 _TALLY = struct.Struct("<qI")
 _REFUSAL = b"that is not the secret".ljust(_TALLY.size + _PROOF)
 
@@ -89,6 +89,16 @@ class Tally(NamedTuple):
         return Tally(self.records + 1, google_crc32c.extend(self.checksum, record))
 
 
+class Incarnation(NamedTuple):
+    """Which of the workers that have had one rank a caller is; see `cluster.messages.Start`."""
+
+    generation: int = 0
+    repeated: int = -1
+
+
+FIRST = Incarnation()
+
+
 class Opened(NamedTuple):
     """A link between two workers, each of which has proved that it holds the mesh's secret."""
 
@@ -100,32 +110,32 @@ class Opened(NamedTuple):
 
 # The handshake between workers. The secret is new at each start, so an old worker cannot join.
 #
-#     listener: nonce        caller: rank, generation, nonce, proof        listener: tally, proof
+#     listener: nonce        caller: rank, incarnation, nonce, proof        listener: tally, proof
 
 
 def accept(
     secret: bytes,
     rank: int,
     sock: socket.socket,
-    on_call: Callable[[int, int], Tally] = lambda peer, generation: Tally(),
+    on_call: Callable[[int, Incarnation], Tally] = lambda *_: Tally(),
 ) -> Generator[int, bytes, Opened]:
     sock.sendall(nonce := os.urandom(_NONCE))
-    peer, generation, theirs, proof = _CLAIM.unpack((yield _CLAIM.size))
-    terms = peer, rank, nonce + theirs + struct.pack("<q", generation)
+    peer, *which, theirs, proof = _CLAIM.unpack((yield _CLAIM.size))
+    terms = peer, rank, nonce + theirs + struct.pack("<qq", *which)
     if not hmac.compare_digest(proof, _derive(secret, b"caller", *terms)):
         sock.sendall(_REFUSAL)
         raise PermissionError
-    tally = _TALLY.pack(*on_call(peer, generation))
+    tally = _TALLY.pack(*on_call(peer, Incarnation(*which)))
     sock.sendall(tally + _derive(secret, b"listen" + tally, *terms))
     return Opened(peer, sock, _derive(secret, b"record", *terms))
 
 
 def call(
-    secret: bytes, rank: int, peer: int, sock: socket.socket, generation: int = 0
+    secret: bytes, rank: int, peer: int, sock: socket.socket, which: Incarnation = FIRST
 ) -> Generator[int, bytes, Opened]:
     own = os.urandom(_NONCE)
-    terms = rank, peer, (yield _NONCE) + own + struct.pack("<q", generation)
-    sock.sendall(_CLAIM.pack(rank, generation, own, _derive(secret, b"caller", *terms)))
+    terms = rank, peer, (yield _NONCE) + own + struct.pack("<qq", *which)
+    sock.sendall(_CLAIM.pack(rank, *which, own, _derive(secret, b"caller", *terms)))
     if (answer := (yield len(_REFUSAL))) == _REFUSAL:
         raise PermissionError("the listener holds another secret")
     tally, proof = answer[: _TALLY.size], answer[_TALLY.size :]

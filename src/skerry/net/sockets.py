@@ -34,9 +34,10 @@ class SocketTransport:
         on_wait: OnWait,
         on_cut: OnCut | None = None,
         log: MessageLog | None = None,
+        incarnation: seal.Incarnation = seal.FIRST,
     ) -> None:
         self._peers, self._on_wait, self._on_cut, self._log = peers, on_wait, on_cut, log
-        self._generation = peers.endpoints[peers.rank].generation
+        self._incarnation, self._generation = incarnation, incarnation.generation
         self._links: dict[int, Link] = {}
         # Another thread admits callers. It changes links under the lock, and then rings the bell.
         self._lock, self._bell = log.lock if log else threading.RLock(), os.eventfd(0)
@@ -87,13 +88,15 @@ class SocketTransport:
         if watchdogs and self._on_cut:
             self._on_cut(None)
 
-    def _answer(self, peer: int, generation: int) -> seal.Tally:
+    def _answer(self, peer: int, caller: seal.Incarnation) -> seal.Tally:
         with self._lock:
-            link = self._link(peer)
+            link, generation = self._link(peer), caller.generation
             if generation < max(self._generation, link.generation):
                 raise PermissionError  # it has been replaced, or should wait to be called
             link.generation = generation
-            return link.hang_up() if generation and type(link) is LoggedLink else seal.Tally()
+            if generation and type(link) is LoggedLink:
+                return link.hang_up(caller.repeated)
+            return seal.Tally()
 
     def _admit(self, opened: seal.Opened) -> None:
         with self._lock:
@@ -130,7 +133,7 @@ class SocketTransport:
             connector.sock.close()
         peers, theirs = self._peers, self._peers.endpoints[link.peer]
         address = theirs.unix if peers.is_near(link.peer) else theirs.tcp
-        call = partial(seal.call, peers.secret, peers.rank, link.peer, generation=self._generation)
+        call = partial(seal.call, peers.secret, peers.rank, link.peer, which=self._incarnation)
         link.connector = Connector(address, call)
 
     def _check(self, links: list[Link], watchdogs: dict[Link, Watchdog], probes: Probes) -> None:

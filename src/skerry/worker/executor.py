@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.errors import Cancelled, MeshError, misuse
+from skerry.net.message_log import MessageLog
 from skerry.plan.exchange import Exchange
 from skerry.plan.instructions import DIGEST, Batch, Fault, Inventory
 from skerry.plan.stages import Stage
@@ -82,7 +83,7 @@ class Executor:
                 if worker.sequence > worker.last_collective():
                     worker.sequence = end
                     return
-            if worker.log and self._is_left_out(step):
+            if worker.log and self._is_left_out(step, worker.log):
                 self._drop(drops)
                 continue
             shards = [values[name] for name in operands]
@@ -119,11 +120,12 @@ class Executor:
             del shards, results
         self._drop(batch.drops[1])
 
-    def _is_left_out(self, step: Step) -> bool:
+    def _is_left_out(self, step: Step, log: MessageLog) -> bool:
         """A successor makes every value again, but has no effect on the outside a second time."""
         worker, board = self._worker, self._worker.board
         if step.foreign or (type(step) is Stage and any(x.step.foreign for x in step.members)):
             worker.unrepeatable("a user's function")
+        log.effect_of = 0 if step.results else board[Slot.BATCH]
         if step.results or type(step) is Upload:
             return False
         if board[Slot.BATCH] <= worker.finished:
