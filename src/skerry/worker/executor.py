@@ -13,7 +13,7 @@ import numpy as np
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net.message_log import MessageLog
 from skerry.plan.exchange import Exchange
-from skerry.plan.instructions import DIGEST, Batch, Fault, Inventory
+from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step, Upload
 from skerry.worker import memory
@@ -54,7 +54,7 @@ class Executor:
         self._void: list[int] = []
 
     def run(self, batch: Batch) -> None:
-        worker, values, faults, board = self._worker, self._values, self._faults, self._worker.board
+        worker, values, board = self._worker, self._values, self._worker.board
         end = worker.sequence + len(batch.instructions)
         if worker.is_cancelled() and worker.sequence >= worker.last_collective():
             worker.sequence, worker.has_abandoned = end, True
@@ -69,8 +69,9 @@ class Executor:
         spill.room = partial(memory.unused, batch.limit)
         for name in sorted(batch.spilled & values.keys()) if batch.spilled else ():
             self._move_to_disk(name)
-        for key, operands, names, arguments, site, donated, drops in batch.instructions:
-            step, handler, worker.fingerprint = self._steps[key]
+        for instruction in batch.instructions:
+            key, _, _, _, site, _, drops = instruction
+            step, _, worker.fingerprint = self._steps[key]
             worker.sequence += 1
             board[_SITE] = site
             board[_PROGRESS] += 1
@@ -85,40 +86,45 @@ class Executor:
                     return
             if worker.log and self._is_left_out(step, worker.log):
                 self._drop(drops)
-                continue
-            shards = [values[name] for name in operands]
-            for name in set(operands) if spill.mapped else ():
-                if name not in faults and (error := spill.damage(values[name])):
-                    faults[name] = Fault(worker.sequence, site, error)
-            carried = [faults.get(name) for name in operands] if faults else []
-            self._drop(drops)
-            for place in donated:
-                if type(shards[place]) is np.ndarray:
-                    shards[place].flags.writeable = True
-            run: Any = self._stage if type(handler) is StageRunner else self._whole
-            if batch.spilled and not batch.spilled.isdisjoint(names):
-                run = partial(self._onto_disk, run)
-            if worker.spans is not None:
-                run = timed(worker, step.name, run)
-            try:
-                if step.alone:
-                    worker.go_on_alone()
-                results, found = run(step, handler, shards, arguments, carried)
-            except Cancelled:
-                worker.has_abandoned = True
-                results, found = self._blanks(step), ()
-            board[_ALONE] = 0
-            values.update(zip(names, results, strict=True))
-            if worker.has_abandoned:
-                self._void += names
-            if any(found):
-                worker.unrepeatable("a step that failed")
-                faults.update((name, own) for name, own in zip(names, found) if own)
-            for name in names if batch.digests and not worker.has_abandoned else ():
-                if name in batch.digests:
-                    self._check(name, batch.digests[name])
-            del shards, results
+            else:
+                self._execute(batch, instruction)
         self._drop(batch.drops[1])
+
+    def _execute(self, batch: Batch, instruction: Instruction) -> None:
+        worker, values, faults, board = self._worker, self._values, self._faults, self._worker.board
+        key, operands, names, arguments, site, donated, drops = instruction
+        step, handler, _ = self._steps[key]
+        shards = [values[name] for name in operands]
+        for name in set(operands) if spill.mapped else ():
+            if name not in faults and (error := spill.damage(values[name])):
+                faults[name] = Fault(worker.sequence, site, error)
+        carried = [faults.get(name) for name in operands] if faults else []
+        self._drop(drops)
+        for place in donated:
+            if type(shards[place]) is np.ndarray:
+                shards[place].flags.writeable = True
+        run: Any = self._stage if type(handler) is StageRunner else self._whole
+        if batch.spilled and not batch.spilled.isdisjoint(names):
+            run = partial(self._onto_disk, run)
+        if worker.spans is not None:
+            run = timed(worker, step.name, run)
+        try:
+            if step.alone:
+                worker.go_on_alone()
+            results, found = run(step, handler, shards, arguments, carried)
+        except Cancelled:
+            worker.has_abandoned = True
+            results, found = self._blanks(step), ()
+        board[_ALONE] = 0
+        values.update(zip(names, results, strict=True))
+        if worker.has_abandoned:
+            self._void += names
+        if any(found):
+            worker.unrepeatable("a step that failed")
+            faults.update((name, own) for name, own in zip(names, found) if own)
+        for name in names if batch.digests and not worker.has_abandoned else ():
+            if name in batch.digests:
+                self._check(name, batch.digests[name])
 
     def _is_left_out(self, step: Step, log: MessageLog) -> bool:
         """A successor makes every value again, but has no effect on the outside a second time."""

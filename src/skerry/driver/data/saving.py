@@ -1,11 +1,10 @@
 """Saves and loads, as instructions. The driver handles manifests, and the workers all the data."""
 
 import contextlib
-import itertools
 import math
 import warnings
 import weakref
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -23,12 +22,11 @@ from skerry.errors import StoreError
 from skerry.io.store import chunks
 from skerry.io.store.catalog import Label, Version
 from skerry.io.store.format.grids import grid_for, reading_layout, trade
-from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.pins import Pin
 from skerry.io.store.places import Machines, Store
 from skerry.io.store.saving import Order, batches, check_names
 from skerry.layout import Layout, Spec
-from skerry.layout.tiles import Box
+from skerry.layout.tiles import extent
 from skerry.plan.movement import resolved
 from skerry.plan.steps import Task
 from skerry.units import MiB
@@ -165,22 +163,13 @@ def _go_to_chunks(program: Program, version: Version, choose: Choose) -> None:
     layout, store = choose(label, saved.shape, np.dtype(saved.dtype)), store_of(program)
     ranks = defaultdict[str | None, list[int]](list)
     for rank in range(size) if layout.plain else ():
-        blocks = Counter(map(saved.block_of, _corners(saved, layout.box(rank))))
-        for block, count in blocks.items():
-            for disk in saved.homes[block] if 2 * count > blocks.total() else ():
+        box = layout.box(rank)
+        # On a mesh of another shape a shard spans many blocks, and no one disk is its home.
+        if 0 < math.prod(extent(box)) < 2 * math.prod(saved.block) * math.prod(saved.chunk):
+            middle = tuple((s.start + s.stop) // 2 // n for s, n in zip(box, saved.chunk))
+            for disk in saved.homes[saved.block_of(middle)]:
                 ranks[disk].append(rank)
     program.session.move_to(lambda machine: ranks[store.disk_of(machine)])
-
-
-def _corners(saved: Saved, box: Box) -> Iterable[Index]:
-    """The chunks at a quarter and at three quarters of each side of a box."""
-    sides = (
-        {(side.start + k * (side.stop - side.start) // 4) // size for k in (1, 3)}
-        if side.start < side.stop
-        else ()
-        for side, size in zip(box, saved.chunk, strict=True)
-    )
-    return itertools.product(*sides)
 
 
 def _imagine(program: Program, spec: Spec) -> Value:
