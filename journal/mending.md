@@ -1,0 +1,3 @@
+# A fault costs what it broke
+
+Figures to follow from the runs on 64 machines.

@@ -1,0 +1,3 @@
+# Which machine gets which ranks
+
+Figures to follow from the runs on 64 machines.
