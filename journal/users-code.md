@@ -35,3 +35,13 @@ Deriving labels from the rules was considered. Only a third of the rules have la
 | Chosen: send by value what the code names, and nothing else | It uses two private functions of cloudpickle's |
 
 Installed packages are still imported, and only their versions and the plain values that the code names are compared.
+
+**What failed.** By value alone refused modules that had worked before: a `singledispatch` function or an open database cannot be
+pickled, and an accessor that is registered at import was missing. So workers also import each module for its effects, and what cannot
+be sent is imported and compared. A digest of the file would not do for that, since a file may have been edited and not reloaded.
+
+## What it costs
+
+Exact chunks are padded to one shape, which takes copies. For 365x360x500 doubles on 2x2, on a busy machine, a second call with
+chunks of 50 by 100 went from 0.33 s and 2.05 shards to 1.14 s and 3.67. With chunks along one dimension it went from 0.34 s to 0.42 s,
+and from 0.49 s to 0.64 s. A rule that cuts shards at the chunks' edges would avoid the copies, and was not built.

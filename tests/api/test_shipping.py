@@ -1,6 +1,8 @@
 """Workers run the code that the driver has, or refuse."""
 
 import importlib
+import itertools
+import os
 import sys
 import textwrap
 
@@ -13,13 +15,13 @@ import skerry as sk
 @pytest.fixture
 def module(tmp_path, monkeypatch):
     """Writes a module, and imports it or loads it again."""
-    names = set()
-    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    names, seconds = set(), itertools.count(1)
 
     def write(text, name="physics", folder="checkout"):
         path = tmp_path / folder / f"{name.replace('.', '/')}.py"
         path.parent.mkdir(exist_ok=True, parents=True)
         path.write_text(textwrap.dedent(text))
+        os.utime(path, (0, next(seconds)))  # or Python could take its cached bytecode to be current
         monkeypatch.syspath_prepend(tmp_path / folder)
         names.update({name, name.partition(".")[0]})
         known = sys.modules.get(name)
@@ -73,19 +75,36 @@ def test_a_package_imports_its_own_modules_as_the_driver_has_them(mesh, module):
     assert mapped(model.scale) == 3
 
 
+def test_what_importing_a_module_does_to_others_is_done_on_workers_too(mesh, module):
+    text = "import string\nstring.FACTOR = 3\ndef scale(a): return a * string.FACTOR"
+    assert mapped(module(text, "with_effects").scale) == 3
+
+
 LOCKED = """
 import threading
-LOCK = threading.Lock()
+LOCK, FACTORS = threading.Lock(), {{"sea": {}}}
 def scale(a):
     with LOCK:
-        return a * {}
+        return a * FACTORS["sea"] + {}
 """
 
 
-def test_what_cannot_be_sent_is_made_by_workers_from_the_same_file(mesh, module):
-    assert mapped(module(LOCKED.format(2), "locked").scale) == 2
-    with pytest.raises(RuntimeError, match="copy is not the driver's"):
-        mapped(module(LOCKED.format(3), "locked").scale)
+def test_what_cannot_be_sent_is_imported_and_compared(mesh, module, tmp_path):
+    assert mapped(module(LOCKED.format(2, 0), "locked").scale) == 2
+    locked = module(LOCKED.format(3, 0), "locked")
+    assert mapped(locked.scale) == 3
+    (tmp_path / "checkout/locked.py").write_text(LOCKED.format(4, 10))  # and not reloaded
+    locked.FACTORS["sea"] = 4
+    with pytest.raises(RuntimeError, match=r"locked\.scale is not what the driver has"):
+        mapped(locked.scale)
+    module(LOCKED.format(4, 10), "locked").FACTORS["sea"] = 5
+    with pytest.raises(RuntimeError, match=r"locked\.FACTORS is not what the driver has"):
+        mapped(locked.scale)
+
+
+def test_a_change_to_the_environment_is_seen(mesh, monkeypatch):
+    monkeypatch.setenv("SALINITY", "35")
+    assert mapped(lambda a: a * float(os.environ.get("SALINITY", "0"))) == 35
 
 
 @pytest.mark.parametrize("name", ["FACTOR", "__version__"])

@@ -38,8 +38,7 @@ def _map_blocks(
     parts = [_Parts(x) if k in places else x for k, x in enumerate(given)]
     operands = [pair for k in places for pair in parts[k].take_arrays()]
     grid = _grid(labelled, operands)
-    has_chunks = any(any(labels_of(x)) for x, _ in operands)
-    if not has_chunks and sum(x.nbytes for x, _ in operands) > AUTO_BYTES:
+    if _is_large_without_chunks([x for x, _ in operands]):
         return func(*given, **kwargs)  # as for NumPy's arrays, since no chunks were asked for
 
     if template is None:
@@ -59,6 +58,11 @@ def _map_blocks(
         old = model.variables[name]
         model.variables[name] = xr.Variable(old.dims, x, old.attrs, old.encoding)
     return model.assembled(model.variables, model.indexes)
+
+
+def _is_large_without_chunks(arrays: Sequence[Array]) -> bool:
+    has_chunks = any(any(labels_of(x)) for x in arrays)
+    return not has_chunks and sum(x.nbytes for x in arrays) > AUTO_BYTES
 
 
 def _grid(labelled: Sequence[Any], operands: Sequence[tuple[Array, Any]]) -> Grid:
