@@ -84,11 +84,12 @@ release: test site oldest coverage
 	rm -rf dist
 	$(BIN)/python -m build
 
-# Other packages' examples on our arrays, and then the tests of chunked arrays that they ship.
+# Other packages' examples on our arrays, and then the tests that they ship.
+SUITES ?= xarray numpy scipy sklearn
 .PHONY: suites
 suites: setup
 	$(PYTEST) -n $(JOBS) --thorough tests/packages
-	$(BIN)/python -m tests.suites.on_a_mesh -n $(JOBS)
+	for suite in $(SUITES); do $(BIN)/python -m tests.suites.on_a_mesh $$suite -n $(JOBS) || exit; done
 
 # The long form of every test, and the random programs. It takes hours. Its parts are below.
 .PHONY: thorough

@@ -40,6 +40,7 @@ def plot(result, figure):
         left.set(title=f"EOF {mode + 1}: {result.share[mode]:.0%} of the variance", facecolor="0.8")
         result.pc[:, mode].plot(ax=right)
         right.set(title="Its time series", xlabel="", ylabel="standard deviations")
+        right.tick_params("x", labelrotation=90)
 
 
 if __name__ == "__main__":

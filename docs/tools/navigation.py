@@ -6,13 +6,13 @@ from docutils import nodes
 
 # A page that is not named here is listed under "More", and a name with no page is passed over.
 SECTIONS = {
-    "Start here": "../README tutorial pictures from-dask from-dtensor ../examples/README",
-    "Analysing": "data xarray packages numpy-functions indexing-and-sorting saving "
-    "your-own-rule local-map",
-    "Seeing what it does": "placements explain watching memory",
-    "Running it": "deployment clusters slurm own-disks transports security recovery "
-    "troubleshooting",
-    "The promises": "reliability accuracy failures scaling",
+    "Start here": "../README tutorial gallery from-dask from-dtensor limits",
+    "How to": "open-an-archive slurm size-a-job regrid find-a-slow-line saving troubleshooting",
+    "Analysing": "xarray packages data numpy-functions indexing-and-sorting your-own-rule "
+    "local-map ../examples/README",
+    "Seeing what it does": "pictures placements explain watching memory",
+    "Running it": "deployment clusters own-disks transports security recovery",
+    "The promises": "reliability accuracy failures scaling benchmarks suites",
     "Reference": "api api-numpy commands array-api rules ../CHANGELOG",
     "Contributing": (
         "../CONTRIBUTING architecture glossary adding-an-operation writing-docs journal"

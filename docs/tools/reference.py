@@ -1,5 +1,6 @@
-"""Fills in the lists of functions and commands from the code, so that none can be left out."""
+"""Fills in the lists of functions, commands, limits and benchmarks, so that none is left out."""
 
+import ast
 import inspect
 import pkgutil
 import re
@@ -11,6 +12,7 @@ from pathlib import Path
 import skerry as sk
 from skerry.tools import cli
 
+DOCS = Path(__file__).parents[1]
 # By the name of the module that defines them. Any other module's name is its own title.
 TITLES = {
     "applying": "manipulation",
@@ -29,7 +31,7 @@ TITLES = {
 
 def sections():
     """The functions that docs/api.md does not describe."""
-    own = re.findall(r":: skerry\.(\w+)", (Path(__file__).parents[1] / "api.md").read_text())
+    own = re.findall(r":: skerry\.(\w+)", (DOCS / "api.md").read_text())
     found = defaultdict(list)
     for name in dir(sk):
         if name[0] != "_" and name not in own and inspect.isfunction(x := getattr(sk, name)):
@@ -64,12 +66,33 @@ def add_functions(app, page, source):
         source[0] += "\n".join([*lines, "```\n"])
 
 
+def add_limits(app, page, source):
+    """The last section of each page that ends with its limits, under that page's title."""
+    if page != "docs/limits":
+        return
+    for path in sorted(DOCS.glob("*.md")):
+        text = path.read_text()
+        if limits := re.search(r"(?ms)^## (?:Known l|L)imits\n(.*?)(?=^## |\Z)", text):
+            title = re.search(r"(?m)^# (.*)", text)[1]
+            body = limits[1].replace("](#", f"]({path.name}#")
+            source[0] += f"\n## {title}\n{body}\nFrom [{title}]({path.name}).\n"
+
+
+def add_benchmarks(app, page, source):
+    if page != "docs/benchmarks":
+        return
+    source[0] += "\n| Script | What it is |\n|---|---|\n"
+    for path in sorted((DOCS.parent / "benchmarks").glob("*.py")):
+        summary = ast.get_docstring(ast.parse(path.read_text())).partition("\n\n")[0]
+        source[0] += f"| `{path.name}` | {' '.join(summary.split())} |\n"
+
+
 def require_docstring(app, what, name, obj, options, lines):
     if not any(lines):
         raise ValueError(f"{name} is public, and has no docstring")
 
 
 def setup(app):
-    app.connect("source-read", add_commands)
-    app.connect("source-read", add_functions)
+    for addition in (add_benchmarks, add_commands, add_functions, add_limits):
+        app.connect("source-read", addition)
     app.connect("autodoc-process-docstring", require_docstring)

@@ -153,14 +153,22 @@ def map_overlap(
     each place depends only on elements within `depth` of it. If the operands have chunks,
     it is called on each of those with its halos, and otherwise on blocks of any shape.
 
-    Args:
-        depth: A number, or a (before, after) pair, for each axis: in a sequence or a dict, or one
-            number for all.
-        boundary: What lies beyond the array's edges, for all axes or for each. With None, nothing:
-            `func` sees the real edges, so the result is that of `func(*arrays)`. Otherwise a
-            number; "periodic", "reflect", "nearest" or "mirror", which mean what they do to Dask
-            and SciPy; or another of `pad`'s modes, such as "wrap" for longitude.
-        dtype: The result's. By default it is found by trying `func` on made-up data.
+    Parameters
+    ----------
+    func
+        Your function.
+    *arrays
+        Its operands, which are broadcast to one shape.
+    depth
+        A number, or a (before, after) pair, for each axis: in a sequence or a dict, or one number
+        for all.
+    boundary
+        What lies beyond the array's edges, for all axes or for each. With None, nothing: `func`
+        sees the real edges, so the result is that of `func(*arrays)`. Otherwise a number;
+        "periodic", "reflect", "nearest" or "mirror", which mean what they do to Dask and SciPy; or
+        another of `pad`'s modes, such as "wrap" for longitude.
+    dtype
+        The result's. By default it is found by trying `func` on made-up data.
     """
     operands = list(broadcast_arrays(*arrays))
     if not operands or not operands[0].ndim:
