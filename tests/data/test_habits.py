@@ -9,6 +9,7 @@ import numba
 import numpy as np
 import pytest
 import xarray as xr
+from sklearn.metrics.pairwise import chi2_kernel
 
 import skerry as sk
 from tests.packages.support import field
@@ -114,3 +115,8 @@ def test_a_client_opens_files_and_runs_delayed_writes(ours, tmp_path, downloads)
     xr.testing.assert_equal(part.compute(), PLAIN.isel(lat=[3, 1], lon=2))
     for name in ("out.zarr", "out.nc"):
         xr.testing.assert_equal(xr.load_dataarray(tmp_path / name), PLAIN)
+
+
+def test_scikit_learns_compiled_code_takes_our_arrays(mesh):
+    data = abs(PLAIN.values[0])
+    np.testing.assert_array_equal(chi2_kernel(x := sk.asarray(data), x), chi2_kernel(data, data))

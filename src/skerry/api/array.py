@@ -133,7 +133,9 @@ class Array(Handle, Methods):
                 f"function instead, or call to_numpy() to gather it on purpose. If it was a "
                 f"package that expects Dask's arrays, call sk.compat.enable() first"
             )
-        return self._as_numpy(dtype, copy)
+        # scikit-learn promises to write only to NumPy's arrays, and its Cython needs them writable.
+        is_sklearn = caller().f_code.co_name == "_asarray_with_order"
+        return self._as_numpy(dtype, copy or is_sklearn)
 
     def _as_numpy(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:
         elements = np.asarray(self.to_numpy(), dtype)

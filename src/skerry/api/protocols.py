@@ -21,7 +21,8 @@ _OTHER_KEYWORDS = {"a_min": "min", "a_max": "max", "newshape": "shape"}
 _HARMLESS: dict[str, tuple[Any, ...]] = {
     "order": ("C",),
     "subok": (False, True),
-    "kind": ("quicksort", "mergesort", "heapsort", "stable"),
+    "kind": ("quicksort", "mergesort", "heapsort", "stable", "sort", "table"),
+    "assume_unique": (True,),
     "overwrite_input": (False, True),
     "copy": (True,),
     "device": ("cpu",),

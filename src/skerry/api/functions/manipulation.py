@@ -93,12 +93,12 @@ def _permutation(shape: tuple[int, ...], axes: tuple[int, ...]) -> View:
 
 
 def transpose(x: Array, /, axes: Sequence[int] | None = None) -> Array:
-    return permute_dims(x, range(x.ndim)[::-1] if axes is None else axes)
+    return permute_dims(x, range(ndim(x))[::-1] if axes is None else axes)
 
 
 def swapaxes(x: Array, /, axis1: int, axis2: int) -> Array:
-    order = list(range(x.ndim))
-    a, b = (normalize_axis_index(axis, x.ndim) for axis in (axis1, axis2))
+    order = list(range(ndim(x)))
+    a, b = (normalize_axis_index(axis, len(order)) for axis in (axis1, axis2))
     order[a], order[b] = b, a
     return permute_dims(x, order)
 
@@ -110,11 +110,12 @@ def matrix_transpose(x: Array, /) -> Array:
 
 
 def moveaxis(x: Array, source: Axes, destination: Axes, /) -> Array:
-    old, new = (normalize_axis_tuple(axes, x.ndim) for axes in (source, destination))
+    dims = range(ndim(x))
+    old, new = (normalize_axis_tuple(axes, len(dims)) for axes in (source, destination))
     if len(old) != len(new):
         raise ValueError("`source` and `destination` must have the same number of axes")
-    rest, moved = (d for d in range(x.ndim) if d not in old), dict(zip(new, old, strict=True))
-    return permute_dims(x, [moved[d] if d in moved else next(rest) for d in range(x.ndim)])
+    rest, moved = (d for d in dims if d not in old), dict(zip(new, old, strict=True))
+    return permute_dims(x, [moved[d] if d in moved else next(rest) for d in dims])
 
 
 @operation

@@ -79,6 +79,8 @@ def delete(x: Array, obj: Any, /, axis: int | None = None) -> Array:
     """`obj` is a slice, positions or a mask."""
     x, axis = along(x, axis)
     before, length = [slice(None)] * axis, x.shape[axis]
+    if isinstance(obj, (bool, np.bool)):
+        raise ValueError(f"a mask must have one element for each of the {length} positions")
     if isinstance(obj, (int, np.integer)):
         gone = range(length)[obj]
         return concat([x[(*before, slice(gone))], x[(*before, slice(gone + 1, None))]], axis=axis)
