@@ -91,6 +91,7 @@ def test_it_does_what_numpy_does(code):
         lambda x: x * np.matrix(np.ones((7, 7))),
         lambda x: np.matrix(np.ones((7, 7))) * x,
         lambda x: np.histogram(x, bins=[]),
+        lambda x: np.delete(x, True),
     ],
 )
 @pytest.mark.filterwarnings("ignore::PendingDeprecationWarning")

@@ -73,4 +73,6 @@ if __name__ == "__main__":
     settings = "-c", os.devnull, "--rootdir", installed, "-p", "no:cacheprovider", "-W", "ignore"
     with_us = sys.executable, "-m", "pytest", "-q", "-p", __spec__.name, f"--suite={name}"
     paths = [installed / path for path in suite.PATHS]
-    os.execv(sys.executable, [*with_us, "--timeout=300", *settings, *suite.OPTIONS, *options, *paths])
+    os.execv(
+        sys.executable, [*with_us, "--timeout=300", *settings, *suite.OPTIONS, *options, *paths]
+    )

@@ -134,8 +134,7 @@ class Array(Handle, Methods):
                 f"package that expects Dask's arrays, call sk.compat.enable() first"
             )
         # scikit-learn promises to write only to NumPy's arrays, and its Cython needs them writable.
-        is_sklearn = caller().f_code.co_name == "_asarray_with_order"
-        return self._as_numpy(dtype, copy or is_sklearn)
+        return self._as_numpy(dtype, copy or is_called_by("sklearn"))
 
     def _as_numpy(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:
         elements = np.asarray(self.to_numpy(), dtype)
@@ -146,7 +145,7 @@ class Array(Handle, Methods):
     @property
     def _numba_type_(self) -> NoReturn:
         """Numba asks each argument for this, and its own error would not say what to do."""
-        if not caller().f_globals.get("__name__", "").startswith("numba."):
+        if not is_called_by("numba"):
             raise AttributeError("_numba_type_")
         raise TypeError(
             "a function compiled by Numba was given an array on a mesh. Run it on the workers with "
@@ -249,7 +248,7 @@ class Array(Handle, Methods):
 
     def _repr_html_(self) -> str:
         # xarray asks this of every variable in a dataset, whose summary must not wait for them.
-        for_xarray = caller().f_globals.get("__name__", "").startswith("xarray.")
+        for_xarray = is_called_by("xarray")
         return forms.array_html(self, not for_xarray, _names_in_xarray(self))
 
     def _repr_inline_(self, max_width: int) -> str:
@@ -302,6 +301,11 @@ def caller() -> FrameType:
     while frame.f_back and frame.f_globals.get("__name__", "").startswith("skerry."):
         frame = frame.f_back
     return frame
+
+
+def is_called_by(package: str) -> bool:
+    name: str = caller().f_globals.get("__name__", "")
+    return name.startswith(f"{package}.")
 
 
 def _names_in_xarray(x: Array) -> tuple[str, ...]:

@@ -106,7 +106,6 @@ def insert(arr: Array, /, obj: Any, values: Any, axis: int | None = None) -> Arr
     x, axis = along(arr, axis)
     length, new = x.shape[axis], asarray(values, x.dtype)
     places = np.arange(*obj.indices(length)) if isinstance(obj, slice) else np.asarray(obj)
-    places = places if places.size else places.astype(int)
     if places.dtype.kind not in "iu" or places.ndim > 1 or (abs(places) > length).any():
         raise IndexError(f"the places must be integers from {-length} to {length}")
     new = new[(*(None,) * (x.ndim - new.ndim), ...)]
