@@ -3,8 +3,8 @@
     python -m tests.suites.on_a_mesh SUITE [pytest's options]    # xarray, numpy, scipy or sklearn
 
 `for_SUITE.py` says which tests, and how our arrays get into them. Those listed in
-`expected_failures/SUITE.txt` must fail, so a list can only shrink. One that passes "by chance" may do
-either. See `make suites`.
+`expected_failures/SUITE.txt` must fail, so a list can only shrink. One that passes "by chance"
+may do either. See `make suites`.
 """
 
 import importlib
@@ -72,7 +72,5 @@ if __name__ == "__main__":
     suite, installed = suite_named(name), Path(sysconfig.get_path("purelib"))
     settings = "-c", os.devnull, "--rootdir", installed, "-p", "no:cacheprovider", "-W", "ignore"
     with_us = sys.executable, "-m", "pytest", "-q", "-p", __spec__.name, f"--suite={name}"
-    paths = [installed / path for path in suite.PATHS]
-    os.execv(
-        sys.executable, [*with_us, "--timeout=300", *settings, *suite.OPTIONS, *options, *paths]
-    )
+    chosen = *suite.OPTIONS, *options, *(installed / path for path in suite.PATHS)
+    os.execv(sys.executable, [*with_us, "--timeout=300", *settings, *chosen])

@@ -104,8 +104,8 @@ def swapaxes(x: Array, /, axis1: int, axis2: int) -> Array:
 
 
 def matrix_transpose(x: Array, /) -> Array:
-    if x.ndim < 2:
-        raise ValueError(f"a matrix transpose needs at least 2 dimensions; got shape {x.shape}")
+    if ndim(x) < 2:
+        raise ValueError(f"a matrix transpose needs at least 2 dimensions; got shape {shape(x)}")
     return swapaxes(x, -1, -2)
 
 
