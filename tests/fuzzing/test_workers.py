@@ -18,7 +18,7 @@ import skerry as sk
 from skerry.net.mpi import joining
 from skerry.units import MiB
 from skerry.worker.loops import compiler
-from skerry.worker.loops.trees import TreeSum
+from skerry.worker.loops.nest import Tiles
 from skerry.worker.spmd.collective_check import Call, CollectiveCheck
 from tests.fuzzing.harm import damaged
 
@@ -67,7 +67,7 @@ def test_a_collective_check(trials):
 def test_the_compiler_outlives_any_request(trials, caplog):
     caplog.set_level("ERROR")
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    sound, shelf = pickle.dumps(TreeSum("d", "0.0", True)), mmap.mmap(-1, 256 * MiB)
+    sound, shelf = pickle.dumps(Tiles()), mmap.mmap(-1, 256 * MiB)
     thread = threading.Thread(target=compiler.serve, args=(theirs, shelf), daemon=True)
     thread.start()
     with ours:

@@ -6,6 +6,7 @@ import pytest
 from skerry.worker.loops import cache
 from skerry.worker.loops.compiler import compile_loop
 from skerry.worker.memory import address
+from skerry.worker.stages import forms
 
 _compiled = {}
 
@@ -14,6 +15,7 @@ _compiled = {}
 def both_ways(monkeypatch):
     """Runs something through NumPy and through its compiled loops, and compares the bytes."""
     asked = []
+    monkeypatch.setattr(forms, "WORTH_COMPILING", 0)
 
     def find(wanted):
         if wanted not in _compiled:
@@ -27,6 +29,7 @@ def both_ways(monkeypatch):
         results = []
         for finder in (lambda _: None, find):
             monkeypatch.setattr(cache, "find", finder)
+            forms.form.cache_clear()
             results.append(make())
         assert results[0].tobytes() == results[1].tobytes()
         return results[0]

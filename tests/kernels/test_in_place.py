@@ -49,14 +49,14 @@ def test_a_periodic_stencil_keeps_only_a_few_rows_waiting():
         writeback.Read(patches.Patch((side, (0, 8)), patches.Block(3), 64 * by, (64, 8)), spans, 8)
         for side, by in shifts
     ]
-    assert writeback.delay((100,), (100, 8), 8, spans, reads).slots == 3
+    assert writeback.Delay((100,), [range(100)], (100, 8), 8, spans, reads).slots == 3
 
 
 def test_a_box_that_no_patch_holds_is_refused():
     held = [patches.Patch((side,), patches.Block(3), 0, (8,)) for side in [(0, 4), (5, 9)]]
-    patches.check_covered(held, (Span(np.array([0, 5]), np.array([4, 9])),), "roll")
+    patches.check_covered(held, (9,), (Span(np.array([0, 5]), np.array([4, 9])),), "roll")
     with pytest.raises(RuntimeError, match=r"needs the box \[\(4, 5\)\] of roll"):
-        patches.check_covered(held, (Span(np.array([0, 4]), np.array([4, 9])),), "roll")
+        patches.check_covered(held, (9,), (Span(np.array([0, 4]), np.array([4, 9])),), "roll")
 
 
 def test_the_workers_of_this_suite_poison_fresh_memory(mesh):

@@ -9,6 +9,7 @@ import dataclasses
 import random
 from collections.abc import Iterator
 from typing import Any
+from unittest import mock
 
 import numpy as np
 
@@ -16,6 +17,7 @@ import skerry as sk
 from skerry.plan.stages import Sink, Stage
 from skerry.plan.steps import Task
 from skerry.worker.handlers import prepare
+from skerry.worker.stages import forms, sweeps
 from skerry.worker.stages.boxes import Boxes
 from skerry.worker.stages.running import StageRunner
 
@@ -46,9 +48,14 @@ def _recut(worker: Any, _: object, times: int, seed: int) -> None:
         want, errors = _store(runner, shards, arguments)
         for _ in range(0 if errors else times):
             stage = _variant(runner.stage, worker.rank, rng)
-            got, errors = _store(
-                StageRunner(stage, worker, prepare), [x.copy() for x in saved], arguments
-            )
+            with (
+                mock.patch.object(worker, "cores", rng.choice([1, 1, 2, 3])),
+                mock.patch.object(forms, "WORTH_A_THREAD", 1),
+                mock.patch.object(sweeps, "WINDOW_BYTES", rng.choice([8, 64, 256, 2048])),
+                mock.patch.object(sweeps, "LEAST_STRIP", rng.choice([1, 4, 16])),
+            ):
+                variant = StageRunner(stage, worker, prepare)
+                got, errors = _store(variant, [x.copy() for x in saved], arguments)
             assert not errors, errors
             for a, b in zip(got, want, strict=True):
                 assert a.tobytes() == b.tobytes(), (stage.sinks, stage.extents, stage.over)

@@ -65,6 +65,8 @@ class Executor:
                 StageRunner(step, worker, prepare) if type(step) is Stage else prepare(step, worker)
             )
             self._steps[key] = _Prepared(step, handler, zlib.crc32(blob))
+            if type(handler) is StageRunner:
+                handler.ask_ahead()
         self._drop(batch.drops[0])
         spill.room = partial(memory.unused, batch.limit)
         for name in sorted(batch.spilled & values.keys()) if batch.spilled else ():

@@ -5,6 +5,7 @@ flag is ever set, so nothing is reassociated or contracted.
 """
 
 import contextlib
+import functools
 import itertools
 from collections.abc import Iterator
 
@@ -16,6 +17,7 @@ _BITS = {f"{kind}_{op}": op for kind in ("bitwise", "logical") for op in ("and",
 _ORDER = {"less": "lt", "less_equal": "le", "greater": "gt", "greater_equal": "ge"}
 
 
+@functools.cache
 def register_bytes() -> int:
     """The width of this processor's vectors. Only the compiler's process may ask."""
     from llvmlite.binding import get_host_cpu_features
@@ -79,6 +81,15 @@ class Writer:
         ]
         self._block = f"{name}.done"
 
+    @contextlib.contextmanager
+    def only_if(self, condition: str) -> Iterator[None]:
+        name = f"if{next(self._names)}"
+        self._code += [f"br i1 {condition}, label %{name}, label %{name}.done", f"{name}:"]
+        self._block = name
+        yield
+        self._code += [f"br label %{name}.done", f"{name}.done:"]
+        self._block = f"{name}.done"
+
     def row(self, length: str, vectors: int = 1) -> Iterator[list[tuple[str, str | None]]]:
         """Loops along a row, some vectors at a time, giving each one's index and mask.
 
@@ -95,6 +106,9 @@ class Writer:
         self._code.append(f"{name} = {expression}")
         return name
 
+    def do(self, statement: str) -> None:
+        self._code.append(statement)
+
     def call(self, name: str, result: str, *operands: tuple[str, str]) -> str:
         self._declared.add(f"declare {result} @{name}({', '.join(kind for kind, _ in operands)})")
         text = f"call {result} @{name}({', '.join(map(' '.join, operands))})"
@@ -107,6 +121,15 @@ class Writer:
         if name in ("smin", "smax"):
             return self.call(f"llvm.{name}.i64", "i64", ("i64", str(a)), ("i64", str(b)))
         return self.let(f"{name} i64 {a}, {b}")
+
+    def bits(self, name: str, a: str) -> str:
+        """Count a word's leading zeros (ctlz), its trailing zeros (cttz) or its ones (ctpop)."""
+        defined = [("i1", "false")] * (name != "ctpop")
+        return self.call(f"llvm.{name}.i64", "i64", ("i64", a), *defined)
+
+    def prefetch(self, place: str) -> None:
+        """Into the second cache. Any address will do, since a prefetch never faults."""
+        self.call("llvm.prefetch.p0", "void", ("ptr", place), *(("i32", k) for k in "021"))
 
     def word(self, pointer: str, index: str | int) -> str:
         return self.let(f"load i64, ptr {self.offset(pointer, index, 8)}")
@@ -123,21 +146,14 @@ class Writer:
         limit = self.splat(self.let(f"trunc i64 {count} to i32"), "i32")
         return self.let(f"icmp slt {self.vector('i')} {self._counting('i32')}, {limit}")
 
-    def load(
-        self,
-        place: str,
-        dtype: str,
-        mask: str | None,
-        stride: str | None = None,
-        otherwise: str = "zeroinitializer",
-    ) -> str:
+    def load(self, place: str, dtype: str, mask: str | None, stride: str | None = None) -> str:
         """A vector of elements that lie side by side, or `stride` bytes apart."""
         kind = self.vector(dtype, in_memory=True)
         if mask or stride:
             name, where, on = self._masked(
                 "gather" if stride else "load", place, dtype, mask, stride
             )
-            found = self.call(name, kind, where, ("i32", "1"), on, (kind, otherwise))
+            found = self.call(name, kind, where, ("i32", "1"), on, (kind, "zeroinitializer"))
         else:
             found = self.let(f"load {kind}, ptr {place}, align 1")
         return self.cast("B", "?", found) if dtype == "?" else found

@@ -58,7 +58,7 @@ def serve(requests: socket.socket, cache: mmap.mmap) -> None:
             code = compile_loop(pickle.loads(request[16:]))
         except Exception:
             _log.warning("a loop could not be compiled, and will run more slowly", exc_info=True)
-            continue
+            code = b""  # so that no worker waits for it
         record = RECORD.pack(key, len(code)) + code
         if end + len(record) > len(cache):
             return

@@ -1,5 +1,8 @@
 """Running a stage on one rank.
 
 `boxes` finds the box of every member that each tile needs. `patches` turns views into addresses.
-`lowering` makes the list of calls that a tile takes, once, and `running` goes through the tiles.
+`lowering` makes the list of `calls` that a tile takes, most of which are `passes` that can be
+compiled, and `writeback` lets a result take an input's memory. `sweeps` interleaves the passes so
+that what lies between them stays in the first cache, `nests` gives every buffer its place and makes
+the tables for the compiled code, and `running` goes through the tiles.
 """

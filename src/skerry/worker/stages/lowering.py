@@ -1,27 +1,27 @@
 """From a stage's members to the calls that one tile takes, on one rank."""
 
 import math
-from collections.abc import Sequence
 
 import numpy as np
 
+from skerry.ops.products import ShortProduct
+from skerry.ops.reductions import Reduce
 from skerry.plan.kernel import Pointwise, Shape, Strided, broadcast_labels
 from skerry.plan.stages import Patches, Stage, is_view
-from skerry.plan.steps import Compute
+from skerry.plan.steps import Compute, Generate
 from skerry.plan.views import Reshape
 from skerry.worker import pieces
-from skerry.worker.loops.ir import Expression, Line
-from skerry.worker.stages import calls, patches, writeback
-from skerry.worker.stages.boxes import Boxes, Span, Spans, local_pieces
-from skerry.worker.stages.calls import Frames, KernelCall, LoopCall
+from skerry.worker.loops import reductions
+from skerry.worker.loops.ir import Expression
+from skerry.worker.stages import calls, passes, patches, writeback
+from skerry.worker.stages.boxes import Boxes, Spans, local_pieces
+from skerry.worker.stages.calls import Frames, KernelCall
+from skerry.worker.stages.passes import Pass
 from skerry.worker.stages.patches import Block, Patch
-
-# The blocks of memory are these three, then the inputs, and then the results.
-SCRATCH, CONSTANTS, DELAYED, FIRST_INPUT = range(4)
-CONSTANT_BYTES = 32  # the widest dtype's
+from skerry.worker.stages.reducing import Reducing, Totals
+from skerry.worker.stages.storage import FIRST_INPUT, Groups, Storage
 
 _MOST_PATCHES = 128  # a view of more is copied, so that views of it stay simple
-_LINE = 64  # bytes
 _MOST_LINES, _MOST_STREAMS = 512, 24  # in one loop; more take long to compile, or to prefetch
 
 
@@ -33,37 +33,54 @@ class _Loop:
         self.lines: dict[int, int] = {}  # by slot, for its members and its leaves
         self.members: list[int] = []
         self.leaves: list[list[Patch]] = []
-        self.streams = 0
+        self.streams: dict[tuple[object, ...], int] = {}  # the lines of the leaves that are arrays
+        self.edges: list[set[int]] = [set() for _ in shape]  # of its regions
 
-    def leaf(self, found: list[Patch], dtype: str) -> int:
-        self.leaves.append(found)
+    def leaf(self, view: list[Patch], dtype: str) -> int:
+        self.leaves.append(view)
         return self.expression.leaf(len(self.leaves) - 1, dtype)
+
+    def stream(self, view: list[Patch], dtype: str) -> int:
+        if (key := (dtype, *view)) not in self.streams:
+            self.streams[key], self.edges = self.leaf(view, dtype), self.edges_with(view)
+        return self.streams[key]
+
+    def edges_with(self, view: list[Patch]) -> list[set[int]]:
+        return [ends.union(*[patch.box[d] for patch in view]) for d, ends in enumerate(self.edges)]
 
 
 class Lowered:
-    """`delayed` are the results that must wait elsewhere until the input beneath has been read."""
+    """The tiles are taken in `parts`, which threads may run at once if it `is_parallel`. `delayed`
+    are the results that must wait elsewhere until the input beneath them has been read."""
 
-    def __init__(self, stage: Stage, rank: int, boxes: Boxes, delayed: set[int]) -> None:
-        self._stage, self._rank, self._boxes, over = stage, rank, boxes, stage.over
-        self.frames = Frames(boxes.grid)
-        self.calls: list[KernelCall | LoopCall] = []
-        self.constants: list[tuple[int, int | None, np.dtype]] = []  # member, argument and dtype
-        self._sizes: dict[Block, int] = {}
+    def __init__(
+        self, stage: Stage, rank: int, boxes: Boxes, parts: int, delayed: set[int]
+    ) -> None:
+        self._stage, self._rank, self._boxes, self._delayed = stage, rank, boxes, delayed
+        self.frames, count, first = Frames(boxes.grid), math.prod(boxes.grid), len(stage.inputs)
+        self.parts = [range(k * count // parts, (k + 1) * count // parts) for k in range(parts)]
+        self.is_parallel = all(_is_cut_by_every_loop(boxes, x) for x in boxes.own.values())
+        self.storage = Storage(self.frames)
+        self.calls: list[KernelCall | Pass] = []
+        self.totals: list[Totals] = []
+        self.last_copies: list[tuple[Patch, Patch, np.dtype]] = []  # from and to, after all tiles
+        self.tile: calls.Operand | None = None  # of a lazy result
         self._open: dict[tuple[Shape, Spans], _Loop] = {}
         self._waiting: dict[int, _Loop] = {}
-        first = len(stage.inputs)
-        self._views = {k: self._stored(k, FIRST_INPUT + k) for k in range(first)}
         self._readers: dict[int, set[int]] = {slot: set() for slot in range(len(boxes.specs))}
         for slot, member in enumerate(stage.members, first):
             for operand in member.operands:
                 self._readers[operand].add(slot)
         stored = [] if stage.lazy else [sink.slot for sink in stage.sinks[: len(stage.results)]]
-        outs = {slot: self._stored(slot, FIRST_INPUT + k) for k, slot in enumerate(stored, first)}
-        rings = {k: self._ring(stored[k]) for k in sorted(delayed)}
-        targets = outs | {stored[k]: ring for k, ring in rings.items()}
-        self._direct = {
-            slot: targets[slot] for slot in stored if self._own(slot) == boxes.needed[slot]
+        self._views = {k: self.storage.array(*self._kind(k)) for k in range(first)}
+        self._outs = {slot: self.storage.array(*self._kind(slot)) for slot in stored}
+        self._over = {slot: k for slot, k in zip(stored, stage.over) if k is not None}
+        # The blocks of inputs that results take, and those results' blocks.
+        self.aliases = {
+            FIRST_INPUT + k: FIRST_INPUT + first + stored.index(slot)
+            for slot, k in self._over.items()
         }
+        self._targets: dict[int, list[Patch]] = {}  # where a tile puts its share of each result
         for slot in range(first, len(boxes.specs)):
             if slot in boxes.needed and 0 not in boxes.shapes[slot]:
                 self._add(slot)
@@ -71,101 +88,130 @@ class Lowered:
                 self._views[slot] = []
         for loop in list(self._open.values()):
             self._close(loop)
-
-        for k, slot in enumerate(stored):
-            if (view := self._views[slot]) is not targets[slot]:
-                view = view if k in delayed else self._changed(view, outs[slot], over[k])
-                self._copy(view, targets[slot], slot)
-        self.delayed_bytes = 0
-        self.last_copies: list[tuple[Patch, Patch, np.dtype]] = []  # from and to, after all tiles
-        for k, (ring,) in rings.items():
-            self._write_back(k, ring, outs[stored[k]])
+        self._store_results()
         if stage.lazy:
             slot = stage.sinks[0].slot
             self.view = self._views[slot]
-            if self.calls:
-                self.tile = self._operand(slot, self._own(slot))
-        self.scratch = self._place_scratch()
+            self.tile = (
+                self._operand(slot, self._own(slot)) if self.calls or self.storage.buffers else None
+            )
 
     def hazards(self) -> set[int]:
         """The results that are written while the input beneath them has yet to be read."""
-        found = set()
-        for k, given in enumerate(self._stage.over):
-            out = Block(FIRST_INPUT + len(self._stage.inputs) + k)
-            written = None
-            for call in self.calls if given is not None else ():
-                reads = [p for p, *_ in call.reads if p.block.number == FIRST_INPUT + (given or 0)]
-                if own := next((p for p in call.writes if p.block == out), None):
-                    in_step = isinstance(call, LoopCall) and call.is_disjoint
-                    reads = [p for p in reads if not (in_step and _is_same_place(p, own))]
-                written = written or own
-                if written and reads:
-                    found.add(k)
-        return found
+        slots = set()
+        for slot, given in self._over.items():
+            beneath, written = FIRST_INPUT + given, None
+            for call in self.calls:
+                reads = [patch for patch, *_ in call.reads if patch.block.number == beneath]
+                out = next(
+                    (x for x in call.writes if x.block.number == self.aliases[beneath]), None
+                )
+                if out and isinstance(call, Pass) and call.is_pointwise:
+                    reads = [patch for patch in reads if not _is_same_place(patch, out)]
+                if (written := written or out) and reads:
+                    slots.add(slot)
+        return slots
 
-    def _ring(self, slot: int) -> list[Patch]:
-        shape, itemsize = self._boxes.shapes[slot], self._boxes.specs[slot].dtype.itemsize
-        strides = _tile_strides(shape, [span.longest for span in self._own(slot)], itemsize)
-        return patches.covering(shape, Block(DELAYED, self.frames.add(0)), 0, strides)
+    def _target(self, slot: int) -> list[Patch]:
+        if slot not in self._targets:
+            place = *self._kind(slot), self._own(slot)
+            if slot not in self._delayed:
+                self._targets[slot] = self._outs[slot]
+            elif _keeps_to_its_cell(self._boxes, slot, self._over[slot]):
+                self._targets[slot] = self.storage.buffer(*place)
+            else:
+                self._targets[slot] = self.storage.ring(*place)
+        return self._targets[slot]
 
-    def _write_back(self, result: int, ring: Patch, out: list[Patch]) -> None:
+    def _store_results(self) -> None:
+        for slot, out in self._outs.items():
+            if (view := self._views[slot]) and view is not self._target(slot):
+                if slot in self._over and slot not in self._delayed:
+                    view = _changed(view, out[0], FIRST_INPUT + self._over[slot])
+                self._copy(view, self._target(slot), slot, self._own(slot))
+        for slot in sorted(self._delayed & self._targets.keys()):
+            if self._targets[slot][0].block.number in self.storage.buffers:
+                self._copy(self._targets[slot], self._outs[slot], slot, self._own(slot))
+            else:
+                self._write_back(slot)
+
+    def _write_back(self, slot: int) -> None:
         """Give each tile's cell its slot in the ring, and end each tile with a copy out of it."""
-        boxes, slot = self._boxes, self._stage.sinks[result].slot
-        given, cells, dtype = self._stage.over[result], self._own(slot), boxes.specs[slot].dtype
-        assert given is not None
-        if _keeps_to_its_cell(boxes, slot, given):
-            delay = writeback.at_once(boxes.grid)
-        else:
-            beneath = FIRST_INPUT + given
-            reads = {
-                x for call in self.calls for x in call.reads if x.patch.block.number == beneath
-            }
-            delay = writeback.delay(boxes.grid, boxes.shapes[slot], dtype.itemsize, cells, reads)
-        size = -(-math.prod(span.longest for span in cells) * dtype.itemsize // _LINE) * _LINE
-        shift = self.delayed_bytes + size * delay.slot.reshape(boxes.grid)
-        shift = shift - sum(span.first * step for span, step in zip(cells, ring.strides))
+        (ring,), (out,), cells = self._targets[slot], self._outs[slot], self._own(slot)
+        (shape, dtype), beneath = self._kind(slot), FIRST_INPUT + self._over[slot]
+        reads = {x for call in self.calls for x in call.reads if x.patch.block.number == beneath}
+        delay = writeback.Delay(self._boxes.grid, self.parts, shape, dtype.itemsize, cells, reads)
+        number, size = ring.block.number, self.storage.shared[ring.block.number]
+        shift = size * delay.slot - sum(x.first * step for x, step in zip(cells, ring.strides))
         self.frames.columns[ring.block.shift] = shift
-        self.delayed_bytes += size * delay.slots
-
-        def by_tile(column: np.ndarray) -> np.ndarray:
-            return np.broadcast_to(column, boxes.grid).ravel()
-
-        def of_copied(column: np.ndarray) -> np.ndarray:
-            return by_tile(column)[delay.copied].reshape(boxes.grid)
-
-        is_due = delay.copied.reshape(boxes.grid) >= 0
-        spans = tuple(Span(of_copied(span.start), of_copied(span.stop) * is_due) for span in cells)
-        source = ring._replace(block=Block(DELAYED, self.frames.add(of_copied(shift))))
-        if cells:
-            self._copy([source], out, slot, spans)
-        ends = [(by_tile(span.start), by_tile(span.stop)) for span in cells]
-        # A single number has no side that could be empty, so it is always copied at the end.
-        for tile in delay.left if cells else [0]:
-            box = tuple((int(start[tile]), int(stop[tile])) for start, stop in ends)
-            held = Patch(box, Block(DELAYED), int(np.ravel(shift)[tile]), ring.strides)
-            self.last_copies.append((held, out[0]._replace(box=box), dtype))
+        self.storage.shared[number] *= delay.slots
+        source = ring._replace(block=Block(number, self.frames.add(delay.of_copied(shift))))
+        self._copy([source] if cells else [], [out], slot, delay.copied_cells())
+        for tile, box in delay.left():
+            held = Patch(box, Block(number), int(np.ravel(shift)[tile]), ring.strides)
+            self.last_copies.append((held, out._replace(box=box), dtype))
 
     def _add(self, slot: int) -> None:
-        number = slot - len(self._stage.inputs)
-        step, operands = self._stage.members[number]
+        step, operands = self._stage.members[slot - len(self._stage.inputs)]
+        kernel = step.kernel if type(step) is Compute else None
         if is_view(step):
             self._views[slot] = self._view(slot)
-            patches.check_covered(self._views[slot], self._boxes.needed[slot], step.name)
+            where = self._boxes.shapes[slot], self._boxes.needed[slot]
+            patches.check_covered(self._views[slot], *where, step.name)
             if len(self._views[slot]) > _MOST_PATCHES and slot not in self._boxes.own:
                 self._views[slot] = self._flattened(slot, self._boxes.needed[slot])
-        elif type(step) is Compute and isinstance(step.kernel, Pointwise) and step.kernel.typed:
-            self._join_loop(slot, step.kernel, operands)
+        elif isinstance(kernel, Pointwise) and kernel.typed:
+            self._join_loop(slot, kernel, operands)
+        elif not (type(kernel) is Reduce and self._add_reduction(slot, kernel, operands[0])):
+            self._add_kernel(slot)
+
+    def _add_kernel(self, slot: int) -> None:
+        boxes, number = self._boxes, slot - len(self._stage.inputs)
+        step, operands = self._stage.members[number]
+        kernel = step.kernel if type(step) is Compute else None
+        blocks = [self._operand(k, spans) for k, spans in zip(operands, boxes.asked[slot])]
+        self._views[slot] = self._room_for(slot)
+        result = self._operand(slot, boxes.needed[slot])
+        if type(kernel) is ShortProduct:
+            shapes = [boxes.shapes[k] for k in (*operands, slot)]
+            if product := passes.product(kernel, shapes, [*blocks, result]):
+                self.calls.append(product)
+                return
+        domain = (*boxes.needed[slot], *boxes.reduced[slot])
+        # An empty reduction still has a result.
+        busy = calls.has_elements(tuple(s for s, n in zip(domain, boxes.domain(slot)) if n))
+        ends = [end for span in domain for end in (span.first, span.first + span.length)]
+        column = self.frames.add(busy, *ends) + 1
+        self.calls.append(KernelCall(number, slice(column, column + len(ends)), blocks, result))
+        # Other kernels may keep state from tile to tile, or use what belongs to the main thread.
+        is_plain = type(step) is Generate or isinstance(kernel, (Pointwise, Reduce, ShortProduct))
+        lengths = boxes.domain(slot)[len(boxes.shapes[slot]) :]
+        is_carried = any(x.longest < n for x, n in zip(boxes.reduced[slot], lengths))
+        self.is_parallel &= is_plain and not (step.foreign or is_carried)
+
+    def _add_reduction(self, slot: int, kernel: Reduce, operand: int) -> bool:
+        boxes, (shape, given), dtype = self._boxes, self._kind(operand), self._kind(slot)[1]
+        if 0 in shape or not (kernel.axes and reductions.compiles(kernel.monoid, given, dtype)):
+            return False
+        (spans,) = boxes.asked[slot]
+        reducing = Reducing(kernel, shape, spans, dtype, len(self.parts))
+        is_once = slot in self._outs and _is_cut_by_every_loop(boxes, boxes.own[slot])
+        if not reducing.is_possible or (reducing.cut and not is_once):
+            return False
+        (terms,) = self._single(operand, spans)
+        if reducing.cut:
+            part = np.repeat(range(len(self.parts)), list(map(len, self.parts))).reshape(boxes.grid)
+            partials, out = reducing.partials(self.storage, part, self.frames.add)
+            self.totals.append(Totals(kernel, partials, self._outs[slot][0], dtype))
+            self._views[slot] = []
         else:
-            boxes = self._boxes
-            blocks = [self._operand(k, spans) for k, spans in zip(operands, boxes.asked[slot])]
             self._views[slot] = self._room_for(slot)
-            domain = (*boxes.needed[slot], *boxes.reduced[slot])
-            # An empty reduction still has a result.
-            busy = calls.has_elements(tuple(s for s, n in zip(domain, boxes.domain(slot)) if n))
-            ends = [end for span in domain for end in (span.first, span.first + span.length)]
-            column = self.frames.add(busy, *ends) + 1
-            result = self._operand(slot, boxes.needed[slot])
-            self.calls.append(KernelCall(number, slice(column, column + len(ends)), blocks, result))
+            kept = [d for d in range(len(shape)) if d not in kernel.axes]
+            dims = range(len(shape)) if len(boxes.shapes[slot]) == len(shape) else kept
+            sources = [dims.index(d) if d in kept else None for d in range(len(shape))]
+            (out,) = patches.strided(self._views[slot], sources, shape)
+        self.calls += reducing.passes(self.storage, terms, given, out)
+        return True
 
     def _view(self, slot: int) -> list[Patch]:
         number, boxes = slot - len(self._stage.inputs), self._boxes
@@ -175,7 +221,7 @@ class Lowered:
             found = [p for x in own for p in patches.placed(self._of(operands[x.operand]), x)]
             return found + (self._halo(step, operands[-1]) if step.exchange.moved else [])
         if type(step) is not Compute:
-            return self._constant(number, None, step.results[0].dtype, shape)
+            return self.storage.constant(number, None, step.results[0].dtype, shape)
         (operand,), (asked,) = operands, boxes.asked[slot]
         old, new = boxes.specs[operand].shape, boxes.specs[slot].shape
         if isinstance(step.kernel, Strided):
@@ -202,27 +248,25 @@ class Lowered:
         boxes, number = self._boxes, slot - len(self._stage.inputs)
         key = shape, _ = boxes.shapes[slot], boxes.needed[slot]
         loop = self._open.get(key)
-        if loop and (len(loop.expression.lines) > _MOST_LINES or loop.streams > _MOST_STREAMS):
+        if loop and (len(loop.expression.lines) > _MOST_LINES or len(loop.streams) > _MOST_STREAMS):
             self._close(loop)
         loop = self._open.setdefault(key, _Loop(*key))
         for operand in operands:
             if operand not in loop.lines:
                 old, new = boxes.specs[operand].shape, boxes.specs[slot].shape
-                labels = broadcast_labels(old, new)
+                labels, dtype = broadcast_labels(old, new), boxes.specs[operand].dtype
                 sources = [labels.index(d) if d in labels else None for d in range(len(new))]
-                found = patches.strided(self._of(operand), sources, shape)
-                if calls.count_regions([*loop.leaves, found]) > calls.MOST_REGIONS:
-                    found = patches.strided(
-                        self._single(operand, boxes.needed[operand]), sources, shape
-                    )
-                found = found or self._constant(-1, None, boxes.specs[operand].dtype, shape)
-                loop.lines[operand] = loop.leaf(found, boxes.specs[operand].dtype.char)
-                loop.streams += 1
+                view = patches.strided(self._of(operand), sources, shape)
+                if math.prod(len(x) - 1 for x in loop.edges_with(view)) > passes.MOST_REGIONS:
+                    single = self._single(operand, boxes.needed[operand])
+                    view = patches.strided(single, sources, shape)
+                view = view or self.storage.constant(-1, None, dtype, shape)
+                loop.lines[operand] = loop.stream(view, dtype.char)
         assert kernel.typed
         given = [
             loop.lines[operands[k]]
             if k >= 0
-            else loop.leaf(self._constant(number, k, np.dtype(dtype), shape), dtype)
+            else loop.leaf(self.storage.constant(number, k, np.dtype(dtype), shape), dtype)
             for k, dtype in zip(kernel.order, kernel.typed.operands, strict=True)
         ]
         loop.lines[slot] = loop.expression.apply(kernel.typed, given, boxes.specs[slot].dtype.char)
@@ -239,29 +283,13 @@ class Lowered:
                 self._views[slot] = self._room_for(slot)
                 outs.append(self._views[slot])
         if results:
-            lines, regions = tuple(loop.expression.lines), calls.regions_of([*loop.leaves, *outs])
-            call = LoopCall(self.frames, lines, tuple(results), regions, loop.shape, loop.spans)
-            self.calls.append(call)
+            lines, operands = tuple(loop.expression.lines), [*loop.leaves, *outs]
+            self.calls.append(passes.Map(lines, tuple(results), loop.shape, loop.spans, operands))
 
-    def _copy(
-        self, found: list[Patch], into: list[Patch], slot: int, spans: Spans | None = None
-    ) -> None:
-        if found:
-            dtype = self._boxes.specs[slot].dtype
-            lines = (Line("leaf", dtype.char, (0,)),)
-            regions = [(patch.box, [patch, *into]) for patch in found]
-            where = self._boxes.shapes[slot], self._own(slot) if spans is None else spans
-            self.calls.append(
-                LoopCall(self.frames, lines, (0,), regions, *where, is_disjoint=False)
-            )
-
-    def _changed(self, found: list[Patch], out: list[Patch], given: int | None) -> list[Patch]:
-        """Leave out what is in its place already, as all but the window of an assignment is."""
-        while given is not None and found and found[0].block.number == FIRST_INPUT + given:
-            if not _is_same_place(found[0], out[0]):
-                break
-            found = found[1:]
-        return found
+    def _copy(self, view: list[Patch], into: list[Patch], slot: int, spans: Spans) -> None:
+        if view:
+            shape, dtype = self._kind(slot)
+            self.calls.append(passes.Copy(shape, spans, view, into, dtype))
 
     def _of(self, slot: int) -> list[Patch]:
         if loop := self._waiting.get(slot):
@@ -276,78 +304,31 @@ class Lowered:
         (patch,) = self._single(slot, spans)
         return calls.operand(self.frames, patch, self._boxes.specs[slot].dtype, spans)
 
-    def _flattened(
-        self, slot: int, spans: Spans, groups: Sequence[tuple[list[int], list[int]]] = ()
-    ) -> list[Patch]:
-        found, room = self._of(slot), self._scratch(slot, spans, groups)
-        self._copy(found, room, slot, spans)
+    def _flattened(self, slot: int, spans: Spans, groups: Groups = ()) -> list[Patch]:
+        view, room = self._of(slot), self.storage.buffer(*self._kind(slot), spans, groups)
+        self._copy(view, room, slot, spans)
         return room
 
     def _room_for(self, slot: int) -> list[Patch]:
-        return self._direct.get(slot) or self._scratch(slot, self._boxes.needed[slot])
+        needed = self._boxes.needed[slot]
+        if slot in self._outs and self._own(slot) == needed:
+            return self._target(slot)
+        return self.storage.buffer(*self._kind(slot), needed)
 
-    def _scratch(
-        self, slot: int, spans: Spans, groups: Sequence[tuple[list[int], list[int]]] = ()
-    ) -> list[Patch]:
-        """Room for the largest tile, in which `groups` of dimensions can each be read as one."""
-        shape, itemsize = self._boxes.shapes[slot], self._boxes.specs[slot].dtype.itemsize
-        lengths = [span.longest for span in spans]
-        for group, _ in groups:
-            for d in [d for d in group if any(lengths[e] > 1 for e in group if e < d)]:
-                lengths[d] = shape[d]
-        strides = _tile_strides(shape, lengths, itemsize)
-        shift = -sum(span.first * step for span, step in zip(spans, strides))
-        block = Block(SCRATCH, self.frames.add(shift))
-        self._sizes[block] = -(-math.prod(lengths) * itemsize // _LINE) * _LINE
-        return patches.covering(shape, block, 0, strides)
-
-    def _place_scratch(self) -> int:
-        """Blocks take the places of those that no later call reads, which are still in cache."""
-        last = {
-            p.block: k
-            for k, call in enumerate(self.calls)
-            for p in (*(read.patch for read in call.reads), *call.writes)
-        }
-        if self._stage.lazy and self.calls:
-            last[self.tile.patch.block] = len(self.calls)
-        taken: dict[Block, tuple[int, int]] = {}
-        total = 0
-        for k, call in enumerate(self.calls):
-            for block in (p.block for p in call.writes if p.block in self._sizes):
-                start = 0
-                for begin, end in sorted(taken.values()):
-                    start = end if begin < start + self._sizes[block] else start
-                taken[block] = start, start + self._sizes[block]
-                total = max(total, taken[block][1])
-                self.frames.columns[block.shift] = self.frames.columns[block.shift] + start
-            taken = {block: place for block, place in taken.items() if last[block] > k}
-        # A block that nothing writes is only read where its elements are not wanted.
-        return max([total, *self._sizes.values()])
-
-    def _stored(self, slot: int, number: int) -> list[Patch]:
-        shape, dtype = self._boxes.shapes[slot], self._boxes.specs[slot].dtype
-        strides = patches.dense_strides(shape, dtype.itemsize)
-        return [] if 0 in shape else patches.covering(shape, Block(number), 0, strides)
-
-    def _constant(
-        self, member: int, argument: int | None, dtype: np.dtype, shape: Shape
-    ) -> list[Patch]:
-        offset = CONSTANT_BYTES * len(self.constants)
-        self.constants.append((member, argument, dtype))
-        return patches.covering(shape, Block(CONSTANTS), offset, [0] * len(shape))
+    def _kind(self, slot: int) -> tuple[Shape, np.dtype]:
+        return self._boxes.shapes[slot], self._boxes.specs[slot].dtype
 
     def _own(self, slot: int) -> Spans:
         return self._boxes.own[slot][: len(self._boxes.shapes[slot])]
 
 
-def lower(stage: Stage, rank: int, boxes: Boxes) -> Lowered:
-    in_place = {
-        k: (sink.slot, given)
-        for k, (sink, given) in enumerate(zip(stage.sinks, stage.over))
-        if given is not None and 0 not in boxes.shapes[sink.slot]
+def lower(stage: Stage, rank: int, boxes: Boxes, parts: int) -> Lowered:
+    delayed = {
+        slot
+        for (slot, _), given in zip(stage.sinks, stage.over)
+        if given is not None and not _keeps_to_its_cell(boxes, slot, given)
     }
-    delayed = {k for k, pair in in_place.items() if not _keeps_to_its_cell(boxes, *pair)}
-    while hazards := (lowered := Lowered(stage, rank, boxes, delayed)).hazards() - delayed:
+    while hazards := (lowered := Lowered(stage, rank, boxes, parts, delayed)).hazards() - delayed:
         delayed |= hazards
     return lowered
 
@@ -355,20 +336,27 @@ def lower(stage: Stage, rank: int, boxes: Boxes) -> Lowered:
 def _keeps_to_its_cell(boxes: Boxes, slot: int, given: int) -> bool:
     """Whether each tile writes a box of its own, and reads no other part of the input beneath."""
     cells = boxes.own[slot][: len(boxes.shapes[slot])]
-    cut = np.broadcast_shapes((1,) * len(boxes.grid), *(span.start.shape for span in cells))
-    return (cut, boxes.shapes[slot]) == (boxes.grid, boxes.shapes[given]) and all(
-        ((cell.start <= read.start) & (read.stop <= cell.stop) | (read.length == 0)).all()
-        for read, cell in zip(boxes.needed.get(given, ()), cells)
+    return (
+        _is_cut_by_every_loop(boxes, cells)
+        and boxes.shapes[slot] == boxes.shapes[given]
+        and all(
+            ((cell.start <= read.start) & (read.stop <= cell.stop) | (read.length == 0)).all()
+            for read, cell in zip(boxes.needed.get(given, ()), cells)
+        )
     )
 
 
-def _tile_strides(shape: Shape, lengths: Sequence[int], itemsize: int) -> list[int]:
-    strides = patches.dense_strides(tuple(lengths), itemsize)
-    # A side of length 1 may have any stride. That of the whole shard lets it be merged.
-    for d in reversed(range(len(shape) - 1)):
-        if lengths[d] == 1:
-            strides[d] = strides[d + 1] * shape[d + 1]
-    return strides
+def _is_cut_by_every_loop(boxes: Boxes, spans: Spans) -> bool:
+    """Otherwise several tiles have the same box."""
+    shapes = [span.start.shape for span in spans]
+    return all(n == 1 or any(x[k] == n for x in shapes) for k, n in enumerate(boxes.grid))
+
+
+def _changed(view: list[Patch], out: Patch, beneath: int) -> list[Patch]:
+    """Leave out what is in its place already, as all but the window of an assignment is."""
+    while view and view[0].block.number == beneath and _is_same_place(view[0], out):
+        view = view[1:]
+    return view
 
 
 def _is_same_place(a: Patch, b: Patch) -> bool:

@@ -24,14 +24,17 @@ class Patch(NamedTuple):
     offset: int
     strides: tuple[int, ...]
 
-    def array(self, block: np.ndarray, dtype: np.dtype) -> np.ndarray:
+    def array(self, memory: Sequence[np.ndarray], dtype: np.dtype) -> np.ndarray:
         """Its elements, if its block has no shift."""
         offset = self.offset + sum([a * step for (a, _), step in zip(self.box, self.strides)])
-        return np.ndarray([b - a for a, b in self.box], dtype, block, offset, self.strides)
+        shape = [b - a for a, b in self.box]
+        return np.ndarray(shape, dtype, memory[self.block.number], offset, self.strides)
 
 
-def check_covered(patches: Sequence[Patch], spans: Spans, name: str) -> None:
+def check_covered(patches: Sequence[Patch], shape: Shape, spans: Spans, name: str) -> None:
     """Raise if some tile needs an element that no patch holds: it would read stale memory."""
+    if patches and all(side == (0, n) for side, n in zip(patches[0].box, shape)):
+        return
     hull = [(int(span.start.min()), int(span.stop.max())) for span in spans]
     holes = [hull] if all(a < b for a, b in hull) else []
     for patch in patches:

@@ -1,9 +1,13 @@
 """Taking a stage's tiles in turn: all of them to store its results, or some for a reader."""
 
+import contextlib
+import contextvars
 import itertools
 import math
+import threading
 from collections.abc import Callable, Sequence
-from functools import lru_cache
+from concurrent import futures
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -17,36 +21,18 @@ from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local, Patchwork
-from skerry.worker.loops import cache
 from skerry.worker.spill import spill
-from skerry.worker.stages.boxes import Boxes
-from skerry.worker.stages.calls import KernelCall, LoopCall
-from skerry.worker.stages.lowering import CONSTANT_BYTES, Lowered, lower
+from skerry.worker.stages import forms
+from skerry.worker.stages.calls import KernelCall
+from skerry.worker.stages.forms import Form
+from skerry.worker.stages.nests import CompiledNest, Interpreted, Nest
+from skerry.worker.stages.reducing import suited_extents
+from skerry.worker.stages.storage import CONSTANT_BYTES
 
 Handler = Callable[[list[Any], Any], Sequence[Local]]
 
-_FRAMES = 512  # tiles whose frames are worked out together
-_SMALL_RING = 4 * MiB
-
-
-class _Form:
-    """A stage, lowered for one size of tile."""
-
-    def __init__(self, stage: Stage, rank: int, extents: tuple[int, ...]) -> None:
-        boxes = Boxes(stage, rank, extents)
-        self.extents, self.grid, self.shapes = extents, boxes.grid, boxes.shapes
-        self.count = math.prod(self.grid)
-        self.lowered: Lowered = lower(stage, rank, boxes)
-        self.loops: dict[LoopCall, cache.Loop] = {}
-
-
-# A loop's stages are used again and again, but a long program must not fill a worker with them.
-_form = lru_cache(maxsize=256)(_Form)
-
-
-@lru_cache(maxsize=16)
-def _frames(form: _Form, block: int) -> np.ndarray:
-    return form.lowered.frames.rows(block * _FRAMES, min(form.count, (block + 1) * _FRAMES))
+_UNCOUNTED = 4 * MiB  # a shared block up to this size is scratch. A larger one counts as an array
+_BYTE = np.dtype(np.uint8)
 
 
 class StageRunner:
@@ -62,40 +48,100 @@ class StageRunner:
         self.producers = {
             k: prepare(step, worker) for k, (step, _) in enumerate(stage.members) if step.produces
         }
+        self._extents = suited_extents(stage, worker.rank)
 
-    def form(self, extents: tuple[int, ...]) -> _Form:
-        return _form(self.stage, self.worker.rank, extents)
+    def form(self, extents: tuple[int, ...]) -> Form:
+        return forms.form(self.stage, self.worker.rank, extents, self.worker.cores)
+
+    def ask_ahead(self) -> None:
+        """Have the loops of a large stage compiled while the instructions before it run."""
+        if not self.stage.lazy and forms.is_large(self.stage):
+            # Any error is met again, and reported, when the stage runs.
+            with contextlib.suppress(Exception):
+                self.form(self._extents).ask()
 
     def store(
         self, shards: list[np.ndarray], arguments: Sequence[Any]
     ) -> tuple[list[np.ndarray], dict[int, Exception]]:
         """The results, and the error of each member that raised. Its elements are then zeros."""
-        form = self.form(self.stage.extents)
+        form = self.form(self._extents)
         outs = [
             memory.empty(*wanted) if given is None else np.ndarray(*wanted, shards[given])
             for wanted, given in zip(self.wanted, self.stage.over, strict=True)
         ]
-        run = _Run(self, form, [*shards, *outs], arguments)
-        for start in range(0, form.count if form.lowered.calls else 0, _FRAMES):
-            run.tiles(start, min(start + _FRAMES, form.count))
-            self.worker.note_work()
-        for held, place, dtype in form.lowered.last_copies:
-            into = place.array(run.memory[place.block.number], dtype)
-            into[...] = held.array(run.memory[held.block.number], dtype)
-        return outs, run.errors
+        lowered, nest = form.lowered, form.nest(self.worker)
+        blocks = self.blocks(form, [*shards, *outs], arguments)
+        for totals in lowered.totals:
+            totals.start(blocks)
+        parts = lowered.parts if lowered.is_parallel else [range(form.count)]
+        runs = [_Run(self, form, nest, blocks, arguments) for _ in parts]
+        if lowered.calls:
+            self._share(runs, parts)
+        for held, place, dtype in lowered.last_copies:
+            place.array(blocks, dtype)[...] = held.array(blocks, dtype)
+        for totals in lowered.totals:
+            totals.finish(blocks)
+        return outs, {k: error for run in reversed(runs) for k, error in run.errors.items()}
 
     def defer(self, shards: list[np.ndarray], arguments: Sequence[Any]) -> Local:
         """The one result, as a view of the operands if it can be."""
         (shape, dtype), form = self.wanted[0], self.form(self.stage.extents)
-        if form.lowered.calls:
+        if form.lowered.calls or form.lowered.storage.buffers:
             return _Streamed(self, shards, arguments)
-        blocks, found = _Run(self, form, shards, arguments).memory, []
-        for patch in form.lowered.view:
-            place = tuple(itertools.starmap(slice, patch.box))
-            found.append((place, patch.array(blocks[patch.block.number], dtype)))
-        if len(found) > 1:
-            return Patchwork(shape, dtype, found)
-        return found[0][1] if found else np.empty(shape, dtype)
+        blocks = self.blocks(form, shards, arguments)
+        views = [
+            (tuple(itertools.starmap(slice, patch.box)), patch.array(blocks, dtype))
+            for patch in form.lowered.view
+        ]
+        if len(views) > 1:
+            return Patchwork(shape, dtype, views)
+        return views[0][1] if views else np.empty(shape, dtype)
+
+    def blocks(self, form: Form, arrays: list[np.ndarray], arguments: Sequence[Any]) -> list[Any]:
+        """All of the stage's memory but its buffers, of which each thread has its own."""
+        storage = form.lowered.storage
+        constants = np.zeros(CONSTANT_BYTES * len(storage.constants) + 1, np.uint8)
+        for k, (member, place, dtype) in enumerate(storage.constants):
+            into = np.ndarray((), dtype, constants, k * CONSTANT_BYTES)
+            if place is not None:
+                into[()] = arguments[member][place]
+            elif member >= 0 and isinstance(step := self.stage.members[member].step, Generate):
+                into[()] = step.function([], *arguments[member])
+        blocks = [constants, *arrays, *[None] * (storage.count - 1 - len(arrays))]
+        for k, nbytes in storage.shared.items():
+            is_small = nbytes <= _UNCOUNTED
+            blocks[k] = memory.poisoned((np.empty if is_small else memory.empty)((nbytes,), _BYTE))
+        return blocks
+
+    def _share(self, runs: list["_Run"], parts: Sequence[range]) -> None:
+        """This thread takes the first part, and answers to the agent for all of them."""
+
+        def between() -> None:
+            self.worker.cancellation_point()
+            self.worker.note_work()
+
+        if len(runs) == 1:
+            return runs[0].take(parts[0], between)
+        stopped, pool = threading.Event(), _threads(self.worker.cores - 1)
+
+        def unless_stopped() -> None:
+            if stopped.is_set():
+                raise futures.CancelledError
+
+        # The context has NumPy's settings for floating-point errors.
+        others = [
+            pool.submit(contextvars.copy_context().run, run.take, part, unless_stopped)
+            for run, part in zip(runs[1:], parts[1:])
+        ]
+        try:
+            runs[0].take(parts[0], between)
+            while futures.wait(others, 0.1).not_done:
+                self.worker.cancellation_point()
+        finally:
+            stopped.set()
+            futures.wait(others)
+        for other in others:
+            other.result()
 
     def ancestors(self, result: int) -> set[int]:
         """The slots that a result is computed from."""
@@ -106,56 +152,53 @@ class StageRunner:
         return found
 
 
+@cache
+def _threads(count: int) -> futures.ThreadPoolExecutor:
+    return futures.ThreadPoolExecutor(count, "skerry-tiles")
+
+
 class _Run:
-    """A form, bound to its memory for the length of one instruction."""
+    """A nest, bound to its memory for one instruction and one thread."""
 
     def __init__(
-        self, runner: StageRunner, form: _Form, arrays: list[np.ndarray], arguments: Sequence[Any]
+        self, runner: StageRunner, form: Form, nest: Nest, blocks: list[Any], arguments: Any
     ) -> None:
-        self._runner, self._form, self._arguments = runner, form, arguments
-        lowered, members = form.lowered, runner.stage.members
-        constants = np.zeros(CONSTANT_BYTES * len(lowered.constants) + 1, np.uint8)
-        for k, (member, place, dtype) in enumerate(lowered.constants):
-            into = np.ndarray((), dtype, constants, k * CONSTANT_BYTES)
-            if place is not None:
-                into[()] = arguments[member][place]
-            elif member >= 0 and isinstance(step := members[member].step, Generate):
-                into[()] = step.function([], *arguments[member])
-        self._scratch = memory.Scratch(lowered.scratch)
-        # A ring of a tile or two is scratch like any other. A larger one is counted as an array is.
-        is_large = lowered.delayed_bytes > _SMALL_RING
-        ring = (memory.empty if is_large else np.empty)((lowered.delayed_bytes,), np.dtype("B"))
-        self.memory = [self._scratch.bytes, constants, memory.poisoned(ring), *arrays]
+        self._runner, self._form, self._nest, self._arguments = runner, form, nest, arguments
+        self._scratch, self.memory = memory.Scratch(nest.scratch), list(blocks)
+        for k, offset in nest.offsets.items():
+            self.memory[k] = self._scratch.bytes[offset:]
         self._addresses = np.array([memory.address(block) for block in self.memory], np.uint64)
         self._functions = {
             call.member: self._function(call.member)
-            for call in lowered.calls
+            for call in nest.calls
             if type(call) is KernelCall
         }
         self.errors: dict[int, Exception] = {}
 
-    def tiles(self, start: int, stop: int) -> list[int]:
-        """Run tiles whose frames are worked out together. Returns the last one's."""
-        frames = _frames(self._form, start // _FRAMES)
-        first, step = memory.address(frames), frames.strides[0]
-        addresses, blocks, loops = memory.address(self._addresses), self.memory, self._form.loops
-        cancellation_point = self._runner.worker.cancellation_point
-        for index in range(start % _FRAMES, (stop - 1) % _FRAMES + 1):
-            cancellation_point()
-            spill.trim()
-            row, frame = frames[index].tolist(), first + index * step
-            for call in self._form.lowered.calls:
-                if isinstance(call, KernelCall):
-                    if row[call.bounds.start - 1]:
-                        self._kernel(call, row)
-                elif loop := loops.get(call):
-                    loop(call.table, frame, addresses, 0)
-                elif call.compiles and (loop := cache.find(call.request)):
-                    loops[call] = loop
-                    loop(call.table, frame, addresses, 0)
-                else:
-                    call.through_numpy(row, blocks)
-        return row
+    def take(self, tiles: range, between: Callable[[], None]) -> None:
+        """If every call is compiled, many tiles run with no Python between them."""
+        is_native = [type(call) for call in self._nest.calls] == [bytes] and not spill.mapped
+        start, most = tiles.start, self._form.tiles_a_call if is_native else 1
+        while start < tiles.stop:
+            between()
+            frames = self._nest.frames_from(start)[: min(most, tiles.stop - start)]
+            self.run(frames)
+            start += len(frames)
+
+    def run(self, frames: np.ndarray) -> None:
+        spill.trim()
+        nest, row = self._nest, list[int]()
+        for call in nest.calls:
+            if type(call) is bytes:
+                assert isinstance(nest, CompiledNest)
+                addresses = memory.address(self._addresses)
+                nest.run_tiles(call, memory.address(frames), addresses, len(frames))
+                continue
+            row = row or frames[0].tolist()
+            if isinstance(call, Interpreted):
+                call.call.through_numpy(row[call.box], row, self.memory)
+            elif isinstance(call, KernelCall) and row[call.bounds.start - 1]:
+                self._kernel(call, row)
 
     def _kernel(self, call: KernelCall, row: list[int]) -> None:
         member, bounds, operands, result = call
@@ -195,14 +238,14 @@ class _Streamed(Lazy):
     ) -> None:
         self.shape, self.dtype = runner.wanted[0]
         self._runner, self._shards, self._arguments = runner, shards, arguments
-        self._run: tuple[_Form, _Run] | None = None
+        self._run: tuple[Form, Nest, _Run] | None = None
         self._last: tuple[int, np.ndarray] | None = None
 
     def read(self, box: Box) -> np.ndarray:
         out, loops = np.empty(extent(box), self.dtype), self._runner.stage.sinks[0].loops
         if not out.size:
             return out
-        form, run = self._run = self._run or self._start(out.shape)
+        form, nest, run = self._run = self._run or self._start(out.shape)
         ranges = [range(1)] * len(form.grid)
         for side, k in zip(box, loops):
             if k is not None:
@@ -212,17 +255,19 @@ class _Streamed(Lazy):
             for place, count in zip(index, form.grid, strict=True):
                 number = number * count + place
             if not self._last or self._last[0] != number:
-                row = run.tiles(number, number + 1)
+                self._runner.worker.cancellation_point()
+                run.run(frames := nest.frames_from(number)[:1])
                 for error in run.errors.values():
                     raise error
-                self._last = number, form.lowered.tile.array(row, run.memory)
+                assert form.lowered.tile
+                self._last = number, form.lowered.tile.array(frames[0].tolist(), run.memory)
             starts = (0 if k is None else index[k] * form.extents[k] for k in loops)
             tile = tuple(slice(a, a + n) for a, n in zip(starts, self._last[1].shape))
             if (common := intersect(tile, box)) is not None:
                 inside(out, relative(common, box))[...] = self._last[1][relative(common, tile)]
         return out
 
-    def _start(self, first: tuple[int, ...]) -> tuple[_Form, _Run]:
+    def _start(self, first: tuple[int, ...]) -> tuple[Form, Nest, _Run]:
         """Readers mostly ask for blocks of one shape, so tiles are cut to suit the first."""
         stage, extents = self._runner.stage, self._runner.stage.extents
         if stage.any_tiles:
@@ -232,4 +277,6 @@ class _Streamed(Lazy):
                     suited[k] = own[-1].stop - own[-1].start
             extents = tuple(suited)
         form = self._runner.form(extents)
-        return form, _Run(self._runner, form, self._shards, self._arguments)
+        nest = form.nest(self._runner.worker)
+        blocks = self._runner.blocks(form, self._shards, self._arguments)
+        return form, nest, _Run(self._runner, form, nest, blocks, self._arguments)

@@ -7,13 +7,13 @@ needs no more slots than copying all that are due, and what is left is copied at
 
 import heapq
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from skerry.plan.kernel import Shape
-from skerry.worker.stages.boxes import Spans
+from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.patches import Patch, dense_strides
 
 
@@ -25,47 +25,83 @@ class Read(NamedTuple):
     itemsize: int
 
 
-class Delay(NamedTuple):
-    """The arrays have an entry for each tile, in the order in which the tiles run."""
+class Delay:
+    """For each tile, the `slot` that holds its cell, and which cell is copied after it.
 
-    slots: int
-    slot: np.ndarray  # that holds the tile's own cell
-    copied: np.ndarray  # a tile whose cell is copied after this one, or -1
-    left: list[int]  # the tiles whose cells are copied at the end
+    Each of the `parts` has slots of its own, and leaves to the end any cell that another part uses.
+    """
+
+    def __init__(
+        self,
+        grid: Shape,
+        parts: Sequence[range],
+        shape: Shape,
+        itemsize: int,
+        cells: Spans,
+        reads: Iterable[Read],
+    ) -> None:
+        self._grid, self._cells, count = grid, cells, math.prod(grid)
+        cell_of, first_use, last_use = _uses(grid, shape, itemsize, cells, reads)
+        slot, self._copied, self.slots = np.zeros(count, np.int64), np.full(count, -1), 0
+        self._left: list[int] = []
+        slot_of: dict[int, int] = {}
+        for part in parts:
+            free: list[int] = []
+            waiting: list[tuple[int, int]] = []  # when a cell is due, and the tile that wrote it
+            for tile in part:
+                if (cell := cell_of[tile]) >= 0 and cell not in slot_of:
+                    slot_of[cell] = free.pop() if free else self.slots
+                    self.slots = max(self.slots, slot_of[cell] + 1)
+                    # A single number has no side that could be empty, so no tile can copy it.
+                    is_local = cells and first_use[cell] >= part.start
+                    heapq.heappush(waiting, (last_use[cell] if is_local else count, tile))
+                slot[tile] = slot_of.get(cell, 0)
+                if waiting and waiting[0][0] <= tile:
+                    self._copied[tile] = writer = heapq.heappop(waiting)[1]
+                    free.append(int(slot[writer]))
+            self._left += [writer for _, writer in waiting]
+        self.slot = slot.reshape(grid)
+
+    def of_copied(self, column: np.ndarray) -> np.ndarray:
+        """For each tile, what a column has for the tile whose cell it copies."""
+        return np.broadcast_to(column, self._grid).ravel()[self._copied].reshape(self._grid)
+
+    def copied_cells(self) -> Spans:
+        is_due = self._copied.reshape(self._grid) >= 0
+        return tuple(
+            Span(self.of_copied(span.start), self.of_copied(span.stop) * is_due)
+            for span in self._cells
+        )
+
+    def left(self) -> Iterator[tuple[int, tuple[tuple[int, int], ...]]]:
+        """The tiles whose cells are copied at the end, and their boxes."""
+        starts = _by_tile(self._grid, [span.start for span in self._cells])
+        stops = _by_tile(self._grid, [span.stop for span in self._cells])
+        for tile in self._left:
+            yield tile, tuple(zip(starts[tile].tolist(), stops[tile].tolist()))
 
 
-def at_once(grid: Shape) -> Delay:
-    """For tiles that each have a cell of their own, and read no other."""
-    count = math.prod(grid)
-    return Delay(1, np.zeros(count, np.int64), np.arange(count), [])
-
-
-def delay(grid: Shape, shape: Shape, itemsize: int, cells: Spans, reads: Iterable[Read]) -> Delay:
-    count, sides = math.prod(grid), np.array([max(1, span.longest) for span in cells], np.int64)
-    last_use = np.full([-(-n // side) for n, side in zip(shape, sides)], -1)
+def _uses(
+    grid: Shape, shape: Shape, itemsize: int, cells: Spans, reads: Iterable[Read]
+) -> tuple[list[int], list[int], list[int]]:
+    """The cell that each tile writes, or -1, and the first and the last tile to use each cell."""
+    sides = np.array([max(1, span.longest) for span in cells], np.int64)
     firsts = _by_tile(grid, [span.first for span in cells])
     writers = np.flatnonzero(_by_tile(grid, [span.length for span in cells]).all(axis=1))
     uses = [(writers, firsts[writers], firsts[writers])]
     uses += [_elements_read(grid, shape, itemsize, read) for read in reads]
     rows = [np.column_stack([tiles, low // sides, high // sides + 1]) for tiles, low, high in uses]
-    for tile, *ends in np.unique(np.concatenate(rows), axis=0).tolist():
-        last_use[tuple(map(slice, ends[: len(shape)], ends[len(shape) :]))] = tile
-
-    cell_of = np.full(count, -1)
-    cell_of[writers] = firsts[writers] // sides @ np.array(dense_strides(last_use.shape, 1), int)
-    slot, copied, due = np.zeros(count, np.int64), np.full(count, -1), last_use.ravel().tolist()
-    slot_of: dict[int, int] = {}
-    free: list[int] = []
-    waiting: list[tuple[int, int]] = []  # when a cell is due, and the first tile to write it
-    for tile, cell in enumerate(cell_of.tolist()):
-        if cell >= 0 and cell not in slot_of:
-            slot_of[cell] = free.pop() if free else len(waiting)
-            heapq.heappush(waiting, (due[cell], tile))
-        slot[tile] = slot_of.get(cell, 0)
-        if waiting and waiting[0][0] <= tile:
-            copied[tile] = writer = heapq.heappop(waiting)[1]
-            free.append(slot[writer])
-    return Delay(int(slot.max()) + 1, slot, copied, [writer for _, writer in waiting])
+    boxes = [
+        (tile, tuple(map(slice, ends[: len(shape)], ends[len(shape) :])))
+        for tile, *ends in sorted(set(map(tuple, np.concatenate(rows).tolist())))
+    ]
+    counts = tuple(-(-n // side) for n, side in zip(shape, sides.tolist()))
+    first_use, last_use = np.zeros(counts, int), np.zeros(counts, int)
+    for (late, box), (early, other) in zip(boxes, reversed(boxes)):
+        last_use[box], first_use[other] = late, early
+    cell_of = np.full(math.prod(grid), -1)
+    cell_of[writers] = firsts[writers] // sides @ np.array(dense_strides(counts, 1), int)
+    return cell_of.tolist(), first_use.ravel().tolist(), last_use.ravel().tolist()
 
 
 def _elements_read(

@@ -1,0 +1,87 @@
+"""A stage, lowered for one size of tile, and the choice between its plain and its compiled nest."""
+
+import math
+import time
+from functools import cached_property, lru_cache
+
+from skerry.plan.stages import Stage
+from skerry.units import MiB
+from skerry.worker.context import Worker
+from skerry.worker.loops import cache
+from skerry.worker.stages.boxes import Boxes
+from skerry.worker.stages.lowering import lower
+from skerry.worker.stages.nests import CompiledNest, Nest
+from skerry.worker.stages.passes import Pass
+
+# What a step costs on NumPy, roughly, in seconds: for each call, and for each element.
+_CALL, _ELEMENT = 1.5e-6, 5e-10
+WORTH_COMPILING = 2e-3  # once NumPy would have spent this long on a stage, in all of its runs
+_WORTH_WAITING = 5e-3  # if NumPy would take this long over one run
+_LONGEST_WAIT, _POLL = 5.0, 5e-4
+WORTH_A_THREAD = 2**19  # elements of the largest member
+_ELEMENTS_A_CALL = 2**22  # after so many, a worker looks for a cancellation
+_SPARE = 4 * MiB  # that each core may use beyond what the driver has allowed for
+
+
+class Form:
+    def __init__(self, stage: Stage, rank: int, extents: tuple[int, ...], cores: int) -> None:
+        boxes = Boxes(stage, rank, extents)
+        self.extents, self.grid, self.shapes = extents, boxes.grid, boxes.shapes
+        self.count = math.prod(self.grid)
+        tile = max(math.prod([span.longest for span in spans]) for spans in boxes.needed.values())
+        self.tiles_a_call = max(1, _ELEMENTS_A_CALL // max(1, tile))
+        parts = max(1, min(cores, self.count, self.count * tile // WORTH_A_THREAD))
+        self.lowered = lower(stage, rank, boxes, parts)
+        # Cells that two parts use wait until both have ended, and might be most of the result.
+        if parts > 1 and sum(self.lowered.storage.shared.values()) > stage.scratch + parts * _SPARE:
+            self.lowered = lower(stage, rank, boxes, 1)
+        self._allowed = stage.scratch + _SPARE
+        self._seconds = self.count * sum(
+            call.weight
+            * (_CALL * len(call.regions) + _ELEMENT * math.prod(x.longest for x in call.spans))
+            for call in self.lowered.calls
+            if isinstance(call, Pass) and call.compiles
+        )
+        self._spent, self._is_linked, self._has_waited = 0.0, False, False
+
+    def nest(self, worker: Worker) -> Nest:
+        """The one for the next run. It waits for the compiler no longer than NumPy would take."""
+        self._spent += self._seconds
+        if not self._is_linked and self._seconds and self._spent >= WORTH_COMPILING:
+            self._is_linked = self._compiled.link()
+            if not (self._is_linked or self._has_waited) and self._seconds >= _WORTH_WAITING:
+                give_up = time.monotonic() + min(self._seconds, _LONGEST_WAIT)
+                while (
+                    any(map(cache.is_coming, self._compiled.requests))
+                    and time.monotonic() < give_up
+                ):
+                    worker.cancellation_point()
+                    worker.note_work()
+                    time.sleep(_POLL)
+                self._is_linked, self._has_waited = self._compiled.link(), True
+        return self._compiled if self._is_linked else self._plain
+
+    def ask(self) -> None:
+        if not self._is_linked and self._seconds >= _WORTH_WAITING:
+            self._is_linked = self._compiled.link()
+
+    @cached_property
+    def _plain(self) -> Nest:
+        return Nest(self.lowered)
+
+    @cached_property
+    def _compiled(self) -> CompiledNest:
+        swept = CompiledNest(self.lowered, is_swept=True)
+        if swept.scratch <= self._allowed or swept.scratch <= self._plain.scratch:
+            return swept
+        return CompiledNest(self.lowered, is_swept=False)
+
+
+# A loop's stages are used again and again, but a long program must not fill a worker with them.
+form = lru_cache(maxsize=256)(Form)
+
+
+def is_large(stage: Stage) -> bool:
+    """Whether it might be worth waiting for, as far as can be told without lowering it."""
+    largest = max(x.shard_bytes // x.dtype.itemsize for x in stage.specs if x.dtype.itemsize)
+    return _ELEMENT * largest * len(stage.members) >= _WORTH_WAITING

@@ -1,0 +1,210 @@
+"""A lowered stage as a loop nest: the order of its calls, and the place of each buffer.
+
+The plain nest takes one call after another, on NumPy. The compiled nest sweeps the same passes.
+They give the same bits, and a tile leaves nothing in scratch, so either can take any tile.
+"""
+
+import ctypes
+import itertools
+import math
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import NamedTuple, cast
+
+import numpy as np
+
+from skerry.units import KiB
+from skerry.worker import memory
+from skerry.worker.loops import cache
+from skerry.worker.loops.nest import Entry, Header, Tiles
+from skerry.worker.loops.nest import Nest as Loops
+from skerry.worker.stages import sweeps
+from skerry.worker.stages.calls import Frames, KernelCall, has_elements
+from skerry.worker.stages.lowering import Lowered
+from skerry.worker.stages.passes import Pass
+from skerry.worker.stages.patches import Patch
+from skerry.worker.stages.sweeps import Sweep, Track
+
+_FRAMES = 512  # tiles whose frames are worked out together
+_FEW_WORDS = 4096  # a nest keeps all of its frames if they are no larger
+_LINE = 64  # bytes
+_AHEAD = 2 * KiB  # how far along its rows a pass prefetches, unless it is swept
+_CACHED = 512 * KiB  # an array no larger than this is not worth prefetching
+_NEAR = 64 * KiB  # nor is an operand this close to one that is prefetched
+
+
+class Interpreted(NamedTuple):
+    call: Pass
+    box: slice  # of the frame
+
+
+Call = KernelCall | Interpreted | bytes  # the last is a table for `Tiles`
+
+
+@lru_cache(maxsize=16)
+def _frames(frames: Frames, block: int) -> np.ndarray:
+    return frames.rows(block * _FRAMES, min(math.prod(frames.grid), (block + 1) * _FRAMES))
+
+
+class Nest:
+    """`calls` is what each tile takes, and `offsets` has where each buffer starts in scratch."""
+
+    def __init__(self, lowered: Lowered) -> None:
+        self._lowered = lowered
+        self.frames = Frames(lowered.frames.grid, lowered.frames.columns)
+        self._users: dict[int, set[int]] = {block: set() for block in lowered.storage.buffers}
+        for k, call in enumerate(lowered.calls):
+            for patch in (*(read.patch for read in call.reads), *call.writes):
+                self._users.get(patch.block.number, set()).add(k)
+        if lowered.tile:  # a reader takes it once the calls have ended
+            self._users.get(lowered.tile.patch.block.number, set()).add(len(lowered.calls))
+        self._sizes = dict(lowered.storage.buffers)
+        self._lives = {k: (min(x, default=0), max(x, default=0)) for k, x in self._users.items()}
+        self.calls = self._arranged()
+        self.offsets, self.scratch = self._placed()
+        count = math.prod(self.frames.grid)
+        is_few = count * len(self.frames.columns) <= _FEW_WORDS
+        self._few_frames = self.frames.rows(0, count) if is_few else None
+
+    def frames_from(self, tile: int) -> np.ndarray:
+        """The frames of this tile and of some that follow it."""
+        if self._few_frames is not None:
+            return self._few_frames[tile:]
+        return _frames(self.frames, tile // _FRAMES)[tile % _FRAMES :]
+
+    def _arranged(self) -> list[Call]:
+        return list(map(self._interpreted, self._lowered.calls))
+
+    def _interpreted(self, call: KernelCall | Pass) -> Call:
+        if isinstance(call, KernelCall):
+            return call
+        column = self.frames.box(call.spans)
+        return Interpreted(call, slice(column, column + 2 * len(call.spans)))
+
+    def _placed(self) -> tuple[dict[int, int], int]:
+        """Buffers take the places of those that no later call reads, which are still in cache."""
+        places: dict[int, tuple[int, int]] = {}
+        live: list[int] = []
+        for block in sorted(self._lives, key=self._lives.__getitem__):
+            live = [other for other in live if self._lives[other][1] >= self._lives[block][0]]
+            start, size = 0, -(-self._sizes[block] // _LINE) * _LINE
+            for begin, end in sorted(places[other] for other in live):
+                start = end if begin < start + size else start
+            places[block] = start, start + size
+            live.append(block)
+        end = max((stop for _, stop in places.values()), default=0)
+        return {block: start for block, (start, _) in places.items()}, end
+
+
+class CompiledNest(Nest):
+    """It can be used once `link` has found all of its `requests`."""
+
+    def __init__(self, lowered: Lowered, is_swept: bool) -> None:
+        self._is_swept = is_swept
+        super().__init__(lowered)
+
+    def _arranged(self) -> list[Call]:
+        self.requests: list[cache.Request] = [Tiles()]
+        self._tables: list[np.ndarray] = []
+        self._programs: dict[int, list[Sweep]] = {}  # by their places among the calls
+        calls: list[Call] = []
+        lowered, first = self._lowered, 0
+        for compiles, run in itertools.groupby(
+            lowered.calls, lambda x: isinstance(x, Pass) and x.compiles
+        ):
+            group = list(run)
+            if compiles:
+                passes = [call for call in group if isinstance(call, Pass)]
+                program = [Sweep([Track(call, call.loops()) for call in passes])]
+                if self._is_swept:
+                    program = list(sweeps.plan(passes, lowered.aliases, self._users, first))
+                self._programs[len(calls)] = program
+                calls.append(b"")
+                for sweep in program:
+                    self._add(sweep, first)
+                    first += len(sweep.tracks)
+            else:
+                calls += map(self._interpreted, group)
+                first += len(group)
+        return calls
+
+    def link(self) -> bool:
+        loops = [cache.find(request) for request in self.requests]
+        if not all(loops):
+            return False
+        codes = (ctypes.cast(loop, ctypes.c_void_p).value for loop in loops[1:])  # type: ignore[arg-type]
+        entries = zip(codes, map(memory.address, self._tables))
+        for place, program in self._programs.items():
+            table = [len(program), len(self.frames.columns)]
+            for sweep in program:
+                table += sweep.steps, len(sweep.tracks)
+                table += itertools.chain(*itertools.islice(entries, len(sweep.tracks)))  # type: ignore[arg-type]
+            self.calls[place] = np.array(table, np.uint64).tobytes()
+        self.run_tiles = cast(cache.Loop, loops[0])
+        return True
+
+    def _add(self, sweep: Sweep, first: int) -> None:
+        last = first + len(sweep.tracks) - 1
+        for block, (born, dies) in self._lives.items() if sweep.step else ():
+            fold = sweep.folds.get(block)
+            self._sizes[block] = (fold and fold.nbytes) or self._sizes[block]
+            # Passes that take turns all need their buffers at once, but for strips.
+            if born <= last and first <= dies and not (fold and fold.is_strip):
+                self._lives[block] = min(born, first), max(dies, last)
+        boxes = list(map(self._box, sweep.tracks))
+        fetched: list[Patch] = []
+        for number, track in enumerate(sweep.tracks):
+            call, loops = track.call, track.loops
+            fetches = tuple(k for k in range(len(call.operands)) if self._fetches(call, k, fetched))
+            folded = tuple(
+                k
+                for k, used in enumerate(call.used)
+                if any(x.block.number in sweep.folds for x in used)
+            )
+            nest = Loops(call.walks(loops[-1]), len(loops), track.swept, folded, fetches)
+            self.requests.append(call.request(nest, loops))
+            entries = [
+                [self._entry(sweep, number, boxes, patch) for patch in patches]
+                for patches in call.operands
+            ]
+            table = list(Header(len(call.regions), boxes[number], sweep.step, track.lag))
+            for box, holders in call.regions:
+                for loop in loops:
+                    table += loop.side(box)
+                for words, k in zip(entries, holders):
+                    table += words[k]
+            self._tables.append(np.array(table, np.int64))
+
+    def _box(self, track: Track) -> int:
+        """The column of the frame at which its loops' bounds start."""
+        bounds = [end for loop in track.loops for end in loop.span(track.call.spans)]
+        bounds[1] = bounds[1] * has_elements(track.call.spans)
+        return self.frames.add(*bounds)
+
+    def _entry(self, sweep: Sweep, number: int, boxes: Sequence[int], patch: Patch) -> list[int]:
+        track = sweep.tracks[number]
+        ahead = _AHEAD if track.swept is None else sweep.step * track.loop.stride(patch)
+        entry = Entry(*patch.block, patch.offset, ahead)
+        if fold := sweep.folds.get(patch.block.number):
+            # A strip's rows are counted from this pass's own start, and a ring's from its writer's.
+            origin = number if fold.is_strip else fold.writer
+            entry = entry._replace(
+                row=0 if fold.is_strip else fold.shifts.get((number, patch), 0),
+                first=boxes[origin] + 2 * (sweep.tracks[origin].swept or 0),
+                turns=-fold.rows,
+                pitch=fold.pitch,
+            )
+        return [*entry, *(loop.stride(patch) for loop in track.loops)]
+
+    def _fetches(self, call: Pass, k: int, fetched: list[Patch]) -> bool:
+        """Whether an operand is the first in its sweep to bring some of a large array."""
+        patch, aliases = call.operands[k][call.regions[0][1][k]], self._lowered.aliases
+        block = aliases.get(patch.block.number, patch.block.number)
+        if self._lowered.storage.arrays.get(block, 0) <= _CACHED or call.dtypes[k].itemsize < 4:
+            return False
+        for other in fetched:
+            is_same = aliases.get(other.block.number, other.block.number) == block
+            if is_same and abs(other.offset - patch.offset) < _NEAR:
+                return False
+        fetched.append(patch)
+        return True

@@ -1,0 +1,329 @@
+"""The calls that can be compiled: a fused expression, the reduction of an axis, and a product.
+
+Each is a loop nest over a box of its domain, in which every operand is a list of patches. Each can
+also run on NumPy, with the same bits.
+"""
+
+import itertools
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Hashable, Sequence
+from functools import cached_property
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from skerry.ops.products import ShortProduct
+from skerry.ops.reductions import Reduce
+from skerry.plan.kernel import Shape, ShapeDtype
+from skerry.worker.loops import products, reductions
+from skerry.worker.loops.cache import Request
+from skerry.worker.loops.fused import FusedLoop
+from skerry.worker.loops.ir import COMPILED, Line, interpret
+from skerry.worker.loops.nest import Nest
+from skerry.worker.stages.boxes import Span, Spans
+from skerry.worker.stages.calls import Operand
+from skerry.worker.stages.patches import Patch, strided
+from skerry.worker.stages.writeback import Read
+
+MOST_REGIONS = 256
+_SHORT_ROW = 4  # elements. With fewer, it is quicker to gather along another dimension
+
+Sides = tuple[tuple[int, int], ...]
+Region = tuple[Sides, Sequence[int]]  # its box, and which of each operand's patches holds it
+
+
+class Loop(NamedTuple):
+    """Goes through neighbouring dimensions as through one. A domain of one element has none."""
+
+    dims: tuple[int, ...]
+    inner: int  # the elements within one index of the first
+    longest: int  # in any tile
+
+    def side(self, box: Sides) -> tuple[int, int]:
+        start, stop = box[self.dims[0]] if self.dims else (0, 1)
+        return start * self.inner, stop * self.inner
+
+    def span(self, spans: Spans) -> tuple[Any, Any]:
+        """Its start and its stop, for each tile."""
+        if not self.dims:
+            return 0, 1
+        span = spans[self.dims[0]]
+        return span.first * self.inner, (span.first + span.length) * self.inner
+
+    def stride(self, patch: Patch) -> int:
+        return patch.strides[self.dims[-1]] if self.dims else 0
+
+
+class Pass(ABC):
+    """Its last `outputs` operands are written, and each of those is one patch."""
+
+    inner_loops = 1  # that its compiled code goes through in an order of its own
+    outputs = 1
+    terms: int | None = None  # the dimension that it reduces
+    is_pointwise = False  # it reads all that an element needs before it writes that element
+    weight = 1  # calls of NumPy's for each region
+
+    def __init__(
+        self, shape: Shape, spans: Spans, operands: list[list[Patch]], dtypes: Sequence[Any]
+    ) -> None:
+        self.shape, self.spans, self.operands = shape, spans, operands
+        self.dtypes = list(map(np.dtype, dtypes))
+        self.compiles = all(dtype.char in COMPILED for dtype in self.dtypes)
+        self.writes = [patch for (patch,) in operands[-self.outputs :]]
+        self._loops: dict[int | None, list[Loop]] = {}
+
+    @cached_property
+    def regions(self) -> list[Region]:
+        """The largest comes first, so that it is the one to bring the data into the cache."""
+        if all(len(patches) == 1 for patches in self.operands):
+            return [(self.writes[0].box, [0] * len(self.operands))]
+        edges = _edges([patch for patches in self.operands for patch in patches])
+        holders = np.zeros((len(self.operands), *(len(ends) - 1 for ends in edges)), int)
+        for k, patches in enumerate(self.operands):
+            for number, patch in enumerate(patches[1:], 1):
+                cells = (slice(*map(ends.index, side)) for ends, side in zip(edges, patch.box))
+                holders[k, ...][tuple(cells)] = number
+        boxes = itertools.product(*map(itertools.pairwise, edges))
+        regions = zip(boxes, holders.reshape(len(self.operands), -1).T.tolist())
+        return sorted(regions, key=lambda region: -math.prod([b - a for a, b in region[0]]))
+
+    @cached_property
+    def used(self) -> list[list[Patch]]:
+        """Of each operand, the patches that others do not wholly hide."""
+        holders = zip(*(numbers for _, numbers in self.regions))
+        return [[x[k] for k in set(numbers)] for x, numbers in zip(self.operands, holders)]
+
+    @cached_property
+    def reads(self) -> set[Read]:
+        inputs = zip(self.used[: -self.outputs], self.dtypes)
+        return {Read(patch, self.spans, dtype.itemsize) for used, dtype in inputs for patch in used}
+
+    def loops(self, alone: int | None = None) -> list[Loop]:
+        """Outermost first. The dimension `alone` is not merged with any other."""
+        if alone not in self._loops:
+            loops: list[Loop] = []
+            for d in reversed(range(len(self.shape))):
+                longest = self.spans[d].longest
+                if self.shape[d] == 1 and d != self.terms:
+                    continue
+                if loops and not {d, loops[0].dims[0]} & {alone, self.terms}:
+                    dims, inner = loops[0].dims, loops[0].inner * self.shape[loops[0].dims[0]]
+                    if self._follows(d, loops[0], inner):
+                        loops[0] = Loop((d, *dims), inner, longest * inner)
+                        continue
+                loops.insert(0, Loop((d,), 1, longest))
+            self._loops[alone] = self._ordered(loops) if loops else [Loop((), 1, 1)]
+        return self._loops[alone]
+
+    def walks(self, row: Loop) -> str:
+        """See `Nest`. A patch that is one element wide may have any stride."""
+        walks = ""
+        for k, (used, dtype) in enumerate(zip(self.used, self.dtypes)):
+            is_read = k < len(self.used) - self.outputs
+            steps = {row.stride(x) for x in used if row.side(x.box)[1] - row.side(x.box)[0] > 1}
+            if is_read and not any(any(patch.strides) for patch in used):
+                walks += "c"
+            else:
+                walks += (
+                    "u" if steps <= {dtype.itemsize} else "z" if steps == {0} and is_read else "g"
+                )
+        return walks
+
+    def through_numpy(self, tile: Sequence[int], row: Sequence[int], memory: Sequence[Any]) -> None:
+        """`tile` has the start and the stop of each of its spans."""
+        for box, holders in self.regions:
+            starts = [max(start, a) for start, (a, _) in zip(tile[::2], box)]
+            shape = [min(stop, b) - start for start, stop, (_, b) in zip(starts, tile[1::2], box)]
+            if min(shape, default=1) > 0:
+                arrays = []
+                for patches, k, dtype in zip(self.operands, holders, self.dtypes):
+                    _, (number, shift), offset, strides = patches[k]
+                    offset += row[shift] + sum([a * step for a, step in zip(starts, strides)])
+                    lengths = [n if step else 1 for n, step in zip(shape, strides)]
+                    arrays.append(np.ndarray(lengths, dtype, memory[number], offset, strides))
+                self._apply(arrays, shape)
+
+    @abstractmethod
+    def request(self, nest: Nest, loops: list[Loop]) -> Request: ...
+
+    @abstractmethod
+    def _ordered(self, loops: list[Loop]) -> list[Loop]:
+        """As its compiled code wants them."""
+
+    @abstractmethod
+    def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
+        """The arrays have length 1 where they are broadcast."""
+
+    def _follows(self, d: int, loop: Loop, inner: int) -> bool:
+        """Whether one index of `d` starts where the loop ends, in every tile and operand."""
+        whole, outer = (0, self.shape[loop.dims[0]]), loop.dims[0]
+        return all(
+            patch.box[outer] == whole and patch.strides[d] == loop.stride(patch) * inner
+            for patches in self.operands
+            for patch in patches
+        ) and bool((self.spans[outer].length == whole[1]).all())
+
+
+class Map(Pass):
+    """A fused expression. Its operands are its leaves and then its results."""
+
+    is_pointwise = True
+
+    def __init__(
+        self,
+        lines: tuple[Line, ...],
+        results: tuple[int, ...],
+        shape: Shape,
+        spans: Spans,
+        operands: list[list[Patch]],
+    ) -> None:
+        self._lines, self._results = lines, results
+        self.outputs, self.weight = len(results), len(lines)
+        leaves = [line.dtype for line in lines if line.name == "leaf"]
+        super().__init__(shape, spans, operands, [*leaves, *(lines[k].dtype for k in results)])
+
+    def request(self, nest: Nest, loops: list[Loop]) -> Request:
+        return FusedLoop(nest, self._lines, self._results)
+
+    def _ordered(self, loops: list[Loop]) -> list[Loop]:
+        def length(loop: Loop) -> int:
+            widest = max(b - a for a, b in (loop.side(box) for box, _ in self.regions))
+            return min(widest, loop.longest, _SHORT_ROW)
+
+        return _with_last(loops, max(reversed(loops), key=length))
+
+    def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
+        values = interpret(self._lines, arrays, self._results)
+        if len(values) > 1:  # one may be a leaf, which another is about to be written over
+            values = [x if x.base is None else x.copy() for x in values]
+        for out, value in zip(arrays[-len(values) :], values):
+            out[...] = value
+
+
+class Copy(Map):
+    """Each patch is a region, and later ones are written over earlier ones."""
+
+    is_pointwise = False
+
+    def __init__(
+        self, shape: Shape, spans: Spans, source: list[Patch], into: list[Patch], dtype: np.dtype
+    ) -> None:
+        super().__init__((Line("leaf", dtype.char, (0,)),), (0,), shape, spans, [source, into])
+        self.dtypes = [dtype, dtype]
+        self.regions = [(patch.box, (k, 0)) for k, patch in enumerate(source)]
+
+
+class Reduction(Pass):
+    """Reduces as much of one axis as the tile has. Its domain is its operand's.
+
+    If it `adds`, its output has a total already, which must not depend on the order of its terms.
+    """
+
+    terms: int
+    weight = 4
+
+    def __init__(
+        self,
+        kernel: Reduce,
+        shape: Shape,
+        spans: Spans,
+        operands: list[Patch],
+        dtypes: Any,
+        adds: bool,
+    ) -> None:
+        self._kernel, (self.terms,), self._adds = kernel, kernel.axes, adds
+        super().__init__(shape, spans, [[patch] for patch in operands], dtypes)
+        is_dense = operands[0].strides[self.terms] == self.dtypes[0].itemsize
+        rest = [span.longest for d, span in enumerate(spans) if d != self.terms]
+        self._along = (is_dense and spans[self.terms].longest > 1) or max(rest, default=1) <= 1
+        self.inner_loops = 1 if self._along else 2
+
+    def request(self, nest: Nest, loops: list[Loop]) -> Request:
+        given, result = (dtype.char for dtype in self.dtypes)
+        zero, monoid = "-0.0" if self._kernel.neutral else "0.0", self._kernel.monoid
+        terms = reductions.few_terms(self.spans[self.terms].longest, self._along)
+        return reductions.Reduction(
+            nest, monoid, given, result, zero, self._along, terms, self._adds
+        )
+
+    def _ordered(self, loops: list[Loop]) -> list[Loop]:
+        (terms,) = (loop for loop in loops if loop.dims == (self.terms,))
+        if self._along:
+            return _with_last(loops, terms)
+
+        def merit(loop: Loop) -> tuple[int, bool]:
+            is_dense = loop.stride(self.operands[0][0]) == self.dtypes[0].itemsize
+            return min(loop.longest, 2) + (loop.longest >= _SHORT_ROW), is_dense
+
+        return _with_last(loops, terms, max((x for x in loops[::-1] if x != terms), key=merit))
+
+    def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
+        terms, out = arrays
+        add = self._kernel.tiled([tuple(shape)], ShapeDtype(out.shape, out.dtype))
+        first = int(self._adds)  # the kernel goes on from `out` unless it has the first term
+        add((first, first + shape[self.terms]), [np.broadcast_to(terms, shape)], out)
+
+
+class Product(Pass):
+    """Its domain is its result's, and then the terms. See `loops.products`."""
+
+    inner_loops = 3
+    terms: int
+
+    def __init__(self, shape: Shape, spans: Spans, operands: list[Patch], dtype: np.dtype) -> None:
+        self.terms, self.weight = len(shape) - 1, 2
+        super().__init__(shape, spans, [[patch] for patch in operands], [dtype] * 3)
+        a, b, out = operands
+        free = [loop for loop in super().loops() if loop.dims != (self.terms,)]
+        # The factors commute, so either may be the one that changes from column to column.
+        if free and free[-1].stride(a):
+            self.operands[:2], a, b = ([b], [a]), b, a
+        self.compiles &= bool(free) and (
+            [free[-1].stride(x) for x in (a, b, out)] == [0, dtype.itemsize, dtype.itemsize]
+            and free[-1].longest >= _SHORT_ROW
+        )
+        self._loops.clear()
+
+    def request(self, nest: Nest, loops: list[Loop]) -> Request:
+        return products.Product(nest._replace(walks="zuu"), self.dtypes[0].char)
+
+    def _ordered(self, loops: list[Loop]) -> list[Loop]:
+        *free, terms = loops
+        rows = [loop for loop in free[:-1] if not loop.stride(self.operands[1][0])]
+        row = max(rows, key=lambda loop: loop.longest, default=Loop((), 1, 1))
+        return _with_last(loops, row, terms, *free[-1:])
+
+    def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
+        a, b = (np.broadcast_to(x, (*x.shape[:-1], shape[-1])) for x in arrays[:2])
+        products.add_products(a, b, arrays[2], -1)
+
+
+def product(kernel: ShortProduct, shapes: list[Shape], operands: list[Operand]) -> Product | None:
+    """Given its factors and its result. None if the kernel must first pack or cast them."""
+    labels = kernel.left, kernel.right, kernel.result
+    sides: dict[Hashable, set[tuple[int, Span]]] = {}  # the length and the span of each label
+    for names, shape, operand in zip(labels, shapes, operands):
+        for name, *side in zip(names, shape, operand.spans, strict=True):
+            sides.setdefault(name, set()).add(tuple(side))  # type: ignore[arg-type]
+    sides.pop(None, None)
+    terms, dtypes = [x for x in sides if x not in kernel.result], {x.dtype for x in operands}
+    is_real = dtypes in ({np.dtype("f")}, {np.dtype("d")})
+    if not is_real or len(terms) != 1 or any(len(alike) > 1 for alike in sides.values()):
+        return None
+    ((length, span),), views = sides[terms[0]], []
+    shape, domain = (*shapes[2], length), (*kernel.result, *terms)
+    for names, operand in zip(labels, operands):
+        sources = [names.index(x) if x is not None and x in names else None for x in domain]
+        views += strided([operand.patch], sources, shape)
+    call = Product(shape, (*operands[2].spans, span), views, *dtypes)
+    return call if length and call.compiles else None
+
+
+def _with_last(loops: list[Loop], *last: Loop) -> list[Loop]:
+    return [*(loop for loop in loops if loop not in last), *last]
+
+
+def _edges(patches: Sequence[Patch]) -> list[list[int]]:
+    boxes = {patch.box for patch in patches}
+    return [sorted({end for side in sides for end in side}) for sides in zip(*boxes)]
