@@ -8,6 +8,8 @@ from skerry.worker.loops.codegen import Writer, register_bytes
 from skerry.worker.loops.ir import Line
 from skerry.worker.loops.nest import Nest, Stream
 
+_STRIP_VECTORS, _SHORT_BODY = 4, 32
+
 
 class FusedLoop(NamedTuple):
     """Its operands are its leaves and then its results."""
@@ -20,6 +22,8 @@ class FusedLoop(NamedTuple):
         nest, widest = self.nest, max(np.dtype(line.dtype).itemsize for line in self.lines)
         w = Writer(min(32, register_bytes() // widest))
         leaves = {line.operands[0]: line.dtype for line in self.lines if line.name == "leaf"}
+        # A strip is only a few vectors wide, so going round a loop would be much of a short body.
+        is_unrolled = nest.swept == nest.depth - 1 and len(self.lines) <= _SHORT_BODY
 
         def splats(streams: list[Stream], walk: str) -> dict[int, str]:
             alike = [k for k in leaves if nest.walks[k] == walk]
@@ -29,8 +33,9 @@ class FusedLoop(NamedTuple):
             constants = splats(region.streams, "c")
             with nest.outer_loops(w, region, 1) as streams:
                 known = constants | splats(streams, "z")
-                for ((index, mask),) in w.row(region.lengths[-1]):
-                    self._body(w, streams, index, mask, known)
+                for vectors in w.row(region.lengths[-1], _STRIP_VECTORS if is_unrolled else 1):
+                    for index, mask in vectors:
+                        self._body(w, streams, index, mask, known)
         return w.text()
 
     def _body(

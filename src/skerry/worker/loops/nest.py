@@ -41,7 +41,7 @@ class Entry(NamedTuple):
     row: Any = 0
     first: Any = 0
     turns: Any = 0
-    pitch: Any = 0  # bytes from one row to the next
+    back: Any = 0  # bytes from one row to the one before
 
 
 class Stream(NamedTuple):
@@ -119,7 +119,7 @@ class Nest(NamedTuple):
             for k in self.folded:
                 entry = region.streams[k].entry
                 turns = w.integer("and", w.integer("add", position, entry.row), entry.turns)
-                starts[k] = w.offset(starts[k], w.integer("sub", 0, turns), entry.pitch)
+                starts[k] = w.offset(starts[k], turns, entry.back)
             yield [stream._replace(start=at) for stream, at in zip(region.streams, starts)]
 
     def place(

@@ -192,7 +192,7 @@ class CompiledNest(Nest):
                 row=0 if fold.is_strip else fold.shifts.get((number, patch), 0),
                 first=boxes[origin] + 2 * (sweep.tracks[origin].swept or 0),
                 turns=-fold.rows,
-                pitch=fold.pitch,
+                back=-fold.pitch,
             )
         return [*entry, *(loop.stride(patch) for loop in track.loops)]
 

@@ -60,7 +60,7 @@ class Pass(ABC):
 
     inner_loops = 1  # that its compiled code goes through in an order of its own
     outputs = 1
-    terms: int | None = None  # the dimension that it reduces
+    terms: tuple[int, ...] = ()  # the dimensions that it reduces, which must make one loop
     is_pointwise = False  # it reads all that an element needs before it writes that element
     weight = 1  # calls of NumPy's for each region
 
@@ -105,11 +105,12 @@ class Pass(ABC):
             loops: list[Loop] = []
             for d in reversed(range(len(self.shape))):
                 longest = self.spans[d].longest
-                if self.shape[d] == 1 and d != self.terms:
+                if self.shape[d] == 1 and d not in self.terms:
                     continue
-                if loops and not {d, loops[0].dims[0]} & {alone, self.terms}:
+                if loops and alone not in (d, loops[0].dims[0]):
                     dims, inner = loops[0].dims, loops[0].inner * self.shape[loops[0].dims[0]]
-                    if self._follows(d, loops[0], inner):
+                    is_alike = (d in self.terms) == (dims[0] in self.terms)
+                    if is_alike and self._follows(d, loops[0], inner):
                         loops[0] = Loop((d, *dims), inner, longest * inner)
                         continue
                 loops.insert(0, Loop((d,), 1, longest))
@@ -215,12 +216,11 @@ class Copy(Map):
 
 
 class Reduction(Pass):
-    """Reduces as much of one axis as the tile has. Its domain is its operand's.
+    """Reduces as much of its axes as the tile has. Its domain is its operand's.
 
     If it `adds`, its output has a total already, which must not depend on the order of its terms.
     """
 
-    terms: int
     weight = 4
 
     def __init__(
@@ -232,23 +232,24 @@ class Reduction(Pass):
         dtypes: Any,
         adds: bool,
     ) -> None:
-        self._kernel, (self.terms,), self._adds = kernel, kernel.axes, adds
+        self._kernel, self.terms, self._adds = kernel, kernel.axes, adds
         super().__init__(shape, spans, [[patch] for patch in operands], dtypes)
-        is_dense = operands[0].strides[self.terms] == self.dtypes[0].itemsize
-        rest = [span.longest for d, span in enumerate(spans) if d != self.terms]
-        self._along = (is_dense and spans[self.terms].longest > 1) or max(rest, default=1) <= 1
+        is_dense = operands[0].strides[self.terms[-1]] == self.dtypes[0].itemsize
+        rest = [span.longest for d, span in enumerate(spans) if d not in self.terms]
+        self._count = math.prod(spans[d].longest for d in self.terms)
+        self._along = (is_dense and self._count > 1) or max(rest, default=1) <= 1
         self.inner_loops = 1 if self._along else 2
 
     def request(self, nest: Nest, loops: list[Loop]) -> Request:
         given, result = (dtype.char for dtype in self.dtypes)
         zero, monoid = "-0.0" if self._kernel.neutral else "0.0", self._kernel.monoid
-        terms = reductions.few_terms(self.spans[self.terms].longest, self._along)
+        terms = reductions.few_terms(self._count, self._along)
         return reductions.Reduction(
             nest, monoid, given, result, zero, self._along, terms, self._adds
         )
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
-        (terms,) = (loop for loop in loops if loop.dims == (self.terms,))
+        (terms,) = (loop for loop in loops if loop.dims == self.terms)
         if self._along:
             return _with_last(loops, terms)
 
@@ -262,20 +263,20 @@ class Reduction(Pass):
         terms, out = arrays
         add = self._kernel.tiled([tuple(shape)], ShapeDtype(out.shape, out.dtype))
         first = int(self._adds)  # the kernel goes on from `out` unless it has the first term
-        add((first, first + shape[self.terms]), [np.broadcast_to(terms, shape)], out)
+        ends = [end for d in self.terms for end in (first, first + shape[d])]
+        add(ends, [np.broadcast_to(terms, shape)], out)
 
 
 class Product(Pass):
     """Its domain is its result's, and then the terms. See `loops.products`."""
 
     inner_loops = 3
-    terms: int
 
     def __init__(self, shape: Shape, spans: Spans, operands: list[Patch], dtype: np.dtype) -> None:
-        self.terms, self.weight = len(shape) - 1, 2
+        self.terms, self.weight = (len(shape) - 1,), 2
         super().__init__(shape, spans, [[patch] for patch in operands], [dtype] * 3)
         a, b, out = operands
-        free = [loop for loop in super().loops() if loop.dims != (self.terms,)]
+        free = [loop for loop in super().loops() if loop.dims != self.terms]
         # The factors commute, so either may be the one that changes from column to column.
         if free and free[-1].stride(a):
             self.operands[:2], a, b = ([b], [a]), b, a
@@ -321,7 +322,8 @@ def product(kernel: ShortProduct, shapes: list[Shape], operands: list[Operand]) 
 
 
 def _with_last(loops: list[Loop], *last: Loop) -> list[Loop]:
-    return [*(loop for loop in loops if loop not in last), *last]
+    """Loops that go round once in each tile come first, where they cost least."""
+    return [*sorted((x for x in loops if x not in last), key=lambda x: x.longest > 1), *last]
 
 
 def _edges(patches: Sequence[Patch]) -> list[list[int]]:

@@ -83,19 +83,33 @@ class Reducing:
         self, storage: Storage, terms: Patch, given: np.dtype, out: Patch
     ) -> list[Reduction]:
         """`out` has the operand's dimensions."""
-        shape, spans, passes = self._shape, self._spans, []
-        for d in self._axes:
-            is_last, span = d == self._axes[-1], spans[d]
-            # A tile that has none of the axis has no total either.
-            one = Span(span.first * 0, np.minimum(span.length, 1))
-            after = (*shape[:d], 1, *shape[d + 1 :]), (*spans[:d], one, *spans[d + 1 :])
-            (totals,) = [out] if is_last else storage.buffer(after[0], self._dtype, after[1])
-            box, strides = tuple((0, n) for n in shape), _without(totals.strides, [d])
+        shape, spans, passes, left = self._shape, self._spans, [], list(self._axes)
+        while left:
+            axes = [left.pop(0)]
+            # Where the order is free, axes that lie end to end are reduced as one.
+            while left and not self._is_ordered and left[0] == axes[0] - 1:
+                d = axes[0]
+                is_nested = terms.strides[d - 1] == terms.strides[d] * shape[d]
+                if not (
+                    is_nested
+                    and terms.box[d] == (0, shape[d])
+                    and (spans[d].length == shape[d]).all()
+                ):
+                    break
+                axes.insert(0, left.pop(0))
+            lengths = tuple(1 if d in axes else n for d, n in enumerate(shape))
+            # A tile that has none of an axis has no total either.
+            after = tuple(
+                Span(span.first * 0, np.minimum(span.length, 1)) if d in axes else span
+                for d, span in enumerate(spans)
+            )
+            (totals,) = storage.buffer(lengths, self._dtype, after) if left else [out]
+            box, strides = tuple((0, n) for n in shape), _without(totals.strides, axes)
             operands = [terms, totals._replace(box=box, strides=tuple(strides))]
-            kernel = dataclasses.replace(self._kernel, axes=(d,))
-            adds = is_last and bool(self.cut) and not self._is_ordered
+            kernel = dataclasses.replace(self._kernel, axes=tuple(axes))
+            adds = bool(self.cut) and not (left or self._is_ordered)
             passes.append(Reduction(kernel, shape, spans, operands, (given, self._dtype), adds))
-            (shape, spans), terms, given = after, totals, self._dtype
+            shape, spans, terms, given = lengths, after, totals, self._dtype
         return passes
 
 

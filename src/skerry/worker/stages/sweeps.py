@@ -20,9 +20,11 @@ from skerry.worker.stages.calls import has_elements
 from skerry.worker.stages.passes import Loop, Pass
 from skerry.worker.stages.patches import Patch
 
-WINDOW_BYTES = 8 * KiB  # of each operand: several must fit the first cache together
+WINDOW_BYTES = 16 * KiB  # of each operand: several must fit the first cache together
 LEAST_STRIP = 32  # elements, which is a few vectors
-_FAT = 4  # a loop of which one index has this many windows' bytes is swept only as a last resort
+_WHOLE_ROWS = 2  # a window of whole rows is so many times as large: fewer calls are worth more
+_REGIONS_A_CALL = 16
+_FAT = 2  # a loop of which one index has this many windows' bytes is swept only as a last resort
 
 
 class Track(NamedTuple):
@@ -159,8 +161,9 @@ class _Builder:
         tracks = self.tracks
         # A call costs more for each of its regions, so it should then have more to do.
         calls = sum(1 + len(x.call.regions) // _REGIONS_A_CALL for x in tracks)
-        step = WINDOW_BYTES * calls // max(1, sum(x.row_bytes for x in tracks))
         is_across = any(x.loop is x.loops[-1] for x in tracks)
+        window = WINDOW_BYTES * (1 if is_across else _WHOLE_ROWS)
+        step = window * calls // max(1, sum(x.row_bytes for x in tracks))
         step = 1 << max(step, LEAST_STRIP if is_across else 1).bit_length() - 1
         if len(tracks) == 1 or step >= max(x.loop.longest for x in tracks):
             return Sweep([Track(x.call, x.call.loops()) for x in tracks])
@@ -180,9 +183,6 @@ class _Builder:
         shifts = {(x.track, x.patch): x.shift or 0 for x in accesses}
         nbytes = None if rows.period else min(count, writer.loop.longest) * rows.pitch
         return Fold(rows.writer, count, rows.pitch, is_strip, nbytes, shifts)
-
-
-_REGIONS_A_CALL = 16
 
 
 def plan(
@@ -219,12 +219,13 @@ def _tracks(call: Pass) -> list[Track]:
     """The ways to sweep a pass. Outer loops come first, since their rows are runs of memory."""
     merged = call.loops()
     nests = [(merged, merged)]
-    for d in (d for loop in merged for d in loop.dims[:-1]):
-        nests.append((call.loops(d), [loop for loop in call.loops(d) if loop.dims == (d,)]))
+    for d in (d for loop in merged for d in loop.dims[:-1] if d not in call.terms):
+        *outer, row = loops = call.loops(d)
+        nests.append((loops, [x for x in outer if x.dims == (d,) and row.longest >= LEAST_STRIP]))
     tracks = [
         Track(call, loops, loops.index(loop))
         for loops, swept in nests
         for loop in swept
-        if loop.longest > 1 and loop.dims != (call.terms,)
+        if loop.longest > 1 and loop.dims != call.terms
     ]
     return sorted(tracks, key=lambda track: track.row_bytes > _FAT * WINDOW_BYTES)
