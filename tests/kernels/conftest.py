@@ -19,7 +19,7 @@ def both_ways(monkeypatch):
 
     def find(wanted):
         if wanted not in _compiled:
-            code = compile_loop(wanted)
+            code = compile_loop(wanted.assembly())
             _compiled[wanted] = mmap.mmap(-1, len(code), prot=7)
             _compiled[wanted][:] = code
         asked.append(wanted)

@@ -48,6 +48,8 @@ from skerry.worker.loops import compiler
 
 _GRACE = 2.0  # seconds for a worker to raise its error before it is killed
 _NUDGE = 0.02  # seconds between signals to a worker whose work has been cancelled
+# Nearly every program needs these, so they are imported once, and not by each worker as it runs.
+_COMMON_OPS = ("blockwise", "creation", "elementwise", "indexing", "scans", "views")
 
 
 class Agent:
@@ -269,7 +271,7 @@ def _obituary(monitor: WorkerMonitor, transport: str) -> Failed:
 def main() -> None:
     settings: AgentSettings = read_message(sys.stdin.buffer, AgentSettings)
     use_path(settings.path)
-    for module in settings.preload:
+    for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
         import_module(module)
     allow_many_files()  # a full transposition links every pair
     agent = Agent(settings)

@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import resource
+import shutil
 import signal
 import subprocess
 import sys
@@ -97,7 +98,7 @@ class LocalLauncher:
             for k in range(machines)
         ]
         self._processes: list[AgentProcess] = []
-        self.instruction_set = instruction_set
+        self.instruction_set, self._cores = instruction_set, cores_for(ranks)
         self.memory_per_worker = int(0.9 * min(machine_memory(), _job_memory()) / ranks)
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
@@ -106,6 +107,7 @@ class LocalLauncher:
                 *(machine, ranks, "127.0.0.1", secret, deadline, tuple(sys.path)),
                 preload=self.preload,
                 instruction_set=self.instruction_set,
+                cores=self._cores,
                 is_alone=len(self._shares) == 1,
             )
             for machine, ranks in enumerate(self._shares)
@@ -162,6 +164,14 @@ def _job_memory() -> float:
         os.environ.get("SLURM_CPUS_ON_NODE", 0)
     )
     return (int(os.environ.get("SLURM_MEM_PER_NODE", 0)) or each or math.inf) * MiB
+
+
+def cores_for(workers: int) -> int:
+    """How many each worker of a local mesh has to itself. A login node's are not ours to take."""
+    cores = len(os.sched_getaffinity(0))
+    if granted := os.environ.get("SLURM_CPUS_ON_NODE"):
+        return min(cores, int(granted)) // workers
+    return 0 if shutil.which("sbatch") else cores // workers
 
 
 def machine_memory(root: Path = Path("/")) -> int:

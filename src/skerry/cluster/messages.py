@@ -31,6 +31,7 @@ class AgentSettings(NamedTuple):
     instruction_set: str | None = None  # if set, the agent gives a sample of its arithmetic
     preload: tuple[str, ...] = ()  # modules to import once, before the workers are forked
     memory: int | None = None  # bytes for all its workers, on a machine that others may share
+    cores: int = 0  # that each of its workers has to itself, or 0 if they share some
     is_alone: bool = False  # the only agent, and the driver's own child, so no link needs TLS
     generation: int = 0  # see `Start`
 

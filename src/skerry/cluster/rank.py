@@ -93,6 +93,7 @@ def _serve(
                 return
             if isinstance(message, Start):
                 worker = Worker(rank, message.mesh, board)
+                worker.cores = max(1, settings.cores)
                 worker.finished, worker.repeated = message.finished, message.repeated
                 if message.mends:
                     worker.log = _message_log(message.spill, settings)
@@ -146,6 +147,7 @@ def _transport(
     on_cut = worker.note_cut if start.mends else None
     which = Incarnation(start.generation, start.repeated)
     sockets = SocketTransport(peers, listeners, worker.note_wait, on_cut, worker.log, which)
+    sockets.polls = bool(settings.cores)
     if start.transport == "tcp" or len(endpoints) == 1:
         return sockets
     mpi, code = join(worker.rank, endpoints, sockets, settings.ports, worker.note_work)

@@ -5,6 +5,7 @@ import os
 import select
 import socket
 import threading
+import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -17,6 +18,8 @@ from skerry.net.message_log import LoggedLink, MessageLog
 from skerry.net.transport import LinkCut, LinkFault, Message, OnWait, Peers, Probes, Tag
 from skerry.net.watchdog import TICK, Ticker, Watchdog, is_unanswered, keep_alive
 
+_POLLING = 0.002  # seconds
+
 OnCut = Callable[[int | None], None]  # told every tick of a wait: a rank that cannot be reached
 
 
@@ -26,6 +29,9 @@ class SocketTransport:
     With `on_cut`, a link to another machine that is silent or broken raises nothing. The transfer
     waits for it to come back, or for the peer's successor to call, until the driver ends the mesh.
     """
+
+    # A worker with a core of its own polls before it sleeps: waking takes longer than a message.
+    polls = False
 
     def __init__(
         self,
@@ -69,9 +75,12 @@ class SocketTransport:
         with self._lock:
             for link in links:
                 watched.update(link)
+        sleep_at = time.monotonic() + _POLLING * self.polls
         while watched.left:
             self._on_wait(next(iter(watched.left)).peer)
-            ready = watched.ready(ticker.remaining())
+            is_polling = time.monotonic() < sleep_at
+            if not (ready := watched.ready(0 if is_polling else ticker.remaining())) and is_polling:
+                os.sched_yield()
             with self._lock:
                 ready += [link for link in self._admitted if link in watched.left]
                 self._admitted.clear()

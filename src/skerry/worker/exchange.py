@@ -19,6 +19,8 @@ from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_p
 from skerry.worker.send_ahead import AHEAD, SendAhead
 from skerry.worker.spill import spill
 
+_SHORT_ROW = 256  # bytes
+
 
 class Exchanger:
     def __init__(self, step: Exchange, worker: Worker) -> None:
@@ -156,7 +158,7 @@ class Exchanger:
             gone = self._send_ahead.gone.pop(peers[0], 0) if self._send_ahead else 0
             for view in self._to_send(window, shards[operand], index)[gone:]:
                 if not view.flags.c_contiguous:
-                    view = memory.usage.count(view.copy())
+                    view = _packed(view)
                 sends += [(peer, view) for peer in peers]
         return sends
 
@@ -187,6 +189,16 @@ class Exchanger:
         for own, peer, window in sent + kept:
             if own == operand and self._is_due(peer, index):
                 yield from self._chunk(window.of(shards[operand]), index)
+
+
+def _packed(view: np.ndarray) -> np.ndarray:
+    """A contiguous copy. A halo's short rows go as single elements, since NumPy pays for a row."""
+    out, row = memory.empty(view.shape, view.dtype), view.shape[-1] * view.itemsize
+    if view.strides[-1] == view.itemsize and row <= _SHORT_ROW:
+        out.view(f"V{row}")[...] = view.view(f"V{row}")
+    else:
+        out[...] = view
+    return out
 
 
 def _fold(monoid: str, into: np.ndarray, term: np.ndarray) -> None:

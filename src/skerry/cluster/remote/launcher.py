@@ -500,6 +500,7 @@ def _placed(settings: AgentSettings, offer: Offer) -> AgentSettings:
         data=offer.data,
         ports=offer.ports,
         memory=offer.memory,
+        cores=offer.cores // len(settings.ranks),
     )
 
 

@@ -9,15 +9,16 @@ import platform
 import socket
 from typing import Any
 
+from skerry import __version__
 from skerry.worker.loops.cache import (
     ALIGN,
     CACHE_BYTES,
     END,
     LARGEST_REQUEST,
     RECORD,
-    Request,
     attach,
 )
+from skerry.worker.loops.disk_cache import DiskCache
 from skerry.worker.loops.linking import link
 
 _log = logging.getLogger(__name__)
@@ -49,13 +50,15 @@ def start() -> int | None:
 
 def serve(requests: socket.socket, cache: mmap.mmap) -> None:
     end, done = ALIGN, set()
-    _llvm()  # now, while the workers are still starting
+    kept = DiskCache(_target())  # now, while the workers are still starting
     while request := requests.recv(LARGEST_REQUEST):
         if (key := request[:16]) in done:
             continue
         done.add(key)
         try:
-            code = compile_loop(pickle.loads(request[16:]))
+            assembly = pickle.loads(request[16:]).assembly()
+            if (code := kept.get(assembly)) is None:
+                kept.put(assembly, code := compile_loop(assembly))
         except Exception:
             _log.warning("a loop could not be compiled, and will run more slowly", exc_info=True)
             code = b""  # so that no worker waits for it
@@ -68,11 +71,18 @@ def serve(requests: socket.socket, cache: mmap.mmap) -> None:
         memoryview(cache)[: END.size].cast("Q")[0] = end
 
 
-def compile_loop(wanted: Request) -> bytes:
+def compile_loop(assembly: str) -> bytes:
     llvm, machine = _llvm()
-    module = llvm.parse_assembly(wanted.assembly())
+    module = llvm.parse_assembly(assembly)
     module.verify()
     return link(machine.emit_object(module), ALIGN)
+
+
+def _target() -> str:
+    """All that decides a loop's machine code, besides its assembly."""
+    llvm, _ = _llvm()
+    processor = llvm.get_host_cpu_name(), llvm.get_host_cpu_features().flatten()
+    return repr((__version__, llvm.llvm_version_info, llvm.get_process_triple(), processor))
 
 
 @functools.cache

@@ -20,7 +20,8 @@ _WORTH_WAITING = 5e-3  # if NumPy would take this long over one run
 _LONGEST_WAIT, _POLL = 5.0, 5e-4
 WORTH_A_THREAD = 2**19  # elements of the largest member
 _ELEMENTS_A_CALL = 2**22  # after so many, a worker looks for a cancellation
-_SPARE = 4 * MiB  # that each core may use beyond what the driver has allowed for
+# Beyond the scratch that the driver has allowed for, threads may use this or a share of a shard.
+_SPARE, _SPARE_SHARE, _LEAST_SCRATCH = 4 * MiB, 32, MiB // 2
 
 
 class Form:
@@ -30,10 +31,12 @@ class Form:
         self.count = math.prod(self.grid)
         tile = max(math.prod([span.longest for span in spans]) for spans in boxes.needed.values())
         self.tiles_a_call = max(1, _ELEMENTS_A_CALL // max(1, tile))
-        parts = max(1, min(cores, self.count, self.count * tile // WORTH_A_THREAD))
+        spare = max(_SPARE, max(x.shard_bytes for x in stage.specs) // _SPARE_SHARE)
+        fitting = 1 + spare // max(stage.scratch, _LEAST_SCRATCH)
+        parts = max(1, min(cores, self.count, fitting, self.count * tile // WORTH_A_THREAD))
         self.lowered = lower(stage, rank, boxes, parts)
         # Cells that two parts use wait until both have ended, and might be most of the result.
-        if parts > 1 and sum(self.lowered.storage.shared.values()) > stage.scratch + parts * _SPARE:
+        if parts > 1 and sum(self.lowered.storage.shared.values()) > stage.scratch + spare:
             self.lowered = lower(stage, rank, boxes, 1)
         self._allowed = stage.scratch + _SPARE
         self._seconds = self.count * sum(

@@ -1,0 +1,103 @@
+"""However a stage is swept, folded or shared among threads, it has the bits of `fuse=False`."""
+
+from unittest import mock
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.plan.steps import Task
+from skerry.worker.stages import forms, running
+from tests.support.loops import compiled_loops
+from tests.support.stages import recut
+
+SHAPE = (9, 3, 41, 67)
+
+
+def smoothed(x):
+    north = sk.concat([x[:, :, 1:], x[:, :, -1:]], axis=2)
+    south = sk.concat([x[:, :, :1], x[:, :, :-1]], axis=2)
+    return sk.where(x > 0, north + south - sk.roll(x, 1, 3), x - sk.roll(x, -1, 3))
+
+
+def stencils(x, _):
+    return [smoothed(smoothed(smoothed(x)))]
+
+
+def ensemble(x, weights):
+    mean = sk.sum(x, axis=0, keepdims=True)
+    x = mean + (weights @ (x - mean).reshape(len(x), -1)).reshape(x.shape)
+    return [x, sk.sum(x * x, axis=0), sk.max(x, axis=(1, 2, 3))]
+
+
+def totals(x, _):
+    axes = [None, 0, 3, (0, 2), (2, 3), (1, 2)]
+    functions = sk.sum, sk.prod, sk.min, sk.max, sk.any, sk.all, sk.count_nonzero
+    return [function(x - x[:, :1], axis=axis) for function in functions for axis in axes]
+
+
+def operands(dtype):
+    rng = np.random.default_rng(0)
+    data = 3 * rng.standard_normal(SHAPE)
+    if np.dtype(dtype).kind == "f":
+        data.flat[rng.integers(data.size, size=12)] = [np.nan, -np.nan, np.inf, -np.inf] * 3
+        data[:, :, 7] = rng.choice([0.0, -0.0], data[:, :, 7].shape)
+    weights = 3 * rng.standard_normal((SHAPE[0], SHAPE[0]))
+    return sk.asarray(data.astype(dtype)), sk.asarray(weights.astype(dtype))
+
+
+@pytest.fixture(scope="module")
+def unfused():
+    with sk.Mesh((1,), fuse=False) as mesh:
+        yield mesh
+
+
+@pytest.fixture
+def tiled(meshes):
+    mesh = meshes((1,))
+    with mock.patch.object(mesh._program, "policy", mesh._program.policy._replace(tile=4096)):
+        yield mesh
+
+
+@pytest.mark.parametrize("dtype", ["f8", "f4", "i2"])
+@pytest.mark.parametrize("program", [stencils, ensemble, totals])
+def test_any_nest_has_the_bits_of_unfused_numpy(unfused, tiled, program, dtype):
+    with unfused.as_default(), compiled_loops(unfused, False):
+        want = [x.to_numpy().tobytes() for x in program(*operands(dtype))]
+    with tiled.as_default():
+        given = operands(dtype)
+        with compiled_loops(tiled, True), recut(tiled, 1 if program is totals else 6):
+            results = program(*given)
+        assert [k for k, x in enumerate(results) if x.to_numpy().tobytes() != want[k]] == []
+
+
+_nest = forms.Form.nest
+
+
+def _watch(worker, _, is_on):
+    """Notes the calls and the folds of each nest, and how many threads each stage had."""
+    seen = vars(running).setdefault("seen", [])
+
+    def nest(form, worker):
+        nest = _nest(form, worker)
+        sweeps = [x for program in getattr(nest, "_programs", {}).values() for x in program]
+        folds = [fold.is_strip for sweep in sweeps for fold in sweep.folds.values()]
+        threads = len(form.lowered.parts) if form.lowered.is_parallel else 1
+        seen.append([len(nest.calls), sum(folds), len(folds) - sum(folds), threads])
+        return nest
+
+    forms.Form.nest, worker.reply, seen[:] = nest if is_on else _nest, list(seen), []
+
+
+@pytest.mark.parametrize(("program", "strips", "rings"), [(stencils, 0, 2), (ensemble, 3, 0)])
+def test_a_large_stage_is_one_native_call_on_two_cores(program, strips, rings):
+    watch = Task(_watch, replies=True)
+    with mock.patch("skerry.cluster.local.cores_for", lambda _: 2), sk.Mesh((1,)) as mesh:
+        x, weights = sk.asarray(np.ones((16, 4, 160, 200))), sk.asarray(np.eye(16))
+        with compiled_loops(mesh, True):
+            mesh._program.ask(watch, (), (True,))
+            results = program(x, weights)
+            mesh.wait()
+            (seen,) = mesh._program.ask(watch, (), (False,)).values()
+    assert results
+    assert any(x[0] == 1 and x[1] >= strips and x[2] >= rings and x[3] == 2 for x in seen), seen
