@@ -29,6 +29,10 @@ class StoreError(OSError):
     """A save or a load cannot be trusted. Nothing that was saved earlier has been harmed."""
 
 
+class DiskAwayError(StoreError):
+    """A disk that may have the data did not answer. Reading the array again asks it again."""
+
+
 class UpperBoundWarning(UserWarning):
     """A dry run met a shape that depends on the data, and went on with the largest it can be."""
 

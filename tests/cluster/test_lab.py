@@ -41,6 +41,8 @@ def damaged_chunk():
     assert hits and "same: True" in said, said
     verdict = lab.run(BOB, [*CLI, "store", "verify", "--cluster", HEAD])
     assert "new" in verdict and "AT RISK" not in verdict and "LOST" not in verdict, verdict
+    assert lab.run(BOB, [*CLI, "store", "ls", HEAD]) == verdict
+    assert "no cluster answers" in lab.run(BOB, [*CLI, "store", "ls", "10.88.0.9"])
 
 
 def test_a_damaged_chunk_is_not_acknowledged():

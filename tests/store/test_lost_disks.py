@@ -274,3 +274,28 @@ def test_an_odd_error_in_one_workers_read_does_not_fail_the_mesh(tmp_path):
         with pytest.raises(sk.StoreError, match="start new thread"):
             sk.load("x", placements=(sk.Replicate(),)).to_numpy()
         assert same_bits(sk.load("x"), field(0))
+
+
+@pytest.mark.parametrize("limit", [None, "8 MiB"], ids=["whole", "streamed"])
+@pytest.mark.parametrize("away", [3, 2])
+def test_what_met_absent_disks_can_be_read_once_they_are_back(tmp_path, away, limit):
+    data = field(0, (1200, 1500))
+    with sk.Mesh(3, machines=3, store=tmp_path) as mesh:
+        sk.save(sk.asarray(data), "x")
+    with sk.Mesh(2, store=tmp_path, memory_limit=limit) as mesh:
+        store = mesh._store
+        store._scrubber.stop()  # it would start the servers again
+        given = sk.asarray(data[0])
+        with mesh._program.lock:  # or the reading would begin in the background
+            x = sk.load("x")
+            for server in list(store._servers.values())[-away:]:
+                server.kill()
+                server.wait()
+            y = sk.roll(x, 700, axis=0).max(axis=0) + given
+            del given
+            for _ in range(2):
+                with pytest.raises(sk.StoreError):
+                    y.to_numpy()
+        store.addresses()
+        assert same_bits(y, data.max(axis=0) + data[0]) and same_bits(x, data)
+        assert not mesh.recoveries

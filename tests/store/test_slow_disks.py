@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -16,6 +17,7 @@ import pytest
 
 import skerry as sk
 from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.stalls import HUNG_AFTER
 from skerry.io.store.format.grids import grid_for
 from skerry.io.store.repair import repair
 from skerry.io.store.saving import Draft, Homes
@@ -53,6 +55,19 @@ def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monk
     shutil.rmtree(tmp_path / "machine-0")
     with sk.Mesh(1, store=tmp_path):
         assert same_bits(sk.load("x"), field(0, LARGE))
+
+
+def test_a_load_reads_the_other_copy_while_its_own_disk_gives_nothing(tmp_path):
+    """Opening a pipe blocks, and a disk that is waited for is given up only after `HUNG_AFTER`."""
+    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+        mesh._store._scrubber.stop()
+        sk.save(sk.asarray(field(0, LARGE)), "x")
+        for path in (pipes := chunk_files(tmp_path / "machine-0")):
+            path.unlink()
+            os.mkfifo(path)
+        began = time.monotonic()
+        assert same_bits(sk.load("x"), field(0, LARGE))
+        assert pipes and time.monotonic() - began < HUNG_AFTER
 
 
 def test_a_disk_that_is_lost_after_its_writes_costs_no_second_save(tmp_path, monkeypatch):

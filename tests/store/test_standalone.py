@@ -17,10 +17,13 @@ from skerry.io.store import standalone
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.keys import key_of, pin_name, split_version
 from skerry.io.store.disks.link import disk_secret
+from skerry.io.store.format.codec import Codec
+from skerry.io.store.format.manifest import Saved
 from skerry.io.store.protocol.voter import Voter
 from skerry.tools.cli import main
 from tests.store.support import chunk_files, eventually, field, same_bits
 from tests.support.lab import ALICE, BOB, CLI, NODE, STRANGER, Lab, run_in_lab, script
+from tests.support.slurm import Notebook, Slurm
 
 SECRET = "0123456789abcdef" * 4
 GRID = (np.arange(301 * 703) % 251).reshape(301, 703).astype(float)
@@ -161,6 +164,50 @@ def test_no_request_of_one_person_touches_anothers_save(servers):
         assert same_bits(sk.load("~bob/x"), field(0))
 
 
+def test_no_record_of_one_person_stops_the_repair_of_anothers_save(servers):
+    """Those that are refused are put on the disks all the same, as by an older server."""
+    servers.start(0, 1, 2)
+    with servers.mesh("zoe"):
+        sk.save(sk.asarray(field(0)), "x")
+    victim = chunk_files(servers.root)[0]
+    servers.become("bob")
+    stamp, sound_chunk = f"{1:016x}-{0:08x}", Codec(Saved("", (1,), "uint8", 1, (1,), (1,), ()))
+
+    def array(name, shape, dtype="uint8", chunk=(1,), homes=([],)):
+        folder = f"{key_of(name, 'bob')}-{stamp}/data"
+        return {"arrays": [[None, [folder, shape, dtype, 1, chunk, [2**62] * len(chunk), homes]]]}
+
+    refused = {
+        "number": {"arrays": 0},
+        "nest": {"arrays": None, "note": [[[]]]},
+        "readers": {"arrays": None, "readers": [[[]]]},
+        "zero": array("zero", [5], chunk=[0]),
+        "homes": array("homes", [5], homes=[]),
+        "chunk": array("chunk", [5], chunk=[2**40]),
+    }
+    taken = {
+        "empty": array("empty", [0, 2**60], chunk=[1, 1], homes=[]),
+        "vast": array("vast", [2**60]),
+        "dtype": array("dtype", [1], "junk"),
+    }
+    with standalone.Standalone(servers.url).catalog() as catalog:
+        roster, disks = catalog.view().roster, list(catalog.fleet.addresses)
+        for name, fields in (refused | taken).items():
+            record = {"name": name, "owner": "bob", "version": stamp} | fields
+            request = "accept", roster, key_of(name, "bob"), stamp, record
+            assert bool(catalog.fleet.ask(disks, *request)) == (name in taken), name
+            for disk in disks:
+                Disk(f"{servers.root}/disks/{disk}").call(*request)
+        folder = taken["dtype"]["arrays"][0][1][0]
+        catalog.fleet.call(disks[0], "begin", {f"{folder}/zarr.json": ""})
+        catalog.fleet.call(disks[0], "put", f"{folder}/c.0", sound_chunk.encode(np.ones(1)))
+    count = len(chunk_files(servers.root))
+    victim.unlink()
+    eventually(lambda: len(chunk_files(servers.root)) == count)
+    with pytest.raises(sk.StoreError, match="makes no sense"):
+        standalone.Standalone(servers.url).find("number")
+
+
 def test_the_servers_repair_by_themselves_and_use_every_folder(servers):
     def more(k):
         return [servers.root / f"second-{k}"]
@@ -223,11 +270,8 @@ def test_a_lab_sets_up_a_store_under_an_account_of_its_own():
     run_in_lab(set_up_a_store)
 
 
-def set_up_a_store():
-    def on_mesh(user, code):
-        return lab.run(user, script(f"with sk.Mesh(2, store='disks://10.88.0.2'): {code}"))
-
-    lab, disks = Lab(nodes=False), "--disks=10.88.0.1,10.88.0.2,10.88.0.3"
+def serve_and_admit(lab):
+    disks = "--disks=10.88.0.1,10.88.0.2,10.88.0.3"
     for user in (ALICE, BOB):
         os.unlink(f"{user}/.skerry/secret")
     servers = [
@@ -237,6 +281,14 @@ def set_up_a_store():
     for user, name in ((ALICE, "alice"), (BOB, "bob")):
         credentials = lab.run(NODE, [*CLI, "store", "admit", name])
         assert name in lab.start(user, [*CLI, "store", "join"]).communicate(credentials)[0]
+    return servers
+
+
+def set_up_a_store():
+    def on_mesh(user, code):
+        return lab.run(user, script(f"with sk.Mesh(2, store='disks://10.88.0.2'): {code}"))
+
+    _servers = serve_and_admit(lab := Lab(nodes=False))
     assert on_mesh(BOB, "sk.save(sk.full((600, 600), 2.0), 'thesis')") == ""
     assert on_mesh(ALICE, "sk.save(sk.zeros(3), 'thesis')") == ""
     assert on_mesh(BOB, "print(sk.load('thesis').sum())") == "720000.0"
@@ -245,3 +297,36 @@ def set_up_a_store():
     assert "skerry store admit" in on_mesh(STRANGER, "sk.load('~bob/thesis')")
     chunk = chunk_files(Path(str(NODE)).absolute())[0]
     assert "Permission denied" in lab.run(ALICE, script(f"open({str(chunk)!r})"), machine=1)
+
+
+def test_names_belong_to_their_owners_under_slurm():
+    run_in_lab(own_names_under_slurm)
+
+
+def own_names_under_slurm():
+    """Workers run on the very machines that have the disks, under their owners' accounts."""
+    slurm = Slurm()
+    _servers = serve_and_admit(slurm.lab)
+    alice, bob = Notebook(slurm, ALICE), Notebook(slurm, BOB)
+    for value, person in enumerate((alice, bob), 1):
+        person("mesh = sk.Mesh(3, cluster='slurm', machines=3, store='disks://10.88.0.2')")
+        assert not person(f"sk.save(sk.full((600, 600), {value}), 'thesis')")
+    assert len(slurm.jobs("RUNNING")) == 2
+    assert bob("print(int(sk.load('thesis').max()))") == "2"
+    assert "not shared with you" in bob(
+        "os.environ['SKERRY_USER'] = 'alice'; sk.load('~alice/thesis')"
+    )
+    assert "not yours" in bob("sk.save(sk.zeros(3), '~alice/thesis')")
+    chunks = [str(x) for x in chunk_files(Path(str(NODE)).absolute())]
+    pry = (
+        f"lambda _: np.array(sum(os.access(x, os.R_OK) or os.access(x, os.W_OK) for x in {chunks}))"
+    )
+    assert (
+        chunks and bob(f"print(int(sk.local_map({pry}, placements=(sk.Partial('sum'),))))") == "0"
+    )
+    assert not alice("sk.share('thesis', 'bob')")
+    assert not bob("hers = sk.load('~alice/thesis')")
+    assert "not yours" in bob("mesh._store.remove('~alice/thesis')")
+    assert not alice("sk.save(sk.zeros(3), 'thesis'); sk.share('thesis', [])")
+    assert bob("mesh.release(); print(int(hers.sum()))").endswith("360000")
+    assert "not shared with you" in bob("sk.load('~alice/thesis')")

@@ -8,17 +8,21 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from skerry.net import rpc, tls, watchdog
+from skerry.net import rpc, tls, watchdog, wire
 from skerry.net.connections import connect, connect_each, listen, listen_locally, with_process
+from skerry.net.quotas import Limits
+from tests.store.support import eventually
 from tests.support.clock import FakeClock
 
 SECRET = b"a secret"
 
 
 @contextlib.contextmanager
-def serving(handle):
+def serving(handle, **limits):
     listener = listen("127.0.0.1")
-    server = rpc.Server(listener, tls.issue(SECRET, "disk n1"), handle)
+    server = rpc.Server(
+        listener, tls.issue(SECRET, "disk n1"), handle, bool, lambda _: Limits(**limits)
+    )
     with contextlib.closing(server):
         server.start()
         yield listener.getsockname()
@@ -86,6 +90,71 @@ def test_a_slow_call_is_waited_for_and_its_error_is_passed_on(monkeypatch):
 
     with serving(handle) as address, pytest.raises(FileNotFoundError, match="no such chunk"):
         call(address, tls.issue(SECRET, "x"), "get")
+
+
+ANN, BOB = (tls.issue(SECRET, name) for name in ("ann", "bob"))
+
+
+def test_a_caller_with_many_calls_keeps_only_itself_waiting():
+    def handle(caller, _):
+        running.append(caller)
+        return caller == "ann" or go.wait(60)
+
+    running, go = [], threading.Event()
+    with serving(handle, calls=32) as address, ThreadPoolExecutor(40) as pool:
+        waiting = [pool.submit(call, address, BOB, "x") for _ in range(40)]
+        eventually(lambda: len(running) == 32)
+        assert call(address, ANN, "x") and running.count("bob") == 32
+        go.set()
+        assert all(x.result() for x in waiting)
+
+
+def test_a_sender_waits_for_as_long_as_its_own_requests_take_its_memory(monkeypatch):
+    def handle(caller, _, data):
+        running.append(caller)
+        return caller == "ann" or go.wait(60)
+
+    for module in ("rpc", "quotas"):
+        monkeypatch.setattr(f"skerry.net.{module}.TICK", 0.02)
+    monkeypatch.setattr(rpc, "SILENCE", 1.0)
+    running, go, data = [], threading.Event(), bytes(2**25)  # more than a socket's buffers
+    with serving(handle, memory=2**20) as address, ThreadPoolExecutor(3) as pool:
+        waiting = [pool.submit(call, address, BOB, "x", data) for _ in range(3)]
+        eventually(lambda: running)
+        assert not go.wait(2.0) and call(address, ANN, "x", data)
+        assert running == ["bob", "ann"]
+        go.set()
+        assert all(x.result() for x in waiting)
+
+
+def test_answers_that_are_never_read_hold_up_their_callers_next_calls():
+    def handle(caller, _):
+        made.append(caller)
+        return bytes(2**25)
+
+    made = []
+    with serving(handle, memory=2**20, calls=2) as address, contextlib.ExitStack() as stack:
+        for _ in range(8):
+            link = stack.enter_context(contextlib.closing(connect(address, BOB, "disk n1", 30)))
+            link.put(rpc.Request("get", []), 30)
+        eventually(lambda: len(made) == 3)
+        assert len(call(address, ANN, "get")) == 2**25 and made.count("bob") == 3
+
+
+def test_too_many_links_cost_the_idlest_and_too_long_a_message_its_own():
+    with serving(lambda *_: True, links=2, message=1000) as address:
+        with contextlib.ExitStack() as stack:
+            links = []
+            for _ in range(3):
+                link = stack.enter_context(contextlib.closing(connect(address, BOB, "disk n1", 30)))
+                link.put(rpc.Request("x", []), 30)
+                assert link.take(rpc.Answer, 30).result
+                links.append(link)
+            links[2].put_frame(wire.header_for(bytes(1000)), 30)
+            for link in links[::2]:
+                with pytest.raises(ConnectionResetError):
+                    link.take(rpc.Answer, 30)
+        assert call(address, BOB, "x")
 
 
 def test_a_silent_server_is_given_up_by_the_clock(monkeypatch):

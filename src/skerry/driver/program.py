@@ -23,7 +23,7 @@ from skerry.driver.passes.fitting import SLACK, fit, only_required, spill
 from skerry.driver.passes.memory import Schedule
 from skerry.driver.passes.schedule import schedule
 from skerry.driver.passes.spilling import NEGLIGIBLE
-from skerry.errors import Cancelled, MeshError, PlanError
+from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError
 from skerry.plan.instructions import Batch, Fault, Instruction
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
@@ -124,7 +124,8 @@ class Program:
         if type(error) is RuntimeError and type(error.__context__) is KeyboardInterrupt:
             self.cancel()
             raise error.__context__ from None
-        if isinstance(error, KeyboardInterrupt):
+        # Cancelling makes workers drop what a silent disk has spoilt, so that it is pending again.
+        if isinstance(error, (KeyboardInterrupt, DiskAwayError)):
             self.cancel()
 
     @contextlib.contextmanager

@@ -62,14 +62,28 @@ class Channel:
 
     def put(self, message: object, silence: float, attachment: Bytes = b"") -> None:
         """Send a message, and then raw bytes, whose length the message must give."""
-        self._queued.append(memoryview(wire.frame(message)))
-        if len(attachment):
-            self._queued.append(memoryview(attachment))
+        self.put_frame(wire.frame(message), silence, attachment)
+
+    def put_frame(
+        self, framed: Bytes, silence: float, attachment: Bytes = b"", listening: bool = False
+    ) -> None:
+        """With `listening`, the other end may take its time for as long as it says anything."""
+        self._queued += [memoryview(part) for part in (framed, attachment) if len(part)]
         self.flush()
         watchdog = Watchdog(silence)
         while self.unsent:
-            watchdog.wait(self.sock, select.POLLOUT)
+            watchdog.wait(self.sock, select.POLLOUT | select.POLLIN * listening)
+            if listening:
+                self._read()
             self.flush()
+
+    def next_length(self, silence: float) -> int:
+        """Wait for the start of a message, and say how long it will be."""
+        watchdog = Watchdog(silence)
+        while len(self._unread) < wire.HEADER:
+            watchdog.wait(self.sock)
+            self._read()
+        return wire.length_of(self._unread)
 
     def take(self, expected: Any, silence: float) -> Any:
         watchdog = Watchdog(silence)

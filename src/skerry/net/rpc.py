@@ -13,21 +13,21 @@ import socket
 import threading
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import wait
+from functools import partial
 from typing import Any, NamedTuple
 
 from skerry.linux import is_readable
 from skerry.net.channel import Channel
 from skerry.net.connections import Address, acceptor, connect
+from skerry.net.quotas import Account, Limits
 from skerry.net.tls import Credentials
 from skerry.net.watchdog import TICK
-from skerry.net.wire import Bytes, Garbled
-from skerry.units import MiB
+from skerry.net.wire import Bytes, Garbled, frame
 
 SILENCE = 8.0  # seconds, after which a client gives a server up
 _LONGEST_IDLE = 300.0  # and a server a client, who will call again if it needs to
-_LONGEST_ATTACHMENT = 64 * MiB
-_THREADS = 32
+_DECODED = 64  # bytes of memory, at worst, for each byte of a message
 
 
 class Request(NamedTuple):
@@ -68,11 +68,12 @@ class Client:
         request = Request(method, plain, None if attachment is None else len(attachment))
         channel = self._borrow()
         try:
-            channel.put(request, SILENCE, attachment or b"")
+            channel.put_frame(frame(request), SILENCE, attachment or b"", listening=True)
             while isinstance(reply := channel.take(_FROM_A_SERVER, SILENCE), Working):
                 pass
             if isinstance(reply, Answer) and reply.attached is not None:
-                reply = Answer(_attachment(channel, reply.attached, SILENCE, into))
+                size = _checked(reply.attached, Limits().attachment)
+                reply = Answer(_attachment(channel, size, SILENCE, into))
         except BaseException:
             channel.close()
             raise
@@ -103,6 +104,7 @@ class Server:
         handle: Is given the name that the caller has proved, the method and its arguments.
         check: Is called before each call and once a tick during it. If it raises `OSError`, the
             call is left behind.
+        limits: Says what the caller of that name may take, over all its links.
     """
 
     def __init__(
@@ -111,64 +113,106 @@ class Server:
         credentials: Credentials,
         handle: Callable[..., Any],
         check: Callable[[], object] = lambda: None,
+        limits: Callable[[str], Limits] = lambda _: Limits(),
     ) -> None:
         self._acceptor = acceptor([listener], credentials)
-        self._handle, self._check = handle, check
-        self._pool = ThreadPoolExecutor(_THREADS, "skerry-call")
-        self._channels: set[Channel] = set()
+        self._handle, self._check, self._limits = handle, check, limits
+        self._accounts: dict[str, Account] = {}
 
     def start(self) -> None:
         self._acceptor.attend(self._welcome)
 
     def close(self) -> None:
         self._acceptor.close()
-        self._pool.shutdown(wait=False, cancel_futures=True)
-        for channel in list(self._channels):
-            with contextlib.suppress(OSError):
-                channel.sock.shutdown(socket.SHUT_RDWR)
+        for account in self._accounts.values():
+            account.pool.shutdown(wait=False, cancel_futures=True)
+            for channel in list(account.links):
+                _hang_up(channel)
 
     def _welcome(self, channel: Channel) -> None:
-        self._channels.add(channel)
-        threading.Thread(target=self._serve, args=[channel], name="skerry-rpc", daemon=True).start()
+        """A caller with too many links loses the one that has been idle longest, or this one."""
+        if (account := self._accounts.get(channel.peer)) is None:
+            account = self._accounts[channel.peer] = Account(self._limits(channel.peer))
+        if len(account.links) >= account.limits.links:
+            spare = next((x for x in list(account.idle) if account.idle.pop(x, False)), None)
+            if spare is None:
+                channel.close()
+                return
+            _hang_up(spare)
+        account.links.add(channel)
+        serve = partial(self._serve, channel, account)
+        threading.Thread(target=serve, name="skerry-rpc", daemon=True).start()
 
-    def _serve(self, channel: Channel) -> None:
+    def _serve(self, channel: Channel, account: Account) -> None:
         with contextlib.closing(channel), contextlib.suppress(OSError):
             while True:
-                self._answer(channel, channel.take(Request, _LONGEST_IDLE))
-        self._channels.discard(channel)
+                account.idle[channel] = True
+                length = channel.next_length(_LONGEST_IDLE)
+                if not account.idle.pop(channel, False):
+                    break
+                self._answer(channel, account, _checked(length, account.limits.message))
+        account.idle.pop(channel, None)
+        account.links.discard(channel)
 
-    def _answer(self, channel: Channel, request: Request) -> None:
-        if request.attached is not None:
-            request.arguments.append(_attachment(channel, request.attached, _LONGEST_IDLE))
+    def _answer(self, channel: Channel, account: Account, length: int) -> None:
+        """Each part of a call is paid for before it is taken in, and until it is let go."""
+        limits = account.limits
+        tick = partial(channel.put, Working(), limits.silence)
+        with contextlib.ExitStack() as leaving:
+            with contextlib.ExitStack() as working:
+                working.enter_context(account.requests.spending(_DECODED * length, tick))
+                request = channel.take(Request, limits.silence)
+                if request.attached is not None:
+                    size = _checked(request.attached, limits.attachment)
+                    working.enter_context(account.requests.spending(size, tick))
+                    request.arguments.append(_attachment(channel, size, limits.silence))
+                working.enter_context(account.calls.spending(1, tick))
+                framed, data = self._reply(channel.peer, account, request, tick)
+                del request
+                leaving.enter_context(account.answers.spending(len(framed) + len(data), tick))
+            channel.put_frame(framed, limits.silence, data)
+
+    def _reply(
+        self, caller: str, account: Account, request: Request, tick: Callable[[], None]
+    ) -> tuple[Bytes, Bytes]:
+        """A framed message, and the bytes that follow it."""
         try:
-            result = self._result(channel, request)
+            self._check()
+            call = account.pool.submit(self._handle, caller, request.method, *request.arguments)
+            try:
+                while not wait([call], TICK).done:
+                    self._check()
+                    try:
+                        tick()
+                    except OSError:  # a caller that hangs up still pays for what is running
+                        if call.cancel():
+                            raise
+                result = call.result()
+            finally:
+                call.cancel()
         except OSError as error:
-            channel.put(Refusal(error.errno or 0, error.strerror or str(error)), _LONGEST_IDLE)
+            return frame(Refusal(error.errno or 0, error.strerror or str(error))), b""
         except Exception as error:
-            channel.put(Refusal(errno.EINVAL, f"a request was malformed: {error!r}"), _LONGEST_IDLE)
-        else:
-            if isinstance(result, Bytes):
-                channel.put(Answer(None, len(result)), _LONGEST_IDLE, result)
-            else:
-                channel.put(Answer(result), _LONGEST_IDLE)
+            return frame(Refusal(errno.EINVAL, f"a request was malformed: {error!r}")), b""
+        if isinstance(result, Bytes):
+            return frame(Answer(None, len(result))), result
+        return frame(Answer(result)), b""
 
-    def _result(self, channel: Channel, request: Request) -> Any:
-        self._check()
-        call = self._pool.submit(self._handle, channel.peer, request.method, *request.arguments)
-        try:
-            while not wait([call], TICK).done:
-                self._check()
-                channel.put(Working(), _LONGEST_IDLE)
-            return call.result()
-        finally:
-            call.cancel()
+
+def _hang_up(channel: Channel) -> None:
+    with contextlib.suppress(OSError):
+        channel.sock.shutdown(socket.SHUT_RDWR)
+
+
+def _checked(size: int, most: float) -> int:
+    if not 0 <= size <= most:
+        raise Garbled("a message was too long")
+    return size
 
 
 def _attachment(
     channel: Channel, size: int, silence: float, into: memoryview | None = None
 ) -> Bytes:
-    if not 0 <= size <= _LONGEST_ATTACHMENT:
-        raise Garbled("a message was too long")
     room = into[:size] if into and len(into) >= size else bytearray(size)
     channel.take_attachment(room, silence)
     return room

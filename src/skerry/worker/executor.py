@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.errors import Cancelled, MeshError, misuse
+from skerry.errors import Cancelled, DiskAwayError, MeshError, misuse
 from skerry.net.message_log import MessageLog
 from skerry.plan.exchange import Exchange
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
@@ -145,7 +145,8 @@ class Executor:
         return False
 
     def inventory(self) -> Inventory:
-        """End a cancellation."""
+        """End a cancellation. What was spoilt by a disk's silence goes too, to be tried again."""
+        self._drop([k for k, x in self._faults.items() if isinstance(x.error, DiskAwayError)])
         self._drop(self._void)
         self._void, self._worker.has_abandoned = [], False
         gc.collect()  # the tracebacks of abandoned steps may hold shards

@@ -1,11 +1,12 @@
 """A store's names and versions: all that surrounds the writing and reading of chunks."""
 
 import contextlib
+import logging
 import random
 import secrets
 import threading
 import time
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 from skerry.errors import MeshError, NotSavedError, StoreError
@@ -19,12 +20,15 @@ from skerry.io.store.disks.keys import (
 )
 from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format.manifest import Saved
+from skerry.io.store.format.schema import Record
 from skerry.io.store.owners import VARIABLE, Name, Person
 from skerry.io.store.protocol import membership, records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import Busy, Document, NoQuorum, Procedure, Roster, just_above
 from skerry.net.watchdog import Watchdog
+
+_log = logging.getLogger("skerry")
 
 _T = TypeVar("_T")
 _PATIENCE, _WHILE_BUSY = 0.5, 20.0  # seconds
@@ -51,8 +55,12 @@ class Version(NamedTuple):
 
     @classmethod
     def of(cls, name: str, key: str, record: Document) -> "Version":
-        arrays = {label: Saved.of(saved) for label, saved in record["arrays"]}
-        return cls(name, version_folder(key, record["version"]), arrays, record.get("ticket", ""))
+        try:
+            parsed = Record.of(record)
+        except ValueError as error:
+            raise StoreError(f"the record of {name!r} makes no sense: {error}") from None
+        folder = version_folder(key, parsed.version)
+        return cls(name, folder, dict(parsed.arrays or ()), parsed.ticket)
 
     @property
     def nbytes(self) -> int:
@@ -133,12 +141,7 @@ class Catalog:
     def versions(self) -> list[Version]:
         """Everybody's, unless the disks show a guest only some."""
         entries, _ = self._read("list the store", records.look_up_all) or ({}, None)
-        found = {key: entry["record"] or records.NOTHING for key, entry in entries.items()}
-        return sorted(
-            Version.of(self.person.calls(key, record), key, record)
-            for key, record in found.items()
-            if record["arrays"] is not None
-        )
+        return self._listed((key, entry["record"]) for key, entry in entries.items())
 
     def retired(self) -> list[tuple[Version, float]]:
         """The versions that only pins keep, each with the seconds since one was last renewed."""
@@ -146,15 +149,25 @@ class Catalog:
         members = self.persist(doing, self.view).roster.members
         replies = self.fleet.ask(members, "retired")
         known = {folder: record for reply in replies.values() for folder, record in reply.items()}
-        ages, versions = self.persist(doing, self.pinned) if known else {}, []
-        for folder in sorted(known.keys() & ages.keys()):
-            key, record = split_version(folder)[0], known[folder]
-            # As with any record, whoever reads it brings it to the disks that lack it.
-            self.fleet.ask(
-                [d for d in replies if folder not in replies[d]], "retire", folder, record
-            )
-            versions.append((Version.of(self.person.calls(key, record), key, record), ages[folder]))
-        return versions
+        ages = self.persist(doing, self.pinned) if known else {}
+        known = {folder: record for folder, record in known.items() if folder in ages}
+        # As with any record, whoever reads it brings it to the disks that lack it.
+        self.fleet.each(
+            [(d, "retire", *x) for x in known.items() for d in replies if x[0] not in replies[d]]
+        )
+        versions = self._listed((split_version(x)[0], record) for x, record in known.items())
+        return [(version, ages[version.folder]) for version in versions]
+
+    def _listed(self, entries: Iterable[tuple[str, Document | None]]) -> list[Version]:
+        """One record that makes no sense must not hide the others."""
+        versions = []
+        for key, record in entries:
+            try:
+                if record and record["arrays"] is not None:
+                    versions.append(Version.of(self.person.calls(key, record), key, record))
+            except (StoreError, LookupError, TypeError, ValueError) as error:
+                _log.info("skerry: the store's record %s is passed over: %s", key, error)
+        return sorted(versions, key=lambda version: (version.name, version.folder))
 
     def remove(self, name: str) -> None:
         doing = f"remove {name!r}"

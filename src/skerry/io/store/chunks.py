@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.errors import Cancelled, MeshError, StoreError
+from skerry.errors import Cancelled, DiskAwayError, MeshError, StoreError
 from skerry.io.store.disks.courier import HEDGES, Courier, courier_for
 from skerry.io.store.disks.fleet import in_parallel
 from skerry.io.store.disks.link import DiskAddress
@@ -64,7 +64,7 @@ class Written(NamedTuple):
     failures: list[tuple[str, OSError]]  # each with its disk
 
 
-class Unanswered(StoreError):
+class Unanswered(DiskAwayError):
     """No disk answered at all, so it is no use asking them why."""
 
 
@@ -286,9 +286,10 @@ class _Reader:
             f"\n  {disk}: {'the copy is damaged' if disk in damaged else errors[disk]}"
             for disk in sorted(errors, key=lambda d: isinstance(errors[d], FileNotFoundError))[:8]
         )
-        if all(isinstance(error, (TimeoutError, ConnectionError)) for error in errors.values()):
+        are_away = [isinstance(x, (TimeoutError, ConnectionError)) for x in errors.values()]
+        if all(are_away):
             raise Unanswered(f"the store has stopped answering{lines}")
-        raise StoreError(
+        raise (DiskAwayError if any(are_away) else StoreError)(
             f"no sound copy of chunk {key} is left: its version has been replaced or removed, or "
             f"more than one disk is lost{lines}"
         )

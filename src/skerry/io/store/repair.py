@@ -14,7 +14,7 @@ from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
 from skerry.io.store.disks.fleet import in_parallel
 from skerry.io.store.disks.keys import split_version, version_folder
-from skerry.io.store.format.manifest import Index, Saved, file_name
+from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.terms import NoQuorum
 
@@ -40,13 +40,15 @@ class Health(NamedTuple):
 
 def inspect(catalog: Catalog, version: Version, *, deep: bool, fix: bool = False) -> Health:
     """Count the copies, by their sizes or, if `deep`, their checksums. `fix` makes more first."""
-    counts, copied = list[int](), 0
+    counts, chunks, copied = list[int](), 0, 0
     for saved in version.arrays.values():
         holders = _holders(catalog, saved, deep)
         if fix:
             copied += copy(catalog, version, saved, holders, catalog.answering())
         counts += map(len, holders.values())
-    return Health(len(counts), sum(n < catalog.copies for n in counts), counts.count(0), copied)
+        chunks += math.prod(saved.grid)
+    whole = sum(count >= catalog.copies for count in counts)
+    return Health(chunks, chunks - whole, chunks - len(counts), copied)
 
 
 def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
@@ -104,21 +106,27 @@ def repair(
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
     healths = {}
     for version in (*catalog.versions(), *(old for old, _ in catalog.retired())):
-        healths[version.folder] = health = inspect(catalog, version, deep=deep, fix=True)
+        try:
+            healths[version.folder] = health = inspect(catalog, version, deep=deep, fix=True)
+        except StoreError:
+            raise
+        except Exception as error:  # such as a dtype that Zarr refuses, which its owner made up
+            _log.warning("%r cannot be repaired: %r", version.name, error)
+            continue
         if health.copied:
             _log.info("made %d lost copies of %r again", health.copied, version.name)
     return healths
 
 
 def _holders(catalog: Catalog, saved: Saved, deep: bool) -> dict[Index, list[str]]:
+    """Of the chunks that have any. So it takes memory for files, not for a number in a record."""
     fleet, size = catalog.fleet, saved.file_size
-    holders: dict[Index, list[str]] = {index: [] for index in saved.indices()}
-    indices = {file_name(index): index for index in holders}
+    holders: dict[Index, list[str]] = defaultdict(list)
     copies = [
-        (disk, indices[name])
+        (disk, index)
         for disk, sizes in fleet.ask(catalog.answering(), "sizes", saved.folder).items()
         for name in sizes
-        if name in indices and sizes[name] == size
+        if sizes[name] == size and (index := saved.index_of(name)) is not None
     ]
     if deep:
         calls = [(disk, "is_sound", saved.key(i), size, saved.mark(i)) for disk, i in copies]

@@ -7,9 +7,8 @@ disk has to ask another, and whatever is not listed here is refused.
 
 import errno
 import hmac
-import math
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any
 
 from skerry.io.store.disks.keys import (
@@ -19,7 +18,7 @@ from skerry.io.store.disks.keys import (
     pinned_version,
     version_folder,
 )
-from skerry.io.store.format.manifest import Saved
+from skerry.io.store.format.schema import Record
 from skerry.io.store.owners import EVERYONE
 from skerry.io.store.protocol.records import NOTHING
 from skerry.io.store.protocol.terms import MOVED, Document
@@ -102,22 +101,15 @@ class Guard:
 
     def _is_proper(self, key: str, record: Document) -> bool:
         """Repair acts on records with every right, so one must speak only of its own version."""
-        if record["owner"] != self._person or key != key_of(record["name"], self._person):
-            return False
-        folder = version_folder(key, record["version"])
-        arrays = {label: Saved.of(fields) for label, fields in record["arrays"] or ()}.values()
+        proposed = Record.of(record)
+        folder = version_folder(key, proposed.version)
         return (
-            bool(_STAMP.fullmatch(record["version"]))
-            and _are_names(record.get("readers", []))
-            and all(saved.folder.rpartition("/")[0] == folder for saved in arrays)
-            and all(math.prod(saved.grid) <= len(saved.marks) for saved in arrays)
+            proposed.owner == self._person
+            and key == key_of(proposed.name, self._person)
+            and all(saved.folder.rpartition("/")[0] == folder for _, saved in proposed.arrays or ())
         )
 
 
 def _is_common(path: str) -> bool:
     """It was saved before names had owners, when everybody could read it."""
     return len(path.partition("-")[0]) == 32
-
-
-def _are_names(readers: Iterable[Any]) -> bool:
-    return isinstance(readers, list) and all(isinstance(name, str) for name in readers)

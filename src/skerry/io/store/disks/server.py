@@ -13,8 +13,14 @@ from skerry.io.store.disks.guard import Guard
 from skerry.io.store.disks.link import TRUSTED, DiskAddress, link_name, person_in
 from skerry.io.store.disks.stalls import Stalls
 from skerry.net import rpc, tls, wire
+from skerry.net.quotas import Limits
+from skerry.units import MiB
 
 _WRITES = "put", "repair"
+# A chunk has at most 4 MiB. The longest message is a commit, with about 2 MB for an array of 3 TB.
+_EACH_PERSON = Limits(
+    links=1024, calls=32, memory=256 * MiB, message=16 * MiB, attachment=8 * MiB, silence=20
+)
 
 
 class ServerSettings(NamedTuple):
@@ -41,7 +47,7 @@ class DiskServer:
         self._disk, self._secret, self._stalls = Disk(folder), secret, Stalls(folder)
         credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
-        self._server = rpc.Server(listener, credentials, self._handle, self._stalls.check)
+        self._server = rpc.Server(listener, credentials, self._handle, self._stalls.check, _limits)
 
     def serve(self, until_readable: int) -> None:
         self._server.start()
@@ -73,6 +79,10 @@ class DiskServer:
         if not is_sound(chunk, size, mark):
             raise OSError(errno.EBADMSG, f"the copy on {name} is damaged")
         self._call("repair", key, chunk)
+
+
+def _limits(caller: str) -> Limits:
+    return Limits() if caller == TRUSTED else _EACH_PERSON
 
 
 def main() -> None:

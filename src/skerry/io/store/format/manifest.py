@@ -3,10 +3,16 @@
 import hashlib
 import itertools
 import math
+import operator
 from collections.abc import Collection, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Annotated, Any, NamedTuple
+
+from msgspec import Meta
 
 Index = tuple[int, ...]  # of a chunk, in the grid
+_Size = Annotated[int, Meta(ge=0, le=2**62)]
+_Shape = Annotated[tuple[_Size, ...], Meta(max_length=64)]
+_Sides = Annotated[tuple[Annotated[int, Meta(ge=1, le=2**62)], ...], Meta(max_length=64)]
 
 CHECKSUM = 4  # bytes after each chunk
 _MARKS = 2**19  # digits for one array, beyond which each chunk's mark is shortened
@@ -16,21 +22,14 @@ class Saved(NamedTuple):
     """A *block* is the box of whole chunks that one worker wrote."""
 
     folder: str  # its version's folder, then its own
-    shape: tuple[int, ...]
+    shape: _Shape
     dtype: str
-    itemsize: int
-    chunk: tuple[int, ...]
-    block: tuple[int, ...]  # in chunks
-    homes: Sequence[Sequence[str]]  # where each block was meant to go, in C order
+    itemsize: _Size
+    chunk: _Sides
+    block: _Sides  # in chunks
+    homes: tuple[tuple[str, ...], ...]  # where each block was meant to go, in C order
     # The start of each chunk's checksum, in C order. A sound chunk in the wrong place fails it.
     marks: str = ""
-
-    @classmethod
-    def of(cls, fields: Sequence[Any]) -> "Saved":
-        folder, shape, dtype, itemsize, chunk, block, homes, *marks = fields
-        homes = tuple(map(tuple, homes))
-        shape, chunk, block = map(tuple, (shape, chunk, block))
-        return cls(folder, shape, dtype, itemsize, chunk, block, homes, *marks)
 
     def marked(self, checksums: Mapping[Index, str]) -> "Saved":
         digits = max(2, _MARKS // max(1, len(checksums)))
@@ -69,6 +68,12 @@ class Saved(NamedTuple):
 
     def key(self, index: Index) -> str:
         return f"{self.folder}/{file_name(index)}"
+
+    def index_of(self, name: str) -> Index | None:
+        """Which chunk a file is, if it is one."""
+        index = tuple(int(k) for k in name.split(".")[1:] if k.isdecimal())
+        fits = len(index) == len(self.shape) and all(map(operator.lt, index, self.grid))
+        return index if fits and name == file_name(index) else None
 
     def block_of(self, index: Index) -> int:
         number = 0

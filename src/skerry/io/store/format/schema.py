@@ -1,0 +1,35 @@
+"""What a name's record may hold. Anybody may have written it, so nothing reads it unchecked."""
+
+import math
+from typing import Annotated, Any
+
+import msgspec
+
+from skerry.io.store.format.manifest import Saved
+from skerry.units import MiB
+
+_LARGEST_CHUNK = 64 * MiB  # far above any that we write
+
+
+class Record(msgspec.Struct, forbid_unknown_fields=True):
+    name: str
+    version: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{16}-[0-9a-f]{8}\Z")]
+    arrays: list[tuple[str | None, Saved]] | None  # None if the name has been removed
+    owner: str = ""
+    readers: list[str] = []
+    ticket: str = ""  # a disk adds it for somebody with whom the name is shared
+
+    @classmethod
+    def of(cls, document: Any) -> "Record":
+        """Raises `ValueError` for one that no save could have written."""
+        try:
+            return msgspec.convert(document, cls)
+        except msgspec.ValidationError as error:  # which older releases do not count as one
+            raise ValueError(str(error)) from None
+
+    def __post_init__(self) -> None:
+        for _, saved in self.arrays or ():
+            sides = zip(saved.shape, saved.chunk, saved.block, strict=True)
+            blocks = math.prod(-(-size // (chunk * block)) for size, chunk, block in sides)
+            if blocks != len(saved.homes) or saved.file_size > _LARGEST_CHUNK:
+                raise ValueError("an array's chunks and blocks do not fit its shape")
