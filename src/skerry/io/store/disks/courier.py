@@ -3,6 +3,9 @@
 A request that takes much longer than other disks need is *hedged*: it goes to the next disk as
 well, and the first answer counts. The slow disk is then asked last for a while. Each process
 learns this for itself, so nothing waits for a collective or for the driver.
+
+A write that goes elsewhere stays there, and leaves the disks uneven. So a disk is first allowed to
+fall behind by some *slack*, which it earns back by being on time. A hiccup then moves nothing.
 """
 
 import itertools
@@ -21,6 +24,7 @@ from skerry.io.store.disks.link import DiskAddress
 HEDGES = 2  # overdue requests that a process may leave running, each with a chunk's buffer
 _SLOWER = 3  # times what the other disks take, after which a request is overdue
 _LEAST_PATIENCE = 0.15  # seconds
+_SLACK = {"get": 0.0, "put": 1.0}  # seconds
 _NEAREST = 6  # how many of a chunk's best disks are tried while another is still being waited for
 _AFTER_ERROR = 10.0  # seconds for which a disk that failed is asked last
 _SECOND_CHANCE = 4.0  # seconds given to an only disk that has just hung
@@ -41,10 +45,11 @@ class _Request:
 class Courier:
     """Any number of threads may use it. `own` is the disk that is used without its server."""
 
-    def __init__(self, addresses: Iterable[DiskAddress], own: str | None) -> None:
+    def __init__(self, addresses: Iterable[DiskAddress], own: str | None, slack: float) -> None:
         self.links = {x.name: x.open(own=x.name == own) for x in addresses}
         self.own, self._lock = own, threading.Lock()
-        self._overdue = set[_Request]()
+        self._overdue, self._most_slack = set[_Request](), slack
+        self._slack = dict.fromkeys(self.links, slack)
         self._seconds: dict[str, float] = {}  # that a request to each disk has taken of late
         self._avoided_until: dict[str, float] = {}
         self._hung: dict[str, tuple[float, str]] = {}  # when, and in which operation
@@ -116,15 +121,16 @@ class Courier:
         yield from disks
 
     def _patience(self, disk: str) -> float:
-        """Our own disk is no yardstick: behind a slow link, every other would seem slow."""
+        """Our own disk is a poor yardstick: behind a slow link, every other would seem slow."""
         others = [x for other, x in self._seconds.items() if other not in (disk, self.own)]
-        return max(_LEAST_PATIENCE, _SLOWER * statistics.median_low(others or [0]))
+        others = others or [x for other, x in self._seconds.items() if other != disk] or [0]
+        return max(_LEAST_PATIENCE, _SLOWER * statistics.median_low(others))
 
     def _find_overdue(self, calls: Iterable[_Request]) -> None:
         with self._lock:
             for call in calls:
-                is_late = time.monotonic() - call.began > self._patience(call.disk)
-                if is_late and len(self._overdue) < HEDGES:
+                patience = self._patience(call.disk) + self._slack[call.disk]
+                if time.monotonic() - call.began > patience and len(self._overdue) < HEDGES:
                     self._overdue.add(call)
 
     def _note(self, call: _Request, error: Exception | None, operation: str) -> None:
@@ -135,7 +141,9 @@ class Courier:
             if error is None:
                 self._hung.pop(disk, None)
                 self._seconds[disk] = (took + self._seconds.get(disk, took)) / 2
-                if took > self._patience(disk):
+                slack = self._slack[disk] + self._patience(disk) - took
+                self._slack[disk] = min(max(slack, 0), self._most_slack)
+                if slack < 0:
                     self._avoided_until[disk] = now + _SLOWER * took
             elif not isinstance(error, (FileNotFoundError, ValueError)):
                 self._avoided_until[disk] = now + _AFTER_ERROR
@@ -160,4 +168,4 @@ class Courier:
 @lru_cache(maxsize=4)
 def courier_for(addresses: tuple[DiskAddress, ...], own: str | None, purpose: str) -> Courier:
     """It keeps its connections, and what it has learnt. Reads and writes go at different paces."""
-    return Courier(addresses, own)
+    return Courier(addresses, own, _SLACK[purpose])
