@@ -4,7 +4,6 @@ python -m tests.chaos.checker FOLDER...
 """
 
 import math
-import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
@@ -21,11 +20,10 @@ _FLOOR = 4 * 2**20  # of buffers, from docs/memory.md
 _REFUSALS = "MeshError", "StoreError", "NotSavedError"
 _UNKNOWN = {"hit": (), "doomed": (), "until": math.inf}  # of a fault
 _UNKNOWN |= dict.fromkeys(("confined", "harmless", "readable"), False)
-_COSTS_COPIES = "empty_disk", "old_disk", "corrupt_chunks", "swap_chunks", "lose_two_disks"
-_TAKES_AWAY = "kill_machine", "pause_machine", "cut_off", "cut_one_way"
-_LOST_CHUNK = re.compile(
-    r"no sound copy of chunk \w+-([0-9a-f]{16})-"
-)  # its save began then, in ns
+_WORKSPACE = 24 * 2**20  # by which an operation's own buffers may pass the limit, from the same
+# Under these every disk answers, so a mesh that closes can remove all that it has put there.
+_SPARES_DISKS = "interrupt", "pause_driver", "kill_driver", "kill_worker", "pause_worker"
+_SPARES_DISKS += "kill_worker_and_its_successor", "corrupt_chunks", "swap_chunks", "lose_two_disks"
 _SAVES, _LOADS = ("save", "update"), ("load", "hold")
 
 
@@ -39,6 +37,7 @@ class Call:
     begin: Event
     end: Event = field(default_factory=dict)  # empty if it never ended
     noticed: bool = False  # the mesh set about recovering by itself
+    replaced: bool = False  # it gave up the workers of cancelled work
 
     @property
     def span(self) -> tuple[float, float]:
@@ -58,15 +57,21 @@ class History:
     def __init__(self, events: Sequence[Event]) -> None:
         self.events, self.calls, faults = events, list[Call](), dict[int, Event]()
         running: dict[str, Call] = {}
+        before: dict[str, Call | None] = {}
+        replacements = list[tuple[Event, Call, Call | None]]()
         for event in events:
             match event["kind"]:
                 case "begin":
+                    before[event["driver"]] = running.get(event["driver"])
                     running[event["driver"]] = Call(event)
                     self.calls.append(running[event["driver"]])
                 case "end":
                     running[event["driver"]].end = event
                 case "noticed":
                     running[event["driver"]].noticed = True
+                case "replaced":
+                    running[event["driver"]].replaced = True
+                    replacements.append((event, running[event["driver"]], before[event["driver"]]))
                 case "fault":
                     faults[event["fault"]] = _UNKNOWN | event
                 case "struck":
@@ -76,6 +81,10 @@ class History:
                 case "settled":
                     faults[event["fault"]]["until"] = event["time"]
         self.faults = list(faults.values())
+        # It is news of a failure only where a call has just raised, and so has cancelled its work.
+        for event, *calls in replacements:
+            raised = {call.end.get("raised") for call in calls if call}
+            event["is_news"] = not raised.isdisjoint(["KeyboardInterrupt", "StoreError"])
 
     def during(self, call: Call) -> list[Event]:
         """The faults that were in force, or not yet repaired, at some time in a call."""
@@ -84,33 +93,6 @@ class History:
 
     def of(self, *jobs: str) -> list[Call]:
         return [call for call in self.calls if call.begin["job"] in jobs]
-
-    def is_worn_out(self, call: Call) -> bool:
-        """Whether it needed a version that had been saved over, and had since lost two disks.
-
-        Only a pin keeps such a version, and docs/saving.md says that nobody repairs it.
-        """
-        found = _LOST_CHUNK.search(call.end.get("message", ""))
-        if not found or (call.begin["job"] in _LOADS and call.end["raised"] == "StoreError"):
-            return False  # a load's own version is the current one
-        saved = int(found[1], 16) / 1e9
-        if call.end["raised"] not in _REFUSALS or not self._was_replaced(saved, call.span[1]):
-            return False
-        faults = [f for f in self.faults if saved < f["until"] and f["time"] < call.span[1]]
-        harmed = {f["machine"] for f in faults if f["harm"] in _COSTS_COPIES}
-        away = {f["machine"] for f in self.during(call) if f["harm"] in _TAKES_AWAY}
-        return bool(harmed) and len(harmed | away) > 1
-
-    def _was_replaced(self, saved: float, by: float) -> bool:
-        """Whether the save that was under way at one time had been saved over by another."""
-        saves = self.of(*_SAVES)
-        return any(
-            other is not own and other.begin["name"] == own.begin["name"]
-            for own in saves
-            if own.span[0] <= saved <= own.span[1]
-            for other in saves
-            if saved < other.span[1] and other.span[0] < by
-        )
 
     def delays(self) -> Iterator[tuple[Event, str, float]]:
         """For each mesh that a fault doomed or failed, the seconds until its driver was told."""
@@ -146,6 +128,7 @@ class History:
         """For each refusal, the seconds since the fault, or since the call began if later."""
         for call in self.calls:
             recovering = call.noticed or call.begin["job"] == "recover"
+            recovering |= call.replaced and call.begin["automatic"]
             if call.end.get("raised") in _REFUSALS and not recovering:
                 begin, end = call.span
                 yield call, end - max([begin, *(fault["time"] for fault in self.during(call))])
@@ -158,13 +141,14 @@ def _is_news(event: Event) -> bool:
 
 
 def _is_failure(event: Event) -> bool:
-    return event["kind"] == "noticed" or event.get("raised") == "MeshError"
+    is_told = event["kind"] == "noticed" or event.get("raised") == "MeshError"
+    return is_told or event.get("is_news", False)
 
 
 def right(history: History) -> Iterator[str]:
     for call in history.calls:
         end = call.end
-        if "want" in end and end["got"] != end["want"]:
+        if "mismatch" in end or ("want" in end and end["got"] != end["want"]):
             yield f"a wrong value: {call}"
         if "tolerance" in end and not end["error"] <= end["tolerance"]:
             yield f"beyond the tolerance: {call}"
@@ -202,6 +186,11 @@ def saved(history: History) -> Iterator[str]:
                 yield f"a version that nobody had saved under this name: {load}"
             elif newer := [save for save in returned if save.span[0] > source.span[1]]:
                 yield f"an acknowledged save was lost: {newer[-1]}, then {load}"
+    for event in (event for event in history.events if event["kind"] == "verified"):
+        for name, own in saves.items():
+            is_owed = any(known[save.begin["token"]] < event["began"] for save in own)
+            if is_owed and name not in event["whole"]:
+                yield f"an acknowledged save is missing, or short of copies after repair: {name}"
 
 
 def never_hangs(history: History) -> Iterator[str]:
@@ -235,16 +224,20 @@ def no_false_alarm(history: History) -> Iterator[str]:
     """Only the library's own errors, and only while something is wrong."""
     for call in history.calls:
         raised, faults = call.end.get("raised"), history.during(call)
-        # An operation's own buffers are never spilled, and a large program's can be too large.
-        is_cramped = raised == "PlanError" and _by(call) == "spill" and call.begin.get("big")
-        if (is_cramped and "memory_limit" in call.end["message"]) or history.is_worn_out(call):
-            continue
+        failed = call.noticed or call.replaced
+        if (refusal := call.end.get("refusal")) and not _is_beyond_any_schedule(refusal):
+            yield f"a program was refused that should fit: {call}"
         if raised not in (None, "KeyboardInterrupt", *_REFUSALS):
             yield f"not one of the library's errors: {call}\n{call.end.get('trace')}"
-        elif (call.noticed or raised in _REFUSALS[:2]) and all(f["harmless"] for f in faults):
+        elif (failed or raised in _REFUSALS[:2]) and all(f["harmless"] for f in faults):
             yield f"a failure with no cause: {call}"
-        elif (call.noticed or raised == "MeshError") and all(_spares(f, call) for f in faults):
+        elif (failed or raised == "MeshError") and all(_spares(f, call) for f in faults):
             yield f"a mesh failed for a disk's trouble, or for another mesh's: {call}"
+
+
+def _is_beyond_any_schedule(refusal: Event) -> bool:
+    """A transform's workspace cannot be spilled, and docs/memory.md says when that is refused."""
+    return "fft" in refusal["program"] and refusal["needed"] > refusal["limit"] + _WORKSPACE
 
 
 def _spares(fault: Event, call: Call) -> bool:
@@ -256,7 +249,7 @@ def recovers(history: History) -> Iterator[str]:
     for call in history.calls:
         job, faults = call.begin["job"], history.during(call)
         promised = job == "recover" or (call.begin["automatic"] and job != "open")
-        excused = any(fault["beyond"] for fault in faults) or history.is_worn_out(call)
+        excused = any(fault["beyond"] for fault in faults)
         if promised and call.end.get("raised") == "MeshError" and not excused:
             yield f"it did not recover: {call}"
 
@@ -271,6 +264,17 @@ def bounded(history: History) -> Iterator[str]:
                 yield f"source, result and buffers reached 1.5 shards: {call}"
 
 
+def leaves_nothing(history: History) -> Iterator[str]:
+    """A mesh takes its pins and checkpoints with it, and no version stays that has no name."""
+    for call in history.of("close", "give_up"):
+        is_able = all(fault["harm"] in _SPARES_DISKS for fault in history.during(call))
+        if call.end.get("left") and is_able:
+            yield f"a mesh left something in the store: {call}"
+    for event in history.events:
+        if event["kind"] == "swept" and event["left"]:
+            yield f"this stays in the store for good: {event['left']}"
+
+
 def complete(history: History) -> Iterator[str]:
     """A record that stops short would prove nothing."""
     last = [event for event in history.events if event["kind"] == "over"]
@@ -282,7 +286,8 @@ def _by(call: Call) -> str:
     return call.begin["driver"]
 
 
-_CHECKS = right, saved, never_hangs, failed_is_silent, no_false_alarm, recovers, bounded, complete
+_CHECKS = [right, saved, never_hangs, failed_is_silent, no_false_alarm, recovers, bounded]
+_CHECKS += [leaves_nothing, complete]
 
 
 def check(lanes: dict[str, History]) -> list[Violation]:
@@ -318,8 +323,7 @@ def summary(histories: Sequence[History]) -> str:
     lines += [f"{what}: {max(own, default=0):.2f}, of {len(own)}" for what, own in worst.items()]
     lines.append(f"finished: {dict(Counter(c.begin['job'] for c in calls if c.succeeded))}")
     lines.append(f"raised: {dict(Counter(filter(None, (c.end.get('raised') for c in calls))))}")
-    worn = sum(history.is_worn_out(call) for history in histories for call in history.calls)
-    lines.append(f"refused for a replaced version that had lost two disks: {worn}")
+    lines.append(f"refused for a transform's workspace: {sum('refusal' in c.end for c in calls)}")
     lines.append(f"recovered unasked: {sum(call.noticed and call.succeeded for call in calls)}")
     return "\n".join(lines)
 

@@ -11,24 +11,27 @@ import faulthandler
 import itertools
 import json
 import logging
+import os
 import random
 import re
 import signal
 import socket
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
 import skerry as sk
 from skerry.errors import NotSavedError
 from tests.chaos import jobs
+from tests.chaos.checker import History
 from tests.chaos.model import Model
-from tests.chaos.record import Writer
+from tests.chaos.record import Reader, Writer
 
 SHARED_NAMES = "shared/a", "shared/b"  # every driver saves over these
-_NEWS = "skerry: recovering the mesh", "skerry: replacing the workers of cancelled work"
+_NEWS = {"noticed": "skerry: recovering the mesh", "replaced": "skerry: replacing the workers of"}
 _LONGEST_REST = 0.5
 _ROOMY = 2**30  # a memory limit under which nothing is spilled
 _PUBLIC_ERRORS = NotSavedError, sk.StoreError, sk.MeshError
@@ -46,15 +49,22 @@ class Driver:
         self.inside = self.stopping = False
         self.turns = itertools.count()
         self.workers: list[Any] = []
-        self.lasting: list[str] = []  # names that are saved once, and never again
+        # Names that are never saved over. A driver takes over those of the one that it replaces.
+        saves = History(Reader(options.folder).events()).of("save")
+        self.lasting = [x.begin["name"] for x in saves if x.succeeded and self.is_lasting(x.begin)]
+        self.opened = 0.0
         with socket.socket(type=socket.SOCK_DGRAM) as route:
             near = options.near or self.settings.get("cluster", "127.0.0.1")
             route.connect((re.split("[,:]", near)[0], 9))
             self.address = route.getsockname()[0]  # as the workers know this machine
 
+    def is_lasting(self, arguments: dict[str, Any]) -> bool:
+        return arguments["name"].startswith(f"lasting/{self.options.name}-")
+
     def overhear(self, record: logging.LogRecord) -> bool:
         text = record.getMessage()
-        self.write("noticed" if text.startswith(_NEWS) else "logged", message=text[:600])
+        kind = next((kind for kind, start in _NEWS.items() if text.startswith(start)), "logged")
+        self.write(kind, message=text[:600])
         if "is back" in text:
             self.note_workers()
         return False
@@ -88,21 +98,37 @@ class Driver:
             trace = "".join(traceback.format_exception(error))[-2500:]
             kind = next((x for x in _PUBLIC_ERRORS if isinstance(error, x)), type(error))
             self.write("end", raised=kind.__name__, message=str(error)[:900], trace=trace)
-            if kind is sk.StoreError and isinstance(getattr(job, "__self__", None), Model):
-                self.model = Model(self.options.name)  # its arrays may carry that error for good
             return type(error)("")  # its traceback would keep the job's arrays alive
         self.write("end", raised=None, **found)
-        if job is jobs.save and arguments["name"] not in (*SHARED_NAMES, jobs.FIELD):
+        if job is jobs.save and self.is_lasting(arguments):
             self.lasting.append(arguments["name"])
         self.note_workers()
         return None
 
     def open(self, mesh: None, found: jobs.Found) -> None:
-        self.mesh = sk.Mesh(**self.settings)
+        self.opened, self.mesh = time.time(), sk.Mesh(**self.settings)
 
     def close(self, mesh: sk.Mesh, found: jobs.Found) -> None:
         self.mesh, self.residents, self.model = None, None, Model(self.options.name)
         mesh.close()
+        found["left"] = [*self.left_behind(mesh._cleanup._prefix)]
+
+    def left_behind(self, checkpoints: str) -> Iterator[str]:
+        """The closed mesh's pins and checkpoints, on such disks as can be seen from here."""
+        store = self.options.folder / "store"
+        for pin in store.glob(f"*/pins/*.{'?' * 16}-{os.getpid()}-*"):
+            with contextlib.suppress(OSError):  # an old disk may bring back an earlier mesh's
+                yield from [pin.name] * (pin.stat().st_mtime > self.opened)
+        newest: dict[str, Any] = {}
+        for path in store.glob(f"*/records/{'?' * 32}*"):
+            with contextlib.suppress(OSError, ValueError, LookupError):  # it may be damaged
+                entry = json.loads(path.read_bytes().partition(b"\n")[2])
+                newest[path.name] = max(
+                    entry, newest.get(path.name, entry), key=itemgetter("stamp")
+                )
+        for record in (entry["record"] for entry in newest.values()):
+            if record and record.get("arrays") and record.get("name", "").startswith(checkpoints):
+                yield record["name"]
 
     def release(self, mesh: sk.Mesh, found: jobs.Found) -> None:
         """As when its lease runs out. The next job brings the workers back."""
@@ -124,8 +150,8 @@ class Driver:
         def recover(*_: Any) -> None:
             mesh.recover()
 
-        def give_up(*_: Any) -> None:
-            self.close(mesh, {})
+        def give_up(_: None, found: jobs.Found) -> None:
+            self.close(mesh, found)
 
         if self.residents and not self.automatic:
             self.call(read_failed)
@@ -152,7 +178,7 @@ class Driver:
         seed, shared = rng.randrange(10**9), rng.choice(SHARED_NAMES)
         moved = {"seed": seed, "shard": options.shard_mib * 2**20, "address": self.address}
         if len(self.lasting) < 4 and rng.random() < (0.02 if self.lasting else 0.5):
-            return jobs.save, {"name": f"lasting/{seed}", "token": seed}
+            return jobs.save, {"name": f"lasting/{options.name}-{len(self.lasting)}", "token": seed}
         if next(self.turns) % 3 == 0:  # a lane waits for a load before it goes on
             return jobs.load, {"name": rng.choice([shared, *self.lasting]), "seed": seed}
         has_field, is_roomy = self.model.has_field, self.settings["memory_limit"] == _ROOMY

@@ -5,6 +5,7 @@ import functools
 import hashlib
 import math
 import random
+import re
 import socket
 from typing import Any
 
@@ -48,9 +49,15 @@ def random_program(mesh: sk.Mesh, found: Found, seed: int, big: bool | None = No
     program = programs.generate(seed, big=big)._replace(policy=programs.writing.POLICIES[0])
     try:
         found["want"] = digest(programs.check(program, mesh))
+        found["got"] = digest(programs.run(program, mesh))
     except AssertionError as error:
-        found["want"] = f"what NumPy gives: {error}"[:1000]
-    found["got"] = digest(programs.run(program, mesh))
+        found["mismatch"] = f"with NumPy: {error}"[:1000]
+    except sk.PlanError as error:
+        needed = re.search(r"\((\d+) bytes\)", str(error))
+        if "want" in found or not needed:  # what has just been run cannot be too large
+            raise
+        limit = mesh.memory_limit
+        found["refusal"] = {"needed": int(needed[1]), "limit": limit, "program": str(program)}
 
 
 def partials(mesh: sk.Mesh, found: Found, seed: int) -> None:

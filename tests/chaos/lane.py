@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import psutil
 
+from skerry.driver.recovery.cleanup import CHECKPOINTS
 from skerry.tools import cli
 from tests.chaos import harms
 from tests.chaos.checker import PATIENCE, PROMISE
@@ -28,6 +29,7 @@ KINDS = {
     "cluster-mpi": (Cluster, "mpi"),
     "slurm": (Slurm, "tcp"),
 }
+_PASSING = "pins", "leases", "retired"  # folders of a disk that are empty when nobody uses it
 _DRIVERS = {
     "raise": {"on_failure": "raise"},
     "recover": {"on_failure": "recover"},
@@ -72,12 +74,34 @@ class Lane:
                 for disk in world.disks:
                     disk.remember()
             going = self.strike(harm)
+        if going:
+            self.verify()
         if going and world.disks and not plan.only:
             self.strike(harms.lose_two_disks, beyond=True)
         for driver in world.drivers.values():
             driver.terminate()
         _until(lambda: all(x.poll() is not None for x in world.drivers.values()), PATIENCE)
+        _until(lambda: not self.leftovers(), PATIENCE, pause=1)  # for killed drivers' clean-ups
+        self.write("swept", left=self.leftovers())
         self.write("over", exits={name: x.poll() for name, x in world.drivers.items()})
+
+    def verify(self) -> None:
+        """Drivers load only some names. Every one must be whole, before two disks are lost."""
+        began = time.time()
+        repair(self.world.store_words)
+        rows = [row for row in _rows("verify", self.world.store_words) if row[3] == "ok"]
+        self.write("verified", began=began, whole=[row[0] for row in rows if not _is_old(row)])
+
+    def leftovers(self) -> list[str]:
+        """With no driver left, a repaired store holds one version of each name, and no more."""
+        _rows("repair", self.world.store_words)
+        rows = _rows("ls", self.world.store_words)
+        left = [row[0] for row in rows if _is_old(row) or row[0].startswith(CHECKPOINTS)]
+        store = self.world.folder / "store"
+        left += [f"{x.parent.name}/{x.name}" for k in _PASSING for x in store.glob(f"*/{k}/*")]
+        if len(versions := {path.name for path in store.glob("*/versions/*")}) > len(rows):
+            left.append(f"{len(versions)} versions of {len(rows)} names")
+        return left
 
     def faults_so_far(self) -> int:
         records = self.world.folder.parent.glob("*/faults.jsonl")
@@ -178,6 +202,18 @@ def repair(store: Sequence[str]) -> bool:
         return not status
 
     return _until(attempt, PATIENCE, pause=1)
+
+
+def _rows(action: str, store: Sequence[str]) -> list[list[str]]:
+    """What `skerry store` says of each version. A Slurm lane's names are shown with their owner."""
+    with contextlib.redirect_stdout(io.StringIO()) as said:
+        cli.main(["store", action, *store])
+    lines = said.getvalue().splitlines()
+    return [line.removeprefix("~ann/").split("\t") for line in lines if "\t" in line]
+
+
+def _is_old(row: list[str]) -> bool:
+    return row[-1].startswith("old version")
 
 
 def _until(condition: Callable[[], bool], seconds: float, pause: float = 0.1) -> bool:

@@ -7,6 +7,7 @@ from tests.chaos import checker
 MiB = 2**20
 _BITS = {"same_as": "the job", "got": "aa", "error": 1e-15, "tolerance": 1e-10}
 _MEMORY = {"added": 10 * MiB, "source": 100 * MiB, "shard": 100 * MiB, "kept": False}
+_REFUSAL = {"needed": 29 * MiB, "limit": 4 * MiB, "program": "b = xp.fft.fft(a)"}
 
 
 def call(job, began, ended, arguments=(), driver="a", **found):
@@ -37,6 +38,10 @@ def sound():
         "recover": call("recover", 52, 53),
         "settled": [{"kind": "settled", "time": 60, "fault": 0}],
         "later": call("step", 61, 62),
+        "too large": call("random_program", 63, 64, refusal=_REFUSAL),
+        "verified": [{"kind": "verified", "time": 66, "began": 65, "whole": ["x"]}],
+        "close": call("close", 67, 68, left=[]),
+        "swept": [{"kind": "swept", "time": 499, "left": []}],
         "over": [{"kind": "over", "time": 500, "exits": {"a": 0}}],
     }
 
@@ -74,6 +79,13 @@ PLANTS = [
     ("recovers", "unharmed", {"raised": "MeshError", "message": "it was replaced or removed"}),
     ("bounded", "move", {"memory": _MEMORY | {"added": 50 * MiB}}),
     ("bounded", "move", {"memory": _MEMORY | {"added": 111 * MiB, "kept": True}}),
+    ("right", "too large", {"mismatch": "with NumPy"}),
+    ("saved", "verified", {"whole": ["y"]}),
+    ("no_false_alarm", "too large", {"refusal": _REFUSAL | {"needed": 28 * MiB}}),
+    ("no_false_alarm", "too large", {"refusal": _REFUSAL | {"program": "b = a + 1"}}),
+    ("no_false_alarm", "too large", {"raised": "PlanError", "message": "memory_limit"}),
+    ("leaves_nothing", "close", {"left": ["a pin"]}),
+    ("leaves_nothing", "swept", {"left": ["a checkpoint"]}),
     ("complete", "over", {"exits": {"a": -11}}),
 ]
 
@@ -106,18 +118,43 @@ def test_a_mesh_that_was_not_doomed_must_hear_of_its_failure_in_time_too():
     assert broken(parts) == {"never_hangs"}
 
 
-def test_a_recovery_may_miss_only_a_replaced_version_of_which_two_disks_have_lost_copies():
-    parts = sound()
-    parts["recover"][1] |= {"raised": "MeshError", "message": _lost(saved=5)}
-    parts["fault"][0] |= {"harm": "old_disk", "machine": 0}
-    assert broken(parts) == {"recovers"}
-    earlier = parts["fault"][0] | {"fault": 1, "time": 6.2, "machine": 1}
+@pytest.mark.parametrize("saved", [3, 5], ids=["replaced", "current"])
+@pytest.mark.parametrize("harm", ["old_disk", "kill_machine"])
+@pytest.mark.parametrize(
+    "beside",
+    [
+        {},
+        {"failure": call("save", 9, 27, {"name": "x", "token": 3}, raised="MeshError")},
+        {"save 1": call("save", 3, 5.5, {"name": "x", "token": 1})},
+    ],
+)
+def test_no_version_may_be_lost_to_two_faults_with_a_repair_between(saved, harm, beside):
+    parts = sound() | beside
+    parts["recover"][1] |= {"raised": "MeshError", "message": _lost(saved)}
+    parts["fault"][0] |= {"harm": harm, "machine": 0}
+    earlier = parts["fault"][0] | {"fault": 1, "time": 6.2, "harm": "old_disk", "machine": 1}
     parts["earlier"] = [earlier, {"kind": "settled", "time": 6.5, "fault": 1}]
-    assert broken(parts) == {"recovers"}, "that is the current version"
-    parts["recover"][1]["message"] = _lost(saved=3)
-    assert not broken(parts)
-    earlier["time"], parts["earlier"][1]["time"] = 2.2, 2.5  # before it was saved
     assert broken(parts) == {"recovers"}
+
+
+def test_replacing_workers_is_news_of_a_failure_only_after_a_call_has_raised():
+    parts = sound()
+    parts["failure"] = call("step", 9, 11, raised="KeyboardInterrupt")
+    parts["next"] = [*call("step", 12, 22), {"kind": "replaced", "time": 21, "driver": "a"}]
+    assert not broken(parts)
+    parts["next"][1] |= {"time": 43, "raised": "MeshError"}
+    assert broken(parts) == {"never_hangs"}, "that call has its 30 s, and no more"
+    parts["next"][1] |= {"time": 22, "raised": None}
+    parts["failure"][1]["raised"] = None
+    assert broken(parts) == {"never_hangs"}
+
+
+def test_a_mesh_may_leave_pins_only_if_a_disk_is_out_of_its_reach():
+    parts = sound()
+    parts["close"] = call("close", 13, 14, driver="b", left=["a pin"])
+    assert broken(parts) == {"leaves_nothing"}
+    parts["fault"][0]["harm"] = "cut_off"
+    assert not broken(parts)
 
 
 def test_a_load_must_be_recovered_though_its_name_was_saved_over():
