@@ -157,6 +157,13 @@ def test_too_many_links_cost_the_idlest_and_too_long_a_message_its_own():
         assert call(address, BOB, "x")
 
 
+def test_a_message_that_would_swell_when_decoded_is_refused():
+    with serving(lambda *_: True, memory=2**20) as address:
+        assert call(address, BOB, "x", "0" * 10**5)
+        with pytest.raises(ConnectionError):
+            call(address, BOB, "x", [[]] * 10**5)
+
+
 def test_a_silent_server_is_given_up_by_the_clock(monkeypatch):
     clock = FakeClock(monkeypatch)
     with listen("127.0.0.1") as silent, ThreadPoolExecutor(1) as pool:

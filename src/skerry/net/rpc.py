@@ -23,11 +23,12 @@ from skerry.net.connections import Address, acceptor, connect
 from skerry.net.quotas import Account, Limits
 from skerry.net.tls import Credentials
 from skerry.net.watchdog import TICK
-from skerry.net.wire import Bytes, Garbled, frame
+from skerry.net.wire import Bytes, Garbled, frame, parse
 
 SILENCE = 8.0  # seconds, after which a client gives a server up
 _LONGEST_IDLE = 300.0  # and a server a client, who will call again if it needs to
-_DECODED = 64  # bytes of memory, at worst, for each byte of a message
+_OBJECT = 80  # bytes of memory, for what a message can say in as little as one
+_ASCII = bytes(range(128))  # in MessagePack, none of these starts an object of its own
 
 
 class Request(NamedTuple):
@@ -160,8 +161,8 @@ class Server:
         tick = partial(channel.put, Working(), limits.silence)
         with contextlib.ExitStack() as leaving:
             with contextlib.ExitStack() as working:
-                working.enter_context(account.requests.spending(_DECODED * length, tick))
-                request = channel.take(Request, limits.silence)
+                working.enter_context(account.requests.spending(_OBJECT * length, tick))
+                request = _request(channel, length, limits)
                 if request.attached is not None:
                     size = _checked(request.attached, limits.attachment)
                     working.enter_context(account.requests.spending(size, tick))
@@ -197,6 +198,13 @@ class Server:
         if isinstance(result, Bytes):
             return frame(Answer(None, len(result))), result
         return frame(Answer(result)), b""
+
+
+def _request(channel: Channel, length: int, limits: Limits) -> Any:
+    """One that would take far more memory when decoded than it does as bytes is refused."""
+    channel.take_attachment(framed := bytearray(length), limits.silence)
+    _checked(_OBJECT * len(framed.translate(None, _ASCII)), limits.memory)
+    return parse(framed, Request)
 
 
 def _hang_up(channel: Channel) -> None:

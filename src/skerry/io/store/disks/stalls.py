@@ -10,6 +10,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar, cast
 
+from skerry.net.watchdog import Watchdog
+
 _T = TypeVar("_T")
 
 STUCK_AFTER = 15.0  # seconds, which leaves a save time to end within the 30 that are promised
@@ -20,30 +22,26 @@ _current = threading.local()
 
 def advance() -> None:
     """A long call says that it is getting on, as after each file or each piece of one."""
-    if (idle := getattr(_current, "idle", None)) is not None:
-        idle[0] = 0
+    if (watchdog := getattr(_current, "watchdog", None)) is not None:
+        watchdog.feed()
 
 
 def unless_hung(call: Callable[[], _T]) -> _T:
-    """Make a call on a thread, which is left behind if it stops advancing.
-
-    The seconds are counted one by one, so that those in which we were suspended are left out.
-    """
-    idle, outcome = [0], queue.SimpleQueue[tuple[bool, object]]()
+    """Make a call on a thread, which is left behind if it stops advancing."""
+    watchdog, outcome = Watchdog(HUNG_AFTER), queue.SimpleQueue[tuple[bool, object]]()
 
     def work() -> None:
-        _current.idle = idle
+        _current.watchdog = watchdog
         try:
             outcome.put((True, call()))
         except Exception as error:
             outcome.put((False, error))
 
     threading.Thread(target=work, name="skerry-disk", daemon=True).start()
-    while idle[0] < HUNG_AFTER:
+    while not watchdog.expired():
         try:
-            is_done, result = outcome.get(timeout=1.0)
+            is_done, result = outcome.get(timeout=watchdog.remaining())
         except queue.Empty:
-            idle[0] += 1
             continue
         if is_done:
             return cast(_T, result)

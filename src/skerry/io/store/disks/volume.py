@@ -16,6 +16,7 @@ from typing import Any, Protocol
 
 from skerry.io.store.disks import beneath
 from skerry.io.store.disks.stalls import advance
+from skerry.net.watchdog import Watchdog
 from skerry.units import KiB, MiB
 
 Bytes = Any  # anything with the buffer protocol
@@ -213,7 +214,7 @@ class Folder:
 
     def _take_turn(self, patience: float) -> str:
         self._using_ballast(partial(self.make_folder, _WRITERS))
-        seen = dict[str, float]()
+        seen = dict[str, Watchdog]()
         while True:
             with self._opened(f"{_WRITERS}/.") as writers:
                 if not (others := os.listdir(writers)):
@@ -225,7 +226,7 @@ class Folder:
             for other in others:
                 if other not in seen:
                     advance()
-                if time.monotonic() - seen.setdefault(other, time.monotonic()) > patience:
+                if seen.setdefault(other, Watchdog(patience)).expired():
                     self.remove(f"{_WRITERS}/{other}")
             time.sleep(random.uniform(0.001, 0.004))
 
