@@ -280,6 +280,8 @@ def complete(history: History) -> Iterator[str]:
     last = [event for event in history.events if event["kind"] == "over"]
     if not last or any(status != 0 for status in last[0]["exits"].values()):
         yield f"the lane or one of its drivers did not end well: {last}"
+    elif missing := set(last[0].get("promised", ())) - {event["kind"] for event in history.events}:
+        yield f"the lane's last looks at the store are missing: {sorted(missing)}"
 
 
 def _by(call: Call) -> str:

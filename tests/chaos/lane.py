@@ -83,7 +83,8 @@ class Lane:
         _until(lambda: all(x.poll() is not None for x in world.drivers.values()), PATIENCE)
         _until(lambda: not self.leftovers(), PATIENCE, pause=1)  # for killed drivers' clean-ups
         self.write("swept", left=self.leftovers())
-        self.write("over", exits={name: x.poll() for name, x in world.drivers.items()})
+        exits = {name: x.poll() for name, x in world.drivers.items()}
+        self.write("over", exits=exits, promised=["swept", *["verified"] * going])
 
     def verify(self) -> None:
         """Drivers load only some names. Every one must be whole, before two disks are lost."""

@@ -42,7 +42,7 @@ def sound():
         "verified": [{"kind": "verified", "time": 66, "began": 65, "whole": ["x"]}],
         "close": call("close", 67, 68, left=[]),
         "swept": [{"kind": "swept", "time": 499, "left": []}],
-        "over": [{"kind": "over", "time": 500, "exits": {"a": 0}}],
+        "over": [{"kind": "over", "time": 500, "exits": {"a": 0}, "promised": ["swept"]}],
     }
 
 
@@ -86,6 +86,7 @@ PLANTS = [
     ("no_false_alarm", "too large", {"raised": "PlanError", "message": "memory_limit"}),
     ("leaves_nothing", "close", {"left": ["a pin"]}),
     ("leaves_nothing", "swept", {"left": ["a checkpoint"]}),
+    ("complete", "swept", {"kind": "nothing"}),
     ("complete", "over", {"exits": {"a": -11}}),
 ]
 

@@ -13,7 +13,7 @@ import pytest
 
 import skerry as sk
 from skerry.io.store.catalog import Catalog
-from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.fleet import Fleet, in_parallel
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.volume import Conflict, Folder
 from skerry.io.store.places import Store
@@ -149,6 +149,16 @@ def test_a_commit_is_seen_through_though_the_mesh_fails(tmp_path, monkeypatch):
         monkeypatch.setattr(Fleet, "call", slowly)
         sk.save(x, "x")
         assert not victims and float(x.sum()) == 2 * 10**6
+
+
+def test_a_crash_ends_a_long_copy_though_each_of_its_calls_is_quick():
+    """A save that has lost a disk copies that disk's chunks again, and may take minutes."""
+
+    def check():
+        raise sk.MeshError
+
+    with pytest.raises(sk.MeshError):
+        in_parallel(time.sleep, [0.01] * 1000, 1, check)
 
 
 def test_a_load_that_is_always_saved_over_gives_up(tmp_path, monkeypatch):

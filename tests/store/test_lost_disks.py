@@ -291,8 +291,12 @@ def test_what_met_absent_disks_can_be_read_once_they_are_back(tmp_path, away, li
             for server in list(store._servers.values())[-away:]:
                 server.kill()
                 server.wait()
-            y = sk.roll(x, 700, axis=0).max(axis=0) + given
-            del given
+            columns = sk.roll(x, 700, axis=0).T
+            y = (
+                sk.apply_gufunc(lambda a: a.max(-1), "(i)->()", columns, output_dtypes=float)
+                + given
+            )
+            del given, columns
             for _ in range(2):
                 with pytest.raises(sk.StoreError):
                     y.to_numpy()

@@ -227,7 +227,7 @@ class Program:
             self._flush([Node(DIGESTS, (), tuple(self._undigested), self.site)], optional=[])
             by_rank = [reply for _, reply in sorted(self.session.wait().items())]
             for name, node in self._undigested.items():
-                node.digests = b"".join(own[name] for own in by_rank)
+                node.digests = _joined([own[name] for own in by_rank])
             self._undigested = {}
         return replies
 
@@ -273,7 +273,7 @@ class Program:
         """After a cancellation, given each rank's digests. Some batches may never have left."""
         for name, node in self._undigested.items():
             if digests and all(name in own for own in digests):
-                node.digests = b"".join(own[name] for own in digests)
+                node.digests = _joined([own[name] for own in digests])
         self._unread = []
         self.forget_workers()
 
@@ -554,3 +554,8 @@ def _disown_all() -> None:
 
 
 os.register_at_fork(after_in_child=_disown_all)
+
+
+def _joined(digests: list[bytes]) -> bytes | None:
+    """A rank gives none if a disk's silence spoilt the value, which will be different next time."""
+    return b"".join(digests) if all(digests) else None

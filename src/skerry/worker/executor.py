@@ -233,9 +233,10 @@ class Executor:
             DIGEST.pack(zlib.crc32(self._values[name].reshape(-1).view(np.uint8))),
             self._worker,
         )
+        is_spoilt = name in self._faults and isinstance(self._faults[name].error, DiskAwayError)
         if digests is None:
-            worker.digests[name] = found
-        elif not digests.startswith(found, worker.rank * DIGEST.size):
+            worker.digests[name] = b"" if is_spoilt else found
+        elif not is_spoilt and not digests.startswith(found, worker.rank * DIGEST.size):
             raise misuse(
                 "a function gave another result when it was run again, so the arrays cannot be "
                 "recomputed. Make it deterministic and leave its source as it was, or save its "

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.protocol.terms import Procedure
+from skerry.net.watchdog import Ticker
 
 _T = TypeVar("_T")
 _THREADS = 128  # they only wait, and a thousand disks should not take many turns
@@ -110,12 +111,13 @@ def in_parallel(
     for _ in range(min(threads, len(results))):
         threading.Thread(target=work, name="skerry-store", daemon=True).start()
     try:
-        left = len(results)
+        left, ticker = len(results), Ticker()
         while left:
-            try:
-                index, result = done.get(timeout=1.0)
-            except queue.Empty:
+            if ticker.tick():  # though results keep coming, as they may for minutes
                 waiting()
+            try:
+                index, result = done.get(timeout=ticker.remaining())
+            except queue.Empty:
                 continue
             if isinstance(result, Exception) and not isinstance(result, OSError):
                 raise result
