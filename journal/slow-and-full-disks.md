@@ -38,3 +38,18 @@ machines: with equal shares planned, they ended with 407 to 582 chunks each, and
 
 Repair gives way by a rule that was tested but not timed: while any machine is busy, it takes an eighth as many
 chunks at once and rests half the time.
+
+## The uneven spread
+
+A worker writes only to its own disk and to one other, and its own was no yardstick. So it had none, and any write of
+over 0.15 s was hedged, after which that disk was avoided. Now its own disk will do if there is no other, and a disk
+may fall behind by a second in all before anything moves. Reads are still hedged at once, as that leaves no trace.
+
+A first save of 512 chunks to eight stand-in disks, three times each way in turn. The computer had about 30 processes
+waiting for its 32 cores, which supplied the hiccups, so the times say little. It has not been run on real machines.
+
+| | Chunks moved, before | After | Copies on a disk, before | After |
+|---|---|---|---|---|
+| 16 workers | 128, 121, 118 | 0, 0, 0 | 117 to 142 | 128 |
+| 32 workers | 90, 170, 158 | 33, 0, 0 | 114 to 148 | 108 to 136, then 128 twice |
+| 8 workers, and a ninth disk that is stopped 95% of the time | 128, 128, 128, in 4.3 to 4.9 s | 64, 128, 64, in 4.2 to 4.7 s | | |

@@ -24,3 +24,7 @@ plain processes with the same files and syncs. Three runs, each the median of tw
 | Load from the page cache | 73%, 76%, 74% | 67%, 74%, 76% |
 
 A save adds 15 MiB to a worker. The main job's load took 0.35 s and its save 0.93 s.
+
+**Since then** the chunks are coded without zarr-python, which only the driver imports. An idle worker of a mesh with
+a store went from 43 MiB to 34. A large save also returns before the old version has gone. In memory, on a
+crowded computer, that gained nothing that could be measured; it is meant for file servers and buckets, and is untimed there.

@@ -146,7 +146,7 @@ def _restart(at: Target, change: Callable[[], None]) -> Iterator[Effect]:
     signal_all(victims, signal.SIGSTOP)
     signal_all(victims, signal.SIGKILL)
     change()
-    yield Effect(victims, users, repair=True)
+    yield Effect(victims, users, readable=world.store_outlives(at.machine), repair=True)
     world.start(at.machine)
 
 

@@ -144,6 +144,10 @@ class World:
     def heal(self) -> None:
         network.heal()
 
+    def store_outlives(self, machine: int) -> bool:
+        """Whether no load may be refused when it dies. Here every disk's server dies with it."""
+        return False
+
     def start(self, machine: int) -> None:
         """The next mesh starts a stand-in machine by itself."""
 
@@ -215,6 +219,9 @@ class Cluster(World):
                 network.drop(f"to {address}", theirs)
         return [address]
 
+    def store_outlives(self, machine: int) -> bool:
+        return machine >= 2  # with no head, the disks cannot be found
+
     def cut_pair(self, a: int, b: int) -> None:
         network.drop(f"to {self._hosts[b][0]}", self._hosts[a][1])
 
@@ -261,6 +268,9 @@ class Slurm(Cluster):
         self._guest = self.folder / "credentials"
         self._guest.touch(0o600)
         self._guest.write_bytes(subprocess.check_output([*_CLI, "store", "admit", "ann"]))
+
+    def store_outlives(self, machine: int) -> bool:
+        return True
 
     def start_driver(self, name: str) -> None:
         guest = os.environ | {"SKERRY_STORE_CREDENTIALS": str(self._guest)}

@@ -13,8 +13,9 @@ import pytest
 
 import skerry as sk
 from skerry.io.store.catalog import Catalog
-from skerry.io.store.disks.fleet import Fleet, in_parallel
+from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of
+from skerry.io.store.disks.threads import in_parallel
 from skerry.io.store.disks.volume import Conflict, Folder
 from skerry.io.store.places import Store
 from skerry.io.store.saving import Draft

@@ -12,8 +12,8 @@ import numpy as np
 
 from skerry.errors import Cancelled, DiskAwayError, MeshError, StoreError
 from skerry.io.store.disks.courier import HEDGES, Courier, courier_for
-from skerry.io.store.disks.fleet import in_parallel
 from skerry.io.store.disks.link import DiskAddress
+from skerry.io.store.disks.threads import in_parallel
 from skerry.io.store.format.codec import Codec
 from skerry.io.store.format.grids import edges
 from skerry.io.store.format.manifest import Index, Saved, checksum_of

@@ -20,8 +20,8 @@ from typing import TYPE_CHECKING
 
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store.catalog import Catalog, Label, Version, nonce
-from skerry.io.store.disks.fleet import attended
 from skerry.io.store.disks.keys import pin_name
+from skerry.io.store.disks.threads import attended
 from skerry.io.store.protocol.terms import NoQuorum
 
 if TYPE_CHECKING:
@@ -104,7 +104,7 @@ class Holder:
         self._held[pin.name] = pin.version
         _wanted.add(pin.name)
         if self._thread is None:
-            attended(self._start, bool, every=1)  # where Ctrl-C cannot leave it half started
+            attended(self._start, bool)  # where Ctrl-C cannot leave it half started
 
     def _start(self) -> None:
         with self._lock:

@@ -16,10 +16,11 @@ from typing import TYPE_CHECKING
 from skerry.booting import python_command
 from skerry.errors import StoreError
 from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
-from skerry.io.store.disks.fleet import Fleet, attended
+from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.disks.server import ServerSettings
 from skerry.io.store.disks.stalls import unless_hung
+from skerry.io.store.disks.threads import attended
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
@@ -64,7 +65,7 @@ class Store:
     @contextlib.contextmanager
     def catalog(self, check: Check = bool) -> Iterator[Catalog]:
         """`check` is called while a head or a disk is slow, and may raise to end the wait."""
-        addresses = attended(self.addresses, check, every=1)
+        addresses = attended(self.addresses, check)
         with contextlib.closing(Fleet(addresses, check=check)) as fleet:
             self._known = self._known | fleet.addresses
             yield Catalog(fleet, self.copies, self.person)

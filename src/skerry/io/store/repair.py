@@ -12,8 +12,8 @@ from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
-from skerry.io.store.disks.fleet import in_parallel
 from skerry.io.store.disks.keys import split_version, version_folder
+from skerry.io.store.disks.threads import in_parallel
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.terms import NoQuorum

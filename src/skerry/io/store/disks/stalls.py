@@ -3,13 +3,13 @@
 import contextlib
 import errno
 import os
-import queue
 import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import TypeVar
 
+from skerry.io.store.disks.threads import attended
 from skerry.net.watchdog import Watchdog
 
 _T = TypeVar("_T")
@@ -28,25 +28,17 @@ def advance() -> None:
 
 def unless_hung(call: Callable[[], _T]) -> _T:
     """Make a call on a thread, which is left behind if it stops advancing."""
-    watchdog, outcome = Watchdog(HUNG_AFTER), queue.SimpleQueue[tuple[bool, object]]()
+    watchdog = Watchdog(HUNG_AFTER)
 
-    def work() -> None:
+    def work() -> _T:
         _current.watchdog = watchdog
-        try:
-            outcome.put((True, call()))
-        except Exception as error:
-            outcome.put((False, error))
+        return call()
 
-    threading.Thread(target=work, name="skerry-disk", daemon=True).start()
-    while not watchdog.expired():
-        try:
-            is_done, result = outcome.get(timeout=watchdog.remaining())
-        except queue.Empty:
-            continue
-        if is_done:
-            return cast(_T, result)
-        raise cast(Exception, result)
-    raise stuck()
+    def look() -> None:
+        if watchdog.expired():
+            raise stuck()
+
+    return attended(work, look)
 
 
 class Stalls:

@@ -1,0 +1,64 @@
+"""Making calls on threads that can be left behind, since a call to a stuck disk never returns."""
+
+import queue
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable
+from typing import Any, TypeVar
+
+from skerry.net.watchdog import Ticker
+
+_T = TypeVar("_T")
+_THREADS = 128  # they only wait, and a thousand disks should not take many turns
+
+
+def attended(call: Callable[[], _T], look: Callable[[], object]) -> _T:
+    """Make a call, and `look` every second until it ends. If that raises, leave it behind."""
+    (result,) = in_parallel(lambda _: call(), [0], 1, look)
+    if isinstance(result, OSError):
+        raise result
+    return result
+
+
+def in_parallel(
+    function: Callable[[Any], Any],
+    items: Iterable[Any],
+    threads: int = _THREADS,
+    waiting: Callable[[], object] = lambda: None,
+) -> list[Any]:
+    """Each item's result or `OSError`. `waiting` is called every second, and may raise.
+
+    The threads are daemons, so that a stuck disk cannot keep a process from ending.
+    """
+    todo = deque(enumerate(items))
+    results: list[Any] = [None] * len(todo)
+    done: queue.SimpleQueue[tuple[int, Any]] = queue.SimpleQueue()
+
+    def work() -> None:
+        while True:
+            try:
+                index, item = todo.popleft()
+            except IndexError:
+                return
+            try:
+                done.put((index, function(item)))
+            except Exception as error:
+                done.put((index, error))
+
+    for _ in range(min(threads, len(results))):
+        threading.Thread(target=work, name="skerry-store", daemon=True).start()
+    try:
+        left, ticker = len(results), Ticker()
+        while left:
+            if ticker.tick():  # though results keep coming, as they may for minutes
+                waiting()
+            try:
+                index, result = done.get(timeout=ticker.remaining())
+            except queue.Empty:
+                continue
+            if isinstance(result, Exception) and not isinstance(result, OSError):
+                raise result
+            results[index], left = result, left - 1
+    finally:
+        todo.clear()
+    return results
