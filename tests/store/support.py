@@ -1,3 +1,4 @@
+import glob
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -19,12 +20,18 @@ def same_bits(got: object, want: np.ndarray) -> bool:
     return (got.shape, got.dtype, got.tobytes()) == (want.shape, want.dtype, want.tobytes())
 
 
+def _matching(root: Path, pattern: str) -> list[Path]:
+    """Unlike `Path.glob`, it bears folders that are removed while it looks."""
+    names = glob.glob(pattern, root_dir=root, recursive=True, include_hidden=True)
+    return sorted(root / name for name in names)
+
+
 def chunk_files(folder: Path) -> list[Path]:
-    return sorted(folder.glob("**/versions/*/*/c*"))
+    return _matching(folder, "**/versions/*/*/c*")
 
 
 def version_folders(root: Path) -> set[str]:
-    return {path.name for path in root.glob("**/versions/*")}
+    return {path.name for path in _matching(root, "**/versions/*")}
 
 
 def is_whole(root: Path) -> bool:
