@@ -35,6 +35,30 @@ With large pages, a strided pass maps the whole file before any thread can look.
 and is first filled in runs of 64 KiB if it is small beside the free memory. That halved the system time of a
 spilled quantile, from 1.3 s to 0.7 s a worker (noisy).
 
+**Strided work** still defeated that. A time series takes a few bytes from each of 3,652 maps, and each fault maps 64 KiB,
+so one call of NumPy's mapped 128 MiB in 6 ms. The pager then dropped it all, and the next tile mapped it again. Filling the file in
+runs of 4 KiB changed nothing, since the kernel maps a page's neighbours whatever their size. The one switch that we found is to
+register the mapping with a `userfaultfd`, which brought that call to 14 MiB. It also makes a sequential read five times
+slower, so it is on only for instructions whose boxes are strided (`worker/footprints.py`). A box that is small but lies on more pages than may
+be held is copied out a few rows at a time.
+
+With 135 MB a worker, a limit of 16 MiB, and two workers on a busy machine, once each:
+
+| Along time | Before: growth of real memory, processor time | After |
+|---|---|---|
+| `sum` | 129 MiB, 13.1 s | 26 MiB, 0.6 s |
+| `argmax` | 130 MiB, 29.2 s | 26 MiB, 0.9 s |
+| `sort` | 87 MiB, 21.5 s | 31 MiB, 1.7 s |
+| `rfft` | 199 MiB, 146 s | 33 MiB, 3.6 s |
+| A user's function | 144 MiB, 145 s | 31 MiB, 5.7 s |
+| `x.T + 1` | 136 MiB, 11.1 s | 46 MiB, 44.5 s |
+
+The last is slower: its tiles come back to a page only after passing over the whole array. And there is a cliff where one page of
+each row, read and written, is more than the worker may hold. With 28 MiB in place of 32, the user's function took 44 s.
+
+**Damage.** An array whose check had been slow was trusted for a while, so that many small reads would not each read all of it. Damage
+in that time was read and saved. Now every instruction checks just the blocks that it will read.
+
 **A full disk** is found by `fallocate`. The worker must still play its part in the collective, so it
 gets memory that forgets what is written to it, and the result carries the error. A step whose course
 depends on the data, such as a sort, is not made to forget, and goes over the limit while it runs.
@@ -59,6 +83,6 @@ in memory peaked at 25 MB, so the rest is probably mapped pages, which the syste
 - Every figure here is with the spill in the system's cache. Far beyond that cache, a pass that strides
   across the first dimension will read the disk in small pieces.
 - Buffers do not spill. A sort of one long line needs a third of a shard, and is refused beyond 24 MiB over the limit.
-- A checksum is checked before an operation, and not at each page fault. An array whose check takes over 50 ms is
-  not checked again for ten times that long.
+- A checksum is checked before an operation, and not at each page fault.
+- Before Linux 6.7, or where `userfaultfd` is refused, strided work under a small limit is as it was.
 - An exchange cannot read a file as it goes, so a rechunk spills both its source and its result.

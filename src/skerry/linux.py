@@ -1,6 +1,7 @@
 """What is asked of the kernel, where the standard library has no call for it."""
 
 import ctypes
+import functools
 import mmap
 import os
 import select
@@ -12,9 +13,14 @@ from typing import IO, Any
 _prctl = ctypes.CDLL(None).prctl  # looked up now, since it is called just after a fork
 _process_vm_readv = ctypes.CDLL(None, use_errno=True).process_vm_readv
 _process_vm_readv.restype = ctypes.c_ssize_t
+_mmap = ctypes.CDLL(None, use_errno=True).mmap
+_mmap.restype = ctypes.c_size_t
 _libc = ctypes.CDLL(None)
+_MAP_FIXED = 0x10
 _Vector = ctypes.c_size_t * 2
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
+_UFFDIO_API, _UFFDIO_REGISTER, _UFFDIO_UNREGISTER = 0xC018AA3F, 0xC020AA00, 0x8010AA01
+_UFFD_API, _UFFD_USER_MODE_ONLY, _UFFD_WATCH, _UFFD_FEATURE_WP_ASYNC = 0xAA, 1, 2, 1 << 15
 
 
 def end_with_parent(how: signal.Signals = signal.SIGKILL) -> None:
@@ -87,6 +93,33 @@ def is_in_memory(folder: str) -> bool:
 def sleep_until_used(clock: int) -> None:
     """Wait until the thread that has this processor clock runs again."""
     _libc.clock_nanosleep(clock, 0, _Vector(0, 1), None)
+
+
+def map_over(start: int, nbytes: int, descriptor: int) -> None:
+    """Put a file in the place of some mapped memory. Unlike `mmap.mmap`, it keeps no descriptor."""
+    access, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED
+    place = ctypes.c_void_p(start), ctypes.c_size_t(nbytes)
+    if _mmap(*place, access, flags, descriptor, ctypes.c_long(0)) != start:
+        raise OSError(code := ctypes.get_errno(), os.strerror(code))
+
+
+def map_singly(start: int, nbytes: int, singly: bool) -> None:
+    """Whether a fault in this mapping of a file is to map one page, or 16 and more as usual.
+
+    The only way to ask is to let a userfaultfd watch for writes to protected pages, of which there
+    will be none. That takes Linux 6.7, and where it is refused nothing changes.
+    """
+    span = start, -(-nbytes // mmap.PAGESIZE) * mmap.PAGESIZE
+    request = _UFFDIO_REGISTER if singly else _UFFDIO_UNREGISTER
+    _libc.ioctl(_userfaultfd(), ctypes.c_ulong(request), (ctypes.c_uint64 * 4)(*span, _UFFD_WATCH))
+
+
+@functools.cache
+def _userfaultfd() -> int:
+    call = {"x86_64": 323, "aarch64": 282}.get(os.uname().machine, -1)
+    descriptor: int = _libc.syscall(call, os.O_CLOEXEC | _UFFD_USER_MODE_ONLY)
+    features = (ctypes.c_uint64 * 3)(_UFFD_API, _UFFD_FEATURE_WP_ASYNC)
+    return -1 if _libc.ioctl(descriptor, ctypes.c_ulong(_UFFDIO_API), features) else descriptor
 
 
 def stat_of(pid: int) -> list[str]:

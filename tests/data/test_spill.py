@@ -10,6 +10,7 @@ import pytest
 import zarr
 
 import skerry as sk
+from skerry import linux
 from skerry.units import GiB, MiB
 
 DAYS = np.arange(730) % 365
@@ -151,3 +152,64 @@ def test_a_lost_workers_spill_is_computed_again(maps):
         assert (x.to_numpy() == before).all()
         assert mesh.recoveries == 1
         assert mesh.stats().held_bytes <= LIMIT
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        lambda x: x[1500, 7],
+        lambda x: x[:, 7] + 1,
+        lambda x: x[::-1][500:600].sum(),
+        lambda x: sk.roll(x, 1, axis=1)[1500].max(),
+        lambda x: x.T.redistribute((sk.Shard(0),))[7],
+        lambda x: sk.sort(x, axis=0),
+        lambda x: x.__setitem__((0, 0), 1) or x[1500, 7],
+    ],
+)
+def test_damage_is_seen_by_whatever_reads_it_however_lately_it_was_sound(tmp_path, read):
+    with sk.Mesh(2, memory_limit="4 MiB", spill=tmp_path) as mesh:
+        x = sk.asarray(np.random.default_rng(0).random((2048, 1024)), placements=(sk.Shard(0),))
+        x.to_numpy()
+        with spill_files(mesh, tmp_path)[-1].open("r+b") as file:
+            file.seek(((1500 - 1024) * 1024 + 7) * 8)
+            file.write(b"rot")
+        assert 0 < float(x[1100, 7]) < 1  # a small read checks only the blocks that it needs
+        with pytest.raises(sk.StoreError, match="fails its checksum"):
+            read(x).to_numpy()
+
+
+def test_time_series_from_spilled_maps_keep_to_the_limit():
+    """Each series touches every map. Where the kernel cannot be told to map pages singly, only a
+    race with the pager keeps those within the limit."""
+    data = np.random.default_rng(0).random((2000, 32, 1024), np.float32)
+    with sk.Mesh(2, memory_limit="8 MiB") as mesh:
+        x = sk.asarray(data, placements=(sk.Shard(1),))
+        float(sk.sum(sk.arange(2.0**20) * 2))
+        before = status(mesh, "VmRSS")
+        assert (sk.argmax(x, axis=0).to_numpy() == data.argmax(axis=0)).all()
+        assert (x[:, 5, 7].to_numpy() == data[:, 5, 7]).all()
+        if linux._userfaultfd() >= 0:
+            assert status(mesh, "VmHWM") - before <= (8 + 64) * MiB
+
+
+def test_more_arrays_spill_than_files_can_be_open(tmp_path):
+    with sk.Mesh(1, memory_limit="8 MiB", spill=tmp_path) as mesh:
+        float(noise(0).sum())
+        pid = mesh.workers[0].pid
+        most = len(os.listdir(f"/proc/{pid}/fd")) + 12
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (most, most))
+        arrays = [noise(seed, 256) for seed in range(30)]
+        assert mesh.stats().held_bytes <= 8 * MiB
+        for seed, x in enumerate(arrays):
+            assert (x.to_numpy() == np.random.default_rng(seed).random(x.shape)).all()
+
+
+def test_calls_of_one_function_hold_one_copy_of_its_table():
+    table = np.ones(MiB // 2)
+    with sk.Mesh(1) as mesh:
+        x = sk.zeros((10, 10))
+        before = status(mesh, "VmRSS")
+        for _ in range(40):
+            x = sk.apply_gufunc(lambda row: row + table[0], "(i)->(i)", x, output_dtypes=float)
+        assert float(x.mean()) == 40
+        assert status(mesh, "VmHWM") - before <= 64 * MiB

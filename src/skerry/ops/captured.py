@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import pickle
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -42,7 +43,9 @@ class Captured:
             ) from None
         # The driver calls the original. Unpickling here would put copies, with frozen globals, in
         # place of the methods of the user's own classes.
-        found = cls(name, blob)
+        # Calls of one function share its bytes, so that a batch carries them once.
+        found = cls(name, earlier.blob if (earlier := _latest.get(blob)) else blob)
+        _latest[found.blob] = found
         vars(found)["_loaded"] = function, generators, None
         return found
 
@@ -78,6 +81,9 @@ class Captured:
                 f"worker would draw the same numbers. Pass it an array from sk.random, or an array "
                 f"of seeds from which it makes its own generators"
             )
+
+
+_latest: weakref.WeakValueDictionary[bytes, Captured] = weakref.WeakValueDictionary()
 
 
 @dataclass(frozen=True)

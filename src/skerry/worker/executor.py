@@ -4,6 +4,7 @@ import gc
 import math
 import pickle
 import zlib
+from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 from typing import Any, NamedTuple
@@ -16,7 +17,7 @@ from skerry.plan.exchange import Exchange
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step, Upload
-from skerry.worker import memory
+from skerry.worker import footprints, memory
 from skerry.worker.context import Slot, Worker
 from skerry.worker.handlers import prepare
 from skerry.worker.lazy import Lazy, Local
@@ -71,8 +72,10 @@ class Executor:
         spill.room = partial(memory.unused, batch.limit)
         for name in sorted(batch.spilled & values.keys()) if batch.spilled else ():
             self._move_to_disk(name)
-        for instruction in batch.instructions:
-            key, _, _, _, site, _, drops = instruction
+        # Each is let go once it has run, since a user's function may have loaded a large table.
+        batch.instructions.reverse()
+        while batch.instructions:
+            key, _, _, _, site, _, drops = instruction = batch.instructions.pop()
             step, _, worker.fingerprint = self._steps[key]
             worker.sequence += 1
             board[_SITE] = site
@@ -94,18 +97,19 @@ class Executor:
 
     def _execute(self, batch: Batch, instruction: Instruction) -> None:
         worker, values, faults, board = self._worker, self._values, self._faults, self._worker.board
-        key, operands, names, arguments, site, donated, drops = instruction
+        key, operands, names, arguments, _, donated, drops = instruction
         step, handler, _ = self._steps[key]
         shards = [values[name] for name in operands]
-        for name in set(operands) if spill.mapped else ():
-            if name not in faults and (error := spill.damage(values[name])):
-                faults[name] = Fault(worker.sequence, site, error)
+        if spill.mapped:
+            self._look_for_damage(step, operands, arguments, donated)
         carried = [faults.get(name) for name in operands] if faults else []
         self._drop(drops)
         for place in donated:
             if type(shards[place]) is np.ndarray:
                 shards[place].flags.writeable = True
         run: Any = self._stage if type(handler) is StageRunner else self._whole
+        if (spill.mapped or batch.spilled) and footprints.may_stride(worker, step, shards):
+            run = spill.strided()(run)
         if batch.spilled and not batch.spilled.isdisjoint(names):
             run = partial(self._onto_disk, run)
         if worker.spans is not None:
@@ -200,6 +204,19 @@ class Executor:
             for n in range(len(results))
         ]
         return list(map(_kept, results)), found
+
+    def _look_for_damage(
+        self, step: Step, operands: list[int], arguments: Any, donated: tuple[int, ...]
+    ) -> None:
+        """All of a donated operand is checked, since all of it may become part of the result."""
+        worker, views = self._worker, defaultdict[int, list[np.ndarray]](list)
+        for place, name in enumerate(operands):
+            if name not in self._faults and pages_of(shard := self._values[name]):
+                parts = footprints.parts_read(worker, step, arguments, place, shard)
+                views[name] += [shard] if place in donated else parts
+        for name, parts in views.items():
+            if error := spill.damage(parts):
+                self._faults[name] = Fault(worker.sequence, worker.board[_SITE], error)
 
     def _onto_disk(
         self, run: Any, step: Step, handler: Any, shards: list[Any], *rest: Any

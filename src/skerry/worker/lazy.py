@@ -31,7 +31,8 @@ Local = np.ndarray | Lazy
 
 def read(shard: Local, box: Box) -> np.ndarray:
     spill.trim()
-    return shard.read(box) if isinstance(shard, Lazy) else inside(shard, box)
+    block = shard.read(box) if isinstance(shard, Lazy) else inside(shard, box)
+    return spill.gathered(block) if spill.mapped else block
 
 
 def read_contiguous(shard: Local, box: Box) -> np.ndarray:

@@ -5,35 +5,38 @@ worker ends. The worker's own memory holds only the pages that it has touched la
 """
 
 import contextlib
+import math
 import mmap
 import os
+import resource
 import shutil
 import tempfile
 import threading
 import time
 import weakref
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import TypeVar
 
 import google_crc32c
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from skerry.errors import StoreError
-from skerry.linux import is_in_memory, sleep_until_used
+from skerry.linux import is_in_memory, map_over, map_singly, sleep_until_used
 from skerry.units import KiB, MiB, format_bytes
 
-_BLOCK = 2 * MiB  # each has a checksum
-_LEAST_RESIDENT = 8 * MiB  # of spilled pages, which a worker may hold even at its limit
+_RUN = 64 * KiB  # as much as the system usually maps at a fault. Each run has a checksum
+_LEAST_RESIDENT = 32 * MiB  # of spilled pages, which a worker may hold even at its limit
+_FEW = 8 * MiB  # of them, which one step of the work may map without harm
 _LOOK = 0.001  # seconds between the pager's looks
-_SLOW_CHECK, _TRUST = 0.05, 10  # a check that took longer holds for this many times as long
-_RUN = 64 * KiB  # as much as the system maps at a fault in any case
 _CACHED = 32  # a file this many times smaller than the free memory will stay in the cache
 _MAP_NORESERVE = 0x4000
+_Pages = TypeVar("_Pages", bound=mmap.mmap)
 
 
 class _File(mmap.mmap):
-    checksums: dict[int, int]  # by block
-    trusted_until = 0.0
+    address: int
+    checksums: np.ndarray
 
 
 class _Void(mmap.mmap):
@@ -49,7 +52,7 @@ class Spill:
         self.error: StoreError | None = None  # of the running instruction
         self.mapped: dict[int, weakref.ref[mmap.mmap]] = {}
         self._sizes: Collection[int] = ()
-        self._may_forget = False
+        self._may_forget = self._is_strided = False
         self._wanted = threading.Event()
         self._status = -1  # the file that tells how much is resident
         self._others = 0  # how much of that is programs and libraries
@@ -77,6 +80,28 @@ class Spill:
                 self._drop_pages(_Void)
             self._sizes, self.error = (), None
 
+    @contextlib.contextmanager
+    def strided(self) -> Iterator[None]:
+        """For work that may take a little from each of many rows, such as a time series from maps.
+
+        A fault usually maps a whole run, so one pass over the rows would map all of the array. It
+        would be dropped, and then mapped again by the next pass.
+        """
+        self._set_strided(True)
+        try:
+            yield
+        finally:
+            self._set_strided(False)
+
+    def _set_strided(self, is_strided: bool) -> None:
+        self._is_strided = is_strided
+        for file in self._live(_File):
+            self._map_singly(file, is_strided)
+
+    def _map_singly(self, file: _File, singly: bool) -> None:
+        if len(file) > _FEW:
+            map_singly(file.address, len(file), singly)
+
     def takes(self, nbytes: int) -> bool:
         sizes = self._sizes
         return bool(sizes and nbytes) and (nbytes in sizes or nbytes >= max(MiB, max(sizes) // 2))
@@ -93,10 +118,9 @@ class Spill:
                 # Otherwise a full disk would be found by a write to memory, which is fatal.
                 os.posix_fallocate(file.fileno(), 0, nbytes)
                 _prepare(file.fileno(), nbytes)
-                pages = _File(file.fileno(), nbytes)
-            pages.checksums = {}
-            # Reading ahead would bring huge pages, of which a strided pass maps too many at once.
-            pages.madvise(mmap.MADV_RANDOM)
+                pages = _mapped(file.fileno(), nbytes)
+            if self._is_strided:
+                self._map_singly(pages, True)
         except OSError as error:
             self.error = StoreError(
                 f"{format_bytes(nbytes)} could not be spilled to {self.folder}: {error.strerror}. "
@@ -109,38 +133,67 @@ class Spill:
         return pages
 
     def seal(self, written: np.ndarray) -> None:
-        """Take the checksums of the blocks that hold these elements, if they are on disk."""
+        """Take the checksums of the runs that hold these elements, if they are on disk."""
         if isinstance(file := pages_of(written), _File):
-            file.checksums.update(_checksums(file, written))
-            file.trusted_until = 0
+            runs = _runs_of(file, [written])
+            file.checksums[runs] = self._checksums(file, runs)
             file.madvise(mmap.MADV_NORMAL)
 
-    def damage(self, array: np.ndarray) -> StoreError | None:
-        """What is wrong with an array that is about to be read, if it is on disk."""
-        file, start = pages_of(array), time.monotonic()
-        if not isinstance(file, _File) or start < file.trusted_until:
+    def damage(self, views: Sequence[np.ndarray]) -> StoreError | None:
+        """What is wrong with the parts of one array that are about to be read, if it is on disk."""
+        if not views or not isinstance(file := pages_of(views[0]), _File):
             return None
-        for block, found in _checksums(file, array):
-            if found != file.checksums[block]:
-                return StoreError(
-                    f"an array that was spilled to {self.folder} is damaged: its block {block} "
-                    f"fails its checksum. Compute it again, and have that disk checked"
-                )
-        # Many small reads of a large array must not each read all of it.
-        if (took := time.monotonic() - start) > _SLOW_CHECK:
-            file.trusted_until = start + _TRUST * took
+        runs = _runs_of(file, views)
+        for run in runs[self._checksums(file, runs) != file.checksums[runs]]:
+            return StoreError(
+                f"an array that was spilled to {self.folder} is damaged: its block {run} "
+                f"fails its checksum. Compute it again, and have that disk checked"
+            )
         return None
 
-    def trim(self) -> None:
+    def _checksums(self, file: _File, runs: np.ndarray) -> np.ndarray:
+        everything, checksums = np.frombuffer(file, np.uint8), np.empty(len(runs), np.uint32)
+        for k, start in enumerate((runs * _RUN).tolist()):
+            checksums[k] = google_crc32c.value(everything[start : start + _RUN])
+            if k % 32 == 31:
+                self.trim()
+        return checksums
+
+    def trim(self, is_running: bool = False) -> None:
         """Drop the spilled pages from this process if it holds too many. That loses nothing: the
-        system keeps them, or writes them to the disk. It is called between tiles and rounds."""
+        system keeps them, or writes them to the disk. It is called between tiles and rounds, and
+        by another thread while a step `is_running`, and so is mapping more."""
         if not self.mapped:
             return
         if self.error and self._may_forget:
             self._drop_pages(_Void)
-        if self._resident() - self._others > max(_LEAST_RESIDENT, self.room() // 2):
+        if self._resident() - self._others > self._allowance():
             self._drop_pages(_File)
-            self._others = self._resident()
+            if not is_running:
+                self._others = self._resident()
+
+    def gathered(self, view: np.ndarray) -> np.ndarray:
+        """`view`, or a copy if it is small but lies on more pages than may be held at once. One
+        call of NumPy's would map them all before the pager could look."""
+        if view.nbytes > _FEW or not isinstance(file := pages_of(view), _File):
+            return view
+        reach, repeats = _stretches(view, mmap.PAGESIZE)
+        if (reach + mmap.PAGESIZE) * math.prod(n for _, n in repeats) <= max(
+            _FEW, self._allowance()
+        ):
+            return view
+        dim = max(range(view.ndim), key=lambda d: abs(view.strides[d]) * (view.shape[d] > 1))
+        out, step = np.empty_like(view), max(1, _FEW // max(1, abs(view.strides[dim])))
+        self._map_singly(file, False)  # they will be gone before their next use in any case
+        for start in range(0, view.shape[dim], step):
+            part = (*[slice(None)] * dim, slice(start, start + step))
+            out[part] = view[part]
+            self.trim()
+        self._map_singly(file, self._is_strided)
+        return out
+
+    def _allowance(self) -> int:
+        return _LEAST_RESIDENT + self.room() // 2
 
     def _resident(self) -> int:
         return int(os.pread(self._status, 256, 0).split()[2]) * mmap.PAGESIZE
@@ -152,15 +205,17 @@ class Spill:
             while self.mapped:
                 used = time.clock_gettime(clock)
                 time.sleep(_LOOK)
-                self.trim()
+                self.trim(is_running=True)
                 if time.clock_gettime(clock) == used:
                     # Looking on would use the processor, and make a stuck worker seem busy.
                     sleep_until_used(clock)
 
     def _drop_pages(self, kind: type[mmap.mmap]) -> None:
-        for reference in list(self.mapped.values()):
-            if isinstance(pages := reference(), kind):
-                pages.madvise(mmap.MADV_DONTNEED)
+        for pages in self._live(kind):
+            pages.madvise(mmap.MADV_DONTNEED)
+
+    def _live(self, kind: type[_Pages]) -> list[_Pages]:
+        return [x for reference in list(self.mapped.values()) if isinstance(x := reference(), kind)]
 
 
 spill = Spill()
@@ -168,8 +223,8 @@ spill = Spill()
 
 def pages_of(array: object) -> mmap.mmap | None:
     """The spill file that holds an array, if one does."""
-    while isinstance(array, np.ndarray):
-        array = array.base
+    while (base := getattr(array, "base", None)) is not None:
+        array = base
     return array if isinstance(array, (_File, _Void)) else None
 
 
@@ -182,12 +237,52 @@ def _prepare(descriptor: int, nbytes: int) -> None:
             os.pwrite(descriptor, zeros, start)
 
 
-def _checksums(file: _File, array: np.ndarray) -> Iterator[tuple[int, int]]:
-    everything = np.frombuffer(file, np.uint8)
-    start, stop = (end - everything.ctypes.data for end in byte_bounds(array))
-    for block in range(start // _BLOCK, -(-stop // _BLOCK)):
-        yield block, google_crc32c.value(everything[block * _BLOCK : (block + 1) * _BLOCK])
-        file.madvise(mmap.MADV_DONTNEED, block * _BLOCK, _BLOCK)
+def is_strided(tile: Sequence[int], shape: Sequence[int], itemsize: int) -> bool:
+    """Whether a tile of an array lies in so many short pieces that their runs take much memory."""
+    last_cut = max((d for d, side in enumerate(tile) if side < shape[d]), default=0)
+    count, length = math.prod(tile[:last_cut]), math.prod(tile[last_cut:]) * itemsize
+    span = sum((side - 1) * math.prod(shape[d + 1 :]) * itemsize for d, side in enumerate(tile))
+    return length < _RUN and min(count * _RUN, span) > _FEW
+
+
+def _mapped(descriptor: int, nbytes: int) -> _File:
+    """Python keeps a descriptor for each mapping, under which the system's tools show the file.
+    Once half of the descriptors are taken, the rest are left for sockets and the user's files."""
+    keeps = descriptor < resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
+    flags = mmap.MAP_SHARED if keeps else mmap.MAP_PRIVATE | _MAP_NORESERVE
+    file = _File(descriptor if keeps else -1, nbytes, flags=flags)
+    file.address = np.frombuffer(file, np.uint8).ctypes.data
+    file.checksums = np.zeros(-(-nbytes // _RUN), np.uint32)
+    if not keeps:
+        map_over(file.address, nbytes, descriptor)
+    # Reading ahead would bring huge pages, of which a strided pass maps too many at once.
+    file.madvise(mmap.MADV_RANDOM)
+    return file
+
+
+def _stretches(view: np.ndarray, gap: int) -> tuple[int, list[tuple[int, int]]]:
+    """The length of the stretches of memory that a view lies in, if gaps of up to `gap` are counted
+    in, and the strides and counts by which they repeat."""
+    reach, repeats = view.itemsize, []
+    for stride, length in sorted(zip(map(abs, view.strides), view.shape, strict=True)):
+        if stride <= reach + gap:
+            reach += stride * (length - 1)
+        else:
+            repeats.append((stride, length))
+    return reach, repeats
+
+
+def _runs_of(file: _File, views: Sequence[np.ndarray]) -> np.ndarray:
+    """The numbers of the runs that hold any element of these views, and perhaps a few more."""
+    changes = np.zeros(len(file.checksums) + 1, np.int64)
+    for view in (view for view in views if view.size):
+        reach, repeats = _stretches(view, _RUN)
+        starts = np.array(byte_bounds(view)[0] - file.address)
+        for stride, length in repeats:
+            starts = np.add.outer(stride * np.arange(length), starts)
+        np.add.at(changes, starts // _RUN, 1)
+        np.add.at(changes, (starts + reach - 1) // _RUN + 1, -1)
+    return np.flatnonzero(changes.cumsum())
 
 
 def default_folder() -> str:
