@@ -1,5 +1,7 @@
 # Chunks as labels, and other people's packages
 
+> The trial of a function, and labels that go by a function's name, have since been [removed](users-code.md).
+
 ## The problem
 
 We dropped the chunks that xarray asked for, on the argument that nothing needs rechunking. But code
