@@ -259,9 +259,13 @@ def test_an_idle_mesh_gives_way_only_while_others_queue(monkeypatch):
 
 
 def test_an_edited_function_never_changes_a_value(tmp_path, monkeypatch):
-    """The same array summed to 8,000,000 before a recovery, and to 12,000,000 after it."""
-    source = tmp_path / "physics.py"
-    source.write_text("def scale(a): return a * 2\n")
+    """The same array summed to 8,000,000 before a recovery, and to 12,000,000 after it.
+
+    A replay runs the code of the call, so only what that code reads can still change its result.
+    """
+    source, factor = tmp_path / "physics.py", tmp_path / "factor"
+    factor.write_text("2")
+    source.write_text(f"import numpy as np\ndef scale(a): return a * np.loadtxt({str(factor)!r})\n")
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.setattr(sys, "dont_write_bytecode", True)
     monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
@@ -273,6 +277,9 @@ def test_an_edited_function_never_changes_a_value(tmp_path, monkeypatch):
         kill(mesh)
         assert float(y.sum()) == 8e6 and mesh.recoveries == 1
         source.write_text("def scale(a): return a * 3.0\n")
+        kill(mesh)
+        assert float(y.sum()) == 8e6 and mesh.recoveries == 2
+        factor.write_text("3")
         kill(mesh)
         with pytest.raises(sk.MeshError, match="another result"):
             float(y.sum())
