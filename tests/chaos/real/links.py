@@ -17,18 +17,19 @@ import socket
 import struct
 import time
 
+from skerry.cluster.remote.pilot import addresses_facing
 from tests.support.network import ip
 
 _TUNSETIFF, _BARE_PACKETS = 0x400454CA, 0x1001
 _PASSED = 9  # the mark of a packet that has been through our hands
-_LARGE = 4000  # bytes; only arrays make such packets
+_LARGE = 1400  # bytes; between two machines that are not heads, only arrays make such packets
 
 
-def divert(*selectors: str) -> int:
+def divert(*selectors: str, source: str = "") -> int:
     """A file from which to read the packets that match. Once it is closed, they pass again."""
     wire = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(wire, _TUNSETIFF, struct.pack("16sH", b"harm", _BARE_PACKETS))
-    ip("link set harm mtu 60000 up\nroute add default dev harm table 11")
+    ip(f"link set harm mtu 60000 up\nroute add default dev harm table 11 {source}")
     for selector in selectors:
         ip(f"rule add pref 10 fwmark 0/{_PASSED} ipproto tcp {selector} lookup 11")
     return wire
@@ -41,7 +42,9 @@ def cut(ports: str, seconds: float) -> None:
 
 
 def damage(address: str, seconds: float) -> None:
-    wire, give_up = divert(f"to {address}"), time.monotonic() + seconds
+    # A link that is made meanwhile must not take the address of some other interface.
+    (source,) = addresses_facing([address])
+    wire, give_up = divert(f"to {address}", source=f"src {source}"), time.monotonic() + seconds
     onward = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
     onward.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, _PASSED)
     while select.select([wire], [], [], max(0, give_up - time.monotonic()))[0]:
