@@ -72,9 +72,14 @@ A recovery with no spare removes its group and asks for another, with fewer core
 **Ray can lose cores for good.** A group that is removed while a raylet is reserving its bundles keeps them (Ray's issue 64693). Fuzzing the head found it: two of four cores were gone
 after the first caller that hung up at once. A holder now waits until Ray is not placing its group. That narrows the race to the gap between two calls, and does not close it.
 
-**Ray under heavy load.** In one run of the tests beside a campaign of faults, Ray dropped an actor before it ran. A holder now asks again, though
-that has not been provoked since. In the same run, Ray stopped answering after a hundred drivers had hung up at once; the cause is unknown. In twenty more
-runs of that test, ten at a time beside forty busy loops, it did not recur, but five failed because an agent took over 20 s to start.
+**Ray under heavy load.** Beside a campaign of faults, Ray once dropped an actor before it ran, and once stopped answering after a hundred drivers had hung up at once. In twenty more
+runs of that test beside busy loops, five failed because an agent took over 20 s to start. With two copies of the test and five busy loops on one core, both failed that way. Three causes were found:
+
+- Ray runs its workers at a niceness of 15, which pilots, agents and our workers inherited. They had 0.5% of that core, where a busy loop had 12%. `skerry node` now sets it to 0.
+- A start had 20 s, however alive the machine was. Now only silence has.
+- A node killed its own Ray if that took 90 s to start, which we saw, or if for 20 s no probe of it was answered within 1 s. That is probably how Ray "stopped answering". The limits are now 300 s, and 4 s for each probe of the head.
+
+The dropped actor has not been provoked again. A holder asks for another.
 
 **Taking turns.** Our queue let a large mesh reserve cores, and Ray starts whatever fits. On one busy computer, with nearly five times its cores asked for, a mesh of two cores waited over a minute
 behind meshes of one. We first changed the forty drivers to suit, which hid the fault; that is undone. Now each holder keeps its own group off every machine while an older one is overdue (`turns.py`).
@@ -138,9 +143,42 @@ it had seven, and a spare. Seconds from the fault to the `MeshError`, and then t
 A machine that loses power is noticed at once only if something happens to be sent to it. Every recovery worked. The 416, 389 and 346 runs of the job each gave one set of bits, the same
 for old and new on Ray. These faults were run before values were computed in stages. Not run on these machines: a cut in MPI's fabric, damaged bytes, ranks that all wait, and Slurm ending the job.
 
+## Again, with turns and `sbatch`
+
+The same sizes, on other virtual machines, so only the two columns compare with each other. Slurm had its default scheduler. Each figure is from one run.
+
+| Forty drivers, with their first workload | Ray | Slurm |
+|---|---|---|
+| Jobs, and those that were right | 372, 372 | 266, 266 |
+| Jobs an hour | 10,050 | 6,900 |
+| Share of the cores that was held | 0.80 | 0.71 |
+| A small job's wait: median, 95th percentile, worst | 3.3, 29.5, 41.8 s | 12.3, 30.0, 33.1 s |
+| Large jobs, and their median and worst waits | 8: 19, 26 s | 9: 14, 23 s |
+
+All four misdeeds were contained on both, and Slurm recorded all 272 jobs as completed. On Ray the worst wait of a large mesh fell from 77 s to 26, and small ones pay for it:
+half as many jobs ran as before. Slurm's figure fell by 31%, so some of that may be the machines. We did not run Ray without turns beside it.
+
+**The four faults that had not been run.** Four copies of `benchmarks/faults.py --mesh 2x4 --machines 8 --size 6x3x150x310 --deadlock` ran side by side, and
+`tests/chaos/real/links.py` harmed one machine's links. Seconds to the `MeshError`, and then to the end of `recover()`:
+
+| | Ray, TCP | Ray, MPI | Slurm, TCP | Slurm, MPI |
+|---|---|---|---|---|
+| Every rank waits for the next | 22.0, 0.7 | 21.5, 2.4 | 22.0, 0.5 | 21.5, 2.1 |
+| One machine's MPI ports are cut, for 28 s | No error | 21.3, 8.3 | No error | 21.5, 7.4 |
+| Two words of a packet are swapped | 0.01, 1.8 | Not hit | 0.02, 1.6 | Not hit |
+| `scancel` | | | Not struck | 0.3, 4.4 |
+| Pre-emption | | | 0.2, 1.9 | 0.2, 4.2 |
+| The time limit, from when Slurm acted on it | | | Under 1, 1.6 | Under 1, 3.7 |
+
+The 617 runs of the job all gave one set of bits. Twice a mesh reported a cut on the very path that the injector was diverting, having opened meanwhile. We take
+it that its link got another interface's address, and changed the injector; eight more diversions gave no cut, but no mesh on Ray opened during them.
+
+**A job of three time limits.** The main job at 16x8x724x1444 on 4x4, 33 times over, with `job={"time": 1}` and disk servers, ran in three jobs of 35 s each. It took 105 s, against 80 s in one job, with the same bits.
+
 **Still weak.**
 
 - For minutes after a node dies, Slurm still hands it out. A new mesh then fails in 11 to 20 s, naming the node, and tries another only under `on_failure="recover"`. A job that had such a node
   stayed "completing" for over a minute after the node was back, and a new job that needed all eight waited 71 to 109 s in three of four cases.
 - Once, in a run of the forty drivers on one overloaded computer, an agent ended with no fault injected. Its mesh recovered, and three more runs did not repeat it. The cause is unknown.
+- On a computer that is overloaded several times over, the forty drivers' notebook can wait until the run is over, and then has nobody to give way to. That failed one run of three here, on four busy cores.
 - Nothing here has been run on more than eight machines.

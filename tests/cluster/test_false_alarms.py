@@ -98,6 +98,14 @@ def cut_for_less_than_the_deadline():
             assert int(x.sum()) == 45
 
 
+def test_an_agent_that_is_slow_to_import_is_waited_for(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("import time; time.sleep(2)")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    monkeypatch.setattr("skerry.cluster.local._PATIENCE", 0.5)
+    with sk.Mesh(1):
+        assert int(sk.arange(5).sum()) == 10
+
+
 def test_the_kernel_does_not_give_up_on_a_link_before_we_do():
     network.run_isolated(cut_for_less_than_the_deadline)
 

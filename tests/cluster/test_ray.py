@@ -19,9 +19,9 @@ import pytest
 import skerry as sk
 from skerry.cluster import numerics
 from skerry.cluster.remote import probes, secret
-from skerry.cluster.remote.finding import Finder
+from skerry.cluster.remote.finding import Finder, NodeLink
 from skerry.cluster.remote.launcher import RemoteLauncher
-from skerry.cluster.remote.protocol import Request, Waiting
+from skerry.cluster.remote.protocol import Machine, NodeCall, NodeStatus, Request, Waiting
 from skerry.node import ray_keys
 from skerry.tools import cli
 from tests.support import faults, network
@@ -201,6 +201,22 @@ def test_a_worker_may_have_its_whole_machine_and_a_spare_take_its_place(tmp_path
             mesh.recover()
             assert [w.machine for w in mesh.workers] == [*"ac"]
             assert int(x[-1]) == 2**27 - 1
+
+
+def test_a_follower_keeps_one_link_to_the_head_and_notices_its_end(tmp_path):
+    first = free_ports(100)
+    head, ports = f"127.0.0.1:{first}", f"--ports={first}-{first + 99}"
+    with command("node", f"--head={head}", "--name=a", f"--data={tmp_path}/a", ports):
+        wait_for(head, has("a"))
+        link = NodeLink(("127.0.0.1", first), secret.read(secret.location()))
+        call, used = NodeCall(Machine("b", "127.0.0.1", 1, 1, "", "", 1)), set()
+        for _ in range(3):
+            assert isinstance(link.ask(call), NodeStatus)
+            used.add(link._channel)
+        assert len(used) == 1
+        with sk.Mesh(1, cluster=head) as mesh:  # Ray would make it yield to every other program.
+            assert psutil.Process(mesh.workers[0].pid).nice() == psutil.Process().nice()
+    assert isinstance(link.ask(call), ConnectionRefusedError)
 
 
 def test_drivers_that_hang_up_at_once_leave_no_core_reserved(tmp_path):

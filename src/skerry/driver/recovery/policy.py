@@ -50,9 +50,6 @@ class CheckpointPolicy:
         self._on_full = partial(self.restartable, self._bound)
         supervisor.on_rest = self._harvest_if_due
         self._harvest_at = time.monotonic() + _HARVEST_EVERY
-        self.stored_at = (
-            -math.inf
-        )  # when arrays were last saved, or checkpointed whatever their size
 
     def note_batch(self, nodes: int, nbytes: int) -> None:
         self.lineage.length += nodes
@@ -96,7 +93,6 @@ class CheckpointPolicy:
             return save(any(pin and pin.version.name == name for pin in pins))
 
         sources = self.restartable(attempt)
-        self.stored_at = time.monotonic()
         self.lineage.withdraw(name)
         for value, source in zip(values, sources, strict=True):
             if value.node.name is not None and not value.layout.partial:  # which is saved reduced
@@ -230,8 +226,6 @@ class CheckpointPolicy:
         with self._program.aside():
             shelve = self._shelve if large else None
             errors = checkpoint(self._program, self.lineage, nodes, shelve, budget)
-        if shelve and not errors:
-            self.stored_at = time.monotonic()
         for error in errors.values():
             level = logging.WARNING if isinstance(error, OSError) else logging.INFO
             _log.log(level, "skerry: an array could not be checkpointed: %s", error)

@@ -15,7 +15,7 @@ _LEAST_MARGIN = 15.0  # seconds
 _SHARE = 0.02  # of the job, in case the machines slow down
 _SLOW_STORE = 10 * MiB  # bytes a second for each worker, when all write to one file system
 _BATCHES = 3  # the two that may be in flight, and one that is about to leave
-_BUSY = 0.8  # share of a job: if it worked for more, a replay would fill the next one too
+_BUSY = 0.8  # share of a job: if more than that is at risk, a replay would fill the next one too
 _log = logging.getLogger("skerry")
 
 
@@ -40,15 +40,12 @@ class TimeLimit:
             return
         if session is not self._session:
             self._session, self._has_tried = session, False
-            self._began = self._ready = self._looked = self._advanced = now
-            self._finished, self._worked, self._longest_batch = session.finished, 0.0, 0.0
-        self._worked += (now - self._looked) * session.busy
+            self._began = self._ready = self._advanced = now
+            self._finished, self._longest_batch = session.finished, 0.0
         self._longest_batch = max(self._longest_batch, now - self._advanced)
         if not session.busy or session.finished != self._finished:
             self._finished, self._advanced = session.finished, now
-        self._looked = now
-        is_secured = self._checkpoints.stored_at > self._began
-        launcher.is_futile = not is_secured and self._worked > _BUSY * (now - self._began)
+        launcher.is_futile = session.worked - session.secured > _BUSY * (now - self._began)
         if session is not self._supervisor.current:  # It is still replaying.
             self._ready, self._longest_batch = now, 0.0
         elif not self._has_tried and now > launcher.ends - self._margin():
