@@ -107,10 +107,12 @@ def test_a_change_to_the_environment_is_seen(mesh, monkeypatch):
     assert mapped(lambda a: a * float(os.environ.get("SALINITY", "0"))) == 35
 
 
-@pytest.mark.parametrize("name", ["FACTOR", "__version__"])
-def test_an_installed_package_that_differs_is_refused(mesh, module, name):
+@pytest.mark.parametrize("name, folder", [("FACTOR", "site-packages"), ("__version__", "target")])
+def test_an_installed_package_that_differs_is_refused(mesh, module, tmp_path, name, folder):
+    (record := tmp_path / "target/package-1.dist-info/RECORD").parent.mkdir(parents=True)
+    record.write_text(f"installed{name}.py,,\n")
     text = "__version__, FACTOR = 1, 2\ndef scale(a): return a * FACTOR"
-    package = module(text, f"installed{name}", "site-packages")
+    package = module(text, f"installed{name}", folder)
     assert mapped(package.scale) == 2
     setattr(package, name, 3)
     with pytest.raises(RuntimeError, match=f"{name} is 3 on the driver"):

@@ -128,7 +128,8 @@ class Methods:
 
     def __array_ufunc__(self: Array, ufunc: np.ufunc, how: str, *inputs: Any, **kwargs: Any) -> Any:
         if how == "__call__" and not kwargs and PLAIN.issuperset(map(type, inputs)):
-            return _OURS[ufunc](*inputs) if ufunc in _OURS else array_ufunc(ufunc, how, inputs, {})
+            ours = _OURS.get(ufunc) if ufunc.nout == 1 else None
+            return ours(*inputs) if ours else array_ufunc(ufunc, how, inputs, {})
         operands = inputs[::2] if how == "at" else inputs  # the key may be a slice
         if not all(_is_operand(x) and not is_wrapper(type(x)) for x in operands):
             return NotImplemented

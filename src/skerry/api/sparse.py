@@ -5,7 +5,6 @@ which has the contracted dimensions whole.
 """
 
 import math
-import string
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -18,7 +17,7 @@ from skerry.api.array import Array
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import asarray
 from skerry.api.functions.manipulation import moveaxis
-from skerry.api.functions.products import dot, einsum, matmul, tensordot
+from skerry.api.functions.products import dot, einsum, matmul, parsed, tensordot
 from skerry.api.ufuncs import array_ufunc
 
 _LARGEST_DENSE = 2**23  # elements
@@ -33,7 +32,7 @@ def _taker(function: Callable[..., Any], found: Sequence[Any]) -> Callable[..., 
 def _einsum(subscripts: Any, *operands: Any, **options: Any) -> Array:
     if not isinstance(subscripts, str):
         raise TypeError("with a sparse operand, einsum needs its subscripts as a string")
-    terms, output = _spelled_out(subscripts, [x.ndim for x in operands])
+    terms, output = parsed(subscripts.replace(" ", ""), [x.ndim for x in operands])
     pairs = list(zip(terms, operands, strict=True))
     matrices = [pair for pair in pairs if wrappers.is_sparse(type(pair[1]))]
     dense = [pair for pair in pairs if not wrappers.is_sparse(type(pair[1]))]
@@ -46,31 +45,18 @@ def _einsum(subscripts: Any, *operands: Any, **options: Any) -> Array:
     while matrices:
         (theirs, matrix), *matrices = matrices
         ours, x = dense[0]
-        later = output + "".join(term for term, _ in dense[1:] + matrices)
+        later = set(output).union(*(term for term, _ in dense[1:] + matrices))
         shared = [letter for letter in ours if letter in theirs]
         repeats = len(set(ours)) < len(ours) or len(set(theirs)) < len(theirs)
-        if repeats or not shared or set(shared) & set(later):
+        if repeats or not shared or set(shared) & later:
             dense.append((theirs, _densified(matrix)))
         else:
             axes = [ours.index(k) for k in shared], [theirs.index(k) for k in shared]
-            term = "".join(letter for letter in ours + theirs if letter not in shared)
+            term = tuple(letter for letter in ours + theirs if letter not in shared)
             dense[0] = term, _contracted(x, matrix, *axes)
-    spelled = f"{','.join(term for term, _ in dense)}->{output}"
-    return einsum(spelled, *(x for _, x in dense), **options)
-
-
-def _spelled_out(subscripts: str, ndims: Sequence[int]) -> tuple[list[str], str]:
-    """The operands' terms and the result's, with letters in place of any ellipsis."""
-    inputs, arrow, output = subscripts.replace(" ", "").partition("->")
-    terms = inputs.split(",")
-    counts = [
-        n - len(term) + 3 if "..." in term else 0 for term, n in zip(terms, ndims, strict=True)
-    ]
-    spare = "".join(k for k in string.ascii_letters if k not in subscripts)[: max(counts)]
-    if not arrow:
-        output = "..." + "".join(sorted(k for k in inputs if k.isalpha() and inputs.count(k) == 1))
-    terms = [term.replace("...", spare[len(spare) - n :]) for term, n in zip(terms, counts)]
-    return terms, output.replace("...", spare)
+    number = sorted(set().union(*terms)).index
+    listed = (item for term, x in dense for item in (x, list(map(number, term))))
+    return einsum(*listed, list(map(number, output)), **options)
 
 
 def _densified(matrix: Any) -> np.ndarray:

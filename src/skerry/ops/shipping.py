@@ -21,6 +21,7 @@ import random
 import sys
 import sysconfig
 from collections.abc import Iterable
+from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple, TypeVar
 
@@ -32,6 +33,7 @@ _SHARED = {"skerry", "numpy", "cloudpickle", *sys.stdlib_module_names}  # alike 
 _LOOKING_UP = {"getattr", "hasattr", "vars", "dir", "__dict__"}  # these can reach any attribute
 _SETTINGS = (bool, int, float, str)
 _CACHED = type(functools.cache(abs))
+_NATIVE = 1 << 8  # the flag of an immutable type, which no Python code has defined
 _NOWHERE = "/proc"  # it holds nobody's files, and none can be made in it
 _BOOT_PATH, _BOOT_VARIABLES = tuple(sys.path), dict(os.environ)
 
@@ -112,7 +114,17 @@ def _is_users(name: Any) -> bool:
     attributes = getattr(sys.modules.get(name), "__dict__", {})
     folders = (f"{folder}/__init__.py" for folder in attributes.get("__path__", ()))
     file = attributes.get("__file__") or next(folders, "")  # a namespace package has no file
-    return file.endswith(".py") and not _is_installed(file) and _package(name) != "skerry"
+    if not file.endswith(".py") or _is_installed(file) or _package(name) in ("skerry", "numpy"):
+        return False
+    root = file.rsplit("/", 1 + name.count(".") + file.endswith("/__init__.py"))[0]
+    return _package(name) not in _installed_in(root)
+
+
+@functools.cache
+def _installed_in(folder: str) -> frozenset[str]:
+    """The packages that were put in a folder of any name, as by `pip install --target`."""
+    records = (path.read_text().splitlines() for path in Path(folder).glob("*.dist-info/RECORD"))
+    return frozenset(_package(line.partition("/")[0]) for lines in records for line in lines)
 
 
 def _package(module: Any) -> str:
@@ -231,7 +243,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._module(obj)
         elif kind is FunctionType:
             return self._function(obj)
-        elif isinstance(obj, type) and self._sends(obj.__module__):
+        elif isinstance(obj, type) and self._sends(obj.__module__) and not obj.__flags__ & _NATIVE:
             self._used.add(obj.__module__)
             return cloudpickle.cloudpickle._dynamic_class_reduce(obj)
         elif kind is _CACHED and self._sends(obj.__module__):

@@ -14,24 +14,12 @@ from skerry.api.functions import subscripts
 from skerry.api.functions.subscripts import write_result
 from skerry.api.handle import View
 from skerry.driver import operations
+from skerry.driver.graph import Value
 from skerry.ops.captured import Captured
-from skerry.ops.elementwise import Bits, Bound, Output, Unless, WithPart
+from skerry.ops.elementwise import Bits, Bound, Unless, WithPart
 
 _UFUNC_METHODS = ("reduce", "accumulate", "reduceat", "outer", "at")
 _Result = TypeVar("_Result", covariant=True)
-
-
-@operation
-def apply_ufunc(ufunc: np.ufunc, *operands: Any, out: Any = None) -> Any:
-    values = operands_of(operands)
-    if ufunc.nout > 1:
-        values = [x if np.isscalar(x) else operations.resolve(x) for x in values]
-    functions = [ufunc] if ufunc.nout == 1 else [Output(ufunc, k) for k in range(ufunc.nout)]
-    results = [Array(operations.elementwise(function, values)) for function in functions]
-    if out is not None:
-        targets = zip(out if isinstance(out, tuple) else (out,), results, strict=True)
-        results = [new if into is None else write_result(into, new) for into, new in targets]
-    return results[0] if ufunc.nout == 1 else tuple(results)
 
 
 class _Ufunc(Protocol[_Result]):
@@ -53,7 +41,8 @@ def _function(ufunc: np.ufunc) -> _Ufunc[Array]:
             raise TypeError(f"{ufunc.__name__} takes {ufunc.nin} operands, and got {len(operands)}")
         if out is None and ufunc.nout == 1:
             return Array(operations.elementwise(ufunc, operands_of(operands)))
-        return apply_ufunc(ufunc, *operands, out=out)
+        arrays = (Array(x) if isinstance(x, Value) else x for x in operands_of(operands))
+        return ufunc(*arrays, **({} if out is None else {"out": out}))
 
     general.__name__ = general.__qualname__ = ufunc.__name__
     general.__doc__ = f"`numpy.{ufunc.__name__}`, element by element."
@@ -267,5 +256,5 @@ def power_operator(x1: Any, x2: Any) -> Any:
 
 publish(
     globals(),
-    but=["apply_ufunc", "compared_with_object", "power_operator", "reinterpreted", "unless"],
+    but=["compared_with_object", "power_operator", "reinterpreted", "unless"],
 )

@@ -96,7 +96,7 @@ def einsum(
 ) -> Array:
     """Contracts two operands at a time, smallest result first, whatever `optimize` says."""
     subscripts, arrays = _subscripts(operands)
-    inputs, output = _parsed(subscripts, [x.ndim for x in arrays])
+    inputs, output = parsed(subscripts, [x.ndim for x in arrays])
     dtype = np.dtype(np.result_type(*arrays) if dtype is None else dtype)
     if not all(np.can_cast(x.dtype, dtype, casting) for x in arrays):
         raise TypeError(f"einsum cannot cast its operands to {dtype} by the rule {casting!r}")
@@ -181,7 +181,7 @@ def _subscripts(operands: Sequence[Any]) -> tuple[str, list[Array]]:
     return ",".join(map(spelled, operands[1::2])) + output, list(map(as_array, operands[:-1:2]))
 
 
-def _parsed(subscripts: str, ndims: list[int]) -> tuple[list[_Labels], _Labels]:
+def parsed(subscripts: str, ndims: list[int]) -> tuple[list[_Labels], _Labels]:
     """Dimensions under an ellipsis are labelled by their distance from its right end."""
 
     def labelled(term: str, spare: int) -> _Labels:
@@ -299,4 +299,4 @@ def identity(n: int, dtype: DTypeLike | None = None, **place: Any) -> Array:
     return eye(n, dtype=dtype, **place)
 
 
-publish(globals(), but=["labelled_product"])
+publish(globals(), but=["labelled_product", "parsed"])
