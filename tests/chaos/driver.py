@@ -65,7 +65,7 @@ class Driver:
         text = record.getMessage()
         kind = next((kind for kind, start in _NEWS.items() if text.startswith(start)), "logged")
         self.write(kind, message=text[:600])
-        if "is back" in text:
+        if "is back" in text or "is repeating the lost work" in text:
             self.note_workers()
         return False
 

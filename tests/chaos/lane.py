@@ -161,8 +161,15 @@ class Lane:
         return Blow(number, began, effect, {p for name in effect.doomed for p in workers[name]})
 
     def await_ending(self, blow: Blow, asleep: set[psutil.Process]) -> None:
+        def kept() -> set[int]:
+            """Those that a mesh lists beside a lost machine's successors have not outlived it."""
+            news = [e for e in self.world.reader.events() if e["kind"] == "workers"]
+            newest = {event["driver"]: event for event in news if event["time"] > blow.began}
+            return {pid for event in newest.values() for pid, _ in event["workers"]}
+
         def left() -> list[int]:
-            return [p.pid for p in blow.workers - asleep if p.is_running() and is_alive(p.pid)]
+            alive = {p.pid for p in blow.workers - asleep if p.is_running() and is_alive(p.pid)}
+            return sorted(alive - kept()) if alive else []
 
         if blow.workers - asleep:
             _until(lambda: not left(), PROMISE + 1)

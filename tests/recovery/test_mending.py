@@ -1,10 +1,13 @@
 """A fault costs what it broke: survivors keep their processes and shards, and the bits stay."""
 
+import contextlib
 import hashlib
 import os
+import random
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
@@ -228,3 +231,46 @@ def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, mon
         assert float(x.min()) == float(x.max()) == turns + 1
     steps = int(caplog.text.rpartition(" arrays and ")[2].split()[0])
     assert mesh.recoveries == 1 and steps < 30 < turns * 10
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(20))
+def test_a_random_program_under_random_blows_equals_numpy(tmp_path, seed):
+    """A machine that was paused past the deadline wakes again, beside its successor."""
+    steps = [
+        lambda xp, x: xp.roll(x, 3, 0) + x * 3,
+        lambda xp, x: x - xp.sum(x, axis=0),
+        lambda xp, x: xp.cumsum(x, axis=0),
+        lambda xp, x: xp.sort(x, axis=0) + x,
+        lambda xp, x: xp.reshape(x.T, x.shape),
+    ]
+
+    def strike(rng):
+        for _ in range(rng.randint(1, 3)):
+            time.sleep(rng.uniform(0, 1.5))
+            with contextlib.suppress(OSError, IndexError):  # the mesh may be starting again
+                group = os.getpgid(pid := rng.choice(mesh.workers).pid)
+                how = rng.choice(["worker", "machine", "pause"])
+                if how == "worker":
+                    os.kill(pid, signal.SIGKILL)
+                    continue
+                os.killpg(group, signal.SIGKILL if how == "machine" else signal.SIGSTOP)
+                time.sleep(rng.uniform(3, 7) * (how == "pause"))
+                os.killpg(group, signal.SIGCONT)
+
+    rng, prime = random.Random(seed), 1_000_003
+    shape, machines = rng.choice([((4,), 4), ((2, 3), 3), ((2, 2), 2)])
+    options = {"store": tmp_path, "memory_limit": rng.choice([None, "6 MiB"]), "shard_above": 0}
+    with recovering(shape, machines, deadline=4, **options) as mesh:
+        x, want = (xp.reshape(xp.arange(990_000), (900, 1100)) * 7919 % prime for xp in (sk, np))
+        blows = ThreadPoolExecutor(1).submit(strike, random.Random(seed))
+        while not blows.done():
+            step = rng.choice(steps)
+            x, want = step(sk, x) % prime, step(np, want) % prime
+            if rng.random() < 0.1:
+                sk.save(x, "x")
+                np.testing.assert_array_equal(sk.load("x").to_numpy(), want)
+            elif rng.random() < 0.5:
+                np.testing.assert_array_equal(x.to_numpy(), want)
+        np.testing.assert_array_equal(x.to_numpy(), want)
+        blows.result()

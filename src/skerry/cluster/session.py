@@ -130,9 +130,9 @@ class Session:
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
         try:
             self._secret = secret = secrets.token_bytes(32)
-            self.agents = tuple(launcher.start(secret, deadline))
-            mends = mends and transport == "tcp" and len(self.agents) > 1
-            start = Start(mesh, self.agents, FAN_OUT, transport, encrypt, spill, mends)
+            agents = tuple(launcher.start(secret, deadline))
+            mends = mends and transport == "tcp" and len(agents) > 1
+            start = Start(mesh, agents, FAN_OUT, transport, encrypt, spill, mends)
             self.mending = Mending(start, deadline)
             if failure := self._relay.connect(DRIVER, start, secret, lambda: None):
                 self._launcher.note_failure(failure.suspect)
@@ -146,6 +146,10 @@ class Session:
         except BaseException:
             self.close()
             raise
+
+    @property
+    def agents(self) -> tuple[AgentInfo, ...]:
+        return self.mending.start.agents
 
     @property
     def busy(self) -> bool:
@@ -426,6 +430,6 @@ class Session:
         order = Replace(machine, mending.start, mending.works or [])
         if self._relay.replace(DRIVER, order, self._secret, lambda: None):
             return False
-        self.agents, self._reports = mending.start.agents, []
+        self._reports = []
         self._progress.feed()
         return True
