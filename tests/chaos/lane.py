@@ -130,8 +130,9 @@ class Lane:
                 time.sleep(rng.choice([0, 1, self.deadline + 3]) * rng.uniform(0.7, 1))
                 blows.append(self.blow(rng.choice(harms.ON_TOP), undo))
             struck, effects = time.time(), [blow.effect for blow in blows]
+            asleep = {p for effect in effects for p in effect.asleep}
             for blow in blows:
-                self.await_ending(blow, {p for effect in effects for p in effect.asleep})
+                self.await_ending(blow, asleep, "workers_ended")
             loaded = not all(effect.loadable for effect in effects) or self.await_loads(struck)
             time.sleep(max(0.0, blows[0].began + effects[0].seconds - time.time()))
         if beyond:
@@ -144,6 +145,8 @@ class Lane:
                 return False
         loaded = loaded and self.await_loads(time.time())
         for blow in blows:
+            # If a mending has failed since, the workers that it kept must have ended too.
+            self.await_ending(blow, asleep, "survivors_ended")
             self.write("settled", fault=blow.number)
         return loaded
 
@@ -160,7 +163,7 @@ class Lane:
         self.write("struck", fault=number, **effect.for_the_record())
         return Blow(number, began, effect, {p for name in effect.doomed for p in workers[name]})
 
-    def await_ending(self, blow: Blow, asleep: set[psutil.Process]) -> None:
+    def await_ending(self, blow: Blow, asleep: set[psutil.Process], kind: str) -> None:
         def kept() -> set[int]:
             """Those that a mesh lists beside a lost machine's successors have not outlived it."""
             news = [e for e in self.world.reader.events() if e["kind"] == "workers"]
@@ -173,7 +176,7 @@ class Lane:
 
         if blow.workers - asleep:
             _until(lambda: not left(), PROMISE + 1)
-            self.write("workers_ended", fault=blow.number, left=left())
+            self.write(kind, fault=blow.number, left=left())
 
     @property
     def deadline(self) -> float:

@@ -152,6 +152,11 @@ class Session:
         return self.mending.start.agents
 
     @property
+    def is_catching_up(self) -> bool:
+        """Whether a lost machine's successor has yet to repeat all that was lost."""
+        return self.mending.is_catching_up(self.readings, self._finished)
+
+    @property
     def busy(self) -> bool:
         return self._finished < self._sent
 
@@ -216,7 +221,7 @@ class Session:
         """Abandon all that has been sent. It returns at once, and may be called from any thread."""
         with self._lock:
             self.mending.works = None  # ranks stop at different places, which no batch records
-            if self.failure is None and self.mending.is_catching_up(self.readings, self._finished):
+            if self.failure is None and self.is_catching_up:
                 self.fail("work was cancelled while a lost machine's part was being repeated")
             if self.failure is None and self._cancelled_at is None:
                 self._cancelled_at, self._entered = watchdog.now(), []

@@ -306,7 +306,9 @@ class Supervisor:
         if self._program.closed:  # by another thread, meanwhile
             self.current.close()
             raise misuse("the mesh was closed while it was recovering")
-        self._recoveries += failed + lost.mending.count
+        # A mending that was given up halfway is part of this recovery.
+        is_halfway = lost.is_catching_up and lost.finished == lost.mending.start.finished
+        self._recoveries += failed + lost.mending.count - (failed and is_halfway)
 
     def _before_next(self, callback: Callable[[], None]) -> None:
         if callback not in self._program.before_next:
