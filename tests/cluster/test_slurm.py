@@ -264,6 +264,21 @@ def a_slow_python_and_a_firewall():
     assert said.startswith("MeshError") and "a firewall is in the way" in said
 
 
+def a_slow_prolog_and_a_job_with_no_driver():
+    """Every two minutes, the script looks for the pilots."""
+    slurm = Slurm(prolog="/bin/sleep 25")
+    own, lost = Notebook(slurm), Notebook(slurm, BOB)
+    lost.begin("sk.Mesh(1, cluster='slurm', job={'begin': 'now+10'})")
+    until(lambda: slurm.jobs("PENDING"))
+    kernel = psutil.Process(lost.process.pid)
+    signal_all([*kernel.children(recursive=True), kernel], signal.SIGKILL)
+    until(lambda: slurm.jobs("RUNNING"))
+    own("mesh = sk.Mesh(1, cluster='slurm')")
+    time.sleep(125)
+    assert [job[1:] for job in slurm.jobs("all")] == [["bob", "COMPLETED"], ["alice", "RUNNING"]]
+    assert own("print(int(sk.arange(5).sum()))") == "10"
+
+
 STEPS = """
 def step(_, shard):
     print(shard[0, 0], file=open("steps", "a"))
@@ -329,6 +344,7 @@ def test_a_job_that_is_longer_than_its_time_limit(has_store):
         a_batch_script_uses_its_own_nodes,
         a_strict_centre,
         pytest.param(a_slow_python_and_a_firewall, marks=pytest.mark.long),
+        pytest.param(a_slow_prolog_and_a_job_with_no_driver, marks=pytest.mark.long),
         pytest.param(a_requeued_driver_carries_on, marks=pytest.mark.long),
     ],
 )

@@ -59,7 +59,7 @@ def munge_command(folder):
 
 
 class Slurm:
-    def __init__(self, batch_only=False):
+    def __init__(self, batch_only=False, prolog=None):
         self.lab, folder = Lab(nodes=False), Path("slurm").absolute()
         folder.mkdir()
         _add_users(folder)
@@ -70,6 +70,10 @@ class Slurm:
             for k, name in enumerate(NODES, 1)
         )
         config = CONFIG.format(controller=f"n{LOGIN}(10.88.0.{LOGIN})", folder=folder)
+        if prolog:
+            (folder / "prolog").write_text(f"#!/bin/sh\n{prolog}\n")
+            (folder / "prolog").chmod(0o755)
+            config += f"Prolog={folder}/prolog\nPrologFlags=Alloc\n"
         if batch_only:
             (folder / "job_submit.lua").write_text(BATCH_ONLY)
             config += "JobSubmitPlugins=lua\n"

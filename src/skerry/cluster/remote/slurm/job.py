@@ -188,7 +188,8 @@ class SlurmJob:
         began, pause = time.monotonic(), 0.0
         while not self._released.wait(pause):
             if status := commands.status_of(self._id, patience=None):
-                if status.state not in _QUEUED:
+                # A site's own prolog may check the nodes' health for minutes.
+                if status.state not in _QUEUED and status.reason != "Prolog":
                     return status
                 self._state = Waiting(_why_it_waits(self._id, status))
             pause = min(max(_ASK_SOONEST, (time.monotonic() - began) / 10), _ASK_LATEST)
