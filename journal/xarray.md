@@ -29,7 +29,8 @@ only it can group by labels that are on the mesh.
 All this means wrapping a few of xarray's private functions. Each wrapper acts only on our arrays, and
 each has a test. We first installed them when `.chunks` was first read, on the guess that xarray
 reads it before anything else. It does not: a program's first `groupby` still went to flox, and its
-first pointwise selection raised. They are now installed as soon as both libraries are imported.
+first pointwise selection raised. We then installed them as soon as both libraries were imported,
+which [was a mistake too](patches-on-request.md).
 
 ## Workers do not import xarray
 

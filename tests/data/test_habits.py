@@ -120,3 +120,11 @@ def test_a_client_opens_files_and_runs_delayed_writes(ours, tmp_path, downloads)
 def test_scikit_learns_compiled_code_takes_our_arrays(mesh):
     data = abs(PLAIN.values[0])
     np.testing.assert_array_equal(chi2_kernel(x := sk.asarray(data), x), chi2_kernel(data, data))
+
+
+@pytest.mark.parametrize("last", ["2000-01-03", "NaT"])
+def test_dates_are_encoded_in_narrow_integers_and_keep_their_gaps(mesh, tmp_path, last):
+    dates = xr.DataArray(np.array(["2000-01-02", last], "M8[ns]"), name="day")
+    encoding = {"day": {"units": "days since 2000-01-01", "dtype": "i2", "_FillValue": -9}}
+    dates.chunk(**SKERRY).to_netcdf(tmp_path / "a.nc", encoding=encoding)
+    xr.testing.assert_equal(xr.load_dataarray(tmp_path / "a.nc"), dates)

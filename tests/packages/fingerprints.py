@@ -1,9 +1,10 @@
-"""`python -m tests.packages.fingerprints` records the installed sources in `patches.toml`.
+"""`python -m tests.packages.fingerprints` adds the installed sources to `patches.toml`.
 
 Run it for a new version of a package, and keep the result only if `make suites` then passes.
 """
 
 import importlib
+import json
 import pkgutil
 import re
 from pathlib import Path
@@ -24,7 +25,12 @@ def installed():
     return fingerprints
 
 
+def with_installed(entry, fingerprints):
+    sources = dict.fromkeys([*json.loads(entry["sources"]), fingerprints[entry["place"]]])
+    return f'["{entry["place"]}"]\nsources = {json.dumps(list(filter(None, sources)))}'
+
+
 if __name__ == "__main__":
-    path, sources = Path(patching.__file__).with_name("patches.toml"), installed()
-    entry = r'(?m)^(\["(.*)"\]\nsource = )".*"$'
-    path.write_text(re.sub(entry, lambda m: f'{m[1]}"{sources[m[2]]}"', path.read_text()))
+    path, fingerprints = Path(patching.__file__).with_name("patches.toml"), installed()
+    entry = r'(?m)^\["(?P<place>.*)"\]\nsources = (?P<sources>.*)$'
+    path.write_text(re.sub(entry, lambda x: with_installed(x, fingerprints), path.read_text()))

@@ -8,7 +8,7 @@ from pathlib import Path
 from skerry.api.adapters import patching
 
 # Lower this when a patch is retired. Never raise it.
-MOST_PATCHES = 57
+MOST_PATCHES = 56
 
 SNAPSHOT = """
 import pickle, sys, warnings
@@ -79,8 +79,15 @@ def test_each_step_changes_only_what_it_says():
 def test_every_patch_is_listed_with_its_source_and_what_would_retire_it():
     listed = patching.listed()
     assert len(listed) <= MOST_PATCHES and all(entry["retired_by"] for entry in listed.values())
-    sources = {place: entry["source"] for place, entry in listed.items()}
-    run(f"from tests.packages.fingerprints import installed; assert installed() == {sources}")
+    run(
+        f"""
+        from tests.packages.fingerprints import installed
+        sources = { {place: entry["sources"] for place, entry in listed.items()} }
+        fingerprints = installed()
+        assert fingerprints.keys() == sources.keys()
+        assert not [place for place in sources if fingerprints[place] not in sources[place]]
+        """
+    )
 
 
 def test_another_source_warns_and_other_parameters_refuse_only_our_arrays():

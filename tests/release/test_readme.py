@@ -1,3 +1,4 @@
+import os
 import re
 import subprocess
 import sys
@@ -8,9 +9,11 @@ import skerry as sk
 ROOT = Path(__file__).parents[2]
 
 
-def test_the_readmes_example_runs(tmp_path):
+def test_the_readmes_example_runs_with_no_warning(tmp_path):
     example = re.search(r"```python\n(.*?)```", (ROOT / "README.md").read_text(), re.DOTALL)
-    subprocess.run([sys.executable, "-c", example[1]], cwd=tmp_path, check=True)
+    command, quiet = [sys.executable, "-c", example[1]], os.environ | {"TQDM_DISABLE": "1"}
+    done = subprocess.run(command, cwd=tmp_path, env=quiet, capture_output=True, text=True)
+    assert (done.stdout, done.stderr) == ("3.8 degrees above the usual\n", "")
 
 
 def test_the_changelog_has_this_version():

@@ -95,7 +95,7 @@ class Switch:
         untested = []
         for patch in self.patches(library):
             originals = [self._install(patch, place) for place in patch.places]
-            if fingerprint(originals) != listed().get(patch.places[0], {}).get("source"):
+            if fingerprint(originals) not in listed().get(patch.places[0], {}).get("sources", ()):
                 untested.append(patch.places[0])
         if untested:
             warnings.warn(
@@ -178,7 +178,7 @@ def _fits(wrapper: Function, original: Function) -> bool:
 
 
 @functools.cache
-def listed() -> dict[str, dict[str, str]]:
+def listed() -> dict[str, dict[str, Any]]:
     return tomllib.loads(Path(__file__).with_name("patches.toml").read_text())
 
 

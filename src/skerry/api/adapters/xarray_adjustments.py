@@ -188,14 +188,6 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
     return filled
 
 
-@wraps("xarray.core.duck_array_ops:array_any", "xarray.core.duck_array_ops:array_all")
-def _without_out(original: Function, x: Any, /, *args: Any, **kwargs: Any) -> Any:
-    """`np.any(data_array)` passes on an `out=None` that the Array API does not have."""
-    if isinstance(x, Array) and kwargs.get("out") is None:
-        kwargs.pop("out", None)
-    return original(x, *args, **kwargs)
-
-
 @wraps("xarray.core.indexing:apply_indexer")
 def _index_labels(original: Function, indexable: Any, indexer: Any) -> Any:
     """An index on the mesh, as from `argmax`, into something on the driver: one of them must move.

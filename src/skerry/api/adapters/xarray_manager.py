@@ -109,7 +109,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         if dtype is not None and np.dtype(dtype).kind not in "biufcmM":
             return func(*(np.asarray(x) if isinstance(x, Array) else x for x in args), **kwargs)
         arrays = [x for x in args if isinstance(x, Array)]
-        if dtype is not None and np.dtype(dtype).kind in "iu" and times.time_dtype(args[0]):
+        encodes = dtype is not None and np.dtype(dtype).kind in "iu" and times.time_dtype(args[0])
+        if encodes and dtype != np.int64 and (args[0].mesh.dry_run or np.isnat(args[0]).any()):
             dtype = np.int64  # whatever is stated, NaT is encoded as its least value, to be masked
         constants = {k: x for k, x in enumerate(args) if not isinstance(x, Array)}
         call = times.WithConstants(functools.partial(func, **kwargs), constants)
