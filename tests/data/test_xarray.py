@@ -182,9 +182,11 @@ def test_a_climatology_held_in_numpy(mesh, plain, path):
 @pytest.mark.parametrize("flox", ["installed", "absent"])
 def test_a_fresh_script_needs_no_options(flox):
     script = f"""
-import sys
+import importlib.machinery, sys
 if {flox!r} == "absent":
-    sys.modules["flox"] = sys.modules["dask"] = None
+    find = importlib.machinery.PathFinder.find_spec
+    hidden = lambda name, *more: None if name in ("dask", "flox") else find(name, *more)
+    importlib.machinery.PathFinder.find_spec = hidden
 import skerry as sk
 if {flox!r} == "absent":
     import xarray
@@ -194,6 +196,7 @@ with sk.Mesh(2, shard_above=0):
     found = x.groupby("k").mean()
     assert isinstance(found.data, sk.Array) and found.values.tolist() == [[4, 5], [6, 7]]
     assert xr.get_options()["use_flox"] and bool(sys.modules.get("flox")) == ({flox!r} != "absent")
+    assert {flox!r} != "absent" or "dask" not in sys.modules
 """
     subprocess.run([sys.executable, "-c", script], check=True)
 
