@@ -79,7 +79,7 @@ runs of that test beside busy loops, five failed because an agent took over 20 s
 - A start had 20 s, however alive the machine was. Now only silence has.
 - A node killed its own Ray if that took 90 s to start, which we saw, or if for 20 s no probe of it was answered within 1 s. That is probably how Ray "stopped answering". The limits are now 300 s, and 4 s for each probe of the head.
 
-The dropped actor has not been provoked again. A holder asks for another.
+With those changes, both copies passed under the same load. The dropped actor has not been provoked again. A holder asks for another.
 
 **Taking turns.** Our queue let a large mesh reserve cores, and Ray starts whatever fits. On one busy computer, with nearly five times its cores asked for, a mesh of two cores waited over a minute
 behind meshes of one. We first changed the forty drivers to suit, which hid the fault; that is undone. Now each holder keeps its own group off every machine while an older one is overdue (`turns.py`).
@@ -179,6 +179,9 @@ it that its link got another interface's address, and changed the injector; eigh
 
 - For minutes after a node dies, Slurm still hands it out. A new mesh then fails in 11 to 20 s, naming the node, and tries another only under `on_failure="recover"`. A job that had such a node
   stayed "completing" for over a minute after the node was back, and a new job that needed all eight waited 71 to 109 s in three of four cases.
-- Once, in a run of the forty drivers on one overloaded computer, an agent ended with no fault injected. Its mesh recovered, and three more runs did not repeat it. The cause is unknown.
-- On a computer that is overloaded several times over, the forty drivers' notebook can wait until the run is over, and then has nobody to give way to. That failed one run of three here, on four busy cores.
+- Once, in a run of the forty drivers on one overloaded computer, an agent ended with no fault injected. Its mesh recovered, and three more runs did not repeat it. The cause is still unknown.
+  In one later run, on four busy cores, two meshes lost an agent or a pilot as they started, and tried again. Five more runs with Ray's logs kept did not repeat that, though one had only 3,500 process
+  numbers, to show up any signal sent to a stale one. The kernel had killed nothing for memory. An agent that crashes now sends the driver its traceback, and a pilot that cannot start one says why.
+- On a computer that is overloaded several times over, the forty drivers' notebook can wait until the run is over, and then has nobody to give way to. That failed one run of three on four busy cores.
+  With two clusters on those cores, the queue took over 300 s to drain, and large meshes gave up.
 - Nothing here has been run on more than eight machines.

@@ -71,7 +71,10 @@ class Pilot:
             settings = link.take(AgentSettings, _PATIENCE)
             with self._lock:
                 self.stop()  # two generations must never share the machine's memory
-                agent = self._agent = AgentProcess(settings)
+                try:
+                    agent = self._agent = AgentProcess(settings)
+                except OSError as error:  # The machine is short of processes, files or memory.
+                    return link.put(Refused(str(error)), _PATIENCE)
             try:
                 link.put(agent.info(_PATIENCE, lambda: link.put(Starting(), _PATIENCE)), _PATIENCE)
                 while not is_readable(link.sock, _PATIENCE) or not link.receive(AgentSettings):
