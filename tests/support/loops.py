@@ -11,7 +11,7 @@ from skerry.worker.loops import cache
 from skerry.worker.stages import forms, sweeps
 
 _find = cache.find
-_SIZES = forms.WORTH_COMPILING, sweeps.WINDOW_BYTES, sweeps.LEAST_STRIP
+_SIZES = forms.WORTH_COMPILING, forms.WORTH_SWEEPING, sweeps.WINDOW_BYTES, sweeps.LEAST_STRIP
 
 
 @contextlib.contextmanager
@@ -29,8 +29,8 @@ def compiled_loops(mesh: sk.Mesh, always: bool) -> Iterator[None]:
 def _choose(worker: Any, _: object, always: bool | None) -> None:
     cache.find = {True: _wait_for, False: lambda _: None, None: _find}[always]
     # Arrays are small in tests, so they would not be worth compiling for, or fill a window.
-    sizes = (0, 64, 2) if always else _SIZES
-    forms.WORTH_COMPILING, sweeps.WINDOW_BYTES, sweeps.LEAST_STRIP = sizes
+    sizes = (0, 0, 64, 2) if always else _SIZES
+    forms.WORTH_COMPILING, forms.WORTH_SWEEPING, sweeps.WINDOW_BYTES, sweeps.LEAST_STRIP = sizes
     forms.form.cache_clear()  # a form remembers the loops that it has found
 
 

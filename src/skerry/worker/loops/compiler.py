@@ -89,6 +89,8 @@ def _target() -> str:
 def _llvm() -> tuple[Any, Any]:
     import llvmlite.binding as llvm
 
+    # Strength reduction took 40% of the time, and these loops have nothing for it to gain.
+    llvm.set_option("", "-disable-lsr")
     llvm.initialize_native_target()
     llvm.initialize_native_asmprinter()
     return llvm, llvm.Target.from_triple(llvm.get_process_triple()).create_target_machine(

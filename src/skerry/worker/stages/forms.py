@@ -17,6 +17,8 @@ from skerry.worker.stages.passes import Pass
 _CALL, _ELEMENT = 1.5e-6, 5e-10
 WORTH_COMPILING = 2e-3  # once NumPy would have spent this long on a stage, in all of its runs
 _WORTH_WAITING = 5e-3  # if NumPy would take this long over one run
+WORTH_SWEEPING = 5e-3  # the same for each call, since planning a sweep takes a tenth of this
+_COMPILING, _READING = 0.015, 0.002  # a loop
 _LONGEST_WAIT, _POLL = 5.0, 5e-4
 WORTH_A_THREAD = 2**19  # elements of the largest member
 _ELEMENTS_A_CALL = 2**22  # after so many, a worker looks for a cancellation
@@ -53,14 +55,7 @@ class Form:
         if not self._is_linked and self._seconds and self._spent >= WORTH_COMPILING:
             self._is_linked = self._compiled.link()
             if not (self._is_linked or self._has_waited) and self._seconds >= _WORTH_WAITING:
-                give_up = time.monotonic() + min(self._seconds, _LONGEST_WAIT)
-                while (
-                    any(map(cache.is_coming, self._compiled.requests))
-                    and time.monotonic() < give_up
-                ):
-                    worker.cancellation_point()
-                    worker.note_work()
-                    time.sleep(_POLL)
+                self._wait(worker)
                 self._is_linked, self._has_waited = self._compiled.link(), True
         return self._compiled if self._is_linked else self._plain
 
@@ -68,15 +63,28 @@ class Form:
         if not self._is_linked and self._seconds >= _WORTH_WAITING:
             self._is_linked = self._compiled.link()
 
+    def _wait(self, worker: Worker) -> None:
+        """If compiling would take longer than NumPy, wait only as if the code were on disk."""
+        coming = set(filter(cache.is_coming, self._compiled.requests))
+        patience = (
+            self._seconds if self._seconds > _COMPILING * len(coming) else _READING * len(coming)
+        )
+        give_up = time.monotonic() + min(patience, _LONGEST_WAIT)
+        while any(map(cache.is_coming, coming)) and time.monotonic() < give_up:
+            worker.cancellation_point()
+            worker.note_work()
+            time.sleep(_POLL)
+
     @cached_property
     def _plain(self) -> Nest:
         return Nest(self.lowered)
 
     @cached_property
     def _compiled(self) -> CompiledNest:
-        swept = CompiledNest(self.lowered, is_swept=True)
-        if swept.scratch <= self._allowed or swept.scratch <= self._plain.scratch:
-            return swept
+        if self._seconds >= WORTH_SWEEPING * len(self.lowered.calls):
+            swept = CompiledNest(self.lowered, is_swept=True)
+            if swept.scratch <= self._allowed or swept.scratch <= self._plain.scratch:
+                return swept
         return CompiledNest(self.lowered, is_swept=False)
 
 
