@@ -9,6 +9,7 @@ from skerry.worker.loops.ir import Line
 from skerry.worker.loops.nest import Nest, Stream
 
 _STRIP_VECTORS, _SHORT_BODY = 4, 32
+_HAS_MASKS = 64  # processors with vectors of so many bytes have quick masks too
 
 
 class FusedLoop(NamedTuple):
@@ -32,10 +33,22 @@ class FusedLoop(NamedTuple):
         with nest.regions(w) as region:
             constants = splats(region.streams, "c")
             with nest.outer_loops(w, region, 1) as streams:
-                known = constants | splats(streams, "z")
-                for vectors in w.row(region.lengths[-1], _STRIP_VECTORS if is_unrolled else 1):
-                    for index, mask in vectors:
+                known, length = constants | splats(streams, "z"), region.lengths[-1]
+                start: str | int = 0
+                for vectors in (_STRIP_VECTORS, 1) if is_unrolled else (1,):
+                    stop = w.integer("and", length, -vectors * w.lanes)
+                    with w.loop(start, stop, vectors * w.lanes) as index:
+                        for k in range(0, vectors * w.lanes, w.lanes):
+                            self._body(w, streams, w.integer("add", index, k), None, known)
+                    start = stop
+                if register_bytes() == _HAS_MASKS:
+                    with w.loop(stop, length, w.lanes) as index:
+                        mask = w.first_lanes(w.integer("sub", length, index))
                         self._body(w, streams, index, mask, known)
+                else:  # a masked store would cost as much as a few elements taken one by one
+                    w.lanes = 1
+                    with w.loop(stop, length) as index:
+                        self._body(w, streams, index, None, {})
         return w.text()
 
     def _body(

@@ -128,6 +128,8 @@ class Nest(NamedTuple):
         """The address of an element of the innermost loop, and its stride if that is not known."""
         stride = None if self.walks[k] == "u" else streams[k].strides[-1]
         address = w.offset(streams[k].start, index, stride or np.dtype(dtype).itemsize)
+        if w.lanes == 1:
+            return address, None
         if k in self.fetched:
             w.prefetch(w.offset(address, streams[k].entry.ahead))
         return address, stride

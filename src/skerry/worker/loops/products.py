@@ -58,14 +58,18 @@ class Product(NamedTuple):
                     down = [w.integer("smin", w.integer("add", i, k), last) for k in range(_ROWS)]
                     lefts = [w.offset(a.start, row, a.strides[-3]) for row in down]
                     totals = [[w.vector(dtype), "zeroinitializer"] for _ in down for _ in across]
-                    with w.loop(0, terms, carried=totals) as k:
-                        term = [a, b._replace(start=w.offset(b.start, k, b.strides[-2]))]
+                    cursors = [["i64", "0"], ["ptr", b.start]]
+                    with w.loop(0, terms, carried=totals + cursors):
+                        (_, offset), (_, start) = cursors
+                        cursors[0][1] = w.integer("add", offset, a.strides[-2])
+                        cursors[1][1] = w.offset(start, b.strides[-2])
+                        term = [a, b._replace(start=start)]
                         ys = [
                             w.load(nest.place(w, term, 1, at, dtype)[0], dtype, mask)
                             for at, mask in across
                         ]
                         for r, left in enumerate(lefts):
-                            x = w.splat_at(w.offset(left, k, a.strides[-2]), dtype)
+                            x = w.splat_at(w.offset(left, offset), dtype)
                             for total, y in zip(totals[r * len(across) :], ys):
                                 product = w.step("multiply", dtype, dtype, x, y)
                                 total[1] = w.step("add", dtype, dtype, total[1], product)
