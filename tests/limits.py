@@ -24,7 +24,6 @@ EXCEPTIONS = {
     "driver/program.py:_flush",
     "plan/exchange.py:__post_init__",
     "plan/streaming.py:find_stream",
-    "worker/loops/codegen.py:step",
 }
 
 

@@ -1,9 +1,12 @@
 import mmap
+from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from skerry.worker.loops import cache
+from skerry.worker.loops.codegen import register_bytes
 from skerry.worker.loops.compiler import compile_loop
 from skerry.worker.memory import address
 from skerry.worker.stages import forms
@@ -17,23 +20,28 @@ def both_ways(monkeypatch):
     asked = []
     monkeypatch.setattr(forms, "WORTH_COMPILING", 0)
 
-    def find(wanted):
-        if wanted not in _compiled:
-            code = compile_loop(wanted.assembly())
-            _compiled[wanted] = mmap.mmap(-1, len(code), prot=7)
-            _compiled[wanted][:] = code
+    def find(is_wide, wanted):
+        """Any x86-64 processor can run the code that is written for either width of vector."""
+        if (key := (is_wide, wanted)) not in _compiled:
+            with mock.patch("llvmlite.binding.get_host_cpu_features", lambda: {"avx512f": is_wide}):
+                register_bytes.cache_clear()
+                assembly = wanted.assembly()
+            code = compile_loop(assembly)
+            _compiled[key] = mmap.mmap(-1, len(code), prot=7)
+            _compiled[key][:] = code
         asked.append(wanted)
-        return cache.SIGNATURE(address(np.frombuffer(_compiled[wanted], np.uint8)))
+        return cache.SIGNATURE(address(np.frombuffer(_compiled[key], np.uint8)))
 
     def work_out(make):
         results = []
-        for finder in (lambda _: None, find):
+        for finder in (lambda _: None, partial(find, False), partial(find, True)):
             monkeypatch.setattr(cache, "find", finder)
             forms.form.cache_clear()
             results.append(make())
-        assert results[0].tobytes() == results[1].tobytes()
+        assert results[0].tobytes() == results[1].tobytes() == results[2].tobytes()
         return results[0]
 
     with np.errstate(all="ignore"):
         yield work_out
+    register_bytes.cache_clear()
     assert asked

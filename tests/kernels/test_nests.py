@@ -1,8 +1,10 @@
 """However a stage is swept, folded or shared among threads, it has the bits of `fuse=False`."""
 
+import time
 from unittest import mock
 
 import numpy as np
+import psutil
 import pytest
 
 import skerry as sk
@@ -101,3 +103,21 @@ def test_a_large_stage_is_one_native_call_on_two_cores(program, strips, rings):
             (seen,) = mesh._program.ask(watch, (), (False,)).values()
     assert results
     assert any(x[0] == 1 and x[1] >= strips and x[2] >= rings and x[3] == 2 for x in seen), seen
+
+
+def test_a_cancelled_stage_stops_all_of_its_threads():
+    def busy_seconds(mesh):
+        return sum(psutil.Process(mesh.workers[0].pid).cpu_times()[:2])
+
+    with mock.patch("skerry.cluster.local.cores_for", lambda _: 3), sk.Mesh((1,)) as mesh:
+        x, pid = sk.asarray(np.arange(2.0**19)), mesh.workers[0].pid
+        mesh.wait()
+        idle = busy_seconds(mesh)
+        endless = sk.max(x[:, None] * x - x)  # minutes of work
+        mesh._program.flush()
+        while busy_seconds(mesh) < idle + 1:
+            time.sleep(0.01)
+        mesh.cancel()
+        del endless
+        assert float(x.sum()) == 2**18 * (2**19 - 1)
+        assert mesh.workers[0].pid == pid, "a worker that does not stop is replaced"

@@ -1,4 +1,4 @@
-"""Loops compiled through LLVM: fused expressions, sums and short products.
+"""Loops compiled through LLVM: fused expressions, reductions and short products.
 
 Each has a twin written with NumPy that gives the same bits. So it does not matter when the
 compiler delivers, or whether it does.

@@ -14,7 +14,16 @@ import numpy as np
 _FLOAT = {"add": "fadd", "subtract": "fsub", "multiply": "fmul", "divide": "fdiv"}
 _INTEGER = {"add": "add", "subtract": "sub", "multiply": "mul"}
 _BITS = {f"{kind}_{op}": op for kind in ("bitwise", "logical") for op in ("and", "or", "xor")}
-_ORDER = {"less": "lt", "less_equal": "le", "greater": "gt", "greater_equal": "ge"}
+# The comparison for floats, for signed integers, and for all else.
+_TESTS = {
+    "less": ("olt", "slt", "ult"),
+    "less_equal": ("ole", "sle", "ule"),
+    "greater": ("ogt", "sgt", "ugt"),
+    "greater_equal": ("oge", "sge", "uge"),
+    "equal": ("oeq", "eq", "eq"),
+    "not_equal": ("une", "ne", "ne"),
+    "isnan": ("uno",),
+}
 
 
 @functools.cache
@@ -191,64 +200,62 @@ class Writer:
 
     def step(self, name: str, given: str, result: str, a: str, b: str = "", c: str = "") -> str:
         """One line of an expression, on vectors of the dtype `given`."""
-        kind, let, real = self.vector(given), self.let, given in "fd"
-        signed = np.dtype(given).kind == "i"
-
-        def test(name: str, *operands: str) -> str:
-            return self.step(name, given, "?", *operands)
-
-        def choose(condition: str, yes: str, no: str) -> str:
-            return let(f"select {self.vector('?')} {condition}, {kind} {yes}, {kind} {no}")
-
-        def intrinsic(name: str) -> str:
-            return self.call(f"llvm.{name}.{self.suffix(given)}", kind, (kind, a))
-
+        kind, real = self.vector(given), given in "fd"
         if name in _BITS or name in _FLOAT:
-            return let(f"{(_FLOAT if real else _INTEGER | _BITS)[name]} {kind} {a}, {b}")
-        if name in _ORDER:
-            compare = "fcmp o" if real else "icmp s" if signed else "icmp u"
-            return let(f"{compare}{_ORDER[name]} {kind} {a}, {b}")
+            return self.let(f"{(_FLOAT if real else _INTEGER | _BITS)[name]} {kind} {a}, {b}")
+        if name in _TESTS or name in ("isinf", "isfinite"):
+            return self._test(name, given, a, b)
         match name:
             case "cast":
                 return self.cast(given, result, a)
             case "where":
-                return choose(a, b, c)
+                return self._choose(given, a, b, c)
             case "tidy":
-                return choose(test("isnan", a), f"splat ({element(given)} 0x7FF8000000000000)", a)
-            case "equal":
-                return let(f"{'fcmp oeq' if real else 'icmp eq'} {kind} {a}, {b}")
-            case "not_equal":
-                return let(f"{'fcmp une' if real else 'icmp ne'} {kind} {a}, {b}")
+                usual = f"splat ({element(given)} 0x7FF8000000000000)"
+                return self._choose(given, self._test("isnan", given, a), usual, a)
             case "square":
                 return self.step("multiply", given, result, a, a)
             case "sqrt" | "floor" | "ceil" | "trunc" | "rint":
-                return intrinsic(name)
-            case "left_shift" | "right_shift":  # NumPy defines shifts past the width, and LLVM not
-                widest = f"splat ({element(given)} {8 * np.dtype(given).itemsize - 1})"
-                within = let(f"icmp ule {kind} {b}, {widest}")
-                if name == "right_shift" and signed:
-                    return let(f"ashr {kind} {a}, {choose(within, b, widest)}")
-                shifted = let(f"{'shl' if name == 'left_shift' else 'lshr'} {kind} {a}, {b}")
-                return choose(within, shifted, "zeroinitializer")
+                return self.call(f"llvm.{name}.{self.suffix(given)}", kind, (kind, a))
+            case "left_shift" | "right_shift":
+                return self._shift(name == "left_shift", given, a, b)
             case "negative":
-                return let(f"fneg {kind} {a}" if real else f"sub {kind} zeroinitializer, {a}")
+                return self.let(f"fneg {kind} {a}" if real else f"sub {kind} zeroinitializer, {a}")
             case "absolute" if real:
-                return intrinsic("fabs")
+                return self.call(f"llvm.fabs.{self.suffix(given)}", kind, (kind, a))
             case "absolute":
-                return choose(
-                    test("less", a, "zeroinitializer"), self.step("negative", given, result, a), a
-                )
+                is_negative = self._test("less", given, a, "zeroinitializer")
+                return self._choose(given, is_negative, self.step("negative", given, result, a), a)
             case "invert" | "logical_not":
-                return let(f"xor {kind} {a}, splat ({element(given)} -1)")
-            case "isnan":
-                return let(f"fcmp uno {kind} {a}, {a}")
-            case "isinf" | "isfinite":
-                infinity = f"splat ({element(given)} 0x7FF0000000000000)"
-                return test("equal" if name == "isinf" else "less", intrinsic("fabs"), infinity)
+                return self.let(f"xor {kind} {a}, splat ({element(given)} -1)")
             case "maximum" | "minimum":
-                found = choose(test("greater" if name == "maximum" else "less", a, b), a, b)
-                return choose(test("isnan", a), a, found) if real else found
+                wins = self._test("greater" if name == "maximum" else "less", given, a, b)
+                best = self._choose(given, wins, a, b)
+                return self._choose(given, self._test("isnan", given, a), a, best) if real else best
         raise NotImplementedError(name)
+
+    def _test(self, name: str, given: str, a: str, b: str = "") -> str:
+        if name in ("isinf", "isfinite"):
+            size, infinity = self.step("absolute", given, given, a), "0x7FF0000000000000"
+            name = "equal" if name == "isinf" else "less"
+            return self._test(name, given, size, f"splat ({element(given)} {infinity})")
+        how = _TESTS[name][{"f": 0, "i": 1}.get(np.dtype(given).kind, 2)]
+        verb = "fcmp" if given in "fd" else "icmp"
+        return self.let(f"{verb} {how} {self.vector(given)} {a}, {b or a}")
+
+    def _choose(self, given: str, condition: str, yes: str, no: str) -> str:
+        kind = self.vector(given)
+        return self.let(f"select {self.vector('?')} {condition}, {kind} {yes}, {kind} {no}")
+
+    def _shift(self, is_left: bool, given: str, a: str, b: str) -> str:
+        """NumPy defines shifts past the width, and LLVM does not."""
+        kind, dtype = self.vector(given), np.dtype(given)
+        widest = f"splat ({element(given)} {8 * dtype.itemsize - 1})"
+        within = self.let(f"icmp ule {kind} {b}, {widest}")
+        if dtype.kind == "i" and not is_left:
+            return self.let(f"ashr {kind} {a}, {self._choose(given, within, b, widest)}")
+        shifted = self.let(f"{'shl' if is_left else 'lshr'} {kind} {a}, {b}")
+        return self._choose(given, within, shifted, "zeroinitializer")
 
     def cast(self, given: str, result: str, a: str) -> str:
         if result == "?":

@@ -6,7 +6,7 @@ import numpy as np
 
 from skerry.worker.loops.codegen import Writer, register_bytes
 from skerry.worker.loops.ir import Line
-from skerry.worker.loops.nest import Nest, Stream
+from skerry.worker.loops.nest import Loops, Stream
 
 _STRIP_VECTORS, _SHORT_BODY = 4, 32
 _HAS_MASKS = 64  # processors with vectors of so many bytes have quick masks too
@@ -15,7 +15,7 @@ _HAS_MASKS = 64  # processors with vectors of so many bytes have quick masks too
 class FusedLoop(NamedTuple):
     """Its operands are its leaves and then its results."""
 
-    nest: Nest
+    nest: Loops
     lines: tuple[Line, ...]
     results: tuple[int, ...]  # the lines that are stored
 

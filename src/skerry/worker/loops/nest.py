@@ -58,7 +58,7 @@ class Region(NamedTuple):
     streams: list[Stream]
 
 
-class Nest(NamedTuple):
+class Loops(NamedTuple):
     # How each operand goes along the innermost loop: by "u"nit steps, by "z"ero, by any ("g"ather),
     # or it is "c"onstant.
     walks: str

@@ -11,7 +11,7 @@ import numpy as np
 
 from skerry.worker.loops import cache
 from skerry.worker.loops.codegen import Writer, register_bytes
-from skerry.worker.loops.nest import Nest, plain_table
+from skerry.worker.loops.nest import Loops, plain_table
 from skerry.worker.loops.trees import tidy
 
 # The block of the result that stays in registers. Processors with wider ones have twice as many.
@@ -43,7 +43,7 @@ class Product(NamedTuple):
     """Its last loops are the rows, the terms and the columns. Its first operand is the same in
     every column, and its second in every row. The columns of that and of the result are dense."""
 
-    nest: Nest
+    nest: Loops
     dtype: str
 
     def assembly(self) -> str:
@@ -88,4 +88,4 @@ def _call_for(
     a, b, out = strides
     steps = (*a, 0), (*b[:-2], 0, *b[-2:]), (*out[:-1], 0, out[-1])
     table, frame = plain_table((*shape[:-1], terms, shape[-1]), *steps)
-    return Product(Nest("zuu", len(shape) + 1), dtype), table, frame
+    return Product(Loops("zuu", len(shape) + 1), dtype), table, frame

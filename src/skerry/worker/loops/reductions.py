@@ -13,7 +13,7 @@ import numpy as np
 from skerry.layout import MONOIDS
 from skerry.worker.loops.codegen import Writer, element, register_bytes
 from skerry.worker.loops.ir import COMPILED
-from skerry.worker.loops.nest import Nest, Stream
+from skerry.worker.loops.nest import Loops, Stream
 
 _RADIX = 8  # vectors that are combined in registers
 _LEVELS = 48
@@ -35,7 +35,7 @@ class Reduction(NamedTuple):
     """Its operands are the terms and the totals. If it goes `along` the terms, they are its last
     loop. Otherwise they are the one before, and each lane of a vector has a total of its own."""
 
-    nest: Nest
+    nest: Loops
     monoid: str
     given: str
     result: str

@@ -13,7 +13,7 @@ from functools import lru_cache
 import numpy as np
 
 from skerry.worker.loops import cache
-from skerry.worker.loops.nest import Nest, plain_table
+from skerry.worker.loops.nest import Loops, plain_table
 from skerry.worker.loops.reductions import Reduction, few_terms
 
 
@@ -109,5 +109,5 @@ def _call_for(
     loops = [(shape[d], strides[d], out_strides[d]) for d in (*outer, axis)]
     loops += [] if along else [(width, size, size)]
     terms = few_terms(shape[axis], along)
-    request = Reduction(Nest("uu", len(loops)), "sum", dtype, dtype, zero, along, terms)
+    request = Reduction(Loops("uu", len(loops)), "sum", dtype, dtype, zero, along, terms)
     return request, *plain_table(*zip(*loops))

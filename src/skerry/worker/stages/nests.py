@@ -16,8 +16,7 @@ import numpy as np
 from skerry.units import KiB
 from skerry.worker import memory
 from skerry.worker.loops import cache
-from skerry.worker.loops.nest import Entry, Header, Tiles
-from skerry.worker.loops.nest import Nest as Loops
+from skerry.worker.loops.nest import Entry, Header, Loops, Tiles
 from skerry.worker.stages import sweeps
 from skerry.worker.stages.calls import Frames, KernelCall, has_elements
 from skerry.worker.stages.lowering import Lowered

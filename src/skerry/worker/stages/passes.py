@@ -20,7 +20,7 @@ from skerry.worker.loops import products, reductions
 from skerry.worker.loops.cache import Request
 from skerry.worker.loops.fused import FusedLoop
 from skerry.worker.loops.ir import COMPILED, Line, interpret
-from skerry.worker.loops.nest import Nest
+from skerry.worker.loops.nest import Loops
 from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.calls import Operand
 from skerry.worker.stages.patches import Patch, strided
@@ -118,7 +118,7 @@ class Pass(ABC):
         return self._loops[alone]
 
     def walks(self, row: Loop) -> str:
-        """See `Nest`. A patch that is one element wide may have any stride."""
+        """See `Loops`. A patch that is one element wide may have any stride."""
         walks = ""
         for k, (used, dtype) in enumerate(zip(self.used, self.dtypes)):
             is_read = k < len(self.used) - self.outputs
@@ -146,7 +146,7 @@ class Pass(ABC):
                 self._apply(arrays, shape)
 
     @abstractmethod
-    def request(self, nest: Nest, loops: list[Loop]) -> Request: ...
+    def request(self, nest: Loops, loops: list[Loop]) -> Request: ...
 
     @abstractmethod
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
@@ -184,7 +184,7 @@ class Map(Pass):
         leaves = [line.dtype for line in lines if line.name == "leaf"]
         super().__init__(shape, spans, operands, [*leaves, *(lines[k].dtype for k in results)])
 
-    def request(self, nest: Nest, loops: list[Loop]) -> Request:
+    def request(self, nest: Loops, loops: list[Loop]) -> Request:
         return FusedLoop(nest, self._lines, self._results)
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
@@ -240,7 +240,7 @@ class Reduction(Pass):
         self._along = (is_dense and self._count > 1) or max(rest, default=1) <= 1
         self.inner_loops = 1 if self._along else 2
 
-    def request(self, nest: Nest, loops: list[Loop]) -> Request:
+    def request(self, nest: Loops, loops: list[Loop]) -> Request:
         given, result = (dtype.char for dtype in self.dtypes)
         zero, monoid = "-0.0" if self._kernel.neutral else "0.0", self._kernel.monoid
         terms = reductions.few_terms(self._count, self._along)
@@ -286,7 +286,7 @@ class Product(Pass):
         )
         self._loops.clear()
 
-    def request(self, nest: Nest, loops: list[Loop]) -> Request:
+    def request(self, nest: Loops, loops: list[Loop]) -> Request:
         return products.Product(nest._replace(walks="zuu"), self.dtypes[0].char)
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
