@@ -31,3 +31,11 @@ def test_a_small_array_costs_a_spare_shard_only_its_own_size() -> None:
             faults = float(sk.local_map(churn, seat, placements=seat.placements)[0])
     assert faults * memory.PAGE < 4 * 20 * MiB
     assert cost.added < 70 * MiB
+
+
+def test_large_arrays_start_in_different_sets_of_the_cache() -> None:
+    memory.pool.clear()
+    fields = [memory.empty((4 * MiB,), np.dtype(np.uint8)) for _ in range(24)]
+    starts = {memory.address(field) % 4096 for field in fields}
+    assert len(starts) == len(fields)
+    assert not any(start % 64 for start in starts)

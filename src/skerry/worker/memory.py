@@ -17,6 +17,7 @@ PAGE = mmap.PAGESIZE
 HUGE_PAGE = 2**21
 _LARGE = 2**20
 _LINE = 64
+_STAGGER, _CACHE_WAY = 17 * _LINE, 2**16
 _KEPT_SCRATCH = 8 * _LARGE
 # Tests set this, so that reading memory that nothing has written gives a plainly wrong answer.
 _POISON = bool(os.environ.get("SKERRY_POISON"))
@@ -31,6 +32,8 @@ _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 class _Pages(mmap.mmap):
     """Memory of our own for one large array at a time."""
 
+    nbytes: int  # the most that an array in it may have
+    start: int  # of the array
     kept: int  # while it is a spare: how much of it, from the start, is still in memory
 
 
@@ -51,19 +54,27 @@ class BufferPool:
     def __init__(self) -> None:
         self.pages: list[_Pages] = []
         self.scratch: list[np.ndarray] = []
-        self._high = 0
+        self._high = self._start = 0
 
     def take(self, nbytes: int) -> _Pages:
         self._high = max(self._high, usage.held + nbytes)
         for pages in reversed(self.pages):
-            if nbytes <= len(pages) <= nbytes + nbytes // 64:  # a stream's panels vary a little
+            if nbytes <= pages.nbytes <= nbytes + nbytes // 64:  # a stream's panels vary a little
                 self.pages.remove(pages)
                 break
         else:
-            pages = _Pages(-1, nbytes, flags=mmap.MAP_PRIVATE)
-            with contextlib.suppress(OSError):
-                pages.madvise(mmap.MADV_HUGEPAGE)
+            pages = self._fresh(nbytes)
         self._shed(usage.held + nbytes + sum(spare.kept for spare in self.pages) - self._high)
+        return pages
+
+    def _fresh(self, nbytes: int) -> _Pages:
+        """Arrays that all began at a page would compete for the same sets of every cache, and a
+        loop over a dozen fields would take up to twice as long. So their starts are staggered."""
+        start = self._start = (self._start + _STAGGER) % _CACHE_WAY
+        pages = _Pages(-1, start + nbytes, flags=mmap.MAP_PRIVATE)
+        pages.nbytes, pages.start = nbytes, start
+        with contextlib.suppress(OSError):
+            pages.madvise(mmap.MADV_HUGEPAGE)
         return pages
 
     def _shed(self, excess: int) -> None:
@@ -110,7 +121,7 @@ class MemoryUsage:
     def _freed(self, block: _Block) -> None:
         self.held -= self._blocks.pop(block.key).nbytes
         if type(block.pages) is _Pages:
-            block.pages.kept = len(block.pages)
+            block.pages.kept = block.pages.nbytes
             pool.pages.append(block.pages)
 
 
@@ -132,7 +143,8 @@ def empty(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     if nbytes < _LARGE:
         return usage.count(poisoned(np.empty(shape, dtype)))
     try:
-        return usage.count(poisoned(np.ndarray(shape, dtype, pool.take(nbytes))))
+        pages = pool.take(nbytes)
+        return usage.count(poisoned(np.ndarray(shape, dtype, pages, pages.start)))
     except OSError as error:
         raise MemoryError(f"could not allocate {nbytes} bytes: {error}") from None
 
