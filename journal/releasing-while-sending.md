@@ -52,3 +52,26 @@ of three runs' medians, with NumPy and Dask run between them.
   and panels may take half a shard. This came after the table above. In three later runs the product
   took 2.25, 2.00 and 1.96 s, and NumPy 1.64, 1.63 and 1.59 s between them: 73, 81 and 81%. It
   now adds 1.82 shards.
+
+## Indexing and masks
+
+`x = x[:, order]` and `x = x[mask]` held their whole source until the result was complete.
+
+An index along a later dimension now goes in four to seven slabs of the earlier ones, and frees each. The slabs are fixed by the plan, since
+all the workers that trade rows must agree on them, so a source that is kept pays for them too: its rows are routed again for each.
+
+A mask could be freed in order, but that gains little. The workers that share each row all send their first rows to one worker, whose result is then full before
+it has freed much: half of its source with two such workers, and a 32nd with 32. So the mask is taken in pieces, in an order in which any first few are spread
+evenly. A result of under a quarter of the source is taken in order, as before, because each piece costs a round of messages.
+
+Real memory in shards, and seconds, from single runs on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| 6000x6000 on 2x2, `x[:, order]` | 2.03, 0.55 s | 1.31, 0.30 s |
+| The same, `x[x >= 0]` | 2.42, 0.77 s | 1.46, 0.89 s |
+| 20x1500x1500 on 1x6, `x[..., order]` | 2.06, 0.96 s | 1.32, 0.62 s |
+| The same, `x[x >= 0]` | 2.52, 1.46 s | 1.55, 1.74 s |
+
+Not done: an index along the first dimension frees only a permutation of long rows, as before. An array of one dimension, or with fewer
+than 16 elements beside each index, still holds both.

@@ -91,3 +91,25 @@ def test_functions_are_forgotten_once_they_have_run(roomy: sk.Mesh, how: str) ->
                 found = sk.map_overlap(looked_up, x, depth=0)
             assert float(found.max()) == k
     assert cost.kept < 8 * table.nbytes
+
+
+ORDER = np.random.default_rng(6).permutation(4000)
+MOVES: dict[str, Callable[[Any], Any]] = {
+    "columns": lambda x: x[:, ORDER],
+    "chosen columns": lambda x: x[:, x[0] > 0.05],
+    "nearly all": lambda x: x[x > 0.05],
+    "chosen rows": lambda x: x[x[:, 0] > 0.05],
+}
+
+
+@pytest.mark.parametrize("name", MOVES)
+def test_picking_elements_frees_a_source_that_is_dropped(roomy: sk.Mesh, name: str) -> None:
+    data = np.random.default_rng(5).random((4000, 4000))
+    held = [sk.asarray(data, placements=(sk.Shard(0), sk.Shard(1)))]
+    shard, expected = shard_bytes(held[0]), MOVES[name](data)
+    np.testing.assert_array_equal(MOVES[name](held[0]).to_numpy(), expected)
+    np.testing.assert_array_equal(held[0].to_numpy(), data)  # one that is kept is unharmed
+    with Footprint(roomy) as cost:
+        result = MOVES[name](held.pop())
+    assert cost.added < 0.8 * shard
+    np.testing.assert_array_equal(result.to_numpy(), expected)

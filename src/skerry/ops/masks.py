@@ -5,6 +5,7 @@ belong in the result, which is cut evenly however lopsided the counts are. The r
 on the data, so `counting` comes first, and the driver reads its total before a second rule.
 """
 
+import itertools
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -19,12 +20,16 @@ from skerry.ops.routing import Batch, numbers
 from skerry.ops.rows import (
     Pull,
     Push,
+    Rows,
     Side,
+    can_free,
+    is_worth_releasing,
     locate,
     most_moved,
     one_split,
     route_for,
     rows_replaced,
+    slab_lag,
     spread_over,
     unravel,
 )
@@ -35,10 +40,13 @@ from skerry.plan.operation import Operands, rule
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Task
+from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read
 
 _INT64 = np.dtype(np.int64)
+_PIECES = 16  # of a shard, for each worker that shares its rows
+_GOLDEN = (math.sqrt(5) - 1) / 2  # its multiples order pieces so that any first few are well spread
 
 
 @rule
@@ -72,10 +80,29 @@ def selection(
     """`x[mask]` and repeat: the counted rows, along one dimension at `place`."""
     plan, dtype = Draft("select", operands, policy), operands[0].dtype
     here, there = _sides(operands, dims, total, place)
-    route, scratch = route_for(here, there, ByCount(), dtype, policy)
-    slots, result = [plan.align(0, here.layout), 1, 2, 3], Spec(there.layout, dtype)
-    task, moved = Push(route, True), most_moved(route, there, dtype)
-    return plan.returning(plan.task(task, slots, result, most_moved=moved, scratch=scratch))
+    source, result = Spec(here.layout, dtype), Spec(there.layout, dtype)
+    pairing = ByCount(_pieces(here, source, result, policy) if operands[1].dtype == bool else 1)
+    route, scratch = route_for(here, there, pairing, dtype, policy, source=here)
+    lag = source.shard_bytes // 4 if pairing.pieces > 1 else slab_lag(route, dtype)
+    slots, moved = [plan.align(0, here.layout), 1, 2, 3], most_moved(route, there, dtype)
+    slot = plan.task(Select(route, True), slots, result, most_moved=moved, scratch=scratch, lag=lag)
+    return plan.returning(slot)
+
+
+def _pieces(here: Side, source: Spec, result: Spec, policy: Policy) -> int:
+    """How many pieces of a shard a mask should take out of order, so as to free each in turn.
+
+    In order, the workers that share each row would all fill the first one's result before it had
+    freed much. A small result is not worth the rounds, and only leading rows lie unbroken.
+    """
+    is_leading = here.dims == tuple(range(len(here.dims)))
+    if (
+        not is_leading
+        or 4 * result.nbytes < source.nbytes
+        or not is_worth_releasing(source, policy)
+    ):
+        return 1
+    return _PIECES * math.prod(here.layout.dims[d].parts for d in here.dims[1:])
 
 
 @rule
@@ -137,13 +164,55 @@ class ByCount:
     are the counts, each stretch's total, and the running total over the whole array at its end.
     """
 
+    pieces: int = 1  # a mask is taken in about so many, out of order
+
     def __call__(self, shards: Sequence[Any], there: Sequence[Dim], limit: int) -> Iterator[Batch]:
         counts, totals, ends = shards
-        shifts, done = ends - np.cumsum(totals), 0
-        for here in (_hits if counts.dtype == bool else _repeats)(counts, limit):
-            places = np.arange(done, done := done + len(here))
-            places += shifts.take(here // (counts.size // len(ends))) if len(ends) > 1 else shifts
-            yield Batch(here, *locate(there, [places]))
+        shifts, spent = ends - np.cumsum(totals), list[range]()
+        for piece, rows, done in self._pieces(counts):
+            for here in (_hits if counts.dtype == bool else _repeats)(piece, limit):
+                here += rows.start
+                places = np.arange(done, done := done + len(here))
+                places += (
+                    shifts.take(here // (counts.size // len(ends))) if len(ends) > 1 else shifts
+                )
+                yield Batch(here, *locate(there, [places]), spent=spent)
+                spent = []
+            spent.append(rows)
+
+    def _pieces(self, counts: np.ndarray) -> list[tuple[np.ndarray, range, int]]:
+        """Each one's counts, its rows here, and how many rows before those are selected."""
+        if self.pieces == 1:
+            return [(counts, range(counts.size), 0)]
+        parts = [counts[box] for box in tiles(counts.shape, max(1, counts.size // self.pieces))]
+        cuts = list(itertools.accumulate((part.size for part in parts), initial=0))
+        done = list(itertools.accumulate((int(np.count_nonzero(x)) for x in parts), initial=0))
+        order = sorted(range(len(parts)), key=lambda k: k * _GOLDEN % 1)
+        return [(parts[k], range(cuts[k], cuts[k + 1]), done[k]) for k in order]
+
+
+@dataclass(frozen=True)
+class Select(Push):
+    """Makes a new array of the counted rows, and frees a donated source as they go."""
+
+    def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        route, (source, *operands) = self.route, shards
+        frees = route.pairing != ByCount() and can_free(source)
+        allocate = memory.untouched if frees or route.frees_slabs(source) else memory.empty
+        out = allocate(route.there.layout.local_shape(worker.rank), source.dtype)
+        if frees:
+            memory.use_small_pages(out)  # it is filled in many places at once
+        count, counted = operands[0].size, 0
+        for slab, into in route.slabs(source, out):
+            for batch in self.send(worker, Rows(slab, route.here.dims), operands, into):
+                for rows in batch.spent if frees else ():
+                    start, row = memory.address(source), source.nbytes // count
+                    memory.give_back(source, start + rows.start * row, start + rows.stop * row)
+                    memory.usage.adjust(out, filled := out.nbytes * len(rows) // count)
+                    counted += filled
+        if frees:
+            memory.usage.adjust(out, out.nbytes - counted)
+        return [out]
 
 
 @dataclass(frozen=True)

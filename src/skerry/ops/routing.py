@@ -6,7 +6,7 @@ Members with nothing to say to each other exchange no data.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -44,6 +44,7 @@ class Batch(NamedTuple):
     owner: np.ndarray | None  # None if all are this member's own
     there: np.ndarray  # what the owner needs to know: a place in its shard, or a key
     copies: np.ndarray | None = None  # if repeats were merged: for each item, its entry in `there`
+    spent: Sequence[range] = ()  # stretches here that neither this batch nor a later one needs
 
 
 class Wave:
@@ -98,7 +99,7 @@ def rounds(
 
 def _by_owner(batch: Batch, group: Group) -> tuple[Batch, np.ndarray]:
     """The batch, stably sorted, and where each member's items begin and end in it."""
-    here, owner, there, copies = batch
+    here, owner, there, *_ = batch
     if owner is None:
         return batch, np.where(np.arange(group.size + 1) > group.own, len(there), 0)
     owner = owner.astype(np.min_scalar_type(group.size))  # short keys get a radix sort
@@ -107,12 +108,12 @@ def _by_owner(batch: Batch, group: Group) -> tuple[Batch, np.ndarray]:
         here = order + here.start if isinstance(here, slice) else here.take(order)
         owner, there = owner.take(order), there.take(order)
     ends = np.searchsorted(owner, np.arange(group.size + 1, dtype=owner.dtype))
-    return Batch(here, owner, there, copies), ends
+    return batch._replace(here=here, owner=owner, there=there), ends
 
 
 def _merged(batch: Batch) -> Batch:
     """The batch in order of owner, with each row there named once."""
-    here, owner, there, _ = batch
+    here, owner, there, *_ = batch
     if owner is None:
         return batch
     order = stable_order(keys := owner * (there.max() + 1) + there)

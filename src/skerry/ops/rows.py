@@ -14,7 +14,7 @@ import numpy as np
 
 from skerry.layout import Dim, Factor, Layout, Spec
 from skerry.layout.defaults import nested, spread
-from skerry.layout.tiles import TILE, Box, extent, tiles
+from skerry.layout.tiles import TILE, Box, extent, inside, tiles
 from skerry.ops.group import Group
 from skerry.ops.lookups import combine_at
 from skerry.ops.routing import BUFFERS, ITEM, Batch, Wave, batch_size, budget, numbers, rounds
@@ -24,6 +24,9 @@ from skerry.worker.context import Worker
 from skerry.worker.lazy import read
 
 _PAGES_IN_ROW = 4  # the pages at a row's ends are shared, and cannot be freed with it
+_SLABS = 4
+_WORTH_RELEASING = 8  # in the policy's smallest buffers, for a shard
+_LEAST_ROW = 16  # elements. Each slab routes the rows again, which would dwarf moving shorter ones
 
 
 class Pairing(Protocol):
@@ -67,6 +70,22 @@ class Route:
     limit: int  # rows in a batch
     width: int  # elements of each row that travel at once
     local: bool = False  # every row is known to be paired with one on the same worker
+    leading: int = 0  # so many first dimensions of both sides go a slab at a time
+
+    def slabs(self, source: np.ndarray, out: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        """Matching parts of the two sides. A donated source is freed behind them.
+
+        Workers that exchange rows have the same leading dimensions, and so the same slabs.
+        """
+        shape = source.shape[: self.leading]
+        releaser = memory.Releaser(source, [out]) if self.frees_slabs(source) else None
+        for box in tiles(shape, max(1, math.prod(shape) // _SLABS)):
+            yield inside(source, box), inside(out, box)
+            if releaser:
+                releaser.advance(source[box].size)
+
+    def frees_slabs(self, source: np.ndarray) -> bool:
+        return bool(self.leading) and can_free(source)
 
     def rounds(
         self, worker: Worker, shards: Sequence[Any], merge: bool = False
@@ -80,9 +99,18 @@ class Route:
 
 
 def route_for(
-    here: Side, there: Side, pairing: Pairing, dtype: np.dtype, policy: Policy, local: bool = False
+    here: Side,
+    there: Side,
+    pairing: Pairing,
+    dtype: np.dtype,
+    policy: Policy,
+    local: bool = False,
+    source: Side | None = None,
 ) -> tuple[Route, int]:
-    """A route whose batches fit the memory bound, and the scratch that it needs."""
+    """A route whose batches fit the memory bound, and the scratch that it needs.
+
+    If one side is the `source` of the other, which is new, the route may go in slabs.
+    """
     nbytes = budget(policy, Spec(here.layout, dtype), Spec(there.layout, dtype))
     rest = {d: dim.longest for d, dim in enumerate(there.layout.dims) if d not in there.dims}
     # A row that is scattered through memory goes a little at a time, beside many others.
@@ -90,13 +118,34 @@ def route_for(
     width = min(
         math.prod(rest.values()), max(together, 64), nbytes // (3 * BUFFERS * dtype.itemsize)
     )
-    width = max(1, width)
+    leading = min(here.dims + there.dims)
+    in_slabs = (
+        source is not None
+        and is_worth_releasing(Spec(source.layout, dtype), policy)
+        and math.prod(dim.longest for dim in source.layout.dims[:leading]) >= _SLABS
+        and math.prod(rest.values()) >= _LEAST_ROW
+    )
+    width = max(1, min(width, math.prod(rest.values()) // _SLABS) if in_slabs else width)
     limit = batch_size(nbytes, width * dtype.itemsize, members := ways(here.layout, there.axes))
     count = math.prod(here.layout.dims[d].longest for d in here.dims)
     most = max(count, math.prod(there.layout.dims[d].longest for d in there.dims))
     scratch = min(limit, most * members) * (ITEM + BUFFERS * width * dtype.itemsize)
-    route = Route(here, there, pairing, limit, width, local or not there.axes)
+    route = Route(here, there, pairing, limit, width, local or not there.axes, leading * in_slabs)
     return route, scratch
+
+
+def is_worth_releasing(source: Spec, policy: Policy) -> bool:
+    return source.shard_bytes >= _WORTH_RELEASING * policy.floor
+
+
+def slab_lag(route: Route, dtype: np.dtype) -> int | None:
+    """How far the result may run ahead of the release of its source, if that goes in slabs."""
+    largest = max(route.here.layout.largest, route.there.layout.largest)
+    return largest * dtype.itemsize // _SLABS if route.leading else None
+
+
+def can_free(shard: np.ndarray) -> bool:
+    return memory.is_donated(shard) and shard.flags.c_contiguous and shard.size > 0
 
 
 def most_moved(route: Route, paired: Side, dtype: np.dtype, label: int = 8) -> int:
@@ -154,15 +203,23 @@ class Pull:
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
         route, frees = self.route, self.once and _has_long_rows(shards[0])
+        source, *operands = shards[not self.fresh :]
         if self.fresh:
-            shape = route.here.layout.local_shape(worker.rank)
-            out = (memory.untouched if frees else memory.empty)(shape, shards[0].dtype)
+            allocate = memory.untouched if frees or route.frees_slabs(source) else memory.empty
+            out = allocate(route.here.layout.local_shape(worker.rank), source.dtype)
         else:
             out = _writable(shards, 0)
-        source, *operands = shards[not self.fresh :]
-        if not frees and self._is_one_call(source, operands):
-            self._take(worker, source, operands[0], out)
-            return [out]
+        for slab, into in route.slabs(source, out):
+            if not frees and self._is_one_call(slab, operands):
+                self._take(worker, slab, operands[0], into)
+            else:
+                self._fetch(worker, slab, operands, into, frees)
+        return [out]
+
+    def _fetch(
+        self, worker: Worker, source: np.ndarray, operands: Any, out: np.ndarray, frees: bool
+    ) -> None:
+        route = self.route
         here, there = Rows(out, route.here.dims), Rows(source, route.there.dims)
         for batch, waves in route.rounds(worker, operands, merge=True):
             sent: list[np.ndarray] = []
@@ -177,7 +234,6 @@ class Pull:
                 for row in np.concatenate(sent).tolist():
                     start = memory.address(source) + row * size
                     memory.give_back(source, start, start + size)
-        return [out]
 
     def _is_one_call(self, source: np.ndarray, operands: list[np.ndarray]) -> bool:
         """Whether NumPy's `take` can do it all, with no large copy of either operand."""
@@ -214,15 +270,21 @@ class Push:
     ordered: bool = False
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
-        route = self.route
         here = self._rows(worker, shards[0])
         if self.fresh:
-            out = memory.empty(route.there.layout.local_shape(worker.rank), here.dtype)
+            out = memory.empty(self.route.there.layout.local_shape(worker.rank), here.dtype)
         else:
             out = _writable(shards, 1)
+        for _ in self.send(worker, here, shards[2 - self.fresh :], out):
+            pass
+        return [out]
+
+    def send(self, worker: Worker, here: Any, operands: Any, out: np.ndarray) -> Iterator[Batch]:
+        """Each batch, once it has gone."""
+        route = self.route
         there = Rows(out, route.there.dims)
         turns = Turns(route.here, worker.rank, there.count) if self.ordered else None
-        for batch, waves in route.rounds(worker, shards[2 - self.fresh :]):
+        for batch, waves in route.rounds(worker, operands):
             for box in tiles(there.shape, route.width):
                 values = here.get(batch.here, box)
                 for wave in waves:
@@ -236,7 +298,7 @@ class Push:
                             there.set(rows[own][wins], box, arrived[own][wins])
                     else:
                         there.set(rows, box, arrived)
-        return [out]
+            yield batch
 
     def _rows(self, worker: Worker, shard: np.ndarray) -> Any:
         side = self.route.here
@@ -354,5 +416,4 @@ def _cuts(factor: Factor) -> tuple[np.ndarray, bool]:
 
 def _has_long_rows(shard: np.ndarray) -> bool:
     """Whether it has been donated, and freeing a row would free most of that row's memory."""
-    is_own = memory.is_donated(shard) and shard.flags.c_contiguous and len(shard) > 0
-    return is_own and shard[0].nbytes >= _PAGES_IN_ROW * memory.PAGE
+    return can_free(shard) and shard[0].nbytes >= _PAGES_IN_ROW * memory.PAGE

@@ -60,13 +60,16 @@ class Draft(Plan):
         *results: Spec,
         most_moved: int = 0,
         scratch: int = 0,
+        lag: int | None = None,
     ) -> int:
         """Run an algorithm in which the data, and not the layouts, decides who sends what.
 
         `function` depends on its fields and operands alone, so that it can be replayed. It must
         never raise, since its peers would wait for it: have the operands checked first.
         """
-        step = Task(function, results, most_moved, scratch, moved_is_bound=bool(most_moved))
+        step = Task(
+            function, results, most_moved, scratch, moved_is_bound=bool(most_moved), lag=lag
+        )
         return self.add(step, *slots)
 
     def apply(self, rule: Rule, slots: Sequence[int], *params: Hashable) -> int:

@@ -166,6 +166,7 @@ class Task(Step):
     moved_is_bound: bool = False
     overwrites: bool = False  # its result can take the place of its first operand
     alone: bool = False
+    lag: int | None = None  # it frees a donated first operand, this far behind its result
 
     @property
     def name(self) -> str:
@@ -173,7 +174,10 @@ class Task(Step):
         return super().name if type(self) is not Task or not self.moved else "all-to-all"
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
-        return min(donated.get(0, 0), self.results[0].shard_bytes) if self.overwrites else 0
+        lag = 0 if self.overwrites else self.lag
+        if lag is None or (operands[0] is None and not self.overwrites):  # a view is not freed
+            return 0
+        return max(0, min(donated.get(0, 0), self.results[0].shard_bytes) - lag)
 
 
 @dataclass(eq=False)
