@@ -127,7 +127,7 @@ On 16 real machines, three runs then gave 1.43, 1.59 and 1.55.
 
 The real run, on 512 machines, is in [the scaling page](../docs/scaling.md). It needed 1.08 shards a worker, where this expected four.
 
-**No run was larger than 128 GiB.** `benchmarks/scale_model.py` adds up a fixed 1.8 s (the size
+**No run was larger than 128 GiB.** `benchmarks/scale_model.py`, deleted once the job had run at its real size, added up a fixed 1.8 s (the size
 "small" on 64 machines), a machine's share of the ensemble at 71.5 MB/s (the slowest machine alone),
 and the halos that leave it at 140 MB/s (the transposition). These rates are from an earlier cluster and
 an earlier commit, as are the rows for 16 machines, and none was fitted to the runs below.

@@ -67,7 +67,9 @@ analyse(x)
 
 
 def test_a_traceback_through_xarray_shows_only_the_users_lines(tmp_path):
-    in_notebook = in_ipython(f"run('sk.Mesh(1)'); run({THROUGH_XARRAY!r})", tmp_path)
+    cells = "sk.Mesh(1)", THROUGH_XARRAY, "x.map_blocks(lambda block: 1)"
+    in_notebook = in_ipython(f"list(map(run, {cells!r}))", tmp_path)
+    assert "not a DataArray" in in_notebook
     script = f"import skerry; skerry.Mesh(1){THROUGH_XARRAY}"
     in_script = subprocess.run([sys.executable, "-c", script], text=True, capture_output=True)
     for shown in (in_notebook, in_script.stderr):

@@ -158,6 +158,6 @@ def describe(ours: dict[str, Any], theirs: Any, prefix: str) -> None:
         own = inspect.cleandoc(function.__doc__ or "")
         if "`numpy." not in own and (namesake := getattr(theirs, name, function)) is not function:
             paragraphs = (" ".join(x.split()) for x in (namesake.__doc__ or "").split("\n\n"))
-            first = next((x for x in paragraphs if x and f"{name}(" not in x), "")
+            first = next((x for x in paragraphs if x and f"{namesake.__name__}(" not in x), "")
             summary = first.partition(". ")[0].removesuffix(".")
             function.__doc__ = f"{summary}. As `{prefix}.{name}`.\n\n{own}".strip()

@@ -1,9 +1,9 @@
 """`dask.compute` and `dask.persist` would hand back anything that is not Dask's as it is."""
 
-import sys
 from typing import Any
 
 from skerry.api.adapters.wrapping import Function, mesh_of, wraps
+from skerry.api.array import caller
 from skerry.driver import sites
 
 
@@ -18,5 +18,5 @@ def _each(original: Function, /, *args: Any, **options: Any) -> Any:
             return {key: visit(item) for key, item in x.items()}
         return getattr(x, original.__name__)() if mesh_of(x) else x
 
-    is_package = sites.is_library(sys._getframe(2).f_code.co_filename)
+    is_package = sites.is_library(caller().f_code.co_filename)
     return original(*(args if is_package else visit(args)), **options)

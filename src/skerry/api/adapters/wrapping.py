@@ -11,6 +11,7 @@ from contextvars import ContextVar
 from typing import Any
 
 import skerry
+from skerry.api import tracebacks
 from skerry.api.adapters.patching import Function, Patch, declared
 from skerry.api.array import Array
 from skerry.api.wrappers import is_wrapper
@@ -79,7 +80,10 @@ def wraps(*places: str, always: bool = False) -> Callable[[Function], Function]:
     patches = declared[sys._getframe(1).f_globals["__name__"]]
 
     def declare(wrapper: Function) -> Function:
-        patches.append(Patch(wrapper, places, (lambda *_: True) if always else _has_ours))
+        if always:
+            patches.append(Patch(wrapper, places, lambda *_: True))
+        else:
+            patches.append(Patch(tracebacks.shortened(wrapper), places, _has_ours))
         return wrapper
 
     return declare

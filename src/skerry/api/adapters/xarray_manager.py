@@ -16,7 +16,7 @@ import pandas as pd
 from xarray.namedarray.daskmanager import DaskManager
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
-from skerry.api import adapters, times
+from skerry.api import adapters, times, tracebacks
 from skerry.api.adapters import dask_client, writing, xarray_files, xarray_ufuncs
 from skerry.api.adapters.wrapping import sk
 from skerry.api.array import Array
@@ -160,6 +160,9 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
 
     def get_auto_chunk_size(self) -> int:
         return AUTO_BYTES
+
+
+tracebacks.shorten_methods(SkerryManager)
 
 
 def _is_dasks(x: Any) -> bool:

@@ -61,7 +61,6 @@ def _several_axes(name: str, last: str, default: _Ints = None) -> Callable[..., 
 
 def _named(function: Callable[..., Array], name: str) -> Callable[..., Array]:
     function.__name__ = function.__qualname__ = name
-    function.__doc__ = f"`numpy.fft.{name}`."
     return operation(function, chunks=chunks.like_first)
 
 

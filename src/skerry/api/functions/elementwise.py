@@ -45,7 +45,6 @@ def _function(ufunc: np.ufunc) -> _Ufunc[Array]:
         return ufunc(*arrays, **({} if out is None else {"out": out}))
 
     general.__name__ = general.__qualname__ = ufunc.__name__
-    general.__doc__ = f"`numpy.{ufunc.__name__}`, element by element."
     vars(general).update({name: getattr(ufunc, name) for name in _UFUNC_METHODS}, ufunc=ufunc)
     return cast(_Ufunc[Array], operation(general, chunks=chunks.broadcast, elementwise=True))
 

@@ -62,7 +62,6 @@ def _chunks(
 
 def _named(function: Callable[..., Array], reference: Callable[..., Any]) -> Callable[..., Array]:
     function.__name__ = function.__qualname__ = reference.__name__
-    function.__doc__ = f"`numpy.{reference.__name__}`. `overwrite_input` is allowed, and ignored."
     return function
 
 
