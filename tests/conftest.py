@@ -9,6 +9,7 @@ import pytest
 os.environ.setdefault("SKERRY_POISON", "1")
 
 import skerry as sk
+from skerry.driver.passes import schedule, verifier
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -17,6 +18,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 def pytest_configure(config: pytest.Config) -> None:
     logging.getLogger("skerry.tracebacks").setLevel(logging.DEBUG)  # a failure shows every frame
+    schedule.observers.append(verifier.verify)
     count = 10_000 if config.getoption("--thorough") else 100
     checks = list(hypothesis.HealthCheck)  # they judge by the clock, and the machine may be busy
     hypothesis.settings.register_profile(

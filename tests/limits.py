@@ -14,17 +14,7 @@ SOURCE = Path(__file__).parents[1] / "src/skerry"
 MOST_LINES = 35_500  # of code, without comments, blanks or docstrings
 MOST_COMPLEXITY = 25
 # Functions that are still too complex. This list may only shrink.
-EXCEPTIONS = {
-    "driver/passes/cones.py:_anchors",
-    "driver/passes/goals.py:choose",
-    "driver/passes/memory.py:_arranged",
-    "driver/passes/terms.py:build",
-    "driver/passes/tiling.py:_asked",
-    "driver/passes/tiling.py:choose",
-    "driver/program.py:_flush",
-    "plan/exchange.py:__post_init__",
-    "plan/streaming.py:find_stream",
-}
+EXCEPTIONS: set[str] = set()
 
 
 def functions_in(blocks: list[Function | Class]) -> Iterator[Function]:

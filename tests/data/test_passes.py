@@ -30,6 +30,9 @@ def limited(request):
         yield mesh
 
 
+EDGES = 1.2  # the chunks at a cut are decoded again for the halo, so that the file is not spilled
+
+
 def anomaly(sst):
     months = sst.groupby("time.month")
     return {"anomaly": months - months.mean()}
@@ -42,19 +45,20 @@ def anomaly(sst):
         (lambda x: {"celsius": x - 273.15, "square": x * x}, 1),
         (lambda x: {"monthly": x.resample(time="MS").mean()}, 1),
         (lambda x: {"climatology": x.groupby("time.month").mean()}, 1),
-        (lambda x: {"smooth": x.rolling(time=31, center=True).mean()}, 1),
-        (lambda x: {"most": x.rolling(time=5).max(), "sum": x.rolling(time=5).sum()}, 1),
-        (lambda x: {"gaps": x.rolling(time=5, min_periods=2).mean()}, 1),
+        (lambda x: {"smooth": x.rolling(time=31, center=True).mean()}, EDGES),
+        (lambda x: {"most": x.rolling(time=5).max(), "sum": x.rolling(time=5).sum()}, EDGES),
+        (lambda x: {"gaps": x.rolling(time=5, min_periods=2).mean()}, EDGES),
         (anomaly, 2),
     ],
 )
 def test_few_passes(limited, archive, tmp_path, analysis, most):
     path, expected = archive
-    before = limited.stats().bytes_read
+    before, spilled = limited.stats().bytes_read, limited.stats().bytes_spilled
     options = {"chunked_array_type": "skerry", "from_array_kwargs": {"mesh": limited}}
     sst = xr.open_zarr(path, chunks={}, **options).sst
     xr.Dataset(analysis(sst)).to_zarr(tmp_path / "out")
     assert SIZE <= limited.stats().bytes_read - before <= most * SIZE
+    assert most != EDGES or limited.stats().bytes_spilled - spilled < SIZE / 2
     with xr.set_options(use_bottleneck=False, use_numbagg=False):
         wanted = xr.Dataset(analysis(expected))
     xr.testing.assert_allclose(xr.open_zarr(tmp_path / "out").compute(), wanted, atol=1e-5)

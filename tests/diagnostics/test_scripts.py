@@ -56,7 +56,7 @@ def test_run(tmp_path):
 def test_a_refusal_names_the_users_line_and_has_no_traceback(tmp_path):
     done = skerry(
         tmp_path,
-        JOB.replace("x + x.T", "sk.sort(x)"),
+        JOB.replace("x + x.T", "sk.sort(x, axis=None)"),
         "run",
         "300000",
         "--mesh",
@@ -106,6 +106,7 @@ def test_saves_and_reads_have_bars_in_a_notebook(tmp_path, monkeypatch, capsys):
         sk.save(x := sk.ones((2048, 1024)), "ones")
         x.to_numpy()
         loaded = sk.load("ones")  # noqa: F841  Dropping it would send another batch.
+        mesh.wait()
         session = mesh._supervisor.current
         while sum(r.filed for r in session.readings) != 2**24:
             assert not mesh._closing.wait(0.1)  # hosts report once a second

@@ -5,9 +5,9 @@ import numpy as np
 import pytest
 
 import skerry as sk
-from skerry.ops.products import ShortProduct
 from skerry.ops.reductions import Reduce
 from skerry.ops.scans import Scan
+from skerry.ops.thin_products import ShortProduct
 from skerry.plan.kernel import ShapeDtype
 
 

@@ -21,6 +21,7 @@ from contextlib import nullcontext
 from functools import partial
 
 import skerry as sk
+from skerry.driver.passes import schedule, verifier
 from skerry.units import GiB
 from tests.support.programs import (
     Program,
@@ -35,6 +36,9 @@ from tests.support.programs.staged import examine_staged, generate_staged
 
 SHAPES = [(2, 3), (3,), (2, 2), (1, 4), (2, 2, 2), (5,), (1,)]
 _CHUNK = 125
+
+if verifier.verify not in schedule.observers:
+    schedule.observers.append(verifier.verify)
 
 
 @contextlib.contextmanager

@@ -73,7 +73,7 @@ def apply_gufunc(
         output_dtypes=output_dtypes,
         output_sizes=output_sizes,
         vectorize=vectorize,
-        runner=None if vectorize or is_ufunc(func) else _as_asked,
+        runner=None if vectorize else place_by_place if is_ufunc(func) else _as_asked,
     )
 
 
@@ -82,6 +82,10 @@ def is_ufunc(func: Any) -> bool:
     func = func.func if isinstance(func, functools.partial) else func
     is_numbas = type(func).__module__.startswith("numba.np.ufunc.")
     return is_numbas or isinstance(func, np.ufunc)
+
+
+# For a function that gives each place of its batch the same bits, whatever else it is given.
+place_by_place = functools.partial(applying.batched, separable=True)
 
 
 def has_chunks(arrays: Sequence[Array], cores: Sequence[int]) -> bool:

@@ -162,6 +162,12 @@ def persist(x: Array) -> Array:
 
 
 @operation
+def compute_together(arrays: Sequence[Array]) -> None:
+    """Start on arrays that are about to be read, so that those of one file share a pass over it."""
+    sinks.start([x._get() for x in arrays if x._program is arrays[0]._program])
+
+
+@operation
 def write_into(arrays: Sequence[Array], targets: Sequence[Any], regions: Sequence[Box]) -> None:
     """`target[region] = x` for each. The workers write the Zarr arrays that they can reach."""
     jobs, left = [], []
@@ -216,5 +222,6 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
         target[place or ...] = x[(*box, ...)].to_numpy()
 
 
-_INTERNAL = "chunks_to_write from_file persist ranges_of refuse_to_clear_a_source write_into"
+_INTERNAL = """chunks_to_write compute_together from_file persist ranges_of
+refuse_to_clear_a_source write_into"""
 publish(globals(), but=_INTERNAL.split())

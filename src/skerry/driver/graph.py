@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from skerry.driver.passes.terms import Call, Pick, Standin
+from skerry.driver.passes.batch import Call, Pick, Placeholder
 from skerry.errors import MeshError
 from skerry.layout import Layout, Spec
 from skerry.plan.exchange import Exchange
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from skerry.driver.program import Program
 
 _NUMBERS = frozenset({bool, int, float, complex, np.float64})
+_COMPARED = 2**14  # bytes of an argument, beyond which it is taken to be unlike any other
 _serials = itertools.count()
 next_serial = _serials.__next__
 by_serial = attrgetter("serial")
@@ -67,7 +68,7 @@ class Node:
         assert self.name is not None
         self.is_cut, self.rereadable, self.operands, self.arguments = True, False, (), ()
         step = self.step  # later plans go by these of its traits, so they must outlast it
-        self.step = Standin.of(step.results, transposes=step.transposes, view=step.view)
+        self.step = Placeholder.of(step.results, transposes=step.transposes, view=step.view)
         self.pin = self.renew = None
 
 
@@ -252,24 +253,28 @@ def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node],
             if x not in places:
                 places[x] = len(calls)
                 live = x.holds > uses[x] or x.step.borrows  # which is not its own to give up
-                calls.append(_call(Call, (x.step.results[0], (), 0, live, False, False)))
+                calls.append(_call(Call, (x.step.results[0], (), 0, live, False, False, False)))
         if type(step) is Exchange:
-            step = Standin.for_window(step, are_stored, tile) or step
-        kind = 0
-        if arguments := node.arguments:
-            # Their bytes tell apart what `==` or `repr` would not: the signs of zero and of NaN.
-            are_numbers = _NUMBERS.issuperset(map(type, arguments))
-            key = marshal.dumps(arguments, 2) if are_numbers else node
-            kind = classes.setdefault(key, len(classes) + 1)
+            step = Placeholder.for_window(step, are_stored, tile) or step
+        kind = classes.setdefault(_bits(node), len(classes) + 1) if node.arguments else 0
         operands = tuple([places[x] for x in node.operands])
         places[node] = len(calls)
-        calls.append(
-            _call(
-                Call,
-                (step, operands, kind, node.holds > uses[node], node.seen, node.serial > began),
-            )
-        )
+        live, digested = node.holds > uses[node], node.digests is not None
+        traits = live, node.seen, node.serial > began, digested
+        calls.append(_call(Call, (step, operands, kind, *traits)))
     return list(places), tuple(calls)
+
+
+def _bits(node: Node) -> object:
+    """Equal for calls with the same arguments. Their bytes tell apart what `==` or `repr` would
+    not: the signs of zero and of NaN."""
+    arguments = node.arguments
+    if _NUMBERS.issuperset(map(type, arguments)):
+        return marshal.dumps(arguments, 2), *map(type, arguments)
+    are_arrays = all(isinstance(x, (np.ndarray, np.generic)) for x in arguments)
+    if are_arrays and all(x.nbytes <= _COMPARED and x.dtype.kind != "O" for x in arguments):
+        return tuple([(type(x), x.dtype, x.shape, x.tobytes()) for x in arguments])
+    return node
 
 
 def quietest_cut(nodes: Sequence[Node]) -> int:

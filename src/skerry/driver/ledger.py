@@ -1,13 +1,19 @@
 """The running totals of what the schedules predict, and the refusal of what cannot fit."""
 
+import itertools
 import math
+from collections.abc import Sequence
 from functools import lru_cache
+from typing import Any
 
-from skerry.driver.passes.fitting import SLACK
+from skerry.driver.passes.liveness import Scheduled
+from skerry.driver.passes.spilling import SLACK
 from skerry.errors import PlanError
-from skerry.plan.stages import Stage
-from skerry.plan.steps import Step
+from skerry.plan.exchange import Exchange
+from skerry.plan.stages import Halo, Stage
+from skerry.plan.steps import Reading, Step
 from skerry.units import format_bytes
+from skerry.worker import pieces
 from skerry.worker.stages.boxes import Boxes
 
 
@@ -18,11 +24,17 @@ class Ledger:
         self.peak = self.moved = self.decoded = self.spilled = 0
         self.bounds = 0  # how many of the figures that went in were only upper bounds
 
-    def count(self, step: Step, exactly: bool) -> None:
+    def count(self, steps: Sequence[tuple[Step, Scheduled]], exactly: bool) -> None:
         """Finding just which chunks a stage needs takes a turn for each rank."""
-        self.moved += step.moved
-        is_reading = exactly and step.decoded and type(step) is Stage
-        self.decoded += _decoded_by(step) if is_reading else step.decoded
+        readers = {x: (y, k) for y, own in steps if exactly for k, x in enumerate(own.operands)}
+        for step, instruction in steps:
+            self.moved += step.moved
+            if not (exactly and step.decoded and type(step) is Stage):
+                self.decoded += step.decoded
+                continue
+            reader, place = readers[instruction.results[0]] if step.lazy else (step, 0)
+            edges = getattr(reader, "exchange", reader) if reader.reading is Reading.EDGES else None
+            self.decoded += _decoded_by(step, edges, place, type(reader) is Halo)
 
     def blank(self) -> "Ledger":
         return Ledger(self.limit, self.disk)
@@ -58,14 +70,28 @@ class Ledger:
 
 
 @lru_cache(maxsize=64)
-def _decoded_by(stage: Stage) -> int:
+def _decoded_by(stage: Stage, edges: Exchange | None, place: int, is_halo: bool) -> int:
+    """A lazy stage of which an exchange takes only `edges` computes only the tiles around those."""
     total, specs = 0, stage.specs
-    one_tile = [2**60] * len(stage.extents)
     for rank in range(math.prod(specs[-1].layout.mesh)):
-        needed = Boxes(stage, rank, one_tile).needed
-        for slot, (step, _) in enumerate(stage.members, len(stage.inputs)):
-            if step.decoded and slot in needed:
-                sides = zip(specs[slot].layout.box(rank), needed[slot], strict=True)
-                starts = ((own.start + span.first.item(), span.longest) for own, span in sides)
-                total += step.decoded_for([slice(start, start + n) for start, n in starts])
+        windows = [None] if edges is None else _taken(edges, place, rank, is_halo)
+        boxes = Boxes(stage, rank, stage.extents if edges else [2**60] * len(stage.extents))
+        for window, (slot, member) in itertools.product(
+            windows, enumerate(stage.members, len(stage.inputs))
+        ):
+            if member.step.decoded and (box := boxes.hull(slot, window)):
+                sides = zip(specs[slot].layout.box(rank), box, strict=True)
+                total += member.step.decoded_for(
+                    [slice(x.start + a, x.start + b) for x, (a, b) in sides]
+                )
     return total
+
+
+def _taken(exchange: Exchange, place: int, rank: int, is_halo: bool) -> list[Any]:
+    """The boxes that an exchange reads of one source, on one rank."""
+    sources, target = exchange.sources, exchange.results[0].layout
+    windows = [x.window for x in pieces.outgoing(sources, target, rank) if x.operand == place]
+    local = (x for x in pieces.incoming(sources, target, rank) if x.peer == rank and not is_halo)
+    windows += [x.source for x in local if x.operand == place]
+    ends = ([(start, start + step * (n - 1)) for start, (step,), (n,) in x.sides] for x in windows)
+    return [[(min(side), max(side) + 1) for side in box] for box in ends]

@@ -15,14 +15,12 @@ from typing import TYPE_CHECKING, Any, Protocol
 import cloudpickle
 
 from skerry.cluster.session import Payload
-from skerry.driver import hooks, interrupts, sites
-from skerry.driver.graph import Graph, Node, Value, extract, next_serial, quietest_cut
+from skerry.driver import hooks, interrupts, residency, sites
+from skerry.driver.graph import Graph, Node, Value, ancestors, extract, next_serial, quietest_cut
 from skerry.driver.ledger import Ledger
-from skerry.driver.passes import terms
-from skerry.driver.passes.fitting import SLACK, fit, only_required, spill
-from skerry.driver.passes.memory import Schedule
-from skerry.driver.passes.schedule import schedule
-from skerry.driver.passes.spilling import NEGLIGIBLE
+from skerry.driver.passes import batch as passes
+from skerry.driver.passes.batch import Placeholder
+from skerry.driver.passes.liveness import Schedule
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError
 from skerry.plan.instructions import Batch, Fault, Instruction
 from skerry.plan.plans import Plan
@@ -162,7 +160,10 @@ class Program:
         nodes = [x.node for x in operands]
         if (limit := self.ledger.limit) is not None and plan.least_memory[0] > limit:
             needed, step = plan.least_memory
-            if not self.ledger.can_spill(step, self.policy.large):
+            # A selection of what comes from a file may need only a little of the result.
+            pending = (x for x in ancestors(nodes, _is_stored) if not _is_stored(x))
+            can_spill = self.ledger.can_spill(step, self.policy.large)
+            if not (can_spill or any(x.step.is_file for x in pending)):
                 self.graph.collect()
                 raise self.ledger.refusal(step, self.graph.nbytes + needed, self.graph.nbytes)
         for step, places in plan.calls:
@@ -324,101 +325,44 @@ class Program:
         payloads: Sequence[Payload] = (),
     ) -> None:
         self._collect()
-        graph, later = self.graph, self.graph.fresh
+        graph = self.graph
         # What the running operation has made so far may be only a step on its way.
         began = -1 if self._aside else self._began if self.in_operation else math.inf
-        if optional is None or everything:
-            later = [node for node in graph.fresh if node.serial > began]
-            optional = [
-                *(optional or ()),
-                *self._unread,
-                *graph.fresh[: len(graph.fresh) - len(later)],
-            ]
-        if self.fill_gaps:
-            optional = self.fill_gaps(required, [node for node in optional if node.holds])
-            self.graph.collect()
+        optional, later = self._candidates(required, optional, everything, began)
         required = [node for node in required if node.name is None]
         optional = [node for node in optional if node.holds and node.name is None]
         nodes, calls = extract(required + optional, self.policy.tile, began)
         places = frozenset(map(nodes.index, required))
-        first = terms.Batch(calls, places, self.policy, self.fuse, everything)
-        if graph.disk_bytes:
-            first = first._replace(on_disk=frozenset(k for k, x in enumerate(nodes) if x.on_disk))
-        if self.ledger.limit is not None and self.has_deferred:
-            # It is rounded, so that it seldom makes one turn of a loop differ from the last.
-            first = first._replace(
-                spare=1 << ((self.ledger.limit - graph.nbytes) // 4).bit_length() >> 1
-            )
-        batch, found, idle = self._fitted(first, nodes)
-        if found.orders or graph.drops:
+        first = passes.Batch(calls, places, self.policy, self.fuse, everything)
+        first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
+        batch, planned, idle = residency.make_room(graph, self.ledger, first, nodes)
+        if planned.instructions or graph.drops:
             if self.session:
                 self.session.wait_for_room()
             with interrupts.held_back():
-                self._send(nodes, found, idle, payloads)
+                self._send(nodes, planned, idle, payloads)
         graph.fresh = later
-        unread = [nodes[k] for k in found.unread]
+        unread = [nodes[k] for k in planned.deferred]
         self._unread = list(
             dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)
         )[-_MOST_UNREAD:]
         if everything:
             self._report_unfit(nodes, first, batch)
 
-    def _fitted(
-        self, batch: terms.Batch, nodes: list[Node]
-    ) -> tuple[terms.Batch, Schedule, list[Node]]:
-        """Also gives the stored nodes that the batch does not read, and that must go to disk."""
-        found, limit, graph = schedule(batch), self.ledger.limit, self.graph
-        if limit is None or graph.nbytes + found.peak <= limit or not found.orders:
-            return batch, found, []
-        spare = [x for x in graph.stored if x.rereadable and not x.on_disk and x not in nodes]
-        rereadable = {k for k, node in enumerate(nodes) if node.rereadable}
-        room = limit - graph.nbytes + sum(node.nbytes for node in spare)
-        idle: list[Node] = []
-        if found.peak > room and (spilling := self._spilling(batch, nodes, rereadable, room)):
-            batch, found, idle = spilling
-        else:
-            batch, found = fit(batch, room, rereadable)
-            if found.peak > room and found.orders:
-                raise self._refusal(nodes, found)
-        limit += sum(node.nbytes for node in idle)
-        for node in sorted(spare, key=lambda node: -node.nbytes):
-            if graph.nbytes + found.peak > limit:
-                with interrupts.held_back():
-                    graph.evict(node)
-        return batch, found, [node for node in idle if node.name is not None]
+    def _candidates(
+        self, required: list[Node], optional: list[Node] | None, everything: bool, began: float
+    ) -> tuple[list[Node], list[Node]]:
+        """The nodes that a batch may compute unasked, and the fresh ones that it must leave."""
+        later = fresh = self.graph.fresh
+        if optional is None or everything:
+            later = [node for node in fresh if node.serial > began]
+            optional = [*(optional or ()), *self._unread, *fresh[: len(fresh) - len(later)]]
+        if self.fill_gaps:
+            optional = self.fill_gaps(required, [node for node in optional if node.holds])
+            self.graph.collect()
+        return optional, later
 
-    def _spilling(
-        self, wished: terms.Batch, nodes: list[Node], rereadable: set[int], room: int
-    ) -> tuple[terms.Batch, Schedule, list[Node]] | None:
-        """None if it is not allowed, or would not be enough."""
-        graph, limit, disk = self.graph, self.ledger.limit, self.ledger.disk
-        if disk is None or limit is None:
-            return None
-        for each in dict.fromkeys([wished, only_required(wished)]):
-            batch, found = spill(each._replace(limit=limit), rereadable)
-            used = {nodes[k] for k, _ in found.held}
-            others = [
-                x
-                for x in graph.stored
-                if x.nbytes * NEGLIGIBLE > limit and not (x.on_disk or x in used)
-                if x in nodes or not x.rereadable
-            ]
-            excess, idle = found.peak - room, []
-            for node in sorted(others, key=lambda node: -node.nbytes):
-                if excess > 0 and found.orders:
-                    excess -= node.nbytes
-                    idle.append(node)
-            needed = graph.disk_bytes + found.disk + sum(node.nbytes for node in idle)
-            if excess <= SLACK and needed <= disk:
-                return batch, found, idle
-        return None
-
-    def _refusal(self, nodes: list[Node], found: Schedule) -> PlanError:
-        node, held = nodes[found.fullest[0]], self.graph.nbytes
-        error = self.ledger.refusal(node.step, held + found.peak, held)
-        return PlanError(f"{error}\n  caused by {sites.describe(node.site)}")
-
-    def _report_unfit(self, nodes: list[Node], wished: terms.Batch, run: terms.Batch) -> None:
+    def _report_unfit(self, nodes: list[Node], wished: passes.Batch, run: passes.Batch) -> None:
         """An array that is too large to keep can still be read a tile at a time, unless it is the
         result of a collective or the like. The program hears of those once."""
         unfit = []
@@ -438,44 +382,46 @@ class Program:
                     self.graph.released.append(node)
 
     def _send(
-        self, nodes: list[Node], found: Schedule, idle: list[Node], payloads: Sequence[Payload]
+        self, nodes: list[Node], planned: Schedule, idle: list[Node], payloads: Sequence[Payload]
     ) -> None:
         graph, ledger = self.graph, self.ledger
-        names: list[Any] = list(range(self.next_name, self.next_name + found.slots))
-        self.next_name += found.slots
-        for k, slot in found.held:
+        names: list[Any] = list(range(self.next_name, self.next_name + planned.slots))
+        self.next_name += planned.slots
+        for k, slot in planned.held:
             names[slot] = nodes[k].name
-        keys, steps, instructions = self._encoded(nodes, names, found)
-        digests = {names[slot]: nodes[k].digests for k, slot in found.foreign}
+        keys, steps, instructions = self._encoded(nodes, names, planned)
+        digests = {names[slot]: nodes[k].digests for k, slot in planned.foreign}
         before, graph.drops = graph.drops, []
 
         for node in idle:
             graph.place(node, True)
         spilled = frozenset[Any](
-            [*(x.name for x in idle), *(names[slot] for slot in found.spilled)]
+            [*(x.name for x in idle), *(names[slot] for slot in planned.spilled)]
         )
         if spilled:
-            self._note_spill(nodes, found, idle)
-        self.counted(nodes, found)
-        ledger.peak = max(ledger.peak, graph.nbytes + found.peak)
-        for step, calls, *_ in found.orders:
-            step = nodes[calls[0]].step if type(step) is terms.Standin else step
-            ledger.count(step, exactly=not self.session)
-        for k, slot in found.kept:
+            self._note_spill(nodes, planned, idle)
+        self.counted(nodes, planned)
+        ledger.peak = max(ledger.peak, graph.nbytes + planned.peak)
+        counted = [
+            (nodes[x.calls[0]].step if type(x.step) is Placeholder else x.step, x)
+            for x in planned.instructions
+        ]
+        ledger.count(counted, exactly=not self.session)
+        for k, slot in planned.kept:
             graph.store(nodes[k], names[slot])
-        for k, slot in (*found.held, *found.kept) if found.spilled else ():
-            if slot in found.spilled:
+        for k, slot in (*planned.held, *planned.kept) if planned.spilled else ():
+            if slot in planned.spilled:
                 graph.place(nodes[k], True)
-        for k in found.passed:
+        for k in planned.passed:
             nodes[k].seen = True
         graph.collect()
-        for k in found.spent:
+        for k in planned.spent:
             graph.evict(nodes[k])
-        after, graph.drops = [*graph.drops, *(names[slot] for slot in found.leftovers)], []
+        after, graph.drops = [*graph.drops, *(names[slot] for slot in planned.leftovers)], []
         if session := self.session:
             self._keys.update(keys)
             self._undigested.update(
-                (names[slot], nodes[k]) for k, slot in found.foreign if nodes[k].digests is None
+                (names[slot], nodes[k]) for k, slot in planned.foreign if nodes[k].digests is None
             )
             session.last_site = self.site
             try:
@@ -488,37 +434,41 @@ class Program:
             if self.checkpoints:
                 self.checkpoints.note_batch(len(nodes), len(batch))
 
-    def _note_spill(self, nodes: list[Node], found: Schedule, idle: list[Node]) -> None:
+    def _note_spill(self, nodes: list[Node], planned: Schedule, idle: list[Node]) -> None:
         ledger = self.ledger
         if self.session and not ledger.spilled:
-            first = (x.calls[-1] for x in found.orders if not found.spilled.isdisjoint(x.results))
+            first = (
+                x.calls[-1]
+                for x in planned.instructions
+                if not planned.spilled.isdisjoint(x.results)
+            )
             _log.warning(
                 "skerry: memory_limit (%s a worker) is too little, so arrays are being spilled to "
                 "disk, starting with\n  %s",
                 format_bytes(ledger.limit or 0),
-                sites.describe(nodes[next(first, found.fullest[0])].site),
+                sites.describe(nodes[next(first, planned.fullest)].site),
             )
-        ledger.spilled += found.written + sum(x.spec.all_bytes for x in idle)
+        ledger.spilled += planned.written + sum(x.spec.all_bytes for x in idle)
 
-    def counted(self, nodes: list[Node], found: Schedule) -> None:
+    def counted(self, nodes: list[Node], planned: Schedule) -> None:
         """Is shown each batch as it leaves, for `explain`."""
 
     def _encoded(
-        self, nodes: list[Node], names: list[int], found: Schedule
+        self, nodes: list[Node], names: list[int], planned: Schedule
     ) -> tuple[dict[Step, int], dict[int, bytes], list[Instruction]]:
         """The keys and pickles of the steps that are new to the workers, and the instructions."""
         if len(self._keys) > _MOST_STEPS:
             self._keys = {}
         known, keys, instructions = self._keys, dict[Step, int](), list[Instruction]()
         for step, calls, operands, results, donated, drops, _ in (
-            found.orders if self.session else ()
+            planned.instructions if self.session else ()
         ):
             node = nodes[calls[-1]]
             arguments: Any
             if type(step) is Stage:
                 arguments = [nodes[k].arguments for k in calls], [nodes[k].site for k in calls]
             else:
-                step, arguments = node.step if type(step) is terms.Standin else step, node.arguments
+                step, arguments = node.step if type(step) is Placeholder else step, node.arguments
             if (key := known.get(step)) is None:
                 key = keys.setdefault(step, len(known) + len(keys))
             instructions.append(
@@ -542,6 +492,10 @@ class Program:
     def _run_callbacks(self) -> None:
         while self.callbacks:
             self.callbacks.popleft()()
+
+
+def _is_stored(node: Node) -> bool:
+    return node.name is not None
 
 
 _programs: weakref.WeakSet[Program] = weakref.WeakSet()

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from skerry.layout import MONOIDS, Spec
-from skerry.layout.tiles import LONGEST_LINE, TILE, Box, extent, tiles
+from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.plan.kernel import (
     Footprint,
     Kernel,
@@ -38,10 +38,12 @@ def batched(
     function: Callable[..., Any] | None,
     cores: tuple[int, ...],
     results: tuple[ShapeDtype, ...],
+    separable: bool = False,
 ) -> Operation:
     """linalg and gufuncs: each operand's last `cores` dimensions are whole, and the rest a batch.
 
-    `results` gives each result's own last dimensions.
+    `results` gives each result's own last dimensions. A user's function is `separable` if it is
+    called on each place of the batch alone.
     """
     batches = [x.shape[: len(x.shape) - core] for x, core in zip(operands, cores, strict=True)]
     batch = common_shape(name, *batches)
@@ -49,7 +51,7 @@ def batched(
     outputs = tuple((*range(len(batch)), *(None,) * len(shape)) for shape, _ in results)
     wanted = tuple(ShapeDtype(batch + shape, dtype) for shape, dtype in results)
     kernel = _blockwise(function, inputs, outputs, (*operands, *wanted))
-    return Operation(f"{name}()", inputs, outputs, wanted, kernel)
+    return Operation(f"{name}()", inputs, outputs, wanted, replace(kernel, separable=separable))
 
 
 @rule
@@ -91,7 +93,7 @@ def labelled(
 ) -> Operation:
     """register_rule: a user's own labels. Their function comes with each call."""
     kernel = replace(
-        _blockwise(None, inputs, outputs, (*operands, *results)), monoid=monoid, is_labelled=True
+        _blockwise(None, inputs, outputs, (*operands, *results)), monoid=monoid, separable=True
     )
     return Operation(f"{name}()", inputs, outputs, results, kernel, monoid)
 
@@ -150,7 +152,8 @@ class Blockwise(Kernel):
     outputs: tuple[Labels, ...]
     scratch: int = 0
     monoid: str | None = None
-    is_labelled: bool = False  # a user has promised that their function treats the batch as one
+    separable: bool = False  # a user's function gives each place the same bits in any batch
+    only: int | None = None  # of the function's results, the one that is wanted
     releases: bool = False
 
     @property
@@ -164,27 +167,22 @@ class Blockwise(Kernel):
 
     def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint | None:
         """A gufunc's bits may depend on the size of its batch, as a matrix product's do."""
-        arrays = zip((*self.inputs, *self.outputs), (*operands, result))
-        mapped = {label for label in self.outputs[0] if label is not None}
-        cores = (
-            math.prod(size for label, size in zip(labels, shape) if label not in mapped)
-            for labels, shape in arrays
-            if mapped & {*labels}
-        )
-        separable = getattr(self.function, "separable", not self.foreign or self.is_labelled)
-        fits = mapped and max(cores) <= LONGEST_LINE
+        is_separable = getattr(self.function, "separable", not self.foreign or self.separable)
         return (
-            Footprint(self.inputs, self.outputs[0])
-            if separable and fits and not self.releases
-            else None
+            Footprint(self.inputs, self.outputs[0]) if is_separable and not self.releases else None
+        )
+
+    def giving(self, result: int) -> Kernel | None:
+        return (
+            None if self.releases else replace(self, outputs=(self.outputs[result],), only=result)
         )
 
     def replacing(
         self, place: int, operands: Sequence[Spec], results: Sequence[Spec]
     ) -> Kernel | None:
         """In a stage if the result has the operand's form, or else by freeing it block by block."""
-        is_staged = self.footprint([x.shape for x in operands], results[0].shape)
-        if is_staged and lies_over(operands[place], results):
+        indexing = self.indexing(operands, results[0])
+        if indexing and indexing.has_small_tiles and lies_over(operands[place], results):
             return self
         batch = tuple(label for label in self.outputs[0] if label is not None)
         in_order = not self.monoid and all(
@@ -234,6 +232,7 @@ class Blockwise(Kernel):
             boxes = [_select(sides, labels, array.shape) for labels, array in arrays]
             results = function(*map(read_contiguous, shards, boxes))
             results = results if isinstance(results, tuple) else (results,)
+            results = results if self.only is None else (results[self.only],)
             for out, place, result in zip(outs, boxes[len(shards) :], results, strict=True):
                 if (got := getattr(result, "shape", ())) != out[place].shape:
                     raise ValueError(f"the function returned shape {got}, not {out[place].shape}")

@@ -1,24 +1,30 @@
 """Reductions by group, in one pass: climatologies, resampling, and totals by class."""
 
+import itertools
 import math
-from collections.abc import Iterator, Sequence
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
 from skerry.layout import MONOIDS, Dim, DimMap, Layout, Spec
-from skerry.layout.tiles import TILE, Box, extent, tiles
+from skerry.layout.tiles import TILE, extent, tiles, whole
 from skerry.ops.creation import Positions, grid
+from skerry.ops.elementwise import Elementwise
 from skerry.ops.lookups import combine_at
 from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
-from skerry.plan.kernel import Kernel, ShapeDtype
+from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction
+from skerry.plan.maps import IndexingMap, Segments
 from skerry.plan.operation import Operands, Operation, rule
 from skerry.plan.plans import Offer, Plan
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Generate
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, stored, writable
+from skerry.worker.loops import trees
 
 _BLOCK = 4096  # terms that are taken one after another. Blocks are then combined pairwise
 _TERMS_PER_GROUP = 8  # a block has at least so many, so that its own result costs little
@@ -41,19 +47,19 @@ def group_reduction(
     The second operand spans dimensions from `axis` on, and numbers each element's group, or is
     negative for none. `count` groups take those dimensions' place. If the driver knows that the
     groups are consecutive stretches of one dimension, it gives each one's start.
-    A `counted` sum skips NaN, and has a second result: how many terms each total has.
+    A `counted` sum skips NaN. Its result has one more dimension in front: the totals, and how many
+    terms each has.
     """
     x, codes = operands
     ndim, spanned = len(x.shape), len(codes.shape)
     kernel = GroupReduce(monoid, axis, spanned, count, counted)
-    dtypes = (dtype, np.dtype(np.intp))[: 1 + counted]
-    if starts and (plan := _in_place(operands, policy, kernel, dtypes, starts)):
+    if starts and (plan := _in_place(operands, policy, kernel, dtype, starts)):
         yield plan
     labels = tuple(range(ndim))
     output = (*labels[:axis], None, *labels[axis + spanned :])
-    shape = tuple(count if d is None else x.shape[d] for d in output)
-    inputs, outputs = (labels, labels[axis : axis + spanned]), (output,) * len(dtypes)
-    results = tuple(ShapeDtype(shape, own) for own in dtypes)
+    shape = (*[2] * counted, *(count if d is None else x.shape[d] for d in output))
+    inputs, outputs = (labels, labels[axis : axis + spanned]), ((*[None] * counted, *output),)
+    results = (ShapeDtype(shape, dtype),)
     yield Operation("group", inputs, outputs, results, kernel, monoid, reduced_at_once=True)
 
 
@@ -66,7 +72,7 @@ def _in_place(
     operands: Operands,
     policy: Policy,
     kernel: "GroupReduce",
-    dtypes: Sequence[np.dtype],
+    dtype: np.dtype,
     starts: tuple[int, ...],
 ) -> Plan | None:
     """A group belongs to the part in which it starts. Each later part also reduces the rest of the
@@ -87,20 +93,34 @@ def _in_place(
         plan.align(1, Layout(layout.mesh, [rows])),
         plan.add(Generate(GroupNumbers(met.cuts), (numbers,))),
     ]
-    local = [Spec(layout.with_dim(axis, met), dtype) for dtype in dtypes]
-    first = plan.compute(replace(kernel, numbered=True), slots, *local)
 
-    rests = layout.with_dim(axis, Dim.cut(rows.axes, (*range(rows.parts), rows.parts - 1)))
-    back = DimMap((range(cut, cut + 1), range(p, p + 1)) for p, cut in enumerate(met.cuts[1:-1]))
-    source = Source(
-        local[0].layout, tuple(back if d == axis else None for d in range(len(layout.dims)))
-    )
-    results = []
-    for slot, dtype in enumerate(dtypes, first):
-        rest = plan.add(Exchange((source,), (Spec(rests, dtype),), policy.floor), slot)
-        result = Spec(layout.with_dim(axis, owned), dtype)
-        results.append(plan.compute(JoinGroups(kernel.monoid, axis), [slot, rest], result))
-    return plan.returning(*results)
+    def spec(groups: Dim) -> Spec:
+        dims = layout.with_dim(axis, groups).dims
+        return Spec(layout.with_dims((*[Dim.whole(2)] * kernel.counted, *dims)), dtype)
+
+    def moved(runs: Iterable[tuple[range, range]], groups: Dim, *slots: int) -> int:
+        old, place = plan.layout(slots[0]), axis + kernel.counted
+        mapping = DimMap(runs)
+        source = Source(old, tuple(mapping if d == place else None for d in range(len(old.dims))))
+        onto = len(slots) > 1
+        return plan.add(Exchange((source,), (spec(groups),), policy.floor, onto, True), *slots)
+
+    def row(index: int) -> range:
+        return range(index, index + 1)
+
+    bounds = sorted([*rows.cuts, *starts[1:]])
+    is_short = max(b - a for a, b in itertools.pairwise(bounds)) <= _BLOCK
+    kernel = replace(kernel, numbered=True, starts=tuple(bounds) * is_short, in_blocks=not is_short)
+    local = plan.compute(kernel, slots, spec(met))
+    rests, later = Dim.cut(rows.axes, (*range(rows.parts), rows.parts - 1)), met.cuts[1:-1]
+    last = moved(((row(cut - 1), row(p)) for p, cut in enumerate(later)), rests, local)
+    rest = moved(((row(cut), row(p)) for p, cut in enumerate(later)), rests, local)
+    combine = Elementwise(MONOIDS[kernel.monoid].combine, (0, 1), dtype, False, None)
+    joined = plan.compute(combine, [last, rest], spec(rests))
+    kept = itertools.starmap(range, itertools.pairwise(owned.cuts))
+    own = moved(((range(x.start + p, x.stop + p), x) for p, x in enumerate(kept)), owned, local)
+    ends = ((row(p), row(cut - 1)) for p, cut in enumerate(owned.cuts[1:-1]))
+    return plan.returning(moved(ends, owned, joined, own))
 
 
 @dataclass(frozen=True)
@@ -115,23 +135,6 @@ class GroupNumbers:
 
 
 @dataclass(frozen=True)
-class JoinGroups(Kernel):
-    """Drops the row that this part has sent back, and combines its last with any sent to it."""
-
-    monoid: str
-    axis: int
-    may_raise = False
-
-    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
-        out = memory.empty(*wanted[0])
-        own, rest, into = (np.moveaxis(x, self.axis, 0) for x in (*map(stored, shards), out))
-        into[...] = own[len(own) - len(into) :]
-        if len(rest):
-            MONOIDS[self.monoid].combine(into[-1:], rest, out=into[-1:])
-        return [out]
-
-
-@dataclass(frozen=True)
 class GroupReduce(Kernel):
     """Each group takes its terms in C order, a block at a time, whatever its rows' width."""
 
@@ -141,66 +144,115 @@ class GroupReduce(Kernel):
     count: int
     counted: bool = False
     numbered: bool = False  # a third operand has the numbers of this worker's groups
-    in_order = accumulates = moves_any = True
+    starts: tuple[int, ...] = ()  # and where each of them begins
+    in_blocks: bool = True  # or else no group is long, and its terms are taken one after another
+    in_order = accumulates = moves_any = reduces = True
+    may_raise = False  # a bad code is met whatever part of the result is computed
+
+    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint | None:
+        """Only the first dimension of the codes is cut, so that their order is kept."""
+        labels, stop = tuple(range(len(operands[0]))), self.axis + self.spanned
+        codes = (self.axis, *[None] * (self.spanned - 1))
+        inputs = [
+            (*labels[: self.axis], *codes, *labels[stop:]),
+            codes,
+            *[("group",)] * self.numbered,
+        ]
+        output = (*[None] * self.counted, *labels[: self.axis], "group", *labels[stop:])
+        return Footprint(tuple(inputs), output) if len(inputs) == len(operands) else None
+
+    def indexing(self, operands: Sequence[Spec], result: Spec) -> IndexingMap | None:
+        indexing, place = super().indexing(operands, result), self.axis + self.counted
+        is_complete = len(self.starts) == result.shape[place] + 1  # no selection has been taken
+        segments = Segments(place, self.starts) if self.starts and is_complete else None
+        return indexing and replace(indexing, whole=(*indexing.whole, place), segments=segments)
+
+    def totals_held(self, stretches: int, terms: int, dtype: np.dtype) -> int:
+        blocks = -(-terms // max(_BLOCK, _TERMS_PER_GROUP * self.count))
+        return (2 * blocks).bit_length() if self.in_blocks and blocks > 1 else 0
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
-        x, codes, *rest = shards
-        first = int(stored(rest.pop(0))[:1].sum()) if self.numbered else 0
+        """A last operand is an earlier result, which is added to."""
+        (x, codes, *rest), start, stop = shards, self.axis, self.axis + self.spanned
+        numbers = [stored(rest.pop(0))] if self.numbered else []
+        out = writable(rest[0]) if rest else self._emptied(memory.empty(*wanted[0]))
+        add, inner = _Totals(self, codes.shape, is_fresh=False), whole(codes.shape[1:])
+        cut = (*x.shape[: start + 1], *x.shape[stop:])
+        for box in tiles(cut, 2 * TILE // max(1, math.prod(extent(inner))) or 1):
+            before, rows, after = box[:start], box[start], box[start + 1 :]
+            place = (*[slice(0, 2)] * self.counted, *before, slice(0, None), *after)
+            bounds = [*(side.start for side in place), rows.start, rows.stop]
+            blocks = read(x, (*before, rows, *inner, *after)), read(codes, (rows, *inner))
+            add(bounds, [*blocks, *numbers], out[place])
+        return [out]
+
+    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
+        return _Totals(self, shapes[1], is_fresh=True)
+
+    def _emptied(self, out: np.ndarray) -> np.ndarray:
         combine, identity, _ = MONOIDS[self.monoid]
-        blocks = list(tiles(codes.shape, max(_BLOCK, _TERMS_PER_GROUP * self.count)))
+        out[...] = identity(out.dtype) if combine.identity is None else combine.identity
+        return out
 
-        def totals(some: Sequence[Box], earlier: Sequence[Local] = ()) -> list[np.ndarray]:
-            if len(some) > 1:
-                left, right = (
-                    totals(some[: len(some) // 2], earlier),
-                    totals(some[len(some) // 2 :]),
+
+class _Totals:
+    """A reduction under way. It must be given the rows of the codes in order."""
+
+    def __init__(self, kernel: GroupReduce, codes: Shape, is_fresh: bool) -> None:
+        self._kernel, self._is_fresh, self._rows = kernel, is_fresh, codes[0]
+        self._combine = MONOIDS[kernel.monoid].combine
+        length = max(_BLOCK, _TERMS_PER_GROUP * kernel.count) if kernel.in_blocks else 2**62
+        self._blocks = list(tiles(codes, length))
+        self._stops = [block[0].stop for block in self._blocks]
+        self._trees: dict[tuple[int, ...], trees.Tree] = {}
+
+    def __call__(self, bounds: Sequence[int], operands: list[Any], out: np.ndarray) -> None:
+        (x, codes, *numbers), (*place, start, stop), kernel = operands, bounds, self._kernel
+        if self._is_fresh and not start:
+            kernel._emptied(out)
+        if codes.size and codes.max() >= kernel.count:
+            raise IndexError(f"group {codes.max()} is out of bounds for {kernel.count} groups")
+        codes = codes.astype(np.intp) - (int(numbers[0][:1].sum()) if numbers else 0)
+        for k in range(bisect_right(self._stops, start), len(self._blocks)):
+            rows, *inner = self._blocks[k]
+            if rows.start >= stop:
+                break
+            box = slice(max(rows.start - start, 0), rows.stop - start), *inner
+            self._add(out, x[(*[slice(None)] * kernel.axis, *box)], codes[box].reshape(-1))
+            if len(self._blocks) > 1 and rows.stop <= stop:
+                tree = self._trees.setdefault(tuple(place), trees.Tree(self._combine))
+                tree.push(out.copy())
+                is_last = k + 1 == len(self._blocks)
+                out[...] = (
+                    self._trees.pop(tuple(place)).total() if is_last else kernel._emptied(out)
                 )
-                return [combine(a, b, out=a) for a, b in zip(left, right, strict=True)]
-            outs = list(map(writable, earlier)) or [memory.empty(*own) for own in wanted]
-            for out in () if earlier else outs:
-                out[...] = identity(out.dtype) if combine.identity is None else combine.identity
-            for block in some:
-                self._add(outs, x, block, self._checked(read(codes, block)) - first)
-            return outs
+        if stop == self._rows and out.dtype.kind in "fc":
+            trees.tidy(out)
 
-        try:
-            return totals(blocks, rest)
-        finally:  # it refers to itself, and would keep the operands until garbage is collected
-            totals = None  # type: ignore[assignment]
+    def _add(self, out: np.ndarray, x: np.ndarray, codes: np.ndarray) -> None:
+        kernel = self._kernel
+        x = x.reshape(*x.shape[: kernel.axis], len(codes), *x.shape[kernel.axis + kernel.spanned :])
+        if not kernel.counted:
+            return self._add_rows(out, x, codes)
+        valid = x == x
+        self._add_rows(out[0], x if valid.all() else np.where(valid, x, 0), codes)
+        return self._add_rows(out[1], valid, codes)
 
-    def _checked(self, codes: np.ndarray) -> np.ndarray:
-        if codes.max() >= self.count:
-            raise IndexError(f"group {codes.max()} is out of bounds for {self.count} groups")
-        return codes.astype(np.intp)
-
-    def _add(self, outs: list[np.ndarray], x: Local, block: Box, codes: np.ndarray) -> None:
-        start, stop = self.axis, self.axis + self.spanned
-        for box in tiles((*x.shape[:start], *codes.shape, *x.shape[stop:]), 2 * TILE):
-            before, inner, after = box[:start], box[start:stop], box[stop:]
-            among = (slice(b.start + s.start, b.start + s.stop) for b, s in zip(block, inner))
-            tile = read(x, (*before, *among, *after)).reshape(*extent(before), -1, *extent(after))
-            terms = [tile]
-            if self.counted:
-                valid = tile == tile
-                terms = [tile if valid.all() else np.where(valid, tile, 0), valid]
-            for out, own in zip(outs, terms, strict=True):
-                self._combine(out, own, before, codes[inner].reshape(-1), after)
-
-    def _combine(
-        self, out: np.ndarray, tile: np.ndarray, before: Box, codes: np.ndarray, after: Box
-    ) -> None:
-        """`tile` has a row for each of `codes`. Both ways take each group's rows in order."""
-        combine, axis = MONOIDS[self.monoid].combine, self.axis
-        if tile.size >= _WIDE * len(codes):
-            for row, group in zip(np.moveaxis(tile, axis, 0), codes.tolist(), strict=True):
+    def _add_rows(self, out: np.ndarray, x: np.ndarray, codes: np.ndarray) -> None:
+        """`x` has a row for each of `codes`. Both ways take each group's rows in order."""
+        combine, axis = self._combine, self._kernel.axis
+        if x.size >= _WIDE * len(codes):
+            totals = np.moveaxis(out, axis, 0)
+            for row, group in zip(np.moveaxis(x, axis, 0), codes.tolist(), strict=True):
                 if group >= 0:
-                    into = out[(*before, group, *after)]
+                    into = totals[group]
                     combine(into, row, out=into, dtype=out.dtype, casting="unsafe")
             return
         if codes.min() < 0:
-            tile, codes = tile.compress(codes >= 0, axis), codes[codes >= 0]
-        lines = [np.arange(side.start, side.stop) for side in (*before, *after)]
-        indices = np.ix_(*lines[:axis], codes, *lines[axis:])
+            x, codes = x.compress(codes >= 0, axis), codes[codes >= 0]
+        indices = np.ix_(*(codes if d == axis else np.arange(n) for d, n in enumerate(x.shape)))
         places = sum(index * math.prod(out.shape[d + 1 :]) for d, index in enumerate(indices))
-        terms = np.ascontiguousarray(tile, out.dtype)
-        combine_at(combine, out.reshape(-1), np.reshape(places, -1), terms.reshape(-1))
+        dense, terms = np.ascontiguousarray(out), np.ascontiguousarray(x, out.dtype)
+        combine_at(combine, dense.reshape(-1), np.reshape(places, -1), terms.reshape(-1))
+        if dense is not out:
+            out[...] = dense

@@ -10,16 +10,15 @@ import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.layout.tiles import TILE, Box, extent, tiles
-from skerry.ops import blas
-from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction
+from skerry.ops import blas, thin_products
+from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.plan.operation import Labels, Operands, Operation, rule
 from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, stored, writable
-from skerry.worker.loops import products, trees
+from skerry.worker.loops import trees
 
 _THICK = 128  # BLAS repacks blocks this large, so their strides cannot change its bits
-_FEW_TERMS, _MANY_COLUMNS = 64, 256  # for which a product does without BLAS
 _PANEL = 640  # terms that are centred at once. Fewer take more passes over the result
 
 
@@ -53,26 +52,8 @@ def product(
     dtype = np.result_type(*(x.dtype for x in operands))
     result = ShapeDtype(tuple(sizes[label] for label in output), dtype)
     monoid = "any" if dtype.kind == "b" else "sum"
-    _, rows, columns, inner = _groups(a, b, output)
-    is_short = (
-        dtype.char in "fd"
-        and len(rows) == len(columns) == len(inner) == 1
-        and sizes[inner[0]] <= _FEW_TERMS
-        and sizes[rows[0]] <= _FEW_TERMS
-        and sizes[columns[0]] >= _MANY_COLUMNS
-    )
-    kernel = ShortProduct(a, b, output) if is_short else Product(a, b, output, turned)
+    kernel = thin_products.kernel_for(a, b, output, sizes, dtype) or Product(a, b, output, turned)
     return Operation("product", (a, b), (output,), (result,), kernel, monoid)
-
-
-def _groups(left: Labels, right: Labels, result: Labels) -> tuple[list[Hashable], ...]:
-    """The labels of the batch, the rows, the columns and the terms."""
-    return (
-        [x for x in result if x in left and x in right],
-        [x for x in result if x not in right],
-        [x for x in result if x not in left],
-        [x for x in left if x is not None and x not in result],
-    )
 
 
 @rule
@@ -111,7 +92,9 @@ class Product(Kernel):
         a, b, *earlier = shards
         out = writable(earlier[0]) if earlier else memory.empty(*wanted[0])
         sizes = dict(zip(self.left + self.right, a.shape + b.shape, strict=True))
-        groups = batch, rows, columns, inner = _groups(self.left, self.right, self.result)
+        groups = batch, rows, columns, inner = thin_products.groups(
+            self.left, self.right, self.result
+        )
         shapes = [[sizes[label] for label in group] for group in groups]
         if not earlier and 0 in shapes[3]:
             out[...] = 0
@@ -140,42 +123,6 @@ class Product(Kernel):
             if [side.stop for side in boxes[3]] == shapes[3]:
                 into[...] = into + tree.total() if earlier else tree.total()
         return [out]
-
-
-@dataclass(frozen=True)
-class ShortProduct(Kernel):
-    """A few rows mixed into a few others, as an ensemble's members are. Each element has an order
-    of its own, so a stage can take any box of it; see `worker.loops.products`."""
-
-    left: Labels
-    right: Labels
-    result: Labels
-    may_raise = False
-
-    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:
-        return Footprint((self.left, self.right), self.result)
-
-    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
-        out = memory.empty(*wanted[0])
-        self.tiled([], wanted[0])((), list(map(stored, shards)), out)
-        return [out]
-
-    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
-        batch, rows, columns, inner = _groups(self.left, self.right, self.result)
-        sides = (self.left, batch + rows + inner), (self.right, batch + inner + columns)
-        orders = [
-            ([*map(labels.index, wish), *(d for d, x in enumerate(labels) if x is None)], len(wish))
-            for labels, wish in (*sides, (self.result, batch + rows + columns))
-        ]
-
-        def run(_: object, blocks: list[Any], out: np.ndarray) -> None:
-            a, b, out = (
-                x.transpose(order).squeeze(tuple(range(ndim, x.ndim)))
-                for x, (order, ndim) in zip((*blocks, out), orders)
-            )
-            products.multiply(a.astype(out.dtype, copy=False), b.astype(out.dtype, copy=False), out)
-
-        return run
 
 
 @dataclass(frozen=True)

@@ -56,6 +56,12 @@ class Reduce(Kernel):
         output = (None if d in self.axes else d for d in labels if keepdims or d not in self.axes)
         return Footprint((labels,), tuple(output))
 
+    def totals_held(self, stretches: int, terms: int, dtype: np.dtype) -> int:
+        return (stretches.bit_length() - 1) * self._is_ordered(dtype)
+
+    def _is_ordered(self, dtype: np.dtype) -> bool:
+        return self.monoid in ("sum", "prod") and dtype.kind in "fc"
+
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         (x,), out = shards, memory.empty(*wanted[0])
         add, axes = self.tiled([x.shape], wanted[0]), sorted(self.axes)
@@ -73,10 +79,11 @@ class Reduce(Kernel):
         return [out]
 
     def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
-        is_ordered = self.monoid in ("sum", "prod") and wanted.dtype.kind in "fc"
         if 0 in shapes[0]:
             return _Empty(self, shapes[0], wanted.dtype)
-        return (_Pairwise if is_ordered else _AnyOrder)(self, shapes[0], wanted.dtype)
+        return (_Pairwise if self._is_ordered(wanted.dtype) else _AnyOrder)(
+            self, shapes[0], wanted.dtype
+        )
 
 
 class _Reduction:

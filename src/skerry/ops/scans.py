@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from skerry.layout import MONOIDS, Dim, DimMap, Spec
-from skerry.layout.tiles import LONGEST_LINE, tiles
+from skerry.layout.tiles import tiles
 from skerry.ops.reductions import Reduce, collapsed
 from skerry.plan.drafts import Draft
 from skerry.plan.exchange import Exchange, Source
@@ -75,10 +75,9 @@ class Scan(Kernel):
     in_order = overwrites = True
     may_raise = False
 
-    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint | None:
+    def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint:
         labels = tuple(None if d == self.axis else d for d in range(len(result)))
-        fits = len(result) > 1 and result[self.axis] <= LONGEST_LINE
-        return Footprint((labels,) * len(operands), labels) if fits else None
+        return Footprint((labels,) * len(operands), labels)
 
     def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
         return lambda _, blocks, out: self._fill(blocks, out)

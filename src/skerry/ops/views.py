@@ -97,6 +97,19 @@ def _sliced(x: Layout, key: tuple[range, ...]) -> Remapping:
     return Remapping((tuple(maps),), (x.with_dims(dims),))
 
 
+@index_map
+def picking(operands: Sequence[Spec], axis: int, runs: tuple[range, ...]) -> Remapping:
+    """take, by an index that is a few stretches of one dimension."""
+    ((x, _),) = operands
+    ends = list(itertools.accumulate(map(len, runs), initial=0))
+    mapping = DimMap(zip(runs, itertools.starmap(range, itertools.pairwise(ends))))
+    maps = tuple(mapping if d == axis else None for d in range(len(x.dims)))
+    dim = Dim.balanced(ends[-1], (old := x.dims[axis]).axes, x.mesh)
+    if old.plain and all(a[-1] <= b[0] for a, b in itertools.pairwise(runs)):
+        dim = Dim.cut(old.axes, (sum(len(within(run, 0, cut)) for run in runs) for cut in old.cuts))
+    return Remapping((maps,), (x.with_dim(axis, dim),))
+
+
 @rule
 def assignment(operands: Operands, policy: Policy, key: tuple[range, ...]) -> list[Plan]:
     """`target[key] = value`, for a value that broadcasts. The target keeps its layout."""
@@ -151,5 +164,7 @@ def concatenation(operands: Sequence[Spec], axis: int) -> Remapping:
     choices = [Dim.balanced(ends[-1], dim.axes, x.mesh)]
     if dim.plain:
         choices.append(Dim.cut(dim.axes, (0, *(c + ends[lead] for c in dim.cuts[1:-1]), ends[-1])))
-    even = [choice for choice in choices if choice.longest <= 1.5 * choices[0].longest]
+        if dim is not Dim.balanced(dim.size, dim.axes, x.mesh) and 8 * ends[-1] <= 9 * dim.size:
+            choices.reverse()  # it was cut unevenly for a reason, such as a file's chunks
+    even = [choice for choice in choices if choice.longest <= 1.5 * min(x.longest for x in choices)]
     return Remapping(maps, tuple(x.with_dim(axis, choice) for choice in even))

@@ -5,7 +5,7 @@ Each returns the maps for each operand, and the result layouts worth considering
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -15,8 +15,9 @@ from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.folding import FAN_IN
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.overlap import overlap
+from skerry.plan.maps import IndexingMap, rearranging
 from skerry.plan.rounds import Rounds, in_phases
-from skerry.plan.steps import Step
+from skerry.plan.steps import Reading, Step
 from skerry.units import MiB
 
 Maps = tuple[DimMap | None, ...]  # one for each dimension; None leaves it as it is
@@ -74,17 +75,10 @@ class Exchange(Step):
         self.moved, self.most_received = int(received.sum()), int(received.max())
         shard = max(target.largest, *(s.layout.largest for s in self.sources)) * dtype.itemsize
         if self.in_place and self._is_boxes():
-            self.patches = tuple(  # a halo's map has a segment for each worker, who sees its own
-                math.prod(min(2, len(m.segments)) for m in source.maps if m)
-                for source in self.sources
-            )
-            patches, whole = sum(self.patches), self.sources[0].layout if self.onto else target
-            mostly_here = 2 * self.most_received <= whole.largest * dtype.itemsize
-            self.is_mostly_local = mostly_here and 0 < patches <= _MOST_PATCHES
-            self.view = not (self.moved or self.onto) and patches == 1
-            self.lazy = self.is_mostly_local and not (self.view or self.onto)
+            self._see_as_view()
         largest = max(s.layout.size for s in self.sources)
-        self.reads_patches = not self.onto and 4 * target.size <= largest and self.reads_boxes
+        if not self.onto and 4 * target.size <= largest and self.reads_boxes:
+            self.reading = Reading.EDGES
         if self.lazy:
             self.holds = (self.most_received,)
         volume = int((received + sent + (0 if self.lazy or self.view else kept)).max())
@@ -98,6 +92,22 @@ class Exchange(Step):
             self.rounds, self.scratch = phased or (self.rounds, self.scratch)
         # How far the result may run ahead of the release of its sources.
         self._lag = self.results[0].shard_bytes // min(slices, 4) + 2 * self.floor
+
+    def _see_as_view(self) -> None:
+        ((target, dtype),) = self.results
+        self.patches = tuple(  # a halo's map has a segment for each worker, who sees its own
+            math.prod(min(2, len(m.segments)) for m in source.maps if m) for source in self.sources
+        )
+        patches, whole = sum(self.patches), self.sources[0].layout if self.onto else target
+        mostly_here = 2 * self.most_received <= whole.largest * dtype.itemsize
+        self.is_mostly_local = mostly_here and 0 < patches <= _MOST_PATCHES
+        self.view = not (self.moved or self.onto) and patches == 1
+        self.lazy = self.is_mostly_local and not (self.view or self.onto)
+
+    def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
+        new = self.results[0].layout.dims
+        read = [rearranging(new, layout.dims, maps) for layout, maps in self.sources]
+        return IndexingMap(new, (*read, *[rearranging(new, new)] * self.onto))
 
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         if self.onto:
@@ -162,6 +172,13 @@ class AllReduce(Step):
         self.most_received = self.results[0].shard_bytes * min(ways - 1, 2)
         self.scratch = self.results[0].shard_bytes * min(ways - 1, FAN_IN)
 
+    def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
+        dims = self.results[0].layout.dims
+        return IndexingMap(dims, (rearranging(dims, dims),))
+
+    def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
+        return replace(self, results=(result,))
+
     @property
     def name(self) -> str:
         return "all-reduce"
@@ -175,6 +192,8 @@ class TreeGather(Step):
     source: Layout
     results: tuple[Spec, ...]
 
+    shareable = True
+
     def __post_init__(self) -> None:
         ((layout, dtype),) = self.results
         ways = math.prod(layout.mesh[axis] for axis in self.axes)
@@ -182,6 +201,13 @@ class TreeGather(Step):
         self.moved = 2 * (ways - 1) * copies * layout.size * dtype.itemsize
         nbytes = self.results[0].shard_bytes
         self.most_received, self.scratch = 2 * nbytes, (1 + FAN_IN) * nbytes
+
+    def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
+        new = self.results[0].layout.dims
+        return IndexingMap(new, (rearranging(new, self.source.dims),))
+
+    def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
+        return replace(self, source=operands[0].layout, results=(result,))
 
     @property
     def name(self) -> str:

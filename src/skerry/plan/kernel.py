@@ -6,7 +6,8 @@ from typing import TYPE_CHECKING, Any, ClassVar, NamedTuple
 
 import numpy as np
 
-from skerry.layout import Spec
+from skerry.layout import Dim, Spec
+from skerry.plan.maps import WHOLE, Along, IndexingMap, Operand
 
 if TYPE_CHECKING:
     from skerry.worker.lazy import Local
@@ -36,6 +37,31 @@ class Footprint(NamedTuple):
     output: tuple[Hashable, ...]
     reach: tuple[tuple[Hashable, int], ...] = ()  # labels of which operands need so many more
 
+    def indexing(self, operands: Sequence[Spec], result: Spec, reduces: bool) -> IndexingMap:
+        """If the kernel `reduces`, the labels that its result lacks join the map's domain."""
+        places = {label: d for d, label in enumerate(self.output) if label is not None}
+        domain, reach = list(result.layout.dims), dict(self.reach)
+        for labels, x in zip(self.inputs, operands) if reduces else ():
+            for label, dim in zip(labels, x.layout.dims, strict=True):
+                if label is not None and label not in places:
+                    places[label] = len(domain)
+                    domain.append(dim)
+
+        def relation(label: Hashable, dim: Dim) -> Along:
+            # A dimension of length 1 broadcasts even to one that is split, and so mostly empty.
+            if label not in places or (
+                dim.size == 1 and not dim.axes and domain[places[label]].axes
+            ):
+                return WHOLE
+            return Along((places[label],), reach.get(label, 0))
+
+        read = (
+            Operand(x.layout.dims, tuple(map(relation, labels, x.layout.dims)))
+            for labels, x in zip(self.inputs, operands, strict=True)
+        )
+        whole = tuple(d for d, label in enumerate(self.output) if label is None)
+        return IndexingMap(tuple(domain), tuple(read), whole, len(domain) - len(self.output))
+
 
 class Typed(NamedTuple):
     """An elementwise step that a compiled loop can do."""
@@ -48,7 +74,6 @@ class Kernel(ABC):
     """Local work. It must be picklable, and may write only to an operand that is writable."""
 
     view: ClassVar[bool] = False  # its result can share its operand's memory
-    borrows: ClassVar[bool] = False  # its result is its operand itself, and it only checks that
     in_order: ClassVar[bool] = False  # it goes through its operands once, in C order
     accumulates: ClassVar[bool] = False  # it can add to an earlier result, given as a last operand
     moves_any: ClassVar[bool] = False  # and unlike a product, may move its largest operand
@@ -87,6 +112,18 @@ class Kernel(ABC):
 
     def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint | None:
         """Given whole arrays' shapes. Without one, it runs alone and on whole shards."""
+        return None
+
+    def indexing(self, operands: Sequence[Spec], result: Spec) -> IndexingMap | None:
+        footprint = self.footprint([x.shape for x in operands], result.shape)
+        return footprint and footprint.indexing(operands, result, self.reduces)
+
+    def totals_held(self, stretches: int, terms: int, dtype: np.dtype) -> int:
+        """How many copies of its result a reduction holds, if its `terms` come in `stretches`."""
+        return 0
+
+    def giving(self, result: int) -> "Kernel | None":
+        """A form that has only this one of its results, and so can join a stage."""
         return None
 
     def replacing(
@@ -130,6 +167,15 @@ class Strided(Kernel):
 
     @abstractmethod
     def sources(self, operand: Shape, result: Shape) -> tuple[int | None, ...]: ...
+
+    def indexing(self, operands: Sequence[Spec], result: Spec) -> IndexingMap:
+        ((layout, _),), new = operands, result.layout.dims
+        sources, relations = self.sources(layout.shape, result.shape), []
+        for d, dim in enumerate(layout.dims):
+            stepping = tuple(k for k, source in enumerate(sources) if source == d)
+            broadcasts = len(stepping) == 1 and dim.size == 1 and dim is not new[stepping[0]]
+            relations.append(WHOLE if broadcasts else Along(stepping))
+        return IndexingMap(new, (Operand(layout.dims, tuple(relations)),))
 
 
 def broadcast_labels(shape: Shape, result: Shape) -> tuple[int | None, ...]:

@@ -8,7 +8,7 @@ from typing import NamedTuple, Self
 from skerry.layout import Spec
 from skerry.plan.operation import Operation
 from skerry.plan.stages import is_streamed
-from skerry.plan.steps import Step
+from skerry.plan.steps import Compute, Step
 
 
 class Call(NamedTuple):
@@ -73,7 +73,7 @@ class Plan:
     def least_memory(self) -> tuple[int, Step]:
         """What one worker needs under any schedule, and the step that needs it."""
         needs = [
-            (sum(x.shard_bytes for x in step.results) + step.scratch, step)
+            (_least_results(step) + step.scratch, step)
             for step, operands in self.calls
             if not is_streamed(step, tuple(self.specs[slot] for slot in operands))
         ]
@@ -88,6 +88,12 @@ class Plan:
         results = ", ".join(repr(self.specs[slot]) for slot in self.results)
         moves = dict.fromkeys(call.step.name for call in self.calls if call.step.moved)
         return f"{self.name}: {operands} -> {results}" + "".join(f", {name}" for name in moves)
+
+
+def _least_results(step: Step) -> int:
+    sizes = [x.shard_bytes for x in step.results]
+    can_drop_some = type(step) is Compute and step.kernel.giving(0) is not None
+    return min(sizes) if can_drop_some else sum(sizes)
 
 
 # One way to run an operation. An `Operation` stands for every layout that its labels allow, and the

@@ -1,14 +1,15 @@
 """A stage: a run of steps with no collective between them, which workers take a tile at a time."""
 
-from dataclasses import dataclass
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import NamedTuple
 
 from skerry.layout import Spec
 from skerry.plan.exchange import Exchange
-from skerry.plan.kernel import Strided
-from skerry.plan.steps import Compute, Step
-from skerry.plan.views import Reshape
+from skerry.plan.maps import WHOLE, IndexingMap, Operand
+from skerry.plan.steps import Compute, Reading, Step
 
 
 class Member(NamedTuple):
@@ -20,7 +21,7 @@ class Sink(NamedTuple):
     """A member of which the tiles cover every element just once."""
 
     slot: int
-    loops: tuple[int | None, ...]  # the loop that cuts each dimension of its `Access`, if any
+    loops: tuple[int | None, ...]  # the loop that cuts each dimension of its map's domain, if any
 
 
 @dataclass(eq=False)
@@ -50,46 +51,26 @@ class Stage(Step):
         return [*self.inputs, *(member.step.results[0] for member in self.members)]
 
 
-class Access(NamedTuple):
-    """How a step reads its operands. Its dimensions are its result's, and then those it reduces."""
-
-    operands: tuple[tuple[int | None, ...], ...]  # for each of their dimensions: its own, or whole
-    whole: tuple[int, ...] = ()  # dimensions of the result that cannot be cut
-    reduced: tuple[int, ...] = ()  # dimensions of the first operand
-    reach: tuple[int, ...] = ()  # for each of its own dimensions, how many more it reads
+@lru_cache(maxsize=8192)
+def map_of(step: Step, operands: tuple[Spec, ...]) -> IndexingMap | None:
+    """None for a barrier: a step that needs its operands whole, which costs time and no answer."""
+    return step.indexing(operands)
 
 
 def is_view(step: Step) -> bool:
     """Whether a stage can treat the step as another way to address its operands."""
-    if type(step) is Compute:
-        return isinstance(step.kernel, (Strided, Reshape))
-    return step.uniform or type(step) is Patches
+    return step.view if type(step) is Compute else step.uniform or type(step) is Patches
+
+
+def is_tiled(step: Step, operands: tuple[Spec, ...]) -> bool:
+    """Whether a stage can compute it a tile at a time."""
+    indexing = map_of(step, operands) if step.produces or type(step) is Compute else None
+    return indexing is not None and (step.produces or step.view or indexing.has_small_tiles)
 
 
 def is_streamed(step: Step, operands: tuple[Spec, ...]) -> bool:
     """Whether its result can be read without ever being stored."""
-    is_patches = type(step) is Exchange and step.is_mostly_local
-    return is_patches or is_view(step) or access(step, operands) is not None
-
-
-@lru_cache(maxsize=4096)
-def access(step: Step, operands: tuple[Spec, ...]) -> Access | None:
-    """None for a view, and for a step that cannot be a member of a stage."""
-    if len(step.results) != 1 or is_view(step):
-        return None
-    if step.produces:
-        return Access(tuple((None,) * len(x.shape) for x in operands))
-    if type(step) is not Compute:
-        return None
-    if (found := step.kernel.footprint([x.shape for x in operands], step.results[0].shape)) is None:
-        return None
-    own = {label: d for d, label in enumerate(found.output) if label is not None}
-    whole = tuple(d for d, label in enumerate(found.output) if label is None)
-    first = found.inputs[0] if step.kernel.reduces else ()
-    reduced = tuple(d for d, label in enumerate(first) if label is not None and label not in own)
-    own |= {first[d]: k for k, d in enumerate(reduced, len(found.output))}
-    reach = tuple(dict(found.reach).get(label, 0) for label in found.output) if found.reach else ()
-    return Access(tuple(tuple(map(own.get, x)) for x in found.inputs), whole, reduced, reach)
+    return (type(step) is Exchange and step.is_mostly_local) or is_tiled(step, operands)
 
 
 @dataclass(eq=False)
@@ -103,6 +84,11 @@ class Patches(Step):
     def __post_init__(self) -> None:
         self.results = self.exchange.results
 
+    def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
+        local = self.exchange.indexing(operands)
+        halo = [Operand(x.layout.dims, (WHOLE,)) for x in operands[len(local.operands) :]]
+        return replace(local, operands=(*local.operands, *halo))
+
 
 @dataclass(eq=False)
 class Halo(Step):
@@ -114,8 +100,41 @@ class Halo(Step):
         ((layout, dtype),), exchange = self.exchange.results, self.exchange
         length = exchange.most_received // dtype.itemsize
         self.results = (Spec(layout.replicated(layout.mesh, (length,)), dtype),)
-        self.reads_patches = exchange.reads_boxes
+        self.reading = Reading.EDGES if exchange.reads_boxes else Reading.SHARDS
         self.moved, self.scratch = exchange.moved, min(exchange.scratch, 2 * exchange.most_received)
+
+    @property
+    def name(self) -> str:
+        return self.exchange.name
+
+
+@dataclass(eq=False)
+class SlabExchange(Step):
+    """An exchange whose source is never stored. Each round computes `rows` more of it along the
+    dimension `dim`, and sends them."""
+
+    exchange: Exchange
+    dim: int
+    rows: int
+
+    reading = Reading.IN_ORDER
+
+    def __post_init__(self) -> None:
+        ((source, _),), (result,) = self.exchange.sources, self.exchange.results
+        self.results, self.moved = self.exchange.results, self.exchange.moved
+        old, new = source.dims[self.dim].longest, result.layout.dims[self.dim].longest
+        self.rounds = math.ceil(old / self.rows)
+        # A slab is there twice, as it is made and as it is sent, beside a piece from every peer.
+        slab = source.largest * result.dtype.itemsize * self.rows // old
+        arriving = self.exchange.most_received * min(1, self.rows / max(1, min(old, new)))
+        self.scratch = 2 * slab + math.ceil(2 * arriving)
+
+    @staticmethod
+    def suits(step: Step) -> bool:
+        """A panel's source would be computed again for every other panel."""
+        if type(step) is not Exchange or len(step.sources) > 1 or step.onto or step.panel:
+            return False
+        return step.reads_boxes and step.results[0].layout.plain
 
     @property
     def name(self) -> str:

@@ -1,16 +1,27 @@
 """The vocabulary of the instruction stream. A step is the same for every rank, and reusable."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
-from functools import cached_property
+from dataclasses import dataclass, replace
+from enum import Enum
+from functools import cached_property, lru_cache
 from typing import Any
 
 from skerry.layout import Spec
 from skerry.plan.kernel import Kernel
+from skerry.plan.maps import IndexingMap
 from skerry.plan.views import Transpose
 from skerry.units import MiB
 
 _RELEASE_LAG = 6 * MiB  # results grow by blocks and huge pages, ahead of what is freed
+
+
+class Reading(Enum):
+    """How a step that runs alone reads its operands. Only the first needs them stored."""
+
+    SHARDS = "each shard as one array"
+    BOXES = "a box at a time, in any order"
+    IN_ORDER = "a box at a time, once through in C order"
+    EDGES = "a few boxes, which are a small part of the shard"
 
 
 class Step:
@@ -25,21 +36,20 @@ class Step:
     decoded = 0  # read from files or the store, in all
     costly = False  # it takes much longer than reading its result would
 
-    # How it reads its operands.
-    reads_lazy = False  # by boxes, so they need not be stored first
-    reads_patches = False  # it takes only a few boxes, which a view can give where they lie
-    in_order = False  # it goes through them once, in C order
+    reading = Reading.SHARDS
+    blocks: tuple[tuple[int, ...], ...] = ()  # the shape of each operand's boxes, if it is known
 
     # What its result is.
     view = False  # it need take no memory of its own
     transposes = False  # in which the last dimension has moved
     borrows = False  # it is the operand's own memory, and so keeps that alive and unchanged
-    produces = False  # workers can make any box of it, from its position and whole operands
+    produces = False  # workers can make any box of it from its position alone
     uniform = False  # and all its elements are equal
-    flows = False  # or they can do so cheaply only by going forward along one dimension
-    flow = 0  # this one
-    grain: tuple[int, ...] = ()  # and then hold it in chunks of this shape
-    is_file = False  # it is read only when something needs it
+    is_file = False  # or they decode it in chunks of shape `grain`, going forward along `flow`
+    grain: tuple[int, ...] = ()
+    flow = 0
+    stays_loaded = False  # it is a saved array, which is kept once it has been read through
+    at_once: "Step | None" = None  # a quicker way to make all of it
 
     # Whether running it twice, or in part, would do.
     shareable = False  # two equal calls may be run as one
@@ -61,6 +71,20 @@ class Step:
     def name(self) -> str:
         return type(self).__name__.lower()
 
+    @property
+    def title(self) -> str:
+        """In a printed schedule."""
+        return self.name
+
+    def indexing(self, operands: Sequence[Spec]) -> IndexingMap | None:
+        """None if any part of a result needs all of every operand. Use `stages.map_of`."""
+        return IndexingMap(self.results[0].layout.dims, ()) if self.produces else None
+
+    def resized(self, result: Spec, operands: Sequence[Spec]) -> "Step | None":
+        """The same work on arrays that have had indices left out or added, as its map allows.
+        None if an element depends on its position."""
+        return None
+
     def decoded_for(self, box: Sequence[slice]) -> int:
         """The bytes that it takes decoding to make a box of its result."""
         return 0
@@ -79,14 +103,16 @@ class Compute(Step):
 
     kernel: Kernel
     results: tuple[Spec, ...]
+    twice: bool = False  # its first block is computed twice; see `rechecked`
 
     may_fault = alone = True
 
     def __post_init__(self) -> None:
         kernel = self.kernel
-        self.costly, self.scratch, self.in_order = kernel.costly, kernel.scratch, kernel.in_order
-        self.view, self.borrows, self.foreign = kernel.view, kernel.borrows, kernel.foreign
-        self.reads_lazy = not (kernel.view or kernel.borrows)
+        self.costly, self.scratch = kernel.costly, kernel.scratch
+        self.view, self.foreign = kernel.view, kernel.foreign
+        if not kernel.view:
+            self.reading = Reading.IN_ORDER if kernel.in_order else Reading.BOXES
         self.may_raise = kernel.may_raise and not kernel.view
         self.shareable = not self.may_raise
         self.transposes = isinstance(kernel, Transpose) and kernel.order[-1:] != (
@@ -97,6 +123,19 @@ class Compute(Step):
     def name(self) -> str:
         return type(self.kernel).__name__.lower()
 
+    @property
+    def title(self) -> str:
+        function = getattr(self.kernel, "function", None)
+        return (
+            getattr(function, "__name__", None) or getattr(self.kernel, "monoid", None) or self.name
+        )
+
+    def indexing(self, operands: Sequence[Spec]) -> IndexingMap | None:
+        return self.kernel.indexing(operands, *self.results) if len(self.results) == 1 else None
+
+    def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
+        return replace(self, results=(result,))
+
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         if self.kernel.releases:
             made = sum(x.shard_bytes for x in self.results)
@@ -104,6 +143,15 @@ class Compute(Step):
         k = len(operands) - 1 if self.kernel.accumulates else 0
         fits = (self.kernel.accumulates or self.kernel.overwrites) and k in donated
         return donated[k] if fits and operands[k] == self.results[0] else 0
+
+
+@lru_cache(maxsize=256)
+def rechecked(step: Step) -> Step:
+    """For a step whose result is not kept whole, and so may be computed again by a later read. If a
+    user's function draws random numbers, say, the two reads would differ, so that is refused."""
+    if type(step) is Compute and step.foreign and not step.twice:
+        return replace(step, twice=True)
+    return step
 
 
 @dataclass(eq=False)
@@ -117,18 +165,27 @@ class Generate(Step):
     results: tuple[Spec, ...]
     uniform: bool = False
 
-    produces = may_fault = costly = alone = True
+    produces = may_fault = costly = alone = shareable = True
 
     def __post_init__(self) -> None:
         self.view = self.uniform
 
+    def resized(self, result: Spec, operands: Sequence[Spec]) -> Step | None:
+        return replace(self, results=(result,)) if self.uniform else None
+
 
 @dataclass(eq=False)
 class Allocate(Step):
-    """An array for `Upload` to fill."""
+    """An array for `Upload`, or for a run of assignments, to fill."""
 
     results: tuple[Spec, ...]
     alone = True
+
+    def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
+        return IndexingMap(self.results[0].layout.dims, ())
+
+    def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
+        return Allocate((result,))
 
 
 @dataclass(eq=False)

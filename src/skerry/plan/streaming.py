@@ -23,6 +23,8 @@ from skerry.plan.policy import Policy
 from skerry.plan.steps import Allocate, Compute
 from skerry.plan.views import Transpose
 
+_FINE = 16  # panels of a large operand, so that one fits in memory even if the operand is on disk
+
 
 class Stream(NamedTuple):
     label: Label
@@ -48,21 +50,32 @@ def find_stream(
     found = []
     for label in labels:
         dim = next(x.layout.dims[own.index(label)] for own, x in arrays if label in own)
-        sliced, whole, per_panel = [], 0, 0
-        for index, (x, need) in enumerate(zip(operands, choice.needs, strict=True)):
-            copy = max((step.holds[0] for step in route(x, need.layout, policy)), default=0)
-            if label in operation.inputs[index] and _is_direct(x, need, policy):
-                sliced.append(index)
-                per_panel += need.shard_bytes if copy else 0
-            elif x.nbytes > policy.large:
-                whole += copy
+        sliced, whole, per_panel = _copies(operation, operands, choice, label, policy)
         if label in operation.mapped:
             per_panel += sum(x.shard_bytes for x in choice.gives)
         if dim.plain and whole < room and sliced and all(x.layout.plain for x in results if fold):
             panels = int(per_panel // (room - whole)) + 1
+            if label in operation.mapped and panels > 1 and per_panel > policy.large:
+                panels = max(panels, min(_FINE, dim.longest))
             if 1 < panels <= dim.longest:
                 found.append(Stream(label, dim, panels, tuple(sliced), results))
     return min(found, key=lambda stream: stream.panels, default=None)
+
+
+def _copies(
+    operation: Operation, operands: Sequence[Spec], choice: Choice, label: Label, policy: Policy
+) -> tuple[list[int], int, int]:
+    """The operands that can be moved in panels, the bytes that moving the other large ones takes,
+    and the bytes that the panels share."""
+    sliced, whole, per_panel = [], 0, 0
+    for index, (x, need) in enumerate(zip(operands, choice.needs, strict=True)):
+        copy = max((step.holds[0] for step in route(x, need.layout, policy)), default=0)
+        if label in operation.inputs[index] and _is_direct(x, need, policy):
+            sliced.append(index)
+            per_panel += need.shard_bytes if copy else 0
+        elif x.nbytes > policy.large:
+            whole += copy
+    return sliced, whole, per_panel
 
 
 def streamed(

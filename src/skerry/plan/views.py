@@ -7,7 +7,9 @@ from typing import Any
 
 import numpy as np
 
+from skerry.layout import Spec
 from skerry.plan.kernel import Kernel, Shape, ShapeDtype, Strided, broadcast_labels
+from skerry.plan.maps import WHOLE, Along, IndexingMap, Operand, Regrouped, Relation
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,17 @@ class Reshape(Kernel):
 
     def __call__(self, shards: list[Any], wanted: Sequence[ShapeDtype]) -> Sequence[np.ndarray]:
         return [shards[0].reshape(wanted[0].shape)]
+
+    def indexing(self, operands: Sequence[Spec], result: Spec) -> IndexingMap:
+        old, new = operands[0].layout.dims, result.layout.dims
+        relations: list[Relation] = [WHOLE] * len(old)
+        for before, after in self.groups(operands[0].shape, result.shape) if result.nbytes else ():
+            is_same = len(before) == len(after) == 1 and old[before[0]] is new[after[0]]
+            for d in before:
+                relations[d] = Along((*after,)) if is_same else Regrouped((*after,), (*before,))
+        named = {d for relation in relations for d in relation.dims}
+        whole = tuple(d for d in range(len(new)) if d not in named)
+        return IndexingMap(new, (Operand(old, tuple(relations)),), whole)
 
     @staticmethod
     def groups(operand: Shape, result: Shape) -> list[tuple[list[int], list[int]]]:

@@ -9,11 +9,12 @@ import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.tiles import Box, inside
+from skerry.layout.tiles import Box, inside, whole
 from skerry.plan.exchange import Exchange
+from skerry.plan.stages import SlabExchange
 from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
-from skerry.worker.lazy import Local, writable
+from skerry.worker.lazy import Local, read, writable
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
 from skerry.worker.send_ahead import AHEAD, SendAhead
@@ -104,6 +105,32 @@ class Exchanger:
                 )
         for index in range(self._step.rounds.total):
             self._round(index, shards, targets)
+        return [out]
+
+    def in_slabs(self, step: SlabExchange, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
+        """Both ends of a piece work out which of its rows lie in each slab of the source."""
+        (source,), out, d = shards, memory.empty(self._shape, self._dtype), step.dim
+        before = (slice(None),) * d
+        with memory.recycling():
+            for start in range(0, step.rounds * step.rows, step.rows):
+                rows = slice(min(start, source.shape[d]), min(start + step.rows, source.shape[d]))
+                box = (*whole(source.shape[:d]), rows, *whole(source.shape[d + 1 :]))
+                slab, sends, receives, arrivals = read(source, box), [], [], []
+                for _operand, window, peers in self._outgoing:
+                    if (part := window.within(d, start, start + step.rows)[0]).size:
+                        data = np.ascontiguousarray(part.of(slab))
+                        sends += [(peer, data) for peer in peers]
+                for piece in self._incoming:
+                    part, taken = piece.source.within(d, start, start + step.rows)
+                    into = piece.target.of(out)[(*before, taken)]
+                    if part.size and piece.peer == self._rank:
+                        into[...] = part.of(slab)
+                    elif part.size:
+                        receives.append((piece.peer, memory.empty(into.shape, into.dtype)))
+                        arrivals.append(into)
+                self._worker.transfer(sends, receives)
+                for into, (_peer, data) in zip(arrivals, receives, strict=True):
+                    into[...] = data
         return [out]
 
     def _round(

@@ -16,11 +16,11 @@ from skerry.net.message_log import MessageLog
 from skerry.plan.exchange import Exchange
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
 from skerry.plan.stages import Stage
-from skerry.plan.steps import Step, Upload
+from skerry.plan.steps import Reading, Step, Upload
 from skerry.worker import footprints, memory
 from skerry.worker.context import Slot, Worker
 from skerry.worker.handlers import prepare
-from skerry.worker.lazy import Lazy, Local
+from skerry.worker.lazy import Lazy, Local, Unfailing
 from skerry.worker.spill import pages_of, spill
 from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
@@ -162,9 +162,11 @@ class Executor:
         self, step: Step, handler: Any, shards: list[Any], arguments: Any, carried: list[Any]
     ) -> tuple[Sequence[Any], Sequence[Fault | None]]:
         worker, fault = self._worker, _earliest(carried) if carried else None
-        worker.fault = fault
+        worker.fault, errors = fault, list[Exception]()
         try:
-            if not (step.reads_lazy or step.reads_patches):
+            if not step.may_fault:
+                shards[:] = [Unfailing(x, errors) if isinstance(x, Lazy) else x for x in shards]
+            if step.reading is Reading.SHARDS:
                 shards[:] = [x.store() if isinstance(x, Lazy) else x for x in shards]
             results = handler(shards, arguments)
             results = results if step.borrows else list(map(_kept, results))
@@ -175,6 +177,8 @@ class Executor:
                 raise
             fault = fault or Fault(worker.sequence, worker.board[_SITE], _detached(error))
             results = self._blanks(step)
+        if errors and not fault:
+            fault = Fault(worker.sequence, worker.board[_SITE], _detached(errors[0]))
         if fault and step.replies:
             worker.reply = fault
         return results, [fault] * len(results) if fault else ()

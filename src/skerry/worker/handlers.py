@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Sequence
-from functools import singledispatch
+from functools import partial, singledispatch
 from typing import Any
 
 import numpy as np
@@ -14,11 +14,12 @@ from skerry.plan import steps
 from skerry.plan.exchange import AllReduce, Exchange, TreeGather
 from skerry.plan.instructions import Counters
 from skerry.plan.kernel import ShapeDtype
-from skerry.plan.stages import Halo
+from skerry.plan.stages import Halo, SlabExchange
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.exchange import Exchanger
 from skerry.worker.lazy import Generated, Local, read_contiguous
+from skerry.worker.rechecking import check_same
 from skerry.worker.spill import spill
 from skerry.worker.stages.running import Handler
 from skerry.worker.tree import Gatherer, Tree
@@ -39,7 +40,11 @@ def _compute(step: steps.Compute, worker: Worker) -> Handler:
 
     def run(shards: list[Any], arguments: tuple[Any, ...]) -> Sequence[Local]:
         shards += arguments
-        return kernel(shards, wanted)
+        first = kernel(list(shards), wanted) if step.twice else ()
+        results = kernel(shards, wanted)
+        for pair in zip(first, results):
+            check_same(*pair)
+        return results
 
     return run
 
@@ -126,6 +131,11 @@ def _exchange(step: Exchange, worker: Worker) -> Handler:
 @prepare.register
 def _halo(step: Halo, worker: Worker) -> Handler:
     return Exchanger(step.exchange, worker).fetch_halo
+
+
+@prepare.register
+def _slab_exchange(step: SlabExchange, worker: Worker) -> Handler:
+    return partial(Exchanger(step.exchange, worker).in_slabs, step)
 
 
 @prepare.register

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from skerry.errors import MeshError
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles
 from skerry.worker import memory
 from skerry.worker.spill import spill
@@ -71,6 +72,24 @@ class Patchwork(Lazy):
         for common, part in parts:
             out[relative(common, box)] = part
         return out
+
+
+class Unfailing(Lazy):
+    """An operand of a collective, which must go on to its end for the sake of the other ranks.
+    If the operand cannot be computed, the error is noted, and zeros are sent in its place."""
+
+    def __init__(self, shard: Lazy, errors: list[Exception]) -> None:
+        self.shape, self.dtype, self._shard, self._errors = shard.shape, shard.dtype, shard, errors
+
+    def read(self, box: Box) -> np.ndarray:
+        try:
+            if not self._errors:
+                return self._shard.read(box)
+        except (MeshError, MemoryError):
+            raise
+        except Exception as error:
+            self._errors.append(error)
+        return np.zeros(extent(box), self.dtype)
 
 
 class Generated(Lazy):

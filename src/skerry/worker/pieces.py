@@ -12,7 +12,7 @@ from numpy.lib.stride_tricks import as_strided
 from skerry.layout import Dim, DimMap, Layout
 from skerry.layout.folding import folds
 from skerry.layout.layout import parts_by_rank
-from skerry.layout.overlap import Run, flat_boxes, overlap
+from skerry.layout.overlap import Run, flat_boxes, overlap, within
 from skerry.layout.tiles import Box, inside
 from skerry.plan.exchange import Source
 from skerry.worker.lazy import Lazy, Local
@@ -31,6 +31,14 @@ class Window:
             self.box = tuple(
                 slice(a, b if b >= 0 else None, None if s == 1 else s) for a, b, s in ends
             )
+
+    def within(self, d: int, low: int, high: int) -> tuple["Window", slice]:
+        """Its part in a slab of the shard, as a window of that slab, and which rows those are."""
+        start, (step,), (n,) = self.sides[d]
+        rows = within(range(start, start + step * n, step), low, high)
+        side = start + step * rows.start - low, (step,), (len(rows),)
+        part = Window([*self.sides[:d], side, *self.sides[d + 1 :]])
+        return part, slice(rows.start, rows.start + len(rows))
 
     def of(self, shard: Local) -> np.ndarray:
         if isinstance(shard, Lazy):  # then the window has no gaps

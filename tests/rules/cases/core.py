@@ -68,6 +68,8 @@ CASES = [
     Case("cumulative prod", lambda xp, x: xp.cumulative_prod(x, include_initial=True), [V]),
     Case("matmul", lambda xp, x, y: x @ y, [M, (6, 8)]),
     Case("short matmul", lambda xp, x, y: x @ y, [(2, 3), (3, 256)], ["f8"], costly=True),
+    Case("padded matmul", lambda xp, x, y: x @ y, [(256, 3), (3, 5)], ["f8"], costly=True),
+    Case("weighted sums", lambda xp, x, y: x @ y, [(66, 48), (48, 2)], ["f8"], costly=True),
     Case("gram", lambda xp, x: x.T @ x, [(12, 2)]),
     Case("outer matmul", lambda xp, x, y: x @ y, [(12, 2), (2, 12)], ["f8"]),
     Case("batched matmul", lambda xp, x, y: x @ y, [T, (1, 4, 3)], ["f8"]),

@@ -16,6 +16,7 @@ import xarray
 from skerry.api import times
 from skerry.api.adapters.wrapping import Function, array_in, mesh_of, sk, wraps
 from skerry.api.array import Array
+from skerry.api.black_boxes import place_by_place
 from skerry.api.chunks import labels_of
 from skerry.api.files import chunks_to_write
 from skerry.api.wrappers import is_wrapper
@@ -334,18 +335,48 @@ def _mask_labels(original: Function, condition: Any, x: Any, y: Any) -> Any:
     return original(condition, x, y)
 
 
+@wraps("xarray.computation.fit:polyfit")
+def _skip_gaps(
+    original: Function, obj: Any, dim: Any, deg: int, skipna: Any = None, *more: Any
+) -> Any:
+    """Left to itself, it would read the whole array first, to see if that has any gaps."""
+    is_ours = any(isinstance(variable._data, Array) for variable in obj.variables.values())
+    return original(obj, dim, deg, True if skipna is None and is_ours else skipna, *more)
+
+
 @wraps("xarray.core.duck_array_ops:least_squares")
-def _fit(original: Function, design: Any, x: Any, /, **options: Any) -> Any:
-    """`polyfit` would gather the array. Each place's fit needs only its own line."""
+def _fit(
+    original: Function, design: Any, x: Any, /, *, rcond: Any = None, skipna: Any = False
+) -> Any:
+    """`polyfit` would gather the array. With no gaps to skip, the fit is one product."""
     if not isinstance(x, Array):
-        return original(design, x, **options)
-    solve: Any = xarray.core.nputils.least_squares
+        return original(design, x, rcond=rcond, skipna=skipna)
+    nputils: Any = xarray.core.nputils
+    length, order = design.shape
+    rcond = length * np.finfo(float).eps if rcond is None else rcond
+    inverse, rank = np.linalg.pinv(design, rcond), np.linalg.matrix_rank(design, rtol=rcond)
+    nputils.warn_on_deficient_rank(rank, order)
+    has_residuals = rank == order < length
+    if not skipna:
+        terms = sk.tensordot(sk.asarray(inverse, device=x.mesh), x, 1)
+        residuals = (abs(x - sk.tensordot(sk.asarray(design, device=x.mesh), terms, 1)) ** 2).sum(
+            axis=0
+        )
+        return terms, residuals if has_residuals else residuals * np.nan
 
     def fit(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        batch = lines.shape[:-1]
-        terms, residuals = solve(design, lines.reshape(-1, len(design)).T, **options)
-        return terms.T.reshape(*batch, -1), residuals.reshape(batch)
+        """Each line's sums are its own, so no bit depends on which others come with it."""
+        terms = np.stack([(lines * row).sum(-1) for row in inverse], -1)
+        curve = sum(terms[..., k, None] * column for k, column in enumerate(design.T))
+        residuals = np.array((abs(lines - curve) ** 2).sum(-1) * (1 if has_residuals else np.nan))
+        gaps = np.isnan(lines)
+        for place in map(tuple, np.argwhere(gaps.any(-1) & ~gaps.all(-1))):
+            fitted = nputils._nanpolyfit_1d(lines[place], design)
+            terms[place], residuals[place] = fitted[:-1], fitted[-1]
+        return terms, residuals
 
     dtype = np.result_type(design.dtype, x.dtype)
-    results: Any = {"output_dtypes": [dtype, dtype], "output_sizes": {"k": design.shape[1]}}
-    return times.apply_gufunc(fit, "(n)->(k),()", x, axes=[0, 0, ()], **results)
+    results: Any = {"output_dtypes": [dtype, dtype], "output_sizes": {"k": order}}
+    return times.apply_gufunc(
+        fit, "(n)->(k),()", x, axes=[0, 0, ()], runner=place_by_place, **results
+    )

@@ -22,7 +22,7 @@ from skerry.api.adapters.wrapping import sk
 from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, normalized
-from skerry.api.files import from_file
+from skerry.api.files import compute_together, from_file
 from skerry.api.wrappers import is_wrapper
 
 _MOST_TIMES = 2**20
@@ -85,6 +85,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         ]
 
     def compute(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
+        if len(ours := [x for x in data if isinstance(x, Array)]) > 1:
+            compute_together(ours)
         return tuple(_inside(x, lambda array: np.asarray(array.compute(**kwargs))) for x in data)
 
     def persist(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:

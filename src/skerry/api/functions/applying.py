@@ -121,11 +121,14 @@ def batched(
     cores: tuple[int, ...],
     wanted: tuple[ShapeDtype, ...],
     looped: bool = False,
+    separable: bool = False,
 ) -> list[Array]:
     """The function is an argument: plans and steps are remembered, and a closure may be large."""
     argument = Looped(function, cores, wanted) if looped else function
     values, params = [x._get() for x in arrays], (function.function.name, None, cores, wanted)
-    found = operations.apply(blockwise.batched, values, *params, arguments=(argument,))
+    found = operations.apply(
+        blockwise.batched, values, *params, looped or separable, arguments=(argument,)
+    )
     inputs = [range(core - x.ndim, 0) for x, core in zip(arrays, cores)]
     output = [*max(inputs, key=len)]
     return [

@@ -139,9 +139,22 @@ def _by_group(
     monoid, terms, final = prepared(monoid, x._get(), dtype)
     longest = codes.size if isinstance(codes, Array) else _largest_group(codes)
     work = for_long_runs(monoid, final) if runs_long(longest, count) else widened(final)
+    work = for_long_runs(monoid, work) if counted else work  # which must hold the counts exactly
     params = monoid, axis, count, work, starts, counted
-    found, *counts = operations.apply(group_reduction, [terms, value_of(codes)], *params)
-    found = operations.cast(operations.resolve(found), final)
+    if (
+        isinstance(codes, np.ndarray)
+        and codes.size
+        and -(2**15) <= codes.min() <= codes.max() < 2**15
+    ):
+        codes = codes.astype(np.int16)  # few enough bytes to go inside an instruction, mostly
+    both = operations.resolve(
+        operations.apply(group_reduction, [terms, value_of(codes)], *params)[0]
+    )
+    found, *counts = (Array(both)[k]._get() for k in (0, 1)) if counted else [both]
+    found, counts = (
+        operations.cast(found, final),
+        [Array(x).real.astype(np.intp)._get() for x in counts],
+    )
     before = chunks.labels_of(x)
     labels = (*before[:axis], None, *before[axis + codes.ndim :])
     return [chunks.set_labels(Array(operations.resolve(own)), labels) for own in (found, *counts)]

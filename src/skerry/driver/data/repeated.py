@@ -4,26 +4,18 @@ The result is deferred, so it is never stored just to be subtracted, and it can 
 whatever it meets. Only the table moves.
 """
 
-from dataclasses import dataclass
-
 import numpy as np
 
 from skerry.driver import operations
+from skerry.driver.data import transfers
 from skerry.driver.deferred import Deferred
 from skerry.driver.graph import Value
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import spread_dims
-from skerry.layout.tiles import Box
-from skerry.plan.steps import Task
-from skerry.worker.context import Worker
-from skerry.worker.lazy import Generated, Local
+from skerry.ops.indexing import Take
+from skerry.plan.steps import Compute
 
 _LONGEST_INDEX = 2**18  # it travels inside the instruction
-
-
-@dataclass(eq=False)
-class Repeat(Task):
-    produces = True
 
 
 class Repeated(Deferred):
@@ -38,12 +30,13 @@ class Repeated(Deferred):
         fits = 2 * needs.shard_bytes <= max(self.spec.shard_bytes, 8 * program.policy.floor)
         if gathers or not fits:
             return None
-        table, arguments = (
+        rows = Layout(program.mesh, [self.spec.layout.dims[self.dim]])
+        operands = [
             operations.align(self.table, needs.layout),
-            (self.spec.layout, self.dim, self.index),
-        )
-        step = Repeat(_repeat, (self.spec,), alone=True)
-        return self.attached(program.emit(step, [table], arguments)[0])
+            operations.generate(program, Spec(rows, self.index.dtype), transfers.pick, self.index),
+        ]
+        step = Compute(Take((self.dim,), self.dim), (self.spec,))
+        return self.attached(program.emit(step, operands)[0])
 
     def placed(self, layout: Layout) -> Value | None:
         if not layout.plain or layout.partial:
@@ -66,16 +59,3 @@ def repeated(table: Value, dim: int, index: np.ndarray) -> Value | None:
     even = Layout(mesh, spread_dims(mesh, range(len(mesh)), shape))
     layout = layout if layout.largest <= 1.2 * even.largest else even
     return Repeated(table, dim, index, layout).if_bounded()
-
-
-def _repeat(
-    worker: Worker, shards: list[np.ndarray], layout: Layout, dim: int, index: np.ndarray
-) -> list[Local]:
-    (table,), own = shards, index[layout.box(worker.rank)[dim]]
-
-    def make(box: Box) -> np.ndarray:
-        rows = own[box[dim]]
-        chosen = slice(rows[0], rows[0] + 1) if len(rows) == 1 else rows
-        return table[(*box[:dim], chosen, *box[dim + 1 :])]
-
-    return [Generated(layout.local_shape(worker.rank), table.dtype, make)]

@@ -28,14 +28,13 @@ from skerry.io.store.saving import Order, batches, check_names
 from skerry.layout import Layout, Spec
 from skerry.layout.tiles import extent
 from skerry.plan.movement import resolved
-from skerry.plan.steps import Task
+from skerry.plan.steps import Reading, Task
 from skerry.units import MiB
 from skerry.worker.shards import CHECK
 
 Choose = Callable[[Label, tuple[int, ...], np.dtype], Layout]  # where a saved array is to lie
 
 WORTH_MOVING = 512 * MiB  # of a shard, which takes about as long to fetch as workers do to start
-_LOADED_WHOLE = 0.8  # of the limit. Stages can work in place on an array that is up to this large
 DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
 # What a dry run has pretended to save, so that it can go on to plan the load.
 _imagined: weakref.WeakKeyDictionary[Program, dict[str, dict[Label, Spec]]] = (
@@ -45,7 +44,8 @@ _imagined: weakref.WeakKeyDictionary[Program, dict[str, dict[Label, Spec]]] = (
 
 @dataclass(eq=False)
 class Save(Task):
-    reads_lazy = repeatable = True
+    repeatable = True
+    reading = Reading.BOXES
 
 
 @dataclass(eq=False)
@@ -53,6 +53,17 @@ class Load(Task):
     """It names one immutable version, so it gives the same bits whenever it is run, or fails."""
 
     decoded: int = 0
+
+    stays_loaded = True
+
+
+@dataclass(eq=False)
+class LoadByChunks(Read):
+    """The same elements, for a selection of them or for an array that is too large to keep."""
+
+    at_once: Load | None = None
+
+    stays_loaded = True
 
 
 def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
@@ -183,15 +194,16 @@ def _imagine(program: Program, spec: Spec) -> Value:
 def _emit(
     program: Program, step: Load, chunk: tuple[int, ...], source: chunks.Source | None
 ) -> list[Value]:
-    """An array that would crowd the memory is read as a file is: by chunks, as they are needed."""
-    (spec,), limit = step.results, program.ledger.limit
-    fits = limit is None or spec.shard_bytes <= _LOADED_WHOLE * limit
-    if fits or not (spec.shape and spec.layout.plain):
+    """The schedule decides whether it is loaded at once, or read as a file is."""
+    (spec,) = step.results
+    if not (spec.shape and spec.layout.plain):
         return program.emit(step)
     function = partial(chunks.stream, source=source, layout=spec.layout)  # type: ignore[arg-type]
     scratch = chunks.READ_BUFFERS * math.prod(chunk) * spec.dtype.itemsize
-    read = Read(function, (spec,), 0, scratch, window=tuple(map(range, spec.shape)), grain=chunk)
-    return program.emit(read, (), (read.flow,))
+    window = tuple(map(range, spec.shape))
+    read = LoadByChunks(function, (spec,), 0, scratch, window=window, grain=chunk, at_once=step)
+    read.function = partial(function, flow=read.flow)
+    return program.emit(read)
 
 
 def _restore(
@@ -215,7 +227,11 @@ def _restore(
 def _renewed(step: Any, pin: Pin, label: Label, program: Program) -> Any:
     """The same load, with the disks and the ranks where they are now."""
     source = pin.source(label, _machines(program), _check(program))
-    return replace(step, function=partial(step.function, source=source))
+
+    def renewed(load: Any) -> Any:
+        return replace(load, function=partial(load.function, source=source))
+
+    return replace(renewed(step), at_once=renewed(step.at_once)) if step.at_once else renewed(step)
 
 
 def _fetch(version: Version, label: Label, layout: Layout, program: Program) -> Value:

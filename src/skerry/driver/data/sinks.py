@@ -13,12 +13,13 @@ from skerry.driver.graph import Node, Value, ancestors
 from skerry.errors import PlanError, StoreError
 from skerry.io.formats import replacing, writers, zarrs
 from skerry.layout import Spec, chunks
-from skerry.plan.steps import Task
+from skerry.plan.exchange import Exchange
+from skerry.plan.steps import Reading, Task
 from skerry.units import MiB
 from skerry.worker.chunked import BLOCK
 from skerry.worker.shards import CHECK
 
-_CHUNK = 8 * MiB
+_CHUNK, _SLAB = 8 * MiB, 64 * MiB
 
 
 class Job(NamedTuple):
@@ -31,8 +32,7 @@ class Job(NamedTuple):
 
 @dataclass(eq=False)
 class Write(Task):
-    in_order: bool = False
-    reads_lazy = True
+    reading: Reading = Reading.IN_ORDER
 
 
 def default_chunks(spec: Spec) -> tuple[int, ...]:
@@ -96,7 +96,7 @@ def _sharing_files(jobs: Sequence[Job]) -> list[list[Job]]:
 
 def _write(jobs: Sequence[Job]) -> None:
     program, values, targets = jobs[0].value.program, [], []
-    scratch, in_order, probe = 0, True, replacing.temporary_name("probe")
+    scratch, ways, probe = 0, [], replacing.temporary_name("probe")
     for given, target, region in jobs:
         value, grain = operations.resolve(given), target.shards or target.chunks
         layout = value.layout
@@ -104,14 +104,16 @@ def _write(jobs: Sequence[Job]) -> None:
             layout = chunks.owned(layout.rebalanced(), region, grain)
             value = operations.align(value, layout)
         block = max(math.prod(grain) * value.dtype.itemsize, min(BLOCK, value.spec.shard_bytes))
-        rows = all(side >= dim.longest for side, dim in zip(grain[1:], layout.dims[1:]))
-        scratch = max(scratch, 2 * block) + block
-        in_order &= rows or grain[0] == 1 or given.spec.shard_bytes <= BLOCK
+        how = _reading(value, grain, len(jobs) > 1)
+        scratch = max(scratch, 2 * block) + block + (how.nbytes if how else 0)
+        ways.append(how)
         values.append(value)
         array = cloudpickle.dumps(zarrs.portable(target))
-        targets.append(writers.Target(value.spec, array, region, probe))
+        targets.append(writers.Target(value.spec, array, region, probe, *(how or (0, 0))[:2]))
     replies = bool(program.session)
-    step = Write(writers.write_shards, (), 0, scratch, True, replies, in_order=in_order)
+    reading = Reading.IN_ORDER if all(ways) else Reading.BOXES
+    step = Write(writers.write_shards, (), 0, scratch, True, replies, reading=reading)
+    step.blocks = tuple(how.block for how in ways if how) if all(ways) else ()
     if not program.session:
         return program.tell(step, values, tuple(targets))
     with contextlib.ExitStack() as stack:
@@ -121,6 +123,46 @@ def _write(jobs: Sequence[Job]) -> None:
     if len(finished) < math.prod(program.mesh):
         raise StoreError("not every worker finished writing, which is a bug in Skerry")
     return None
+
+
+class _Reading(NamedTuple):
+    """How a writer takes a value that is computed from files, so that those are read in order."""
+
+    slab: int  # rows that are gathered before any is written, or 0 to take a chunk at a time
+    rows: int  # of those, how many are computed before the next value has its turn
+    block: tuple[int, ...]
+    nbytes: int
+
+
+def _reading(value: Value, grain: Sequence[int], is_shared: bool) -> _Reading | None:
+    """None if the chunks cut across the files, as those of time series do."""
+    lengths, limit = [dim.longest for dim in value.layout.dims], value.program.ledger.limit
+    pending = [
+        x.step for x in ancestors([value.node], lambda x: x.name is not None) if x.name is None
+    ]
+    files = [x.grain for x in pending if x.is_file and x.grain]
+    turn = min(x[0] for x in files) if files and is_shared else 0
+    block = tuple(map(min, grain, lengths))
+    by_chunks = _Reading(0, turn, (min(turn, block[0]), *block[1:]) if turn else block, 0)
+    if not files or value.spec.shard_bytes <= BLOCK:
+        return by_chunks
+    is_alike = all(x[0] % grain[0] == 0 and x[1:] == tuple(grain[1:]) for x in files)
+    if is_alike and not any(type(x) is Exchange and x.moved for x in pending):
+        return by_chunks
+    row, room = value.spec.shard_bytes // lengths[0], min((limit or _SLAB) // 2, _SLAB)
+    slab = grain[0] * max(1, min(room // 2, row * lengths[0] // 8) // (row * grain[0]))
+    if 4 * slab <= lengths[0] and 2 * row * slab <= (limit or math.inf):
+        rows = min(slab, turn or slab)
+        return _Reading(slab, rows, (rows, *lengths[1:]), row * slab)
+    return (
+        by_chunks if is_alike or grain[0] == 1 or by_chunks.block[1:] == (*lengths[1:],) else None
+    )
+
+
+def start(values: Sequence[Value]) -> None:
+    """Begin on those that come from files, if there is room for all of them at once."""
+    with contextlib.suppress(PlanError):
+        values[0].program.compute([x for x in values if unread_files(x)])
 
 
 def confirm(*values: Value) -> None:

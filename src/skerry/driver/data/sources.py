@@ -47,7 +47,7 @@ class Read(Task):
     grain: tuple[int, ...] = ()
     locations: tuple[str, ...] = ()  # see `File`; a writer must not overwrite these unawares
 
-    produces = flows = is_file = costly = True
+    produces = is_file = costly = True
 
     def __post_init__(self) -> None:
         (spec,) = self.results
@@ -177,8 +177,18 @@ class Source(Deferred):
             shape = tuple(map(len, window))
             box = Layout.of(box.mesh, shape, box.placements)
             box = box if asked else _chosen(self.opened, window, box)
-        same = self.base if (window, box) == (self.window, self.box) else None
-        return Source(self.opened, window, kept, box, asked, same).value()
+        return Source(self.opened, window, kept, box, asked, self._view(window, box)).value()
+
+    def _view(self, window: Window, box: Layout) -> Value | None:
+        """A window that needs all the same chunks, on the same workers, shares their decoding."""
+        key = tuple(map(chunks.within, window, self.window))
+        sides = zip(key, box.dims, self.box.dims, strict=True)
+        stays = None not in key and all(
+            not (old.axes or new.axes) or (new is old and side == range(new.size))
+            for side, new, old in sides
+        )
+        is_shared = stays and self.opened.count(window) == self.opened.count(self.window)
+        return operations.align(_part_of(self.base, key), box) if is_shared else None  # type: ignore[arg-type]
 
     def _hold_everything(self) -> tuple[Value, Window] | None:
         """Many thin slices of thick chunks would decode each chunk many times."""

@@ -21,7 +21,7 @@ from skerry.errors import MeshError, PlanError, UpperBoundWarning
 from skerry.layout import Layout, Spec
 from skerry.layout.tiles import Box, extent, inside, tiles
 from skerry.net.mailbox import Mailbox
-from skerry.ops import indexing, placing
+from skerry.ops import indexing, placing, views
 from skerry.plan.engine import plan_for
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Rule
@@ -34,12 +34,13 @@ _INLINE = 16 * KiB  # arrays up to this size travel inside their instruction
 _IN_FLIGHT = 64 * MiB
 _COPIERS = 4  # threads
 _Turn = list[tuple[list[int], Box, np.ndarray]]  # a tile for each shard, and the ranks that hold it
+_FEW_RUNS = 8
 
 
 def upload(program: Program, data: np.ndarray, layout: Layout) -> Value:
     spec = Spec(layout.with_partial(()), operations.checked_dtype(data.dtype))
     if data.nbytes <= _INLINE:
-        value = operations.generate(program, spec, _pick, data.astype(spec.dtype))
+        value = operations.generate(program, spec, pick, data.astype(spec.dtype))
     elif program.checkpoints:
         value = program.checkpoints.uploading(data, partial(_filled, spec))
     else:
@@ -68,9 +69,29 @@ def take(
     x: Value, dims: tuple[int, ...], indices: Sequence[Value | np.ndarray], place: int
 ) -> Value:
     """See `indexing.gather`. An index from NumPy has been checked, and counts from the front."""
+    if (runs := _few_runs(x, dims, indices)) and place == dims[0]:
+        return operations.copy(operations.apply(views.picking, [x], place, runs)[0])
     cuts = indexing.ascending_cuts(x.spec, dims, indices)
     once = indexing.is_permutation(x.spec, dims, indices)
     return apply_to_data(indexing.gather, [x, *indices], dims, place, cuts, once)
+
+
+def _few_runs(
+    x: Value, dims: tuple[int, ...], indices: Sequence[Value | np.ndarray]
+) -> tuple[range, ...]:
+    """An index of a few stretches is as good as slices, which a selection can be taken through."""
+    index, dim = indices[0], x.layout.dims[dims[0]]
+    if (
+        len(indices) > 1
+        or not isinstance(index, np.ndarray)
+        or index.ndim != 1
+        or not x.spec.nbytes
+    ):
+        return ()
+    starts = np.flatnonzero(np.diff(index) != 1) + 1
+    if not index.size or len(starts) >= _FEW_RUNS or (dim.axes and 4 * index.size > dim.size):
+        return ()
+    return tuple(range(run[0], run[-1] + 1) for run in np.split(index, starts))
 
 
 def raise_errors_of(values: Sequence[Value]) -> None:
@@ -230,7 +251,7 @@ def _mailboxes(spec: Spec) -> list[Mailbox | None]:
     return [None, None]
 
 
-def _pick(positions: list[range], data: np.ndarray) -> np.ndarray:
+def pick(positions: list[range], data: np.ndarray) -> np.ndarray:
     return inside(data, tuple(slice(side.start, side.stop) for side in positions))
 
 

@@ -1,13 +1,20 @@
 """From a batch of the pending graph to a schedule. Every pass is pure, and none changes a bit.
 
-`schedule` runs them in order:
+A `batch` becomes a graph of `terms`, which has one printed form (`printing`) and a `verifier`. All
+that a pass knows of which elements a step needs comes from its indexing map, in `plan.maps`.
+`schedule` runs the passes in this order:
 
-1. `terms` builds the graph that the passes edit, and merges repeated work.
-2. `selections` moves a selection of a file's result beneath any collectives on the way.
-3. `goals` chooses which of the program's live values to compute now.
-4. `halos` turns a chain of shifts into one deeper halo.
-5. `cones` gives each value that might be stored the steps that only lead to it.
-6. `fusion` merges cones into stages wherever `tiling` says that it pays.
-7. `memory` orders the stages, finds last uses, and counts what each worker holds.
-8. `spilling` sends values to disk, if the batch has a limit that they would pass.
+1. `building` makes the terms, and eliminates common subexpressions.
+2. `rematerialisation` marks the values that are too large to store, and cheap to compute again.
+3. `outputs` chooses which of the program's live values to compute now.
+4. `relayout` computes a formula where it is wanted, in place of moving it there.
+5. `selections` narrows each step to what is needed of it, and `halos` widens a chain of shifts so
+   that one halo serves them all. Both rewrite the graph by `regions`.
+6. `roots` chooses the values that may be stored, and gives each a fusion group.
+7. `fusion` merges groups into stages wherever `tiling` says that it pays. `intervals` is the bounds
+   inference beneath that.
+8. `ordering` puts the stages in order, and `liveness` finds last uses and counts the memory.
+9. `spilling` sends values to disk, if the batch is to spill.
+
+`fitting` is above them all. If the schedule needs too much memory, it says what to give up.
 """

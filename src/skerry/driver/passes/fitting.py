@@ -1,128 +1,120 @@
-"""Making a schedule fit in memory, by giving up what costs least to do without."""
+"""The fastest schedule that fits in memory.
 
-from collections.abc import Container, Iterator
-from functools import partial
+Stages are written over their operands whatever the limit, so the first schedule mostly fits. If it
+does not, its live ranges say what must be given up. The steps of that are few and fixed, and the
+first and the last do not depend on the room, so more room never makes a batch fail.
+"""
 
-from skerry.driver.passes.memory import Schedule
+from collections.abc import Collection, Iterator
+
+import numpy as np
+
+from skerry.driver.passes.batch import Batch
+from skerry.driver.passes.liveness import LiveRange, Schedule
 from skerry.driver.passes.schedule import schedule
-from skerry.driver.passes.terms import NARROW, Batch
 from skerry.layout import Spec
-from skerry.plan.stages import is_streamed
-from skerry.units import MiB
+from skerry.plan.stages import Stage
+from skerry.plan.steps import Reading
 
-_MOST_TRIES = 96  # schedules for one batch
-_LARGEST = 6  # values that are considered at a time
-_FEW_STEPS = 24  # a value that takes no more is computed again sooner than spilled
-SLACK = 24 * MiB  # by which buffers may pass a small limit, once all else is on disk
+Planned = tuple[Batch, Schedule]
 
 
-def spill(batch: Batch, rereadable: Container[int]) -> tuple[Batch, Schedule]:
-    """A schedule for a batch that has a limit. It writes to disk only what it cannot do without,
-    and could not cheaply read or compute again."""
-    best, cheap = schedule(batch), _cheap(batch)
-    size = partial(_size, batch)
-    for _ in range(_LARGEST):
-        crowded = sorted(best.crowded, key=size, reverse=True)
-        live = _live(batch) & {k for k in crowded if k in cheap or k in rereadable}
-        again = [k for k in crowded if k in cheap and k not in batch.recomputed][:_LARGEST]
-        others = [batch._replace(unkept=batch.unkept | live)] * bool(live) + [
-            batch._replace(unkept=batch.unkept | live & own, recomputed=batch.recomputed | own)
-            for own in ({k for k in again if 2 * size(k) > size(again[0])}, set(again[:1]))
-            if own
-        ]
-        others = [batch._replace(roomy=True)] * (not batch.roomy) + others
-        better = (x for x in others if best.written and _cost(schedule(x)) < _cost(best))
-        if (other := next(better, None)) is None:
-            break
-        batch, best = other, schedule(other)
-    return batch, best
-
-
-def _cost(found: Schedule) -> int:
-    """What is spilled is written and read back, and each takes about as long as decoding it."""
-    return 2 * found.written + sum(order.step.decoded for order in found.orders)
+def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
+    """A schedule that adds no more than `room`, or failing that the one to spill or to refuse."""
+    tried = []
+    for planned in _fastest_first(batch, room, rereadable):
+        if planned[1].peak <= room:
+            return planned
+        tried.append(planned)
+    if not batch.may_spill:
+        return min(tried, key=lambda planned: planned[1].peak)
+    spilling = [x._replace(spills=True) for x, _ in tried[-2:]]
+    return min(((x, schedule(x)) for x in spilling), key=lambda planned: _traffic(planned[1]))
 
 
 def only_required(batch: Batch) -> Batch:
-    optional = {k for k in _live(batch) if not isinstance(batch.calls[k].step, Spec)}
-    return batch._replace(unkept=batch.unkept | (optional - _ancestors(batch)))
+    """The batch without any live value that its required calls are not computed from."""
+    pending = {k for k in _optional(batch) if not isinstance(batch.calls[k].step, Spec)}
+    return batch._replace(unkept=batch.unkept | (pending - _ancestors(batch)))
 
 
-def fit(batch: Batch, room: int, rereadable: Container[int]) -> tuple[Batch, Schedule]:
-    """A schedule that adds no more than `room`, or failing that the nearest that was found."""
-    best, tries = schedule(batch), 0
-    while best.peak > room and tries < _MOST_TRIES:
-        level = None  # no lower, but it may leave only one of two equal peaks
-        for other in _sacrifices(batch, best, rereadable):
-            tries += 1
-            found = schedule(other)
-            if found.peak < best.peak:
-                level = other, found
-                break
-            if found.peak == best.peak and found.fullest != best.fullest:
-                level = level or (other, found)
-        if level is None:
-            break
-        batch, best = level
-    if best.peak > room and (least := only_required(batch)) != batch:
-        return fit(least, room, rereadable)
-    return batch, best
+def _fastest_first(batch: Batch, room: int, rereadable: Collection[int]) -> Iterator[Planned]:
+    yield batch, (planned := schedule(batch))
+    if loaded := {x.call for x in planned.ranges if x.call in rereadable} & _optional(batch):
+        batch = batch._replace(unkept=batch.unkept | loaded)
+        yield batch, (planned := schedule(batch))
+    if (relieved := _relieved(batch, planned, room)) != batch:
+        yield relieved, schedule(relieved)
+    if not batch.may_spill:
+        lean = only_required(batch)._replace(lean=True)
+        yield lean, (planned := schedule(lean))
+        if (relieved := _relieved(lean, planned, room)) != lean:
+            yield relieved, schedule(relieved)
 
 
-def _sacrifices(batch: Batch, found: Schedule, rereadable: Container[int]) -> Iterator[Batch]:
-    def without(*calls: int) -> Batch:
-        return batch._replace(unkept=batch.unkept.union(calls))
+def _relieved(batch: Batch, planned: Schedule, room: int) -> Batch:
+    """Give up the largest values that are in memory at the peak, until there would be room.
 
-    present = sorted(set(found.fullest), key=partial(_size, batch), reverse=True)
-    live, pending = _live(batch), [k for k in present if not isinstance(batch.calls[k].step, Spec)]
-    yield from (without(k) for k in present if k in live and k in rereadable)
-    if not batch.roomy:
-        yield batch._replace(roomy=True)
-    kept = [k for k in pending if k in live][:_LARGEST]
-    yield from map(without, kept)
-    for k in [k for k in pending if k not in batch.recomputed][:_LARGEST]:
-        yield without(*live & {k})._replace(recomputed=batch.recomputed | {k})
-    if batch.shares:
-        yield batch._replace(shares=False)
-    # Whatever the fullest step is only for must wait.
-    spoiled = {found.fullest[0]}
-    for k, call in enumerate(batch.calls):
-        if not spoiled.isdisjoint(call.operands):
-            spoiled.add(k)
-    if spoiled.isdisjoint(batch.required) and spoiled & live:
-        yield without(*spoiled & live)
+    Where there is a disk, only what is cheap to compute again is given up, and the rest is spilled.
+    """
+    excess, optional = np.array(planned.heights) - room, _optional(batch)
+    needed, unkept, again = _ancestors(batch), set[int](), set[int]()
+    left = [
+        x
+        for x in planned.ranges
+        if x.call not in batch.required and not isinstance(batch.calls[x.call].step, Spec)
+        if x.is_cheap or not batch.may_spill
+    ]
 
+    def relief(x: LiveRange) -> range:
+        if x.is_cheap or x.call not in needed:
+            return range(x.start, x.stop)
+        return range(x.last_use + 1, x.stop) if x.call in optional else range(0)
 
-def _results(batch: Batch, k: int) -> tuple[Spec, ...]:
-    step = batch.calls[k].step
-    return (step,) if isinstance(step, Spec) else step.results
-
-
-def _size(batch: Batch, k: int) -> int:
-    return sum(x.shard_bytes for x in _results(batch, k))
-
-
-def _cheap(batch: Batch) -> set[int]:
-    """The pending calls that a few streamed steps make from files, from stored values, and from
-    much smaller ones."""
-    steps: dict[int, int] = {}
-    for k, (step, operands, *_) in enumerate(batch.calls):
-        if isinstance(step, Spec):
-            steps[k] = 0
-        elif is_streamed(step, tuple(x for j in operands for x in _results(batch, j))):
-            large = {j for j in operands if NARROW * _size(batch, j) > _size(batch, k)}
-            steps[k] = 1 + sum(steps.get(j, _FEW_STEPS) for j in large)
-    return {k for k, count in steps.items() if 0 < count <= _FEW_STEPS}
+    while excess[worst := int(excess.argmax())] > 0:
+        present = [x for x in left if worst in relief(x)]
+        if not present:
+            excess[worst] = 0
+            continue
+        left.remove(value := max(present, key=lambda x: (x.nbytes, x.is_cheap, x.call)))
+        excess[relief(value).start : value.stop] -= value.nbytes
+        unkept.add(value.call)
+        if value.is_cheap:
+            again.add(value.call)
+        elif value.call not in needed:  # whatever is computed from it must wait too
+            unkept |= _descendants(batch, value.call)
+    return batch._replace(
+        unkept=batch.unkept | (unkept & optional), rematerialised=batch.rematerialised | again
+    )
 
 
-def _live(batch: Batch) -> set[int]:
+def _traffic(planned: Schedule) -> int:
+    """What is spilled is written and read back, and each takes about as long as decoding it."""
+    edges = {k for x in planned.instructions if x.step.reading is Reading.EDGES for k in x.operands}
+    passes = (
+        x
+        for x in planned.instructions
+        if not (type(x.step) is Stage and x.step.lazy and x.results[0] in edges)
+    )
+    return 2 * planned.written + sum(x.step.decoded for x in passes)
+
+
+def _optional(batch: Batch) -> set[int]:
     """The calls that are kept only because the program may want them later."""
     return {k for k, call in enumerate(batch.calls) if call.live} - batch.unkept - batch.required
 
 
 def _ancestors(batch: Batch) -> set[int]:
-    found = set(batch.required)
+    reached = set(batch.required)
     for k in reversed(range(len(batch.calls))):
-        if k in found:
-            found.update(batch.calls[k].operands)
-    return found
+        if k in reached:
+            reached.update(batch.calls[k].operands)
+    return reached
+
+
+def _descendants(batch: Batch, first: int) -> set[int]:
+    reached = {first}
+    for k in range(first, len(batch.calls)):
+        if not reached.isdisjoint(batch.calls[k].operands):
+            reached.add(k)
+    return reached

@@ -1,32 +1,101 @@
 """Every pass in turn. A batch that has been seen before gets the same schedule at once."""
 
-from skerry.driver.passes import cones, fusion, goals, halos, memory, selections, terms
+from collections.abc import Callable, Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+from skerry.driver.passes import (
+    building,
+    fusion,
+    halos,
+    ordering,
+    outputs,
+    relayout,
+    rematerialisation,
+    roots,
+    selections,
+    spilling,
+)
+from skerry.driver.passes.batch import Batch
+from skerry.driver.passes.fusion import Unit
+from skerry.driver.passes.liveness import Account, Schedule
+from skerry.driver.passes.terms import Kind, Term, in_order
 
 MOST_CALLS = 16_384  # in the batches that are remembered, which bounds the driver's memory
 
-known: dict[terms.Batch, memory.Schedule] = {}  # the most recently used is last
+known: dict[Batch, Schedule] = {}  # the most recently used is last
+# Each is shown the name of every pass and what it made: terms, units or a schedule.
+observers: list[Callable[[str, Batch, Sequence[Term] | Sequence[Unit] | Schedule], None]] = []
 
 
-def schedule(batch: terms.Batch) -> memory.Schedule:
-    found = known.pop(batch, None)
-    if found is None:
-        found = _planned(batch)
-        excess = sum(len(own.calls) + 1 for own in [*known, batch]) - MOST_CALLS
+class _Fused(NamedTuple):
+    calls: list[Term]
+    units: list[Unit]
+    cheap: set[Term]
+
+
+def schedule(batch: Batch) -> Schedule:
+    planned = known.pop(batch, None)
+    if planned is None:
+        planned = _planned(batch)
+        excess = sum(len(other.calls) + 1 for other in [*known, batch]) - MOST_CALLS
         for oldest in list(known):
             if excess > 0:
                 excess -= len(oldest.calls) + 1
                 known.pop(oldest, None)
-    known[batch] = found
-    return found
+    known[batch] = planned
+    return planned
 
 
-def _planned(batch: terms.Batch) -> memory.Schedule:
-    calls = terms.build(batch)
-    selections.push_down(calls, batch.policy)
-    roots = goals.choose(batch, calls)
-    graph = terms.in_order(roots)
+def _planned(batch: Batch) -> Schedule:
+    calls, units, cheap = _fused(batch._replace(spills=False, on_disk=frozenset()))
+    on_disk = {calls[k] for k in batch.on_disk}
+    account = Account(batch, calls, units, on_disk)
+    if batch.spills:
+        room = batch.limit - sum(x.nbytes for x in account.lives if x.kind is Kind.HELD)
+        # What is spilled changes what can be written over, so the count is made again.
+        while more := set(
+            spilling.choose([x - room for x in account.heights], account.lives, batch.limit)
+        ):
+            on_disk.update(more, *(x.results for x in units if not more.isdisjoint(x.results)))
+            account = Account(batch, calls, units, on_disk)
+    planned = account.schedule(cheap)
+    _show("liveness", batch, planned)
+    return planned
+
+
+def forget_stages() -> None:
+    """They are of use only while one batch is being fitted, and are far larger than schedules."""
+    _fused.cache_clear()
+
+
+# Spilling changes no stage, so it starts from those of the schedule that did not fit.
+@lru_cache(maxsize=3)
+def _fused(batch: Batch) -> _Fused:
+    policy, calls = batch.policy, building.build(batch)
+
+    def after(name: str, kept: Sequence[Term]) -> list[Term]:
+        _show(name, batch, terms := in_order(kept))
+        return terms
+
+    terms = after("building", calls)
+    rematerialisation.mark(terms, batch)
+    wanted = outputs.choose(batch, terms)
+    terms = after("outputs", wanted)
+    if batch.fuse and relayout.avoid_moves(terms, policy):
+        rematerialisation.mark(terms := after("relayout", wanted), batch)
+    if selections.push_down(terms, policy):
+        rematerialisation.mark(terms := after("selections", wanted), batch)
     if batch.fuse:
-        halos.deepen(graph, batch.policy)
-        graph = terms.in_order(roots)
-    cut = cones.cut(graph, batch)
-    return memory.arrange(batch, calls, fusion.fuse(graph, cut, batch), cut)
+        halos.deepen(terms, policy)
+        terms = after("halos", wanted)
+    halos.split_off(terms, policy)
+    terms = after("views", wanted)
+    units = ordering.order(fusion.fuse(terms, roots.group(terms, batch), batch))
+    _show("fusion", batch, units)
+    return _Fused(calls, units, rematerialisation.recomputable(terms, batch))
+
+
+def _show(name: str, batch: Batch, made: Sequence[Term] | Sequence[Unit] | Schedule) -> None:
+    for observer in observers:
+        observer(name, batch, made)

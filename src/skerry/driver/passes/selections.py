@@ -1,136 +1,132 @@
-"""Moving a selection beneath the steps that would stop it from reaching a file.
+"""Narrowing each step to the indices that are needed of it, so that a selection reaches its file.
 
-A stage computes only the boxes that it needs, but a collective takes whole shards. So one row of a
-mean over a split dimension would read the whole file. Here the reduction, the collective and the
-elementwise steps are done on the selection alone. Each element is combined as before, so no bit
-changes.
+A stage computes only the boxes that it needs, but a collective takes whole shards, and so does any
+value that is stored. One row of a mean over a split dimension would then read the whole file. Here
+bounds inference goes through every step that has a map, and each is done on its region alone.
 """
 
-import dataclasses
 from collections.abc import Sequence
 
-from skerry.driver.passes.terms import NARROW, Term, in_order, new_term
-from skerry.layout import Dim, DimMap, Layout, Spec
-from skerry.plan.exchange import AllReduce, Exchange, Source, TreeGather
-from skerry.plan.kernel import Pointwise
+from skerry.driver.passes import regions
+from skerry.driver.passes.regions import Region
+from skerry.driver.passes.terms import Term
+from skerry.plan.exchange import Exchange
 from skerry.plan.policy import Policy
-from skerry.plan.stages import Access, Patches, access
-from skerry.plan.steps import Compute, Step
+from skerry.plan.steps import rechecked
 
-Ranges = tuple[range, ...]
-
-_DEEPEST = 64  # steps that a selection is moved through
+_WORTHWHILE = 2  # a step is narrowed if it then has at most this fraction of its elements
 
 
-def push_down(calls: Sequence[Term], policy: Policy) -> None:
-    """Edit the terms in place."""
-    if not any(term.step.is_file for term in calls):
-        return
-    from_files: set[Term] = set()
-    depths: dict[Term, int] = {}  # of the last step in the way, for those that have one
-    for term in in_order(calls):
+def push_down(terms: Sequence[Term], policy: Policy) -> bool:
+    """Edit the terms in place, and say whether any changed. They must then be put in order."""
+    narrowable = _narrowable(terms, policy)
+    if not narrowable:
+        return False
+    held, asked = _infer(terms, narrowable)
+    narrow: dict[tuple[Term, Region], Term] = {}
+
+    def shown(term: Term, region: Region) -> Term:
+        """A term's elements in `region`, which lie within what is computed of it."""
+        computed = held.get(term) or regions.own_region(term.spec)
+        source = narrow.get((term, computed), term)
+        if region != computed and (term, region) not in narrow:
+            view = regions.between(term.spec, computed, region, policy.floor, False)
+            narrow[term, region] = Term(view, [source], term.call, policy.small)
+        return narrow.get((term, region), source)
+
+    for term in terms:
+        if term not in held and held.keys().isdisjoint(term.operands):
+            continue
+        if term not in asked:
+            continue
+        if term.step.produces and not term.step.uniform:  # its elements go by their positions
+            own = regions.own_region(term.spec)
+            view = regions.between(term.spec, own, held[term], policy.floor, False)
+            narrow[term, held[term]] = Term(view, [term], term.call, policy.small)
+            continue
+        step, region = term.step, held.get(term) or regions.own_region(term.spec)
+        pairs = list(zip(term.operands, asked[term], strict=True))
+        if type(step) is Exchange:
+            count = len(step.sources)
+            sources = tuple(
+                None if needed is None else held.get(x) or regions.own_region(x.spec)
+                for x, needed in pairs[:count]
+            )
+            operands = [shown(x, own) for (x, _), own in zip(pairs, sources) if own is not None]
+            operands += [shown(term.operands[-1], region)] if step.onto else []
+            if set(sources) == {None}:  # an assignment, of which nothing is selected
+                narrow[term, region] = operands[-1]
+                continue
+            step = regions.restricted_exchange(step, region, sources, False)
+        else:
+            given = tuple((x.spec, needed or ()) for x, needed in pairs)
+            operands = [shown(x, needed or ()) for x, needed in pairs]
+            step = rechecked(regions.restricted(step, region, given) or step)
+        if term in held:
+            narrow[term, region] = Term(step, operands, term.call, policy.small)
+        else:
+            term.become(step, operands, policy.small)
+    return bool(held)
+
+
+def _narrowable(terms: Sequence[Term], policy: Policy) -> set[Term]:
+    """The steps that come from files, or are large, and have something beneath them that a stage
+    could not narrow by itself. Only a step on a file is let off the errors that it might raise."""
+    if not any(x.exchange and min(x.map.shares) * _WORTHWHILE <= 1 for x in terms):
+        return set()
+    from_files, blocked = set[Term](), set[Term]()
+    for term in terms:
         if term.step.is_file or not from_files.isdisjoint(term.operands):
             from_files.add(term)
-            below = [depths[x] for x in term.data if x in depths]
-            # A reduction that is read in part by its own stage cannot be carried from tile to tile.
-            is_in_the_way = not term.is_staged or (term.access and term.access.reduced)
-            if _commutes(term) and (below or is_in_the_way):
-                depths[term] = 1 + max(below, default=0)
-            elif 0 < max(below, default=0) <= _DEEPEST:
-                _move_beneath(term, depths, policy)
+        is_large = any(x.nbytes > policy.large for x in (term, *term.operands))
+        is_blocked = not term.is_staged or not blocked.isdisjoint(term.operands)
+        if term in from_files or (is_large and is_blocked and not term.step.may_raise):
+            blocked.add(term)
+    # What lies beneath a narrowed step is narrowed too, or it would be stored to be read in part.
+    for term in reversed(terms):
+        if term in blocked:
+            blocked.update(x for x in term.operands if not x.step.may_raise)
+    return {x for x in blocked if _can_be_narrowed(x)}
 
 
-def _exchange(term: Term) -> Exchange | None:
-    step = term.step.exchange if type(term.step) is Patches else term.step
-    is_simple = type(step) is Exchange and len(step.sources) == 1 and not (step.onto or step.panel)
-    return (
-        step if is_simple and isinstance(step, Exchange) and term.results is step.results else None
-    )
+def _can_be_narrowed(term: Term) -> bool:
+    return not (term.is_output or term.digested) and bool(term.indexing)
 
 
-def _commutes(term: Term) -> bool:
-    """Whether it can be done on a box alone."""
-    step, exchange = term.step, _exchange(term)
-    if not all(x.layout.plain for own in (term, *term.data) for x in own.results):
-        return False
-    if type(step) is Compute:
-        is_known = isinstance(step.kernel, Pointwise) or step.kernel.reduces
-        return is_known and not (step.may_raise or step.foreign) and _access(term) is not None
-    if exchange:
-        return not any(exchange.sources[0].maps) and term.data[0].spec.shape == term.spec.shape
-    return type(step) in (AllReduce, TreeGather)
+def _infer(
+    terms: Sequence[Term], narrowable: set[Term]
+) -> tuple[dict[Term, Region], dict[Term, list[Region | None]]]:
+    """The region of each term that is narrowed, and what each term asks of its operands. None
+    stands for a source of which an exchange needs nothing."""
+    needs: dict[Term, Region] = {
+        x: regions.own_region(x.spec) for x in terms if x.is_output and x.results
+    }
+    held: dict[Term, Region] = {}
+    asked: dict[Term, list[Region | None]] = {}
+    reached = {term for term in terms if term.is_output}
+    for term in reversed(terms):
+        if term not in reached:
+            continue
+        if term in narrowable:
+            region = regions.computable(term.map, needs[term])
+            size = regions.resized(term.spec, region).layout.size
+            if 0 < size * _WORTHWHILE <= term.spec.layout.size:
+                held[term] = region
+        asked[term] = _asked(term, held.get(term), narrowable)
+        for operand, needed in zip(term.operands, asked[term], strict=True):
+            if needed is not None:
+                reached.add(operand)
+                needs[operand] = regions.union(operand.spec, needs.get(operand, needed), needed)
+    return held, asked
 
 
-def _move_beneath(selection: Term, depths: dict[Term, int], policy: Policy) -> None:
-    if not (step := _exchange(selection)):
-        return
-    ((layout, maps),), call = step.sources, selection.call
-    ends = [[s.source[k] for s in own.segments for k in (0, -1)] if own else [] for own in maps]
-    box = tuple(
-        range(min(own), max(own) + 1) if own else range(n) for own, n in zip(ends, layout.shape)
-    )
-    if not selection.spec.layout.size or NARROW * _cut(layout, box).size > layout.size:
-        return
-    known: dict[tuple[Term, Ranges], Term] = {}
-
-    def narrowed(term: Term, box: Ranges) -> Term:
-        shape, spec = term.spec.shape, Spec(_cut(term.spec.layout, box), term.spec.dtype)
-        if spec.shape == shape or (term, box) in known:
-            return known.get((term, box), term)
-        if term in depths:
-            operands = list(map(narrowed, term.data, _boxes(term, box)))
-            made = _narrowed(_exchange(term) or term.step, spec, operands[0].spec.layout)
-            known[term, box] = new_term(made, operands, term.call, policy.small)
-        else:
-            sides = (
-                DimMap([(side, range(len(side)))]) if len(side) < n else None
-                for side, n in zip(box, shape, strict=True)
-            )
-            source = Source(term.spec.layout, tuple(sides))
-            view = Exchange((source,), (spec,), policy.floor, in_place=True)
-            known[term, box] = new_term(view, [term], call, 0)
-        return known[term, box]
-
-    def shifted(own: range, by: int) -> range:
-        return range(own.start - by, own.stop - by, own.step)
-
-    operand = narrowed(selection.data[0], box)
-    maps = tuple(
-        own and DimMap((shifted(s.source, side.start), s.target) for s in own.segments)
-        for own, side in zip(maps, box, strict=True)
-    )
-    rest = dataclasses.replace(step, sources=(Source(operand.spec.layout, maps),))
-    selection.become(rest, [operand], policy.small)
-
-
-def _access(term: Term) -> Access | None:
-    return access(term.step, tuple(x.spec for x in term.operands))
-
-
-def _boxes(term: Term, box: Ranges) -> list[Ranges]:
-    """What a box of a term needs of each operand."""
-    if type(term.step) is not Compute or not (found := _access(term)):
-        return [box]
+def _asked(term: Term, region: Region | None, narrowable: set[Term]) -> list[Region | None]:
+    is_selecting = type(term.step) is Exchange and not narrowable.isdisjoint(term.operands)
+    if region is None and not (is_selecting and term.spec.layout.size):
+        return [regions.own_region(x.spec) for x in term.operands]
+    indexing = term.map
+    box = regions.with_terms(indexing, region or regions.own_region(term.spec))
     return [
-        tuple(
-            range(n) if d is None or d >= len(box) else box[d] for d, n in zip(dims, x.spec.shape)
-        )
-        for dims, x in zip(found.operands, term.operands, strict=True)
+        None if region and term.exchange and not regions.resized(x.spec, needed).nbytes else needed
+        for x, needed in zip(term.operands, indexing.pull(box, regions.Narrowing()))
     ]
-
-
-def _narrowed(step: Step, result: Spec, operand: Layout) -> Step:
-    changes: dict[str, object] = {"results": (result,)}
-    if type(step) is Exchange:
-        changes["sources"] = (Source.all_of(operand),)
-    elif type(step) is TreeGather:
-        changes["source"] = operand
-    return dataclasses.replace(step, **changes)  # type: ignore[type-var]
-
-
-def _cut(layout: Layout, box: Ranges) -> Layout:
-    """A box of an array, with every element where it was."""
-    return layout.with_dims(
-        Dim.cut(dim.axes, (min(max(cut - side.start, 0), len(side)) for cut in dim.cuts))
-        for dim, side in zip(layout.dims, box, strict=True)
-    )

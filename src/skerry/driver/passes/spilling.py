@@ -1,18 +1,14 @@
 """Choosing the values that go to disk, from how full each instruction leaves a worker."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
 from skerry.driver.passes.terms import Term
+from skerry.units import MiB
 
+SLACK = 24 * MiB  # by which buffers may pass a small limit, once all else is on disk
 NEGLIGIBLE = 1024  # a value this many times smaller than the limit is never worth a file
-
-
-def crowded(excess: Sequence[int], lives: Mapping[Term, slice]) -> Iterable[Term]:
-    """The values that are in memory while there is too little of it."""
-    over = np.asarray(excess) > 0
-    return (x for x, life in lives.items() if over[life].any())
 
 
 def choose(excess: Sequence[int], lives: Mapping[Term, slice], limit: int) -> list[Term]:

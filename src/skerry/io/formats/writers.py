@@ -2,7 +2,7 @@
 
 import heapq
 import pickle
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -11,7 +11,7 @@ from skerry.errors import MeshError, StoreError
 from skerry.io.formats.base import span
 from skerry.io.formats.zarrs import sync
 from skerry.layout import Spec
-from skerry.layout.tiles import Box, extent, tiles
+from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
 from skerry.worker import memory
 from skerry.worker.chunked import blocks
 from skerry.worker.context import Worker
@@ -26,6 +26,8 @@ class Target(NamedTuple):
     array: bytes  # a pickled Zarr array
     region: tuple[range, ...]
     probe: str  # the name of an empty file that the driver has put in the array's folder
+    slab: int = 0  # rows that are computed before any of their chunks is written
+    rows: int = 0  # of those, how many at a time
 
 
 def write_shards(worker: Worker, shards: list[Local], *targets: Target) -> None:
@@ -39,7 +41,7 @@ def write_shards(worker: Worker, shards: list[Local], *targets: Target) -> None:
         for shard, target in zip(shards, targets, strict=True):
             if target.spec.layout.is_first_copy(rank) and 0 not in shard.shape:
                 place, array = target.spec.layout.box(rank), _opened(target)
-                streams.append(_writing(shard, place, array, target.region, len(shards) > 1))
+                streams.append(_writing(shard, place, array, target, len(shards) > 1))
     except MeshError:
         raise
     except Exception:
@@ -64,21 +66,34 @@ def _opened(target: Target) -> Any:
 
 
 def _writing(
-    shard: Local, place: Box, array: Any, region: tuple[range, ...], in_step: bool
+    shard: Local, place: Box, array: Any, target: Target, in_step: bool
 ) -> Iterator[float]:
     """Before each read, it yields how far along the first dimension it has come."""
-    window = tuple(p[side] for p, side in zip(region, place, strict=True))
+    window = tuple(p[side] for p, side in zip(target.region, place, strict=True))
+    held: tuple[Box, np.ndarray] | None = None
     for box in blocks(window, array.shards or array.chunks, shard.dtype.itemsize):
-        if in_step and box and isinstance(shard, Lazy):
-            block = np.empty(extent(box), shard.dtype)
-            for part in tiles(block.shape):
-                sides = tuple(slice(a.start + b.start, a.start + b.stop) for a, b in zip(box, part))
-                yield sides[0].start / shard.shape[0]
-                block[part] = read(shard, sides)
-        else:
-            yield box[0].start / shard.shape[0] if box else 0
-            block = read(shard, box)
+        if not (held and intersect(held[0], box) == box):
+            held, wanted = None, box  # so that two are never in memory at once
+            if target.slab and isinstance(shard, Lazy):
+                stop = min(max(box[0].stop, box[0].start + target.slab), shard.shape[0])
+                wanted = slice(box[0].start, stop), *whole(shard.shape[1:])
+            held = wanted, (yield from _gathered(shard, wanted, in_step, target.rows))
+        block = inside(held[1], relative(box, held[0]))
         try:
             array[tuple(span(p[side]) for p, side in zip(window, box))] = block
         except OSError as error:
             raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None
+
+
+def _gathered(
+    shard: Local, box: Box, in_step: bool, rows: int
+) -> Generator[float, None, np.ndarray]:
+    if not (in_step and box and isinstance(shard, Lazy)):
+        yield box[0].start / shard.shape[0] if box else 0
+        return read(shard, box)
+    block, rows = np.empty(extent(box), shard.dtype), rows or box[0].stop
+    for start in range(box[0].start, box[0].stop, rows):
+        yield start / shard.shape[0]
+        part = slice(start, min(start + rows, box[0].stop)), *box[1:]
+        block[relative(part, box)] = read(shard, part)
+    return block

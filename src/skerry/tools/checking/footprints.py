@@ -4,6 +4,7 @@ It runs in this process, on made-up shards. They are longer than a case's along 
 can be cut, since it takes a few dozen elements for a library to switch to vectors or blocks.
 """
 
+import itertools
 import math
 from collections.abc import Hashable, Sequence
 from typing import Any
@@ -27,7 +28,9 @@ def check_footprint(
     found = None if more else kernel.footprint([x.shape for x in operands], result.shape)
     if found is None:
         return False
-    cut = [label for label in found.output if label is not None]
+    indexing = step.indexing(operands)
+    assert indexing
+    cut = [label for d, label in enumerate(found.output) if d not in indexing.whole]
     lengths = dict.fromkeys(cut, math.ceil(_ELEMENTS ** (1 / max(1, len(cut)))) | 1)
     reach = dict(found.reach)
 
@@ -71,7 +74,8 @@ def _piece(
     ]
     box = tuple(sides.get(label, slice(0, n)) for label, n in zip(found.output, wanted.shape))
     bounds = [end for side in box for end in (side.start, side.stop)]
-    for label, length in zip(found.inputs[0], shards[0].shape) if step.kernel.reduces else ():
+    lengths = dict(zip(itertools.chain(*found.inputs), (n for x in shards for n in x.shape)))
+    for label, length in lengths.items() if step.kernel.reduces else ():
         bounds += [0, length] * (label is not None and label not in found.output)
     out = inside(np.zeros(wanted.shape, wanted.dtype), box)
     step.kernel.tiled([x.shape for x in shards], wanted)(bounds, [*blocks, *arguments], out)

@@ -6,8 +6,8 @@ from typing import Any
 
 from skerry.driver.data.sinks import Write, unread_files
 from skerry.driver.graph import Node, Value
-from skerry.driver.passes.memory import Schedule
-from skerry.driver.passes.terms import Standin
+from skerry.driver.passes.batch import Placeholder
+from skerry.driver.passes.liveness import Schedule
 from skerry.driver.program import Program, Replies
 from skerry.layout import Spec
 from skerry.plan.plans import Plan
@@ -68,19 +68,19 @@ class Recorder(Program):
         """Plan a pass over results from files that are too large to keep, as writing them would."""
         left = [x for x in values if x.program is self and unread_files(x)]
         if left := [x for x in left if not x.deferred]:
-            self.tell(Write(CHECK.function, in_order=True), left)
+            self.tell(Write(CHECK.function), left)
 
     def returned(self, value: Value, entry: Entry) -> None:
         self._returned_by.setdefault(value.node.serial, entry)
 
     def counted(self, nodes: list[Node], found: Schedule) -> None:
-        for step, calls, *_, level in found.orders:
+        for step, calls, *_, level in found.instructions:
             own = [nodes[k] for k in calls]
             self.sources.update((x.serial, x.step.decoded) for x in own if x.step.decoded)
             entries = [self._issued_by.get(node.serial, self.entry) for node in own]
             for issuer in filter(None, entries):
                 issuer.peak_bytes = max(issuer.peak_bytes, self.graph.nbytes + level)
-            step = own[0].step if type(step) is Standin else step
+            step = own[0].step if type(step) is Placeholder else step
             if step.moved and (entry := entries[0]):
                 entry.collectives[step.name] = entry.collectives.get(step.name, 0) + step.moved
             if type(step) is Stage:

@@ -11,10 +11,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.plan.kernel import Shape, Strided
-from skerry.plan.stages import Patches, Stage, access, is_view
-from skerry.plan.steps import Compute
-from skerry.plan.views import Reshape
+from skerry.layout import Dim, DimMap
+from skerry.layout.layout import parts_by_rank
+from skerry.layout.overlap import overlap
+from skerry.plan.kernel import Shape
+from skerry.plan.maps import IndexingMap
+from skerry.plan.stages import Patches, Stage, is_view, map_of
 from skerry.worker import pieces
 
 _FAR = 2**60  # an empty span goes from here back to minus this, so that joining ignores it
@@ -41,8 +43,11 @@ class Piece(NamedTuple):
 
 
 class Boxes:
+    """Bounds inference on one rank. It is also the `Arithmetic` of spans, in local indices."""
+
     def __init__(self, stage: Stage, rank: int, extents: Sequence[int]) -> None:
         self._stage, self._rank, self.specs = stage, rank, stage.specs
+        self._mesh = self.specs[-1].layout.mesh
         self.shapes = [x.layout.local_shape(rank) for x in self.specs]
         self._known: dict[tuple[Any, ...], Span] = {}
         counts = [1] * len(extents)
@@ -55,7 +60,7 @@ class Boxes:
 
         def cut(length: int, k: int | None) -> Span:
             if k is None or not length:
-                return self.whole(length)
+                return self._span(0, length)
             start = indices[k] * extents[k]
             return self._span(start, np.minimum(start + extents[k], length))
 
@@ -64,84 +69,79 @@ class Boxes:
         self.reduced: dict[int, Spans] = {}
         self.asked: dict[int, list[Spans]] = {}  # by each member, of its operands
         for slot in reversed(range(len(stage.inputs), len(self.specs))):
-            step, operands = stage.members[slot - len(stage.inputs)]
             if slot in self.needed:
-                asked = self.asked[slot] = (self._of_view if is_view(step) else self._of_kernel)(
-                    slot
-                )
-                for operand, spans in zip(operands, asked):
-                    known = self.needed.get(operand, spans)
-                    self.needed[operand] = tuple(map(self._joined, known, spans))
+                self._infer(slot)
+
+    def indexing(self, slot: int) -> IndexingMap:
+        step, operands = self._stage.members[slot - len(self._stage.inputs)]
+        indexing = map_of(step, tuple([self.specs[k] for k in operands]))
+        assert indexing
+        return indexing
 
     def domain(self, slot: int) -> Shape:
         """A member's shape, and the lengths of the dimensions that it reduces."""
-        step, operands = self._stage.members[slot - len(self._stage.inputs)]
-        found = access(step, tuple(self.specs[k] for k in operands))
-        reduced = found.reduced if found else ()
-        return (*self.shapes[slot], *(self.shapes[operands[0]][d] for d in reduced))
+        return tuple(map(self._length, self.indexing(slot).domain))
 
-    def whole(self, length: int) -> Span:
-        return self._span(0, length)
-
-    def _of_kernel(self, slot: int) -> list[Spans]:
-        step, operands = self._stage.members[slot - len(self._stage.inputs)]
-        found, shape = access(step, tuple(self.specs[k] for k in operands)), self.shapes[slot]
-        assert found
-        need = self.needed[slot] = tuple(
-            self.whole(shape[d]) if d in found.whole else span
-            for d, span in enumerate(self.needed[slot])
+    def hull(self, slot: int, within: Sequence[tuple[int, int]] | None) -> list[tuple[int, int]]:
+        """The box around what is needed of a member: by all tiles, or by those that meet a box of
+        the first sink. It has no sides if nothing is needed."""
+        spans, cells = self.needed.get(slot, ()), self.own[self._stage.sinks[0].slot]
+        meets = [(cell.start < b) & (a < cell.stop) for cell, (a, b) in zip(cells, within or ())]
+        chosen = np.broadcast_to(
+            reduce(np.logical_and, [x.length > 0 for x in spans] + meets, True), self.grid
         )
-        everything = tuple(map(self.whole, self.domain(slot)[len(shape) :]))
-        self.reduced[slot] = self.own[slot][len(shape) :] if slot in self.own else everything
-        spans = [*need, *self.reduced[slot]]
-        for d, extra in enumerate(found.reach):
-            spans[d] = self._span(spans[d].start, spans[d].stop + extra) if extra else spans[d]
-        return [
-            tuple(self.whole(n) if d is None else spans[d] for d, n in zip(dims, self.shapes[k]))
-            for dims, k in zip(found.operands, operands, strict=True)
-        ]
+        ends = (
+            [np.broadcast_to(end, self.grid)[chosen] for end in (x.start, x.stop)] for x in spans
+        )
+        return [(int(starts.min()), int(stops.max())) for starts, stops in ends if chosen.any()]
 
-    def _of_view(self, slot: int) -> list[Spans]:
+    def _infer(self, slot: int) -> None:
         step, operands = self._stage.members[slot - len(self._stage.inputs)]
-        need = self.needed[slot]
-        if type(step) is Patches:
-            found, count = local_pieces(step, self._rank), len(step.exchange.sources)
-            return [
-                self._of_pieces(need, [piece for piece in found if piece.operand == k])
-                for k in range(count + step.exchange.onto)
-            ]
-        if type(step) is not Compute:
-            return []
-        old, new = self.specs[operands[0]].shape, self.specs[slot].shape
-        shape = self.shapes[operands[0]]
-        spans = list(map(self.whole, shape))
-        if isinstance(step.kernel, Strided):
-            sources = step.kernel.sources(old, new)
-            for d in {*sources} - {None}:
-                assert d is not None
-                own = [need[k] for k, source in enumerate(sources) if source == d]
-                last = sum(span.first + span.length - 1 for span in own)
-                stop = np.where(math.prod(span.length > 0 for span in own), last + 1, 0)
-                spans[d] = self._span(sum(span.first for span in own), stop)
-        elif 0 not in shape:
-            for before, after in Reshape.groups(old, new):
-                lengths = [self.shapes[slot][d] for d in after]
-                found_spans = self._regrouped(
-                    [need[d] for d in after], lengths, [shape[d] for d in before]
-                )
-                for d, span in zip(before, found_spans, strict=True):
-                    spans[d] = span
-        return [tuple(spans)]
-
-    def _of_pieces(self, need: Spans, found: list[Piece]) -> Spans:
-        return tuple(
-            reduce(
-                self._joined,
-                (self._through(span, *side) for side in {x.sides[d] for x in found}),
-                self.whole(0),
+        indexing, box = self.indexing(slot), self.needed[slot]
+        if not is_view(step):
+            box = self.needed[slot] = tuple(
+                self.whole(indexing.domain[d]) if d in indexing.whole else span
+                for d, span in enumerate(box)
             )
-            for d, span in enumerate(need)
+            to_the_end = tuple(map(self.whole, indexing.domain[len(box) :]))
+            self.reduced[slot] = self.own[slot][len(box) :] if slot in self.own else to_the_end
+            box += self.reduced[slot]
+        self.asked[slot] = indexing.pull(box, self)
+        for operand, spans in zip(operands, self.asked[slot]):
+            # An operand that lies elsewhere along one dimension is not needed along any other.
+            if type(step) is Patches and not all(span.longest for span in spans):
+                spans = (self._span(0, 0),) * len(spans)
+            self.needed[operand] = tuple(map(self._joined, self.needed.get(operand, spans), spans))
+
+    def whole(self, old: Dim) -> Span:
+        return self._span(0, self._length(old))
+
+    def summed(self, sides: list[Span], extra: int, new: list[Dim], old: Dim) -> Span:
+        last = sum(span.first + span.length - 1 for span in sides) + extra
+        stop = np.where(math.prod(span.length > 0 for span in sides), last + 1, 0)
+        return self._span(sum(span.first for span in sides), stop)
+
+    def moved(self, side: Span, mapping: DimMap | None, new: Dim, old: Dim) -> Span:
+        """Only what lies on this rank counts, since the rest arrives in a halo."""
+        spans = (
+            self._through(side, to, range(start, start + step * length, step))
+            for (length,), start, (step,), to, _ in overlap(
+                old, self._part(old), new, self._part(new), mapping
+            )
         )
+        return reduce(self._joined, spans, self._span(0, 0))
+
+    def regrouped(self, sides: list[Span], new: list[Dim], old: list[Dim]) -> list[Span]:
+        after, before = list(map(self._length, new)), list(map(self._length, old))
+        if 0 in before or math.prod(after) != math.prod(before):  # the shard is empty
+            return list(map(self.whole, old))
+        return self._regrouped(sides, after, before)
+
+    def _part(self, dim: Dim) -> int:
+        return int(parts_by_rank(self._mesh, dim.axes)[self._rank]) if dim.axes else 0
+
+    def _length(self, dim: Dim) -> int:
+        return dim.lengths[self._part(dim)]
 
     def _through(self, span: Span, start: int, shown: range) -> Span:
         """What the part of `span` from `start` onwards shows."""

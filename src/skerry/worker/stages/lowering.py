@@ -4,8 +4,8 @@ import math
 
 import numpy as np
 
-from skerry.ops.products import ShortProduct
 from skerry.ops.reductions import Reduce
+from skerry.ops.thin_products import ShortProduct
 from skerry.plan.kernel import Pointwise, Shape, Strided, broadcast_labels
 from skerry.plan.stages import Patches, Stage, is_view
 from skerry.plan.steps import Compute, Generate

@@ -13,8 +13,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.ops.products import ShortProduct
 from skerry.ops.reductions import Reduce
+from skerry.ops.thin_products import ShortProduct
 from skerry.plan.kernel import Shape, ShapeDtype
 from skerry.worker.loops import products, reductions
 from skerry.worker.loops.cache import Request

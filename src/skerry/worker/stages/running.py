@@ -21,6 +21,7 @@ from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local, Patchwork
+from skerry.worker.rechecking import first_tile_twice
 from skerry.worker.spill import spill
 from skerry.worker.stages import forms
 from skerry.worker.stages.calls import KernelCall
@@ -220,7 +221,8 @@ class _Run:
         step, operands = stage.members[member]
         if type(step) is Compute:
             wanted = ShapeDtype(shapes[len(stage.inputs) + member], step.results[0].dtype)
-            return step.kernel.tiled([shapes[k] for k in operands], wanted)
+            function = step.kernel.tiled([shapes[k] for k in operands], wanted)
+            return first_tile_twice(function) if step.twice else function
         producer, opened = self._runner.producers[member], list[Any]()
 
         def produce(bounds: Sequence[int], blocks: list[Any], out: np.ndarray) -> None:
@@ -246,7 +248,9 @@ class _Streamed(Lazy):
         out, loops = np.empty(extent(box), self.dtype), self._runner.stage.sinks[0].loops
         if not out.size:
             return out
-        form, nest, run = self._run = self._run or self._start(out.shape)
+        if self._run is None or self._is_wasteful(self._run[0], out.shape):
+            self._run = self._start(out.shape)
+        form, nest, run = self._run
         ranges = [range(1)] * len(form.grid)
         for side, k in zip(box, loops):
             if k is not None:
@@ -268,6 +272,13 @@ class _Streamed(Lazy):
                 inside(out, relative(common, box))[...] = self._last[1][relative(common, tile)]
         return out
 
+    def _is_wasteful(self, form: Form, asked: tuple[int, ...]) -> bool:
+        """Whether the tiles are far thicker than a box, as they are for the next edge of a halo."""
+        stage = self._runner.stage
+        extents = (n if k is None else form.extents[k] for k, n in zip(stage.sinks[0].loops, asked))
+        computed = math.prod(map(max, extents, asked))
+        return stage.any_tiles and computed > 8 * math.prod(asked) + math.prod(stage.extents)
+
     def _start(self, first: tuple[int, ...]) -> tuple[Form, Nest, _Run]:
         """Readers mostly ask for blocks of one shape, so tiles are cut to suit the first."""
         stage, extents = self._runner.stage, self._runner.stage.extents
@@ -277,7 +288,8 @@ class _Streamed(Lazy):
                 if k is not None:
                     suited[k] = own[-1].stop - own[-1].start
             extents = tuple(suited)
-        form = self._runner.form(extents)
+        form, self._last = self._runner.form(extents), None
+        self._run = None  # which frees its scratch first
         nest = form.nest(self._runner.worker)
         blocks = self._runner.blocks(form, self._shards, self._arguments)
         return form, nest, _Run(self._runner, form, nest, blocks, self._arguments)

@@ -1,0 +1,65 @@
+"""From calls to terms. Common subexpressions are eliminated on the way."""
+
+from collections import Counter
+from functools import lru_cache
+
+from skerry.driver.passes.batch import Batch, Pick
+from skerry.driver.passes.terms import Term
+from skerry.layout import Spec
+from skerry.plan.steps import Compute, Step
+from skerry.plan.views import Reshape
+
+
+def build(batch: Batch) -> list[Term]:
+    """The term of each call. Calls that repeat one another have the same."""
+    terms: list[Term] = []
+    known: dict[object, Term] = {}
+    small, picks = batch.policy.small, Counter(k for call in batch.calls for k in call.operands)
+    for number, call in enumerate(batch.calls):
+        step, operands, origin = call.step, [terms[k] for k in call.operands], number
+        is_only_pick = type(step) is Pick and picks[call.operands[0]] == 1 and batch.fuse
+        if is_only_pick and (single := _only_result(operands[0].step, step)):
+            step, origin, operands = single, operands[0].call, operands[0].operands
+        # Work that is done once is also kept for longer, which a lean schedule cannot afford.
+        is_shared = batch.fuse and not batch.lean
+        key = _key(step, operands, batch.calls[origin].arguments) if is_shared else None
+        live, required = call.live and number not in batch.unkept, number in batch.required
+        term = known.get(key)
+        if term and not isinstance(step, Spec) and term.spec != step.results[0]:
+            step, operands, term = *_but_for_keepdims(step, operands, term), None
+        if term is None or ((live or required) and (term.live or term.required)):
+            term = Term(step, operands, origin, small)  # each live value has memory of its own
+            if key is not None:
+                known.setdefault(key, term)
+        term.live, term.required = term.live | live, term.required | required
+        term.seen, term.digested = term.seen | call.seen, term.digested | call.digested
+        term.transient = call.transient if live else term.transient
+        term.rematerialised |= number in batch.rematerialised
+        terms.append(term)
+    return terms
+
+
+def _but_for_keepdims(step: Step, operands: list[Term], twin: Term) -> tuple[Step, list[Term]]:
+    """A reduction that has been done with another shape of result need only be relabelled."""
+    (spec,) = step.results
+    is_same = twin.spec.dtype == spec.dtype and twin.spec.layout.size > 1
+    return (_relabelled(spec), [twin]) if is_same else (step, operands)
+
+
+def _key(step: Step | Spec, operands: list[Term], arguments: int) -> object:
+    if isinstance(step, Spec) or not step.shareable:
+        return None
+    if type(step) is Compute and step.kernel.reduces and len(operands) == 1:
+        return step.kernel, *operands
+    return step, *operands, arguments
+
+
+@lru_cache(maxsize=1024)
+def _relabelled(spec: Spec) -> Compute:
+    return Compute(Reshape(), (spec,))
+
+
+@lru_cache(maxsize=1024)
+def _only_result(step: Step, pick: Pick) -> Compute | None:
+    kernel = step.kernel.giving(pick.index) if type(step) is Compute else None
+    return Compute(kernel, pick.results) if kernel else None

@@ -1,0 +1,214 @@
+"""Bounds inference before tiles have a size: what a tile needs, as a function of the loops.
+
+Each dimension of each sink starts with a loop of its own, and loops that meet on a value become
+one. It is an estimate, for the largest shard. The workers find the exact boxes, so a poor one costs
+time or memory, and never an answer.
+"""
+
+import math
+from collections.abc import Sequence
+from enum import IntEnum
+from functools import lru_cache
+from typing import NamedTuple
+
+from skerry.driver.passes.terms import Kind, Term
+from skerry.layout import Dim, DimMap
+from skerry.layout.overlap import overlap
+
+
+class Price(IntEnum):
+    """What cutting a loop would cost. The cheapest are cut first."""
+
+    FREE = 0
+    CARRIED = 1  # a reduction goes on from tile to tile
+    MARGINS = 2  # neighbouring tiles compute some of the same elements
+    NEVER = 3  # some member would be computed whole for every tile
+
+
+class Loop:
+    def __init__(self, sink: Term, length: int, price: Price) -> None:
+        self.sinks, self.length, self.price = {sink}, length, price
+        self.extent, self.margin = length, 0
+        self._joined: Loop | None = None
+
+    @property
+    def root(self) -> "Loop":
+        loop = self
+        while loop._joined:
+            loop = loop._joined
+        return loop
+
+    @property
+    def count(self) -> int:
+        return -(-self.length // self.extent)
+
+    def join(self, other: "Loop") -> bool:
+        """Two dimensions of one sink cannot be cut as one."""
+        a, b = self.root, other.root
+        if a is not b and a.sinks.isdisjoint(b.sinks):
+            a.sinks |= b.sinks
+            a.length = a.extent = max(a.length, b.length)
+            a.price, b._joined = max(a.price, b.price), a
+        return self.root is other.root
+
+
+class Interval(NamedTuple):
+    """A tile from a to b needs from `a * scale + low` to `b * scale + high`, on each part."""
+
+    loop: Loop | None
+    size: int  # how much that is if the loop is not cut
+    scale: float = 1
+    low: tuple[float, ...] = (0,)
+    high: tuple[float, ...] = (0,)
+
+    @property
+    def margin(self) -> int:
+        if self.low is self.high and self.scale >= 1:
+            return 0
+        widest = max(0, *(high - low for high, low in zip(self.high, self.low)))
+        return int(widest) + (abs(self.scale) < 1)
+
+    @property
+    def extent(self) -> int:
+        loop = self.loop and self.loop.root
+        if loop is None or loop.extent == loop.length:
+            return self.size
+        return min(self.size, math.ceil(loop.extent * abs(self.scale)) + self.margin)
+
+
+Side = tuple[Interval, ...]  # one dimension: several, if it is a reshape of several
+Box = tuple[Side, ...]
+
+
+def elements(box: Box) -> int:
+    """In one tile."""
+    total = 1
+    for side in box:
+        length = 1
+        for interval in side:  # within a side that is longer than 1, the rest are whole
+            length *= interval.extent if length == 1 else interval.size
+        total *= length
+    return total
+
+
+def infer(
+    members: Sequence[Term], sinks: Sequence[Term]
+) -> tuple[dict[Term, Box], dict[Term, Box]]:
+    """What each sink has to itself in a tile, and what is needed of every term. Both end with the
+    dimensions that the term reduces."""
+    cells: dict[Term, Box] = {}
+    needs: dict[Term, Box] = {}
+    arithmetic, is_sink = _Arithmetic(), set(sinks)
+    for term in reversed(members):
+        indexing = term.map
+        dims, reduced = indexing.domain[: indexing.ndim], indexing.domain[indexing.ndim :]
+        whole = indexing.whole if term.kind is Kind.KERNEL else ()
+        rest = tuple(map(arithmetic.whole, reduced))
+        if term in is_sink:
+            cell = tuple(
+                arithmetic.whole(dim) if d in whole else _looped(term, dim, Price.FREE)
+                for d, dim in enumerate(dims)
+            )
+            if term not in needs:  # otherwise its readers need it finished
+                rest = tuple(_looped(term, dim, Price.CARRIED) for dim in reduced)
+            cells[term] = cell + rest
+            needs[term] = _joined(needs.get(term, cell), cell, dims)
+        box = needs[term]
+        if whole:
+            box = tuple(arithmetic.whole(dims[d]) if d in whole else x for d, x in enumerate(box))
+        box = needs[term] = box + rest if rest else box
+        for operand, asked in zip(term.data, indexing.pull(box, arithmetic)):
+            known = needs.get(operand, asked)
+            needs[operand] = _joined(known, asked, operand.spec.layout.dims)
+    return cells, needs
+
+
+def _looped(sink: Term, dim: Dim, price: Price) -> Side:
+    length = dim.longest
+    return (Interval(Loop(sink, length, price) if length > 1 else None, length),)
+
+
+def extended(side: Side, extra: int) -> Side:
+    *outer, last = side
+    high = tuple(end + extra for end in last.high)
+    return (*outer, last._replace(size=last.size + extra, high=high)) if extra else side
+
+
+class _Arithmetic:
+    def whole(self, old: Dim) -> Side:
+        return (Interval(None, old.longest),)
+
+    def summed(self, sides: list[Side], extra: int, new: list[Dim], old: Dim) -> Side:
+        return extended(sides[0], extra + sum(side[0].size - 1 for side in sides[1:]))
+
+    def moved(self, side: Side, mapping: DimMap | None, new: Dim, old: Dim) -> Side:
+        step, low, high, size = _offsets(old, new, mapping)
+        (interval, *more), parts = side, len(low)
+        if more or not step or len(interval.low) not in (1, parts):
+            return self.whole(old)
+        ends = [end * (parts // len(end)) for end in (interval.low, interval.high)]
+        low, high = (
+            tuple(a * step + b if math.isfinite(b) else b for a, b in zip(*pair))
+            for pair in zip(ends[:: 1 if step > 0 else -1], (low, high))
+        )
+        shifted = Interval(
+            interval.loop, 0, interval.scale * step, low, low if low == high else high
+        )
+        size = min(size, (interval.size - 1) * abs(step) + 1 + shifted.margin)
+        return (shifted._replace(size=size),)
+
+    def regrouped(self, sides: list[Side], new: list[Dim], old: list[Dim]) -> list[Side]:
+        intervals, sizes = [x for side in sides for x in side], [dim.longest for dim in old]
+        if len(old) == 1:
+            return [tuple(intervals)]
+        long = [x for x in intervals if x.size > 1]
+        if [x.size for x in long] == [n for n in sizes if n > 1]:
+            return [(long.pop(0),) if dim.longest > 1 else self.whole(dim) for dim in old]
+        # A stretch of the first new dimension takes whole rows.
+        inner = math.prod(x.size for x in intervals[1:])
+        scale = intervals[0].scale * inner / max(1, math.prod(sizes[1:]))
+        return [(Interval(intervals[0].loop, sizes[0], scale),), *map(self.whole, old[1:])]
+
+
+@lru_cache(maxsize=4096)
+def _offsets(
+    old: Dim, new: Dim, mapping: DimMap | None
+) -> tuple[int, tuple[float, ...], tuple[float, ...], int]:
+    """The step from one element to the next, or 0 if it varies; on each part, the least and the
+    greatest offset; and the most that any part spans."""
+    if old.axes not in ((), new.axes):
+        return 0, (0,), (0,), old.longest
+    by_part = [
+        overlap(old, part if old.axes else 0, new, part, mapping) for part in range(new.parts)
+    ]
+    steps = {run.source_steps[0] for runs in by_part for run in runs if run.shape[0] > 1} or {1}
+    step, low, high, size = steps.pop(), [], [], 1
+    for runs in by_part:
+        offsets = [run.source_start - step * run.target_start for run in runs]
+        low.append(min(offsets, default=math.inf))
+        high.append(max(offsets, default=-math.inf))
+        ends = [run.source_start + k * step for run in runs for k in (0, run.shape[0] - 1)]
+        size = max(size, max(ends, default=0) - min(ends, default=0) + 1)
+    return 0 if steps else step, tuple(low), tuple(high), size
+
+
+def _joined(a: Box, b: Box, dims: Sequence[Dim]) -> Box:
+    return a if a is b else tuple(map(_joined_side, a, b, dims))
+
+
+def _joined_side(a: Side, b: Side, dim: Dim) -> Side:
+    if a is b or a == b:
+        return a
+    joined = []
+    for x, y in zip(a, b):
+        parts = max(len(x.low), len(y.low))
+        alike = len(a) == len(b) and x.scale == y.scale and {len(x.low), len(y.low)} <= {1, parts}
+        if not alike or not (x.loop.join(y.loop) if x.loop and y.loop else x.loop is y.loop):
+            return (Interval(None, dim.longest),)
+        if (x.low, x.high) != (y.low, y.high):
+            low = tuple(map(min, *(z.low * (parts // len(z.low)) for z in (x, y))))
+            high = tuple(map(max, *(z.high * (parts // len(z.high)) for z in (x, y))))
+            x = x._replace(low=low, high=high)
+        size = max(x.size, y.size)
+        joined.append(x._replace(size=min(dim.longest, size + x.margin) if len(a) == 1 else size))
+    return tuple(joined)

@@ -1,0 +1,317 @@
+"""Liveness, and the one account of the memory that a batch takes.
+
+Last uses are found here, and they alone say who owns a buffer: an operand is donated to the last
+instruction that reads it, which may then write over it or release it as it is sent. Sizes are those
+of each value's largest shard, so no worker holds more.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+from skerry.driver.passes.batch import Batch, Pick
+from skerry.driver.passes.fusion import Unit
+from skerry.driver.passes.roots import Group
+from skerry.driver.passes.terms import Kind, Term
+from skerry.driver.passes.tiling import Tiling
+from skerry.plan.exchange import Exchange
+from skerry.plan.stages import Member, Patches, Sink, SlabExchange, Stage
+from skerry.plan.steps import Reading, Step
+from skerry.units import MiB
+
+_SLAB = 4 * MiB  # of an exchange's source, at a time, unless one row has more
+
+# Workers know a step again by its identity.
+_stage = lru_cache(maxsize=1024)(Stage)
+_slab_exchange = lru_cache(maxsize=256)(SlabExchange)
+
+
+class Scheduled(NamedTuple):
+    """One instruction, with slots where it will have names."""
+
+    step: Step
+    calls: tuple[int, ...]  # whose arguments and line each member has
+    operands: tuple[int, ...]
+    results: tuple[int, ...]
+    donated: tuple[int, ...]  # places among the operands
+    drops: tuple[int, ...]
+    level: int  # the bytes that a worker holds while it runs, less what it held before the batch
+
+
+class LiveRange(NamedTuple):
+    """The units during which a value is in memory."""
+
+    call: int
+    nbytes: int
+    start: int
+    stop: int
+    last_use: int
+    is_cheap: bool  # its readers could compute it for themselves
+
+
+class Schedule(NamedTuple):
+    instructions: list[Scheduled]
+    slots: int
+    held: list[tuple[int, int]]  # the calls that the workers held before, and their slots
+    kept: list[tuple[int, int]]  # those that they will hold as well
+    spent: list[int]  # those that they will hold no longer
+    passed: list[int]  # live calls that are computed, and not kept
+    foreign: list[tuple[int, int]]  # calls that only their digests can tell were made as before
+    deferred: list[int]  # live calls that are left until their files are read
+    leftovers: tuple[int, ...]  # slots that nothing reads
+    heights: list[int]  # the level of each unit
+    ranges: list[LiveRange]
+    fullest: int  # the call at the peak
+    spilled: frozenset[int]  # slots that go to disk: beforehand if they are held, or as results
+    written: int  # the bytes of those, on all workers
+    disk: int  # the most that they add to one worker's disk
+
+    @property
+    def peak(self) -> int:
+        return max(self.heights, default=0)
+
+
+class Account:
+    """A walk through the units in their order, with the values in `on_disk` spilled."""
+
+    def __init__(
+        self, batch: Batch, calls: Sequence[Term], units: list[Unit], on_disk: set[Term]
+    ) -> None:
+        self._batch, self._calls, self._units, self._on_disk = batch, calls, units, on_disk
+        stored = {x for unit in units for x in unit.results}
+        self._kept, self._staying = _kept(batch, calls, stored)
+        self._lenders = {x: unit.inputs for unit in units for x in unit.results if x.step.borrows}
+        self._last = {x: k for k, unit in enumerate(units) for x in self._needed_by(unit)}
+        self._held = [x for x in self._last if x.kind is Kind.HELD]
+        self._slots: dict[object, int] = {}
+        self._instructions: list[Scheduled] = []
+        self._unread: list[int] = []  # results that the next instruction drops
+
+        moved = [x for x in self._held if x in on_disk and x.call not in batch.on_disk]
+        self._spilled = set(map(self._slot, moved))
+        self._written = sum(x.spec.all_bytes for x in moved)
+        self._disk = self._most_disk = sum(x.nbytes for x in moved)
+        self._level = -self._disk
+        self.heights = [self._add(place, unit) for place, unit in enumerate(units)]
+
+    @property
+    def lives(self) -> dict[Term, slice]:
+        """The units during which each value is in memory."""
+        starts = dict.fromkeys(self._held, 0)
+        starts |= {x: k for k, unit in enumerate(self._units) for x in unit.results if x.nbytes}
+        return {
+            x: slice(
+                start, len(self._units) if x in self._staying else self._last.get(x, start) + 1
+            )
+            for x, start in starts.items()
+            if x not in self._on_disk
+        }
+
+    def schedule(self, cheap: set[Term]) -> Schedule:
+        calls, units, slot = self._calls, self._units, self._slot
+        computed = {x for unit in units for x in unit.members}
+        computed.update(x for unit in units for lazy, _ in unit.lazy.values() for x in lazy.members)
+        kept = set(self._kept)
+        live = [k for k, call in enumerate(self._batch.calls) if call.live and k not in kept]
+        owners = {calls[k]: k for k in self._kept}
+        fullest = units[self.heights.index(max(self.heights))].members[-1].call if units else 0
+        return Schedule(
+            instructions=self._instructions,
+            held=[(x.call, slot(x)) for x in self._held],
+            kept=[(k, slot(calls[k])) for k in self._kept],
+            spent=[x.call for x in self._held if x not in self._staying],
+            passed=[k for k in live if calls[k] in computed],
+            foreign=[(k, slot(x)) for x, k in self._foreign(computed, owners).items()],
+            deferred=[k for k in live if calls[k].is_deferred],
+            leftovers=tuple(self._unread),
+            slots=len(self._slots),
+            heights=self.heights,
+            ranges=[
+                LiveRange(owners.get(x, x.call), x.nbytes, life.start, life.stop, last, x in cheap)
+                for x, life in self.lives.items()
+                for last in [self._last.get(x, life.start - 1)]
+            ],
+            fullest=fullest,
+            spilled=frozenset(self._spilled),
+            written=self._written,
+            disk=self._most_disk,
+        )
+
+    def _foreign(self, computed: set[Term], owners: dict[Term, int]) -> dict[Term, int]:
+        """What a user's function made, or if that is not stored whole, what is kept of it."""
+        stored, places = {x for unit in self._units for x in unit.results}, dict[Term, int]()
+        tainted = set[Term]()
+        if not any(x.step.foreign or x.digested for x in computed | stored):
+            return places
+        for k, term in enumerate(self._calls):
+            places.setdefault(term, k)
+        checked = {}
+        for term in sorted(computed | stored, key=lambda x: x.index):
+            is_picked = type(term.step) is Pick and term.operands[0].step.foreign
+            if term in stored and term in places and (term.step.foreign or is_picked):
+                checked[term] = places[term]
+            elif term.step.foreign or not tainted.isdisjoint(term.operands):
+                tainted.update([term] * (len(term.results) == 1))
+            if term in owners and (term in tainted or term.digested):
+                checked[term] = owners[term]
+        return checked
+
+    def _slot(self, key: object) -> int:
+        return self._slots.setdefault(key, len(self._slots))
+
+    def _needed_by(self, unit: Unit) -> list[Term]:
+        """Its inputs, and the values whose memory those have borrowed."""
+        return unit.inputs + [y for x in unit.inputs for y in self._lenders.get(x, ())]
+
+    def _add(self, place: int, unit: Unit) -> int:
+        """Emit a unit's instructions, and give the level while it runs."""
+        on_disk, last, term = self._on_disk, self._last, unit.members[-1]
+        spills, needed = not on_disk.isdisjoint(unit.results), self._needed_by(unit)
+        dying = [x for x in dict.fromkeys(needed) if last[x] == place and x not in self._staying]
+        lent = needed if term.step.borrows else needed[len(unit.inputs) :]
+        free = [x for x in dying if x.nbytes and x not in lent and (x in on_disk) == spills]
+        drops, self._unread = [*self._unread, *map(self._slot, dying)], []
+        is_stage = unit.is_stage and len(unit.members) + (not term.step.produces) > 1
+        instruction, added, scratch = (self._stage if is_stage else self._whole)(unit, free)
+        if spills:
+            results = instruction.step.results
+            self._spilled.update(instruction.results)
+            self._written += sum(x.all_bytes for x in results)
+            self._most_disk = max(self._most_disk, self._disk + sum(x.shard_bytes for x in results))
+        height = self._level + scratch + (0 if spills else added)
+        drops += instruction.drops
+        self._instructions.append(instruction._replace(drops=tuple(drops), level=height))
+
+        unused = [x for x in unit.results if x not in last and x not in self._staying and x.results]
+        self._unread += map(self._slot, unused)
+        for sign, terms in ((1, unit.results), (-1, dying + unused)):
+            self._level += sign * sum(x.nbytes for x in terms if x not in on_disk)
+            self._disk += sign * sum(x.nbytes for x in terms if x in on_disk)
+        return height
+
+    def _stage(self, unit: Unit, free: list[Term]) -> tuple[Scheduled, int, int]:
+        """The instruction, the bytes that its results add, and its scratch."""
+        aliases = _aliases(unit, free)
+        over = tuple(unit.inputs.index(aliases[x]) if x in aliases else None for x in unit.results)
+        rings = sum(unit.tiling.aliases[x][given] for x, given in aliases.items())
+        stage = _staged(unit.members, unit.inputs, unit.sinks, unit.tiling, over, rings)
+        instruction = Scheduled(
+            stage,
+            tuple(x.call for x in unit.members),
+            tuple(map(self._slot, unit.inputs)),
+            tuple(map(self._slot, unit.results)),
+            tuple(k for k in over if k is not None),
+            (),
+            0,
+        )
+        return instruction, sum(x.nbytes for x in unit.results if x not in aliases), stage.scratch
+
+    def _whole(self, unit: Unit, free: list[Term]) -> tuple[Scheduled, int, int]:
+        """Likewise. Each lazy operand is an instruction of its own, which only sets it up."""
+        (term,), lazy = unit.members, unit.lazy
+        step, operands, freed, drops, scratch = term.step, [], {}, list[int](), 0
+        reads = [lazy[x][0].inputs if x in lazy else [x] for x in term.operands]
+        uses = Counter(x for inputs in reads for x in inputs)
+        for place, (x, inputs) in enumerate(zip(term.operands, reads, strict=True)):
+            base = x.base if x in lazy else x
+            if inputs == [base] and base in free and uses[base] == 1:
+                freed[place] = base.nbytes
+            operands.append(self._slot((term, place) if x in lazy else x))
+            if x in lazy:
+                drops.append(operands[-1])
+                scratch += self._set_up(x, *lazy[x], operands[-1])
+                step = _in_slabs(step, x, *lazy[x])
+        results = self._results(unit)
+        added = 0 if step.borrows else sum(x.shard_bytes for x in step.results)
+        added -= step.reuses([None if x in lazy else x.spec for x in term.operands], freed)
+        ends = tuple(operands), tuple(results), tuple(freed), tuple(drops)
+        return Scheduled(step, (term.call,), *ends, 0), added, scratch + step.scratch
+
+    def _set_up(self, term: Term, group: Group, tiles: Tiling, slot: int) -> int:
+        """Emit a lazy operand, and give its scratch."""
+        stage = _staged(group.members, group.inputs, [term], tiles, (None,), lazy=True)
+        calls, given = tuple(x.call for x in group.members), tuple(map(self._slot, group.inputs))
+        self._instructions.append(Scheduled(stage, calls, given, (slot,), (), (), self._level))
+        return stage.scratch
+
+    def _results(self, unit: Unit) -> list[int]:
+        (term,) = unit.members
+        if len(term.results) < 2:
+            return [self._slot(term) for _ in term.results]
+        picks = {x.step.index: x for x in unit.results if type(x.step) is Pick}
+        slots = [self._slot(picks.get(k, (term, "result", k))) for k in range(len(term.results))]
+        self._unread += [slot for k, slot in enumerate(slots) if k not in picks]
+        return slots
+
+
+def _in_slabs(step: Step, source: Term, group: Group, tiles: Tiling) -> Step:
+    """An exchange whose source is not stored sends a few turns of its outermost loop a round."""
+    is_computed = source.base in group.members and not source.base.step.uniform
+    if type(step) is not Exchange or step.reading is not Reading.SHARDS or not is_computed:
+        return step
+    dims, loops = source.spec.layout.dims, tiles.loops[source]
+    cut = [
+        (k, d) for d, k in enumerate(loops) if k is not None and tiles.extents[k] < dims[d].longest
+    ]
+    loop, d = min(cut, default=(None, 0))
+    extent = dims[d].longest if loop is None else tiles.extents[loop]
+    turn = source.nbytes * extent // dims[d].longest
+    return _slab_exchange(step, d, min(dims[d].longest, extent * max(1, _SLAB // max(1, turn))))
+
+
+def _kept(batch: Batch, calls: Sequence[Term], stored: set[Term]) -> tuple[list[int], set[Term]]:
+    """The calls that are kept for the first time, and every term that outlives the batch. A live
+    value that is not stored keeps the nearest that are."""
+    kept, staying = [], set[Term]()
+    needed = {k for k, call in enumerate(batch.calls) if call.live}
+    needed.update(k for k in batch.required if calls[k].results)
+    owners = {calls[k]: k for k in sorted(needed - batch.unkept)}
+    for k in reversed(range(len(calls))):
+        if k in needed:
+            term = calls[k]
+            is_owner = k not in batch.unkept and owners.setdefault(term, k) == k
+            if is_owner and term.kind is Kind.HELD:
+                staying.add(term)
+            elif is_owner and term in stored and len(term.results) == 1:
+                staying.add(term)
+                kept.append(k)
+            if term not in staying or not is_owner or term.step.borrows:
+                needed.update(batch.calls[k].operands)
+    return kept, staying
+
+
+def _aliases(unit: Unit, dying: list[Term]) -> dict[Term, Term]:
+    """The input that each result is written over. An assignment goes over its own target if it can,
+    as then only its window is written."""
+    free, chosen = list(dying), {}
+    for sink in sorted(unit.results, key=lambda x: type(x.step) is not Patches):
+        target, rings = sink, unit.tiling.aliases[sink]
+        while type(target.step) is Patches and target in unit.members and target.data:
+            target = target.data[-1]
+        if able := [x for x in rings if x in free]:
+            chosen[sink] = target if target in able else min(able, key=rings.__getitem__)
+            free.remove(chosen[sink])
+    return chosen
+
+
+def _staged(
+    members: list[Term],
+    inputs: list[Term],
+    sinks: list[Term],
+    tiles: Tiling,
+    over: tuple[int | None, ...],
+    rings: int = 0,
+    lazy: bool = False,
+) -> Stage:
+    slots = {term: k for k, term in enumerate((*inputs, *members))}
+    return _stage(
+        tuple(x.spec for x in inputs),
+        tuple(Member(x.step, tuple(slots[y] for y in x.operands)) for x in members),
+        tuple(Sink(slots[x], tiles.loops[x]) for x in sinks),
+        tiles.extents,
+        over,
+        tiles.scratch + rings,
+        lazy,
+        lazy and tiles.is_free,
+    )

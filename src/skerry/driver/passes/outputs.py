@@ -1,0 +1,118 @@
+"""Which live values a batch computes: its outputs. The rest stay pending, and keep their operands.
+
+Work starts without being asked for, so the answer is mostly all of them. The exceptions are values
+that cost nothing to leave, values too large to keep, and files that nothing has asked to read.
+"""
+
+from collections.abc import Sequence
+
+from skerry.driver.passes.batch import Batch
+from skerry.driver.passes.terms import Kind, Term, shares_needed
+
+_PARTLY = 0.5  # a file of which less is needed is not being read through
+
+
+def choose(batch: Batch, terms: Sequence[Term]) -> list[Term]:
+    """Mark the outputs, and give them."""
+    outputs = [term for term in terms if term.required]
+    files, pinned = _unread_files(terms), _dead_operands(terms)
+    being_read = _read_through(terms, outputs)
+    covered: set[Term] = set()  # elementwise steps on the way to an output of their own size
+    for term in reversed(terms):
+        if term.live and not term.transient and term.kind is not Kind.HELD:
+            is_free = term in covered and not term.seen and len(pinned[term]) <= 1
+            is_wanted = _is_wanted(term, batch, files[term], being_read, is_free)
+            if is_wanted and (stored := _what_to_store(term)) and not stored.rematerialised:
+                stored.is_output = True
+                outputs.append(stored)
+        term.is_output |= term.required
+        if term.is_pointwise and not term.step.may_raise and (term.is_output or term in covered):
+            covered.update(
+                x for x in term.operands if x.is_pointwise and x.elements == term.elements
+            )
+    return outputs + _load(terms, outputs)
+
+
+def _is_wanted(
+    term: Term, batch: Batch, files: frozenset[Term], being_read: set[Term], is_free: bool
+) -> bool:
+    """It `is_free` if it can be computed later at no cost, and with nothing else kept for that."""
+    if files and not batch.everything:
+        # One pass over a large file need not be followed by another.
+        is_worth_room = term.nbytes <= batch.spare and (
+            term.seen or term.nbytes <= batch.policy.large
+        )
+        term.is_deferred = is_worth_room and not _is_file(term)
+        return is_worth_room and files <= being_read
+    if _is_file(term):
+        return batch.everything and not files
+    return batch.everything or not batch.fuse or not (is_free or term.step.uniform)
+
+
+def _read_through(terms: Sequence[Term], outputs: list[Term]) -> set[Term]:
+    """The files, and their rearrangements, of which `outputs` need most."""
+    if not any(term.step.is_file or term.step.stays_loaded for term in terms):
+        return set()
+    shares = shares_needed(terms, outputs, lambda term: term.indexing is not None)
+    return {term for term, share in shares.items() if share > _PARTLY and _is_file(term)}
+
+
+def _load(terms: Sequence[Term], outputs: list[Term]) -> list[Term]:
+    """A saved array of which most is needed is loaded at once, and kept if it is live. This gives
+    those new outputs."""
+    loads = [x for x in terms if _origin(x).step.stays_loaded and not x.rematerialised]
+    needed, kept = _read_through(terms, outputs) if loads else (), []
+    for term in (x for x in loads if x in needed):
+        if term.live and not (term.is_output or term.transient) and term.base is term:
+            term.is_output = True
+            kept.append(term)
+    for term in loads:
+        if term.step.at_once and term in needed:
+            term.become(term.step.at_once, (), 0)
+    return kept
+
+
+def _what_to_store(term: Term) -> Term | None:
+    """As in NumPy, a live view takes no memory of its own."""
+    base = term.base
+    if base is term:
+        return term
+    if base.kind is Kind.HELD or base.live or base.step.uniform:
+        return None
+    return term if base.dwarfs(term) else base
+
+
+def _origin(term: Term) -> Term:
+    while term.operands and (term.kind is Kind.VIEW or term.exchange):
+        term = term.operands[0]
+    return term
+
+
+def _is_file(term: Term) -> bool:
+    """Whether it is no more than a file's elements, rearranged."""
+    step = _origin(term).step
+    return step.is_file or step.stays_loaded
+
+
+def _unread_files(terms: Sequence[Term]) -> dict[Term, frozenset[Term]]:
+    """Those beneath each term. Saved arrays do not count, since work on them is started unasked."""
+    files: dict[Term, frozenset[Term]] = {}
+    for term in terms:
+        is_file = term.step.is_file and not term.step.stays_loaded
+        files[term] = frozenset([term] * is_file).union(*(files[x] for x in term.operands))
+    return files
+
+
+def _dead_operands(terms: Sequence[Term]) -> dict[Term, frozenset[Term]]:
+    """The large arrays that only an elementwise term would keep alive, if it were left pending."""
+    pinned: dict[Term, frozenset[Term]] = {}
+    for term in terms:
+        arrays: frozenset[Term] = frozenset()
+        for x in term.operands if term.is_pointwise or term.kind is Kind.VIEW else ():
+            if x.is_pointwise or x.kind is Kind.VIEW:
+                arrays |= pinned[x]
+            elif not x.live and not term.dwarfs(x):
+                arrays |= {x}
+        # Two are enough to settle it, and a long formula must not make this slow.
+        pinned[term] = arrays if len(arrays) <= 2 else frozenset(list(arrays)[:2])
+    return pinned

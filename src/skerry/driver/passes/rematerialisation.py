@@ -1,0 +1,51 @@
+"""Marking the values that each reader is to compute for itself, so that they are never stored.
+
+A value that is larger than the limit could only be stored on disk, and reading a file again costs
+less than that. But a loop's arrays must not be computed from its very start on every turn, so a
+value whose recipe has grown long is spilled after all, and later recipes start from it.
+"""
+
+from collections.abc import Sequence
+
+from skerry.driver.passes.batch import Batch
+from skerry.driver.passes.terms import Kind, Term
+from skerry.plan.steps import rechecked
+
+_LONGEST_RECIPE = 64  # steps
+
+
+def mark(terms: Sequence[Term], batch: Batch) -> None:
+    if not (batch.lean or batch.rematerialised or any(x.nbytes > batch.limit for x in terms)):
+        return
+    cheap, free = recomputable(terms, batch), _from_what_stays(terms) if batch.lean else ()
+    for term in terms:
+        is_wanted = term.rematerialised or term.nbytes > batch.limit or term in free
+        term.rematerialised = is_wanted and term in cheap and batch.fuse
+        if term.rematerialised:
+            term.step = rechecked(term.step)
+
+
+def recomputable(terms: Sequence[Term], batch: Batch) -> set[Term]:
+    """A reduction is left out, since a reader would go through all its terms for every tile."""
+    recipes: dict[Term, frozenset[Term]] = {}  # the large values from which each is computed
+    cheap = {x for x in terms if x.step.stays_loaded and not x.required}
+    for term in terms:
+        if not term.is_staged or term.required or term.digested or term.is_reduction:
+            continue
+        recipe = frozenset([term] * batch.may_spill).union(
+            *(recipes.get(x, ()) for x in term.operands if not term.dwarfs(x))
+        )
+        if len(recipe) <= _LONGEST_RECIPE:
+            cheap.add(term)
+        if term in cheap or not (term.live or len(term.readers) > 1):
+            recipes[term] = recipe
+    return cheap
+
+
+def _from_what_stays(terms: Sequence[Term]) -> set[Term]:
+    """Computing these again keeps no other large value alive for any longer."""
+    free = {x for x in terms if x.kind is Kind.HELD and x.live}
+    for term in terms:
+        if term.is_staged and all(x in free or term.dwarfs(x) for x in term.operands):
+            free.add(term)
+    return free

@@ -1,0 +1,83 @@
+"""Making room for a batch among the values that the workers hold already.
+
+The passes know only the batch. A stored value that it does not read can be evicted, if it can be
+read again, or else moved to disk.
+"""
+
+from skerry.driver import interrupts, sites
+from skerry.driver.graph import Graph, Node
+from skerry.driver.ledger import Ledger
+from skerry.driver.passes.batch import Batch
+from skerry.driver.passes.fitting import fit, only_required
+from skerry.driver.passes.liveness import Schedule
+from skerry.driver.passes.schedule import forget_stages, schedule
+from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
+from skerry.errors import PlanError
+
+
+def with_resources(
+    graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node], has_files: bool
+) -> Batch:
+    if ledger.limit is None:
+        return batch
+    batch = batch._replace(limit=ledger.limit, may_spill=ledger.disk is not None)
+    if graph.disk_bytes:
+        batch = batch._replace(on_disk=frozenset(k for k, x in enumerate(nodes) if x.on_disk))
+    if has_files:  # it is rounded, so that it seldom makes one turn of a loop differ from the last
+        batch = batch._replace(spare=1 << ((ledger.limit - graph.nbytes) // 4).bit_length() >> 1)
+    return batch
+
+
+def make_room(
+    graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node]
+) -> tuple[Batch, Schedule, list[Node]]:
+    """The batch as it will run, its schedule, and the other stored nodes that must go to disk.
+    If nothing fits, it raises `PlanError` and has changed nothing."""
+    try:
+        planned = schedule(batch)
+        if graph.nbytes + planned.peak <= batch.limit or not planned.instructions:
+            return batch, planned, []
+        return _fitted(graph, ledger, batch, nodes)
+    finally:
+        forget_stages()
+
+
+def _fitted(
+    graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node]
+) -> tuple[Batch, Schedule, list[Node]]:
+    inside, idle = set(nodes), list[Node]()
+    spare = [x for x in graph.stored if x.rereadable and not x.on_disk and x not in inside]
+    rereadable = {k for k, node in enumerate(nodes) if node.rereadable}
+    room = batch.limit - graph.nbytes + sum(node.nbytes for node in spare)
+    for wished in dict.fromkeys([batch, only_required(batch)]) if batch.may_spill else ():
+        fitted, planned = fit(wished, room, rereadable)
+        idle = _to_disk(graph, nodes, planned, planned.peak - room, batch.limit)
+        moved = sum(node.nbytes for node in idle)
+        on_disk = graph.disk_bytes + planned.disk + moved
+        if planned.peak - room - moved <= SLACK and on_disk <= (ledger.disk or 0):
+            break
+    else:
+        (fitted, planned), idle = fit(batch._replace(may_spill=False), room, rereadable), []
+        if planned.peak > room and planned.instructions:
+            node = nodes[planned.fullest]
+            error = ledger.refusal(node.step, graph.nbytes + planned.peak, graph.nbytes)
+            raise PlanError(f"{error}\n  caused by {sites.describe(node.site)}")
+    limit = batch.limit + sum(node.nbytes for node in idle)
+    for node in sorted(spare, key=lambda node: -node.nbytes):
+        if graph.nbytes + planned.peak > limit:
+            with interrupts.held_back():
+                graph.evict(node)
+    return fitted, planned, [node for node in idle if node.name is not None]
+
+
+def _to_disk(
+    graph: Graph, nodes: list[Node], planned: Schedule, excess: int, limit: int
+) -> list[Node]:
+    """The largest values that the schedule does not read, until they make up the excess."""
+    read, inside, chosen = {nodes[k] for k, _ in planned.held}, set(nodes), []
+    for node in sorted(graph.stored, key=lambda node: -node.nbytes) if planned.instructions else ():
+        is_idle = not (node.on_disk or node in read) and (node in inside or not node.rereadable)
+        if excess > 0 and is_idle and node.nbytes * NEGLIGIBLE > limit:
+            excess -= node.nbytes
+            chosen.append(node)
+    return chosen

@@ -1,0 +1,11 @@
+from collections.abc import Iterator
+
+import pytest
+
+import skerry as sk
+
+
+@pytest.fixture
+def dry() -> Iterator[sk.Mesh]:
+    with sk.Mesh(4, dry_run=True) as mesh:
+        yield mesh
