@@ -160,8 +160,10 @@ def test_a_file_larger_than_the_mesh(tmp_path):
         x = sk.open_zarr(tmp_path)
         assert_array_equal(x[99:104, 5, 5].to_numpy(), [0, 1, 1, 1, 0])
         assert float(x.sum()) == 3 * 512 * 512
-        with pytest.raises(sk.PlanError, match="memory_limit"):
-            x.redistribute((sk.Shard(1),))
+        moved = x.redistribute((sk.Shard(1),))  # of which a selection would fit
+        assert float(moved[101].max()) == 1
+        with pytest.raises(sk.PlanError, match=r"(?s)memory_limit.*moved = x.redistribute"):
+            moved.sum().item()
         assert float(x[101].max()) == 1
         assert mesh.stats().peak_bytes < 24e6
 

@@ -71,7 +71,8 @@ def test_a_refusal_names_the_users_line_and_has_no_traceback(tmp_path):
 def test_explain_starts_no_worker_even_for_a_script_that_opens_a_mesh(tmp_path):
     own = "import skerry as sk; sk.Mesh((16, 32), cluster='192.0.2.1').__enter__(); "
     words = "explain", "600000", "--mesh", "16x32", "--costliest-first", "--top", "1"
-    for script in (JOB, own + JOB):
+    job = JOB.replace("sk.ones", "sk.random.default_rng(0).random")  # ones need not be moved
+    for script in (job, own + job):
         done = skerry(tmp_path, script, *words)
         assert done.returncode == 0, done.stderr
         assert re.search(r"job.py:6  y = x \+ x.T\n(.*\n)?.* all-to-all +2.\d+ TiB", done.stdout)
@@ -105,8 +106,8 @@ def test_saves_and_reads_have_bars_in_a_notebook(tmp_path, monkeypatch, capsys):
     with sk.Mesh(2, store=f"file://{tmp_path}") as mesh:
         sk.save(x := sk.ones((2048, 1024)), "ones")
         x.to_numpy()
-        loaded = sk.load("ones")  # noqa: F841  Dropping it would send another batch.
-        mesh.wait()
+        loaded = sk.load("ones")
+        mesh._program.compute([loaded._value])  # a wait would send another batch after it
         session = mesh._supervisor.current
         while sum(r.filed for r in session.readings) != 2**24:
             assert not mesh._closing.wait(0.1)  # hosts report once a second

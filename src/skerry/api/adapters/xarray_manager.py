@@ -85,7 +85,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         ]
 
     def compute(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
-        if len(ours := [x for x in data if isinstance(x, Array)]) > 1:
+        if len(ours := [x for x in data if isinstance(x, Array) and x.dtype.kind not in "mM"]) > 1:
             compute_together(ours)
         return tuple(_inside(x, lambda array: np.asarray(array.compute(**kwargs))) for x in data)
 

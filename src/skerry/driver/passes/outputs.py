@@ -19,7 +19,7 @@ def choose(batch: Batch, terms: Sequence[Term]) -> list[Term]:
     being_read = _read_through(terms, outputs)
     covered: set[Term] = set()  # elementwise steps on the way to an output of their own size
     for term in reversed(terms):
-        if term.live and not term.transient and term.kind is not Kind.HELD:
+        if term.live and not (term.transient or term.required or term.kind is Kind.HELD):
             is_free = term in covered and not term.seen and len(pinned[term]) <= 1
             is_wanted = _is_wanted(term, batch, files[term], being_read, is_free)
             if is_wanted and (stored := _what_to_store(term)) and not stored.rematerialised:
