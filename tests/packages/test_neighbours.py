@@ -124,6 +124,17 @@ def test_without_dask_xarray_does_not_choose_us_unasked(tmp_path):
     )
 
 
+def test_xarray_is_adjusted_if_it_first_meets_us_inside_a_quantity():
+    run(
+        """
+        import pint_xarray, xarray as xr, skerry as sk
+        with sk.Mesh(2, dry_run=True):
+            x = xr.DataArray(pint_xarray.unit_registry.Quantity(sk.ones(4), "m"), dims="x")
+            assert isinstance(x.chunk(x=2).data.magnitude, sk.Array)
+        """
+    )
+
+
 def test_dasks_functions_name_the_line_that_they_need():
     run(
         """

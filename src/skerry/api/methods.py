@@ -19,7 +19,7 @@ from numpy.typing import DTypeLike
 
 from skerry.api import adapters, tracebacks
 from skerry.api import namespace as sk
-from skerry.api.array import Array
+from skerry.api.array import Array, is_called_by
 from skerry.api.calls import operation
 from skerry.api.files import persist
 from skerry.api.functions.creation import in_order
@@ -312,11 +312,11 @@ _array_function = tracebacks.shorten(dict(vars(Methods)))["__array_function__"]
 
 class _NoticingXarray:
     """`Array.__array_function__`. xarray looks for that on whatever it is given, and so tells us
-    that it is time to adjust it."""
+    that it is time to adjust it. So does Pint, whose quantities would hide us from xarray."""
 
     def __get__(self, array: Array | None, owner: type) -> Any:
-        is_first = array is not None and not adapters.for_xarray.stays_on
-        if is_first and sys._getframe(1).f_globals.get("__name__", "").startswith("xarray."):
+        is_first = not adapters.for_xarray.stays_on and "xarray" in sys.modules
+        if is_first and (is_called_by("xarray") or is_called_by("pint")):
             adapters.for_xarray.turn_on(for_good=True)
         return _array_function.__get__(array, owner)
 
