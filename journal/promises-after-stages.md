@@ -37,7 +37,7 @@ Each has a test that failed before its fix. None was a wrong value or a lost sav
 | A silent store was reported **after 48 s, or 67 s** for machines' disks, when one read stood behind eight lazy loads. Each waited anew | By reading | All the loads that a worker has before it wait once | `test_found_by_chaos.py`, long form |
 | **Ctrl-C was swallowed** by the finaliser of a mailbox, and could be by a pin's | In a lane's log | Neither runs any Python | `test_ctrl_c.py` |
 
-## Left open
+## Left open, and since closed
 
 - **A version that only a pin keeps is not repaired.** If one disk loses its copies, and later another is
   lost or away, a job that needs it cannot recover. saving.md says so, but most long campaigns met it.
@@ -133,4 +133,32 @@ message about memory. The disks are 160 MiB again. Nobody else has read these th
 
 With them, on the last code of the round, `python -m tests.chaos.campaign --lanes local local mpi s3 cluster slurm --faults 70`
 (seed 797121) struck 78 faults in 4,325 calls, with no violation. The slowest error took 20.1 s. Three calls met the open limit.
-The earlier, longer campaigns had the looser checker, and why two of their disks filled is still not known.
+The earlier, longer campaigns had the looser checker, and why two of their disks filled was not known; see below.
+
+## With no excuses
+
+Versions that only pins keep are now repaired, so `is_worn_out` is gone. About one large program in a hundred is rightly refused with
+4 MiB, so that exception stays, but is counted, and needs a transform and more than the documented workspace. The line about cancelled work
+is news only after a call has raised. The checker also looks for leaks: with unpinning taken out of the library, one lane reported both its drivers.
+A second reader found every rule as strict or stricter. The leak checks see no files in an S3 lane, and failed writes of files are not checked at all.
+
+**Why two disks filled.** We had guessed pinned versions, or a leak. The old campaign, run as one lane at `b86cd0c`, filled them again, while
+one disk's bytes were sorted every 5 s by what kept them. At the fullest, of 143 MiB, 58 were current versions, 7 pinned and 6 checkpoints, and 71
+were the harness's own old copy of all that. Pins never took more than 30. Each driver that replaced a killed one had saved four new lasting names, 73 in all,
+and nobody loaded the old ones again. A driver now takes over its predecessor's names. That checks the saves of dead drivers too, but
+makes fewer first saves of a new name late in a lane. The disks stay at 160 MiB, and the same campaign left at least 64 MiB free.
+
+These ran on a computer with 20 to 115 processes waiting for its 32 cores. "Kills" is `--only interrupt kill_worker interrupt kill_driver
+kill_worker_and_its_successor`, which is our reading of the campaign that failed; its exact command was not recorded.
+
+| Code | Lanes | Seed | Faults | Reports |
+|---|---|---|---|---|
+| `b86cd0c` | 2 local, kills | 753873 | 95 | None, with 25 MiB left |
+| `b86cd0c` | 1 local, kills | 753873 | 96 | 8 saves found no room |
+| With the store's fixes | 2 local, kills | 753873 | 95 | None |
+| The same | 1 local, kills | 753873 | 95 | None |
+| The same | Local, S3, Ray, Slurm | 960588 | 74 | None |
+| The same | Ray, Slurm: lost machines and disks | 496861 | 36 | None |
+| `044a002`, where survivors keep their shards | 2 local, Ray | 228886 | 74 | 2: such survivors passed for workers that had outlived their mesh |
+| The same, with a first try at that rule | 2 local, Ray | 228886 | 73 | 1 of the same |
+| `d93ecda`, whose checker knows of them | 2 local, Ray | 228886 | 73 | None |
