@@ -44,6 +44,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [How xarray is plugged in](xarray.md)
 - [Checking the user's collectives](local-map-roll-call.md)
 - [Arrays between the driver and its own machine's workers](transfers.md)
+- [Patching other packages only on request](patches-on-request.md)
 
 ## Files and the store
 
@@ -77,6 +78,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [The live page and the bars ride on the heartbeat](live-page.md)
 - [A documentation site whose examples run](documentation.md)
 - [Checking the pages against the code](checking-the-docs.md)
+- [Help that is generated, and other packages' tests](generated-help.md)
 
 ## Measurements
 
