@@ -62,3 +62,25 @@ subtraction, and to be written.
 **Not done.** `dask-array` with `frisky` was not tried, and nothing was run from S3 or on several machines. A worker does
 not read ahead, so its reading, computing and writing take turns. Without flox, xarray still reduces one group at a time.
 Under a limit of a few slabs, a formula of a file can be refused for its chunks' room, where reading it into a spilled array first would do.
+
+## Reading ahead and writing behind
+
+A worker fetched a chunk, asked the store for its stamp, decoded it, computed, compressed and wrote, each in turn. With a
+store that takes 30 ms to answer, it mostly waited.
+
+Decoding in threads was not built: there is a worker for each core, so that would only cost memory, and the netCDF library
+allows one thread. What is fetched ahead is the stored bytes. For files the system's cache holds them, on a hint. For other stores
+threads do. No plan counts these buffers, so they take at most a quarter of the memory that is unused, and none if none is.
+
+zarr's pipeline took 6.6 ms for a chunk of 1 MB that zstd decodes in 1.8 ms, so plain chunks now go round it (`io/formats/plain.py`).
+
+One GiB in chunks of 1 MB, on four workers and a busy machine, the better of two runs:
+
+| | Before | After |
+|---|---|---|
+| A sum, from a local disk | 1.76 s | 1.12 s |
+| `x + 1`, from a local disk to a local disk | 5.12 s | 3.08 s |
+| A sum, with 30 ms added to each request | 7.58 s | 1.71 s |
+| `x + 1`, likewise | 16.58 s | 4.29 s |
+
+Sharded arrays, and codecs other than zstd and Blosc, are still read without looking ahead.

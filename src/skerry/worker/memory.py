@@ -18,6 +18,7 @@ HUGE_PAGE = 2**21
 _LARGE = 2**20
 _LINE = 64
 _STAGGER, _CACHE_WAY = 17 * _LINE, 2**16
+_MOST_IN_FLIGHT = 128 * _LARGE
 _KEPT_SCRATCH = 8 * _LARGE
 # Tests set this, so that reading memory that nothing has written gives a plainly wrong answer.
 _POISON = bool(os.environ.get("SKERRY_POISON"))
@@ -175,6 +176,12 @@ def copy(array: np.ndarray) -> np.ndarray:
 
 def unused(limit: int) -> int:
     return limit - usage.held - sum(spare.kept for spare in pool.pages)
+
+
+def spare_for(nbytes: int, most: int) -> int:
+    """How many buffers of this size, up to `most`, I/O may have in flight. No plan counts them, so
+    they get only a small share of what is unused now."""
+    return max(0, min(most, min(spill.room() // 4, _MOST_IN_FLIGHT) // max(1, nbytes)))
 
 
 @contextlib.contextmanager

@@ -12,10 +12,9 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
-from skerry.io.formats import packing
+from skerry.io.formats import packing, plain
 from skerry.io.formats.base import EMPTY, Decoder, File, Key, contiguous_grain, stamp_of_path
 from skerry.io.formats.netcdf import NetcdfFile
-from skerry.io.formats.zarrs import ZarrFile
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
 
@@ -135,7 +134,7 @@ def _layers(data: Any) -> list[Any]:
 def _backend_file(backend: Any) -> File | None:
     kind = type(backend).__name__
     if kind == "ZarrArrayWrapper":
-        return ZarrFile(backend.get_array())
+        return plain.file_of(backend.get_array())
     # A complex number is a compound type, which only xarray's own handle knows to convert.
     if kind == "NetCDF4ArrayWrapper" and backend.dtype.kind != "c" and (path := _path(backend)):
         found = backend.get_array()

@@ -17,6 +17,7 @@ Decoder = Callable[[np.ndarray], np.ndarray]
 
 EMPTY = 1  # the stamp of a part that is there, but has no bytes
 _MOST_PARTS = 2**26  # the driver keeps a stamp for each
+_LONGEST_ADVISED = 2**26  # bytes
 _RUN = 2**13  # elements that are worth one read of a file that has no chunks
 
 
@@ -56,8 +57,11 @@ class File(ABC):
         """The stored elements, in an array that the caller may write to."""
 
     def read_into(self, key: Key, out: np.ndarray) -> bool:
-        """Whether it could decode them straight into `out`, which is contiguous."""
+        """Whether it could decode them straight into `out`."""
         return False
+
+    def read_ahead(self, key: Key) -> None:  # noqa: B027
+        """Start fetching the stored bytes of these elements, which will soon be read."""
 
     def decoded(self, block: np.ndarray) -> np.ndarray:
         for decoder in self.decoders:
@@ -117,6 +121,17 @@ def stamp_of_path(path: str) -> int:
         return 0
     # Programs that unpack archives set the time of modification, but cannot set that of change.
     return stamp_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns))
+
+
+def advise_reading(path: str) -> None:
+    """Have the system start reading a file into its cache, unless that is too much to guess at."""
+    with contextlib.suppress(OSError):
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+        try:
+            if os.fstat(descriptor).st_size <= _LONGEST_ADVISED:
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_WILLNEED)
+        finally:
+            os.close(descriptor)
 
 
 def contiguous_grain(shape: Sequence[int]) -> tuple[int, ...]:

@@ -39,11 +39,15 @@ class Cut(File):
     def part_shape(self) -> tuple[int, ...]:
         return self._part_shape
 
+    def _inner(self, key: Key) -> list[range]:
+        sides = dict(zip(self.kept, key, strict=True))
+        return [positions[sides.get(d, slice(None))] for d, positions in enumerate(self.window)]
+
+    def read_ahead(self, key: Key) -> None:
+        self.file.read_ahead(tuple(map(span, self._inner(key))))
+
     def read(self, key: Key) -> np.ndarray:
-        window = list(self.window)
-        for d, side in zip(self.kept, key, strict=True):
-            if d is not None:
-                window[d] = window[d][side]
+        window = self._inner(key)
         block = self.file.decoded(self.file.read(tuple(map(span, window))))
         return self._arranged(oriented(block, window))
 
@@ -126,10 +130,19 @@ class Joined(File):
         return file.stamp(tuple(map(chunks.number_of, corner, file.part_shape)))
 
     def read(self, key: Key) -> np.ndarray:
-        blocks = [file.decoded(file.read(inner)) for file, inner in self._pieces(key)]
+        blocks = []
+        for file, inner in self._pieces(key):
+            if file is not self._open:
+                self.close()
+                self._open = file
+            blocks.append(file.decoded(file.read(inner)))
         if len(blocks) == 1:
             return blocks[0].astype(self.dtype, copy=False)
         return np.concatenate(blocks, self.axis, dtype=self.dtype)
+
+    def read_ahead(self, key: Key) -> None:
+        for file, inner in self._pieces(key):
+            file.read_ahead(inner)
 
     def _pieces(self, key: Key) -> Iterator[tuple[File, Key]]:
         side = key[self.axis]
@@ -137,9 +150,6 @@ class Joined(File):
         while position < side.stop:
             index = bisect_right(self.starts, position) - 1
             file, start = self.files[index], self.starts[index]
-            if file is not self._open:
-                self.close()
-                self._open = file
             inner = range(
                 position - start, min(side.stop - start, file.shape[self.axis]), side.step
             )

@@ -7,6 +7,7 @@ open as if it were whole. Through this store it leaves no new array, and old one
 import asyncio
 import contextlib
 import json
+import operator
 import posixpath
 from collections.abc import AsyncIterator, Iterable
 from typing import Any
@@ -27,8 +28,8 @@ class MetadataLast(WrapperStore[Any]):
         self._is_holding = True
 
     def __reduce__(self) -> Any:
-        """Workers write only chunks, so their copies hold nothing back."""
-        return WrapperStore, (self._store,)
+        """Workers write only chunks, so they are sent the store itself."""
+        return operator.getitem, ([self._store], 0)
 
     def __str__(self) -> str:
         return str(self._store)

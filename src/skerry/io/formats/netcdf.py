@@ -12,11 +12,13 @@ from skerry.io.formats.base import (
     File,
     Key,
     NoSuchVariable,
+    advise_reading,
     contiguous_grain,
     opening,
     stamp_of_path,
 )
 from skerry.io.formats.packing import ATTRIBUTES, unpacking
+from skerry.layout.tiles import extent as extent_of
 
 
 class NetcdfFile(File):
@@ -41,6 +43,11 @@ class NetcdfFile(File):
             # that its index gives a chunk the wrong size, and reads other bytes.
             self._dataset = _open(self.path, cache=self._chunk_bytes)
         return np.asarray(self._dataset[self.variable][key or ...])
+
+    def read_ahead(self, key: Key) -> None:
+        """Only the library knows where a chunk lies, so it helps only if all is wanted at once."""
+        if extent_of(key) == self.shape:
+            advise_reading(self.path)
 
     def stamp(self, part: tuple[int, ...]) -> int:
         return stamp_of_path(self.path)

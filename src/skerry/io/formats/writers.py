@@ -2,12 +2,15 @@
 
 import heapq
 import pickle
+from collections import deque
 from collections.abc import Generator, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from skerry.errors import MeshError, StoreError
+from skerry.io.formats import plain
 from skerry.io.formats.base import span
 from skerry.io.formats.zarrs import sync
 from skerry.layout import Spec
@@ -17,6 +20,8 @@ from skerry.worker.chunked import blocks
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local, read
 from skerry.worker.tree import all_agree
+
+_MOST_BEHIND = 8  # blocks
 
 
 class Target(NamedTuple):
@@ -36,12 +41,12 @@ def write_shards(worker: Worker, shards: list[Local], *targets: Target) -> None:
     A rank that has met an error sends zeros to the others, who cannot tell them from data. So no
     rank writes until all have said that their operands are sound, and that they can see the target.
     """
-    rank, streams = worker.rank, []
+    rank, streams, behind = worker.rank, [], _WriteBehind()
     try:
         for shard, target in zip(shards, targets, strict=True):
             if target.spec.layout.is_first_copy(rank) and 0 not in shard.shape:
                 place, array = target.spec.layout.box(rank), _opened(target)
-                streams.append(_writing(shard, place, array, target, len(shards) > 1))
+                streams.append(_writing(shard, place, array, target, behind, len(shards) > 1))
     except MeshError:
         raise
     except Exception:
@@ -49,7 +54,7 @@ def write_shards(worker: Worker, shards: list[Local], *targets: Target) -> None:
         raise
     if all_agree(worker, worker.fault is None and not worker.has_abandoned):
         worker.go_on_alone()
-        with memory.recycling():
+        with memory.recycling(), behind:
             for _ in heapq.merge(*streams):
                 worker.cancellation_point()
         worker.reply = True
@@ -66,7 +71,7 @@ def _opened(target: Target) -> Any:
 
 
 def _writing(
-    shard: Local, place: Box, array: Any, target: Target, in_step: bool
+    shard: Local, place: Box, array: Any, target: Target, behind: "_WriteBehind", in_step: bool
 ) -> Iterator[float]:
     """Before each read, it yields how far along the first dimension it has come."""
     window = tuple(p[side] for p, side in zip(target.region, place, strict=True))
@@ -79,10 +84,7 @@ def _writing(
                 wanted = slice(box[0].start, stop), *whole(shard.shape[1:])
             held = wanted, (yield from _gathered(shard, wanted, in_step, target.rows))
         block = inside(held[1], relative(box, held[0]))
-        try:
-            array[tuple(span(p[side]) for p, side in zip(window, box))] = block
-        except OSError as error:
-            raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None
+        behind.write(array, tuple(span(p[side]) for p, side in zip(window, box)), block)
 
 
 def _gathered(
@@ -97,3 +99,39 @@ def _gathered(
         part = slice(start, min(start + rows, box[0].stop)), *box[1:]
         block[relative(part, box)] = read(shard, part)
     return block
+
+
+class _WriteBehind:
+    """Blocks are compressed and sent by threads while the next are computed, if there is room for
+    them. However it ends, no thread is still writing afterwards."""
+
+    def __init__(self) -> None:
+        self._threads = ThreadPoolExecutor(_MOST_BEHIND, "skerry-write")
+        self._writes: deque[Future[None]] = deque()
+
+    def write(self, array: Any, key: Box, block: np.ndarray) -> None:
+        most = memory.spare_for(2 * block.nbytes, _MOST_BEHIND)
+        self._wait(max(0, most - 1))
+        if most:  # the block may lie in memory that the next read will use again
+            self._writes.append(self._threads.submit(_assign, array, key, block.copy()))
+        else:
+            _assign(array, key, block)
+
+    def _wait(self, left: int) -> None:
+        while len(self._writes) > left:
+            self._writes.popleft().result()
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: object, *_: object) -> None:
+        with self._threads:
+            if kind is None:
+                self._wait(0)
+
+
+def _assign(array: Any, key: Box, block: np.ndarray) -> None:
+    try:
+        plain.assign(array, key, block)
+    except OSError as error:
+        raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None

@@ -7,7 +7,6 @@ import math
 import os
 import re
 import struct
-import sys
 import zipfile
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -21,7 +20,6 @@ from skerry.io.formats.packing import unpacking
 
 Options = Mapping[str, Any] | None
 METADATA = ".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata"
-_MARK = np.frombuffer(b"not yet decoded.", np.uint8)
 _OBJECT_STORES = ("s3://", "gs://", "az://", "abfs://")
 
 
@@ -51,27 +49,6 @@ class ZarrFile(File):
         array = self.array
         metadata = guarded(array.metadata, math.prod(self.grain) * array.dtype.itemsize)
         return zarr.Array(zarr.AsyncArray(metadata, array.store_path, array.config))
-
-    def read_into(self, key: Key, out: np.ndarray) -> bool:
-        """One whole chunk of a plain kind. zarr would copy it twice, which doubles the time."""
-        from skerry.io.formats.guards import check
-
-        array = self.array
-        whole = out.shape == self.grain and all(
-            side.step == 1 and side.start % size == 0 for side, size in zip(key, self.grain)
-        )
-        if not whole or out.dtype != array.dtype or not (codec := _only_codec(array)):
-            return False
-        part = tuple(side.start // size for side, size in zip(key, self.grain, strict=True))
-        found = sync((array.store_path / array.metadata.encode_chunk_key(part)).get())
-        if found is None:
-            return False
-        check(codec.codec_id, found.as_numpy_array(), out.nbytes)
-        # A chunk that decodes to too little would leave this in place, and goes to zarr instead.
-        tail, mark = out.reshape(-1).view(np.uint8)[-len(_MARK) :], _MARK[-out.nbytes :]
-        tail[...] = mark
-        codec.decode(found.as_numpy_array(), out)
-        return not np.array_equal(tail, mark)
 
     def stamp(self, part: tuple[int, ...]) -> int:
         place = self.array.store_path / self.array.metadata.encode_chunk_key(part)
@@ -139,8 +116,10 @@ def open_zarr(
 ) -> File | dict[str, File]:
     import zarr
 
+    from skerry.io.formats.plain import file_of
+
     def describe(array: Any) -> File:
-        file = ZarrFile(array)
+        file = file_of(array)
         if decode:
             file.dtype, file.decoders = unpacking(file.dtype, _attributes(array))
         return file
@@ -241,22 +220,6 @@ def _with_environment(url: str, options: Options) -> dict[str, Any]:
     if given.get("endpoint", "").startswith("http://"):
         given["client_options"] = {"allow_http": True, **given.get("client_options", {})}
     return given
-
-
-def _only_codec(array: Any) -> Any:
-    """The decompressor, if a chunk is only its elements, in C order, compressed in a usual way."""
-    import numcodecs
-
-    metadata = array.metadata
-    if metadata.zarr_format == 2:
-        plain = metadata.compressor and not metadata.filters and metadata.order == "C"
-        name = metadata.compressor.codec_id if plain else None
-    else:
-        first, *rest = (codec.to_dict() for codec in metadata.codecs)
-        order = first.get("configuration", {}).get("endian", sys.byteorder)
-        plain = first["name"] == "bytes" and order == sys.byteorder and len(rest) == 1
-        name = rest[0]["name"] if plain else None
-    return numcodecs.get_codec({"id": name}) if name in ("zstd", "blosc") else None
 
 
 def _attributes(array: Any) -> dict[str, Any]:
