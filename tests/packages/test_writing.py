@@ -10,6 +10,7 @@ from icechunk.xarray import to_icechunk
 
 import skerry as sk
 from skerry.api.adapters import writing
+from skerry.io.formats import targets
 from tests.packages.support import field
 from tests.store.conftest import s3  # noqa: F401
 
@@ -18,9 +19,8 @@ SKERRY = {"chunked_array_type": "skerry"}
 
 @pytest.fixture
 def plain(monkeypatch):
-    """Big enough to be worth the workers' while, and written in several slabs and runs."""
-    monkeypatch.setattr(writing, "_SLAB", 100_000)
-    monkeypatch.setattr(writing, "_RUN", 30_000)
+    """Big enough to be worth the workers' while, and written in several runs."""
+    monkeypatch.setattr(targets, "_RUN", 30_000)
     sst = field(time=50, lat=61, lon=111)
     return xr.Dataset({"sst": sst.where(sst < 2), "count": (9 * sst).astype("i4")})
 
@@ -42,7 +42,7 @@ def test_icechunk(mesh, plain, downloads, tmp_path):
     )
     part = -ds[["sst"]].isel(time=slice(4, 12))
     store = committed(repository, lambda s: to_icechunk(part, s, region="auto"))
-    assert max(downloads) < plain.sst[:8].size  # the sessions' changes do come to the driver
+    assert not downloads
     plain.sst[4:12] *= -1
     assert zarr.open_array(store, path="sst", mode="r").chunks == (4, 40, 111)
     for options in ({"chunks": None}, SKERRY):
@@ -80,7 +80,7 @@ def test_icechunk_with_no_commit_between_writes(mesh, plain, tmp_path, where):
 )
 def test_netcdf(mesh, plain, downloads, tmp_path, options, by_workers):
     plain.chunk(**SKERRY).to_netcdf(tmp_path / "ours.nc", engine="netcdf4", **options)
-    assert (max(downloads) < 100) == by_workers
+    assert (not downloads) == by_workers
     plain.to_netcdf(tmp_path / "theirs.nc", engine="netcdf4", **options)
     files = (tmp_path / name for name in ("ours.nc", "theirs.nc"))
     xr.testing.assert_identical(
@@ -89,13 +89,34 @@ def test_netcdf(mesh, plain, downloads, tmp_path, options, by_workers):
 
 
 def test_a_worker_that_cannot_write_costs_only_the_write(mesh, plain, tmp_path, monkeypatch):
-    def full(*args):
-        raise OSError("no space left")
+    class Full(targets.NetcdfTarget):
+        def write(self, *args):
+            raise OSError("no space left")
 
-    monkeypatch.setattr(writing, "_to_bytes", full)
+    monkeypatch.setattr(writing, "NetcdfTarget", Full)
     with pytest.raises(sk.StoreError, match="no space left"):
         plain.chunk(**SKERRY).to_netcdf(tmp_path / "out.nc")
     assert sk.ones(9).sum() == 9
+
+
+def test_the_driver_writes_a_netcdf_that_workers_cannot_see(mesh, plain, tmp_path, monkeypatch):
+    def elsewhere(*args):
+        target = targets.NetcdfTarget(*args)
+        target.location += ".elsewhere"
+        return target
+
+    monkeypatch.setattr(writing, "NetcdfTarget", elsewhere)
+    plain.chunk(**SKERRY).to_netcdf(tmp_path / "out.nc")
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / "out.nc"), plain)
+
+
+@pytest.mark.parametrize("options", [{}, {"format": "NETCDF3_64BIT", "unlimited_dims": ["time"]}])
+@pytest.mark.parametrize("dims", [(0, 0), (1, 2), (2, 0)])
+def test_netcdf_from_any_placement(mesh, plain, downloads, tmp_path, options, dims):
+    placed = sk.asarray(plain.sst.data, placements=tuple(map(sk.Shard, dims)))
+    plain.assign(sst=plain.sst.copy(data=placed)).to_netcdf(tmp_path / "out.nc", **options)
+    assert not downloads
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / "out.nc"), plain)
 
 
 def test_assigning_to_a_zarr_array(mesh, downloads, tmp_path):

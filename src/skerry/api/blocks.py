@@ -358,12 +358,6 @@ def _in_halves(
     ]
 
 
-def as_batch(x: Array, chunks: Sequence[Lengths]) -> Array:
-    """The chunks in C order along a new first axis, each padded to the shape of the largest."""
-    batch = _split(x, dict(enumerate(chunks)), tuple(range(x.ndim)))
-    return reshape(batch, (-1, *map(max, chunks)))
-
-
 def _is_regular(lengths: Lengths) -> bool:
     return set(lengths[:-1]) <= {max(lengths)}
 
@@ -400,4 +394,4 @@ def _rejoined(x: Array, sides: Grid, cut: Names) -> Array:
     return x
 
 
-publish(globals(), but=["Result", "as_batch", "blockwise", "per_block", "shared_chunks"])
+publish(globals(), but=["Result", "blockwise", "per_block", "shared_chunks"])

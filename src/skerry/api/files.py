@@ -14,6 +14,7 @@ from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
 from skerry.io.formats import groups, netcdf, replacing, zarrs
 from skerry.io.formats.base import File, opening, span
+from skerry.io.formats.targets import Target, ZarrTarget
 from skerry.layout.tiles import Box, tiles
 from skerry.units import MiB
 
@@ -120,7 +121,7 @@ def to_zarr(
         groups.refresh(parents)
 
     sinks.refuse_if_saved(zarrs.location(place))
-    job = sinks.Job(value, zarrs.placed_at(model, place), everything)
+    job = sinks.Job(value, ZarrTarget(zarrs.placed_at(model, place)), everything)
     if not running().session:
         sinks.write(job)
     elif replacing.is_vacant(place):
@@ -131,7 +132,7 @@ def to_zarr(
         with replacing.draft_for(model, place, write_metadata) as draft:
             if sinks.is_read_from(value, [zarrs.location(place)]):
                 sinks.confirm(value)  # so that `x` outlasts the array that it comes from
-            sinks.write(job._replace(target=draft))
+            sinks.write(job._replace(target=ZarrTarget(draft)))
     else:
         raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
 
@@ -177,12 +178,17 @@ def write_into(arrays: Sequence[Array], targets: Sequence[Any], regions: Sequenc
         x = given[ways] if any(side.step < 0 for side in ranges) else given
         ranges = tuple(side[way] for side, way in zip(ranges, ways, strict=True))
         if hasattr(target, "store_path") and zarrs.is_shared(target.store):
-            jobs.append(sinks.Job(x._get(), target, ranges))
+            jobs.append(sinks.Job(x._get(), ZarrTarget(target), ranges))
         else:
             left.append((x, target, ranges))
     for x, target, ranges in left:
         _write_through_driver(x, target, ranges)
     sinks.write(*jobs)
+
+
+@operation
+def write_by_workers(x: Array, target: Target, ranges: tuple[range, ...]) -> list[Any]:
+    return sinks.write(sinks.Job(x._get(), target, ranges))
 
 
 def ranges_of(region: Box, shape: tuple[int, ...], target: Any) -> tuple[range, ...]:
@@ -223,5 +229,5 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
 
 
 _INTERNAL = """chunks_to_write compute_together from_file persist ranges_of
-refuse_to_clear_a_source write_into"""
+refuse_to_clear_a_source write_by_workers write_into"""
 publish(globals(), but=_INTERNAL.split())

@@ -1,4 +1,4 @@
-"""Writing values into Zarr arrays, with exactly one writer for each chunk file."""
+"""Writing values into files, with exactly one writer for each chunk."""
 
 import contextlib
 import math
@@ -11,7 +11,8 @@ import cloudpickle
 from skerry.driver import operations
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.errors import PlanError, StoreError
-from skerry.io.formats import replacing, writers, zarrs
+from skerry.io.formats import writers
+from skerry.io.formats.targets import Target
 from skerry.layout import Spec, chunks
 from skerry.plan.exchange import Exchange
 from skerry.plan.steps import Reading, Task
@@ -23,10 +24,10 @@ _CHUNK, _SLAB = 8 * MiB, 64 * MiB
 
 
 class Job(NamedTuple):
-    """`target[region] = value`, for a Zarr array."""
+    """`target[region] = value`."""
 
     value: Value
-    target: Any
+    target: Target
     region: tuple[range, ...]
 
 
@@ -43,10 +44,10 @@ def default_chunks(spec: Spec) -> tuple[int, ...]:
     return chunks.fitting_chunks(layout, _CHUNK // spec.dtype.itemsize)
 
 
-def write(*jobs: Job) -> None:
-    """It returns once all is written. In a dry run it only plans. Values that come from the same
-    files are written together, so that they share a pass, if there is room for that."""
-    locations = [zarrs.location(job.target.store_path) for job in jobs]
+def write(*jobs: Job) -> list[Any]:
+    """It returns the writers' receipts once all is written. In a dry run it only plans. Values that
+    come from the same files are written together, to share a pass, if there is room for that."""
+    locations = [job.target.location for job in jobs]
     for location in locations:
         refuse_if_saved(location)
     if in_place := any(is_read_from(job.value, locations) for job in jobs):
@@ -56,14 +57,16 @@ def write(*jobs: Job) -> None:
         groups = [[job] for job in jobs]
     else:
         groups = [list(jobs)] if in_place else _sharing_files(jobs)
+    receipts = []
     for group in groups:
         try:
-            _write(group)
+            receipts += _write(group)
         except PlanError:
             if len(group) == 1 or in_place:
                 raise
             for job in group:
-                _write([job])
+                receipts += _write([job])
+    return receipts
 
 
 def refuse_if_saved(location: str) -> None:
@@ -94,11 +97,11 @@ def _sharing_files(jobs: Sequence[Job]) -> list[list[Job]]:
     return [own for _, own in groups]
 
 
-def _write(jobs: Sequence[Job]) -> None:
-    program, values, targets = jobs[0].value.program, [], []
-    scratch, ways, probe = 0, [], replacing.temporary_name("probe")
+def _write(jobs: Sequence[Job]) -> list[Any]:
+    program, values, orders = jobs[0].value.program, [], []
+    scratch, ways = 0, []
     for given, target, region in jobs:
-        value, grain = operations.resolve(given), target.shards or target.chunks
+        value, grain = operations.resolve(given), target.grain
         layout = value.layout
         if not layout.plain or chunks.visits(layout, region, grain) > 1:
             layout = chunks.owned(layout.rebalanced(), region, grain)
@@ -108,21 +111,22 @@ def _write(jobs: Sequence[Job]) -> None:
         scratch = max(scratch, 2 * block) + block + (how.nbytes if how else 0)
         ways.append(how)
         values.append(value)
-        array = cloudpickle.dumps(zarrs.portable(target))
-        targets.append(writers.Target(value.spec, array, region, probe, *(how or (0, 0))[:2]))
+        pickled = cloudpickle.dumps(target)
+        orders.append(writers.Order(value.spec, pickled, region, *(how or (0, 0))[:2]))
     replies = bool(program.session)
     reading = Reading.IN_ORDER if all(ways) else Reading.BOXES
     step = Write(writers.write_shards, (), 0, scratch, True, replies, reading=reading)
     step.blocks = tuple(how.block for how in ways if how) if all(ways) else ()
     if not program.session:
-        return program.tell(step, values, tuple(targets))
+        program.tell(step, values, tuple(orders))
+        return []
     with contextlib.ExitStack() as stack:
         for job in jobs:
-            stack.enter_context(replacing.marked(job.target.store_path / probe))
-        finished = program.ask(step, values, tuple(targets))
+            stack.enter_context(job.target.offered())
+        finished = program.ask(step, values, tuple(orders))
     if len(finished) < math.prod(program.mesh):
         raise StoreError("not every worker finished writing, which is a bug in Skerry")
-    return None
+    return [receipt for reply in finished.values() for receipt in reply.values()]
 
 
 class _Reading(NamedTuple):

@@ -1,18 +1,17 @@
-"""A worker's part in writing Zarr: its shards, encoded in blocks of whole chunks."""
+"""A worker's part in writing files: its shards, in blocks of whole chunks."""
 
 import heapq
 import pickle
 from collections import deque
 from collections.abc import Generator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from skerry.errors import MeshError, StoreError
-from skerry.io.formats import plain
 from skerry.io.formats.base import span
-from skerry.io.formats.zarrs import sync
+from skerry.io.formats.targets import Target
 from skerry.layout import Spec
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
 from skerry.worker import memory
@@ -24,29 +23,31 @@ from skerry.worker.tree import all_agree
 _MOST_BEHIND = 8  # blocks
 
 
-class Target(NamedTuple):
-    """Where one operand goes. No chunk file of the array lies in two different shards."""
+class Order(NamedTuple):
+    """Where one operand goes. No chunk of the target lies in two different shards."""
 
     spec: Spec
-    array: bytes  # a pickled Zarr array
+    target: bytes  # pickled
     region: tuple[range, ...]
-    probe: str  # the name of an empty file that the driver has put in the array's folder
     slab: int = 0  # rows that are computed before any of their chunks is written
     rows: int = 0  # of those, how many at a time
 
 
-def write_shards(worker: Worker, shards: list[Local], *targets: Target) -> None:
+def write_shards(worker: Worker, shards: list[Local], *orders: Order) -> None:
     """The targets advance side by side, so that a file that they are made from is decoded once.
 
     A rank that has met an error sends zeros to the others, who cannot tell them from data. So no
     rank writes until all have said that their operands are sound, and that they can see the target.
     """
     rank, streams, behind = worker.rank, [], _WriteBehind()
+    targets: dict[int, Target] = {}
     try:
-        for shard, target in zip(shards, targets, strict=True):
-            if target.spec.layout.is_first_copy(rank) and 0 not in shard.shape:
-                place, array = target.spec.layout.box(rank), _opened(target)
-                streams.append(_writing(shard, place, array, target, behind, len(shards) > 1))
+        for k, (shard, order) in enumerate(zip(shards, orders, strict=True)):
+            if order.spec.layout.is_first_copy(rank) and 0 not in shard.shape:
+                target = targets[k] = pickle.loads(order.target)
+                target.open()
+                place = order.spec.layout.box(rank)
+                streams.append(_writing(shard, place, target, order, behind, len(shards) > 1))
     except MeshError:
         raise
     except Exception:
@@ -57,34 +58,24 @@ def write_shards(worker: Worker, shards: list[Local], *targets: Target) -> None:
         with memory.recycling(), behind:
             for _ in heapq.merge(*streams):
                 worker.cancellation_point()
-        worker.reply = True
-
-
-def _opened(target: Target) -> Any:
-    array = pickle.loads(target.array)
-    if not sync((array.store_path / target.probe).exists()):
-        raise StoreError(
-            f"{array.store_path} is not the same place for the workers as for this program, so "
-            f"nothing was written. Write to a folder that all machines share, or an object store"
-        )
-    return array
+        worker.reply = {k: target.receipt() for k, target in targets.items()}
 
 
 def _writing(
-    shard: Local, place: Box, array: Any, target: Target, behind: "_WriteBehind", in_step: bool
+    shard: Local, place: Box, target: Target, order: Order, behind: "_WriteBehind", in_step: bool
 ) -> Iterator[float]:
     """Before each read, it yields how far along the first dimension it has come."""
-    window = tuple(p[side] for p, side in zip(target.region, place, strict=True))
+    window = tuple(p[side] for p, side in zip(order.region, place, strict=True))
     held: tuple[Box, np.ndarray] | None = None
-    for box in blocks(window, array.shards or array.chunks, shard.dtype.itemsize):
+    for box in blocks(window, target.grain, shard.dtype.itemsize):
         if not (held and intersect(held[0], box) == box):
             held, wanted = None, box  # so that two are never in memory at once
-            if target.slab and isinstance(shard, Lazy):
-                stop = min(max(box[0].stop, box[0].start + target.slab), shard.shape[0])
+            if order.slab and isinstance(shard, Lazy):
+                stop = min(max(box[0].stop, box[0].start + order.slab), shard.shape[0])
                 wanted = slice(box[0].start, stop), *whole(shard.shape[1:])
-            held = wanted, (yield from _gathered(shard, wanted, in_step, target.rows))
+            held = wanted, (yield from _gathered(shard, wanted, in_step, order.rows))
         block = inside(held[1], relative(box, held[0]))
-        behind.write(array, tuple(span(p[side]) for p, side in zip(window, box)), block)
+        behind.write(target, tuple(span(p[side]) for p, side in zip(window, box)), block)
 
 
 def _gathered(
@@ -109,13 +100,13 @@ class _WriteBehind:
         self._threads = ThreadPoolExecutor(_MOST_BEHIND, "skerry-write")
         self._writes: deque[Future[None]] = deque()
 
-    def write(self, array: Any, key: Box, block: np.ndarray) -> None:
+    def write(self, target: Target, key: Box, block: np.ndarray) -> None:
         most = memory.spare_for(2 * block.nbytes, _MOST_BEHIND)
         self._wait(max(0, most - 1))
         if most:  # the block may lie in memory that the next read will use again
-            self._writes.append(self._threads.submit(_assign, array, key, block.copy()))
+            self._writes.append(self._threads.submit(_write, target, key, block.copy()))
         else:
-            _assign(array, key, block)
+            _write(target, key, block)
 
     def _wait(self, left: int) -> None:
         while len(self._writes) > left:
@@ -130,8 +121,8 @@ class _WriteBehind:
                 self._wait(0)
 
 
-def _assign(array: Any, key: Box, block: np.ndarray) -> None:
+def _write(target: Target, key: Box, block: np.ndarray) -> None:
     try:
-        plain.assign(array, key, block)
+        target.write(key, block)
     except OSError as error:
-        raise StoreError(f"{array.store_path} cannot be written: {error!r}") from None
+        raise StoreError(f"{target.location} cannot be written: {error!r}") from None

@@ -1,0 +1,128 @@
+"""What workers write into: a Zarr array, an Icechunk session, or the bytes of a NetCDF file."""
+
+import contextlib
+import math
+import os
+from abc import ABC, abstractmethod
+from typing import Any
+
+import numpy as np
+
+from skerry.errors import StoreError
+from skerry.io.formats import plain, replacing, zarrs
+from skerry.io.formats.base import Key, stamp_of_path
+from skerry.io.formats.netcdf import Extent
+from skerry.units import MiB
+
+_RUN = 4 * MiB  # for each write to a plain file
+
+
+class NotShared(StoreError):
+    """Some worker does not see the target that the driver does. Nothing has been written."""
+
+
+class Target(ABC):
+    """It is pickled to the workers. Each opens it, and fills blocks of it from several threads."""
+
+    location: str  # see `zarrs.location`
+    grain: tuple[int, ...]  # the shape of the least that only one worker may write
+
+    def offered(self) -> contextlib.AbstractContextManager[None]:
+        """What the driver does around the write."""
+        return contextlib.nullcontext()
+
+    @abstractmethod
+    def open(self) -> None:
+        """Raises `NotShared` if what this worker would write to is not what the driver sees."""
+
+    @abstractmethod
+    def write(self, key: Key, block: np.ndarray) -> None: ...
+
+    def receipt(self) -> Any:
+        """What the driver must be told once this worker has written its part, as plain data."""
+        return None
+
+
+class ZarrTarget(Target):
+    def __init__(self, array: Any) -> None:
+        self._array, self.grain = zarrs.portable(array), tuple(array.shards or array.chunks)
+        self.location = zarrs.location(array.store_path)
+        self._probe = self._array.store_path / replacing.temporary_name("probe")
+
+    def offered(self) -> contextlib.AbstractContextManager[None]:
+        return replacing.marked(self._probe)
+
+    def open(self) -> None:
+        if not zarrs.sync(self._probe.exists()):
+            raise NotShared(
+                f"{self.location} is not the same place for the workers as for this program, so "
+                f"nothing was written. Use a folder that all machines share, or an object store"
+            )
+
+    def write(self, key: Key, block: np.ndarray) -> None:
+        plain.assign(self._array, key, block)
+
+
+class IcechunkTarget(Target):
+    """Each worker writes through its own fork of a session, whose changes are its receipt. Sessions
+    travel as their bytes, so that the driver unpickles nothing from a worker."""
+
+    def __init__(self, array: Any, session: bytes) -> None:
+        self._path, self._session = array.path, session
+        self.location, self.grain = f"icechunk:{array.path}/", tuple(array.shards or array.chunks)
+
+    @staticmethod
+    def fork(session: bytes) -> Any:
+        import icechunk.session
+
+        fork = object.__new__(icechunk.session.ForkSession)
+        fork.__setstate__({"_session": session})
+        return fork
+
+    def can_read(self, session: bytes, index: tuple[int, ...]) -> bool:
+        """Whether a copy of the session works here: its data is not in another's memory or disk."""
+        import icechunk
+        import zarr
+
+        try:
+            zarr.open_array(self.fork(session).store, path=self._path, mode="r+")[index]
+        except icechunk.IcechunkError:
+            return False
+        return True
+
+    def open(self) -> None:
+        import zarr
+
+        self._fork = self.fork(self._session)
+        self._array = zarr.open_array(self._fork.store, path=self._path, mode="r+")
+
+    def write(self, key: Key, block: np.ndarray) -> None:
+        self._array[key] = block
+        self._written = tuple(int(side.start) for side in key)
+
+    def receipt(self) -> tuple[bytes, tuple[int, ...]]:
+        return bytes(self._fork.__getstate__()["_session"]), self._written
+
+
+class NetcdfTarget(Target):
+    """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record."""
+
+    def __init__(self, path: str, extent: Extent, shape: tuple[int, ...]) -> None:
+        self.location, self._stamp = os.path.abspath(path), stamp_of_path(path)
+        self._extent, self._shape, room = extent, shape, _RUN // extent.dtype.itemsize
+        rows = [math.prod(shape[d + 1 :]) for d in range(len(shape))]
+        self.grain = tuple(min(size, max(1, room // row)) for size, row in zip(shape, rows))
+        self._strides = [extent.stride, *(row * extent.dtype.itemsize for row in rows[1:])]
+
+    def open(self) -> None:
+        if stamp_of_path(self.location) != self._stamp or not os.access(self.location, os.W_OK):
+            raise NotShared(f"{self.location} is not a file that every worker can write")
+
+    def write(self, key: Key, block: np.ndarray) -> None:
+        cut = (d for d, size in enumerate(self._shape) if block.shape[d] < size)
+        depth = max([*cut, 0 if self._extent.is_one_run(self._shape) else 1])
+        corner = self._extent.start + sum(side.start * n for side, n in zip(key, self._strides))
+        with open(self.location, "r+b") as file:
+            for index in np.ndindex(block.shape[:depth]):
+                file.seek(corner + sum(k * stride for k, stride in zip(index, self._strides)))
+                file.write(np.ascontiguousarray(block[index], self._extent.dtype).data)
