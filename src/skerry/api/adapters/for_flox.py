@@ -19,6 +19,7 @@ from skerry.api import times
 from skerry.api.adapters.wrapping import Function, mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.grouping import STATISTICS, reduce_groups
+from skerry.ops.quantiles import Quantiles
 
 
 @wraps("flox.core:groupby_reduce")
@@ -196,12 +197,36 @@ def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options
             "expected_groups": pd.RangeIndex(1 + (options.get("fill_value") is not None))
         }
         dtype = call(np.ones(few, x.dtype), np.zeros(few, np.intp), options=one).dtype
+    call = _quantiles_of_groups(x, codes, count, func, options, dtype) or call
     inputs = [f"n{d}" for d in range(codes.ndim)]
     outputs = [*inputs[: codes.ndim - reduced], "groups", *["q"] * len(quantiles)]
     signature = "({0}),({0})->({1})".format(",".join(inputs), ",".join(outputs))
     sizes = {"groups": count, **dict(zip("q", quantiles))}
     found = times.apply_gufunc(call, signature, x, codes, output_dtypes=dtype, output_sizes=sizes)
     return sk.moveaxis(found, -1, 0) if quantiles else found
+
+
+def _quantiles_of_groups(
+    x: Array, codes: Any, count: int, func: Any, options: Any, dtype: np.dtype
+) -> Any:
+    """A function of lines for the usual quantiles and medians, where no group needs a fill value.
+    Importing flox would cost each worker 200 MiB, which no plan counts."""
+    name, more = str(func).removeprefix("nan"), options.get("finalize_kwargs") or {}
+    if name not in ("median", "quantile") or x.dtype.kind != "f" or more.keys() - {"q"}:
+        return None
+    if isinstance(codes, Array) or codes.ndim > 1 or not _sizes(codes, count).all():
+        return None
+    if options["min_count"] > int(pd.isnull(options.get("fill_value"))):
+        return None
+    q, method = np.asarray(more.get("q", 0.5), float), "linear" if name == "quantile" else name
+    kernel = Quantiles(tuple(q.ravel().tolist()), q.dtype, method, name != func, (-1,), dtype)
+    members = [np.flatnonzero(codes == group) for group in range(count)]
+
+    def quantiles(lines: np.ndarray, _: np.ndarray) -> np.ndarray:
+        each = np.stack([kernel(lines[..., chosen]) for chosen in members], axis=-1)
+        return np.moveaxis(each, 0, -1) if q.ndim else each[0]
+
+    return quantiles
 
 
 def _reduce_lines(x: np.ndarray, codes: np.ndarray, reduced: int, options: Any) -> Any:
