@@ -20,7 +20,7 @@ from skerry.units import MiB
 from skerry.worker import pieces
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local
-from skerry.worker.spill import is_strided
+from skerry.worker.spill import is_strided, pages_of
 from skerry.worker.stages.boxes import Boxes
 
 _LARGE_TILE = 8 * MiB  # a kernel cuts one like this up again, in whatever way suits it
@@ -48,8 +48,8 @@ def parts_read(
 
 def may_stride(worker: Worker, step: Step, shards: list[Local]) -> bool:
     """Whether it may take a little from each of many rows, of an operand or of a result."""
-    if any(isinstance(shard, Lazy) for shard in shards):
-        return True
+    if any(isinstance(x, Lazy) or (pages_of(x) and not x.flags.c_contiguous) for x in shards):
+        return True  # its boxes say nothing of how it lies
     footprint = _footprint(step, worker.rank)
     return footprint.is_strided if footprint else type(step) not in (Download, Upload)
 
