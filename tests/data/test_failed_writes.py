@@ -1,8 +1,14 @@
 """A write that returns is all there. One that fails leaves each element old or right, and no new
 file that opens."""
 
+import contextlib
+import functools
 import os
+import random
 import sys
+import threading
+import time
+from concurrent.futures import CancelledError
 
 import cloudpickle
 import netCDF4
@@ -247,3 +253,36 @@ def test_a_swap_that_keeps_sizes_and_times_is_noticed(mesh, tmp_path):
     unpack(MAPS + 1)
     with pytest.raises(sk.StoreError, match="has changed"):
         x.to_numpy()
+
+
+@pytest.mark.parametrize("harm", ["cancel", "kill"])
+def test_harm_at_any_moment_of_a_write(tmp_path, harm, thorough):
+    """An anomaly mixes every rank's data, so any rank's blanks would spoil all of it."""
+    rng, maps = random.Random(0), np.tile(MAPS, (2, 3, 3))
+    source, expected = archive(tmp_path / "in", maps), maps - maps.mean(axis=0)
+    with sk.Mesh((2, 2), machines=2, on_failure="recover") as mesh:
+
+        def write(target):
+            x = sk.open_zarr(source, "sst")
+            writing.store(x - x.mean(axis=0), target)
+
+        def fresh():
+            options = {"chunks": (4, 80, 90), "overwrite": True}
+            return zarr.create_array(tmp_path / "out", data=np.full_like(maps, -9), **options)
+
+        write(fresh())
+        target, began = fresh(), time.monotonic()
+        write(target)
+        seconds = time.monotonic() - began
+        for _ in range(40 if thorough else 8 if harm == "cancel" else 2):
+            target, victim, has_returned = fresh(), rng.choice(mesh.workers).pid, False
+            strike = mesh.cancel if harm == "cancel" else functools.partial(os.kill, victim, 9)
+            (timer := threading.Timer(rng.uniform(0, seconds), strike)).start()
+            with contextlib.suppress(CancelledError, sk.MeshError):
+                write(target)
+                has_returned = True
+            timer.join()
+            mesh.recover()
+            mesh.wait()
+            is_right = np.isclose(written := target[...], expected)
+            assert (is_right if has_returned else is_right | (written == -9)).all()
