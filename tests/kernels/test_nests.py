@@ -32,6 +32,13 @@ def ensemble(x, weights):
     return [x, sk.sum(x * x, axis=0), sk.max(x, axis=(1, 2, 3))]
 
 
+def sliced(x, _):
+    """Slices of formulas, of which some have other readers too."""
+    square, first = x * x, x[:1] + 1
+    a, b = (square - first)[:, :, 1:, ::-1] * 2, (x + 3)[..., ::-1][:, :, :-1]
+    return [((a - b) * a)[2:, :, ::2] - square[2:, :, 1::2], sk.where(a > 1, a, b)[1:], first]
+
+
 def totals(x, _):
     axes = [None, 0, 3, (0, 2), (2, 3), (1, 2)]
     functions = sk.sum, sk.prod, sk.min, sk.max, sk.any, sk.all, sk.count_nonzero
@@ -62,7 +69,7 @@ def tiled(meshes):
 
 
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i2"])
-@pytest.mark.parametrize("program", [stencils, ensemble, totals])
+@pytest.mark.parametrize("program", [stencils, ensemble, sliced, totals])
 def test_any_nest_has_the_bits_of_unfused_numpy(unfused, tiled, program, dtype):
     with unfused.as_default(), compiled_loops(unfused, False):
         want = [x.to_numpy().tobytes() for x in program(*operands(dtype))]
@@ -77,7 +84,7 @@ _nest = forms.Form.nest
 
 
 def _watch(worker, _, is_on):
-    """Notes the calls and the folds of each nest, and how many threads each stage had."""
+    """Notes the calls and the folds of each nest, and the threads and passes of its stage."""
     seen = vars(running).setdefault("seen", [])
 
     def nest(form, worker):
@@ -85,14 +92,18 @@ def _watch(worker, _, is_on):
         sweeps = [x for program in getattr(nest, "_programs", {}).values() for x in program]
         folds = [fold.is_strip for sweep in sweeps for fold in sweep.folds.values()]
         threads = len(form.lowered.parts) if form.lowered.is_parallel else 1
-        seen.append([len(nest.calls), sum(folds), len(folds) - sum(folds), threads])
+        seen.append(
+            [len(nest.calls), sum(folds), len(folds) - sum(folds), threads, len(form.lowered.calls)]
+        )
         return nest
 
     forms.Form.nest, worker.reply, seen[:] = nest if is_on else _nest, list(seen), []
 
 
-@pytest.mark.parametrize(("program", "strips", "rings"), [(stencils, 0, 2), (ensemble, 3, 0)])
-def test_a_large_stage_is_one_native_call_on_two_cores(program, strips, rings):
+@pytest.mark.parametrize(
+    ("program", "strips", "rings", "passes"), [(stencils, 0, 2, 3), (ensemble, 3, 0, 7)]
+)
+def test_a_large_stage_is_one_native_call_on_two_cores(program, strips, rings, passes):
     watch = Task(_watch, replies=True)
     with mock.patch("skerry.cluster.local.cores_for", lambda _: 2), sk.Mesh((1,)) as mesh:
         x, weights = sk.asarray(np.ones((16, 4, 160, 200))), sk.asarray(np.eye(16))
@@ -102,7 +113,10 @@ def test_a_large_stage_is_one_native_call_on_two_cores(program, strips, rings):
             mesh.wait()
             (seen,) = mesh._program.ask(watch, (), (False,)).values()
     assert results
-    assert any(x[0] == 1 and x[1] >= strips and x[2] >= rings and x[3] == 2 for x in seen), seen
+    assert any(
+        x[0] == 1 and x[1] >= strips and x[2] >= rings and x[3] == 2 and x[4] <= passes
+        for x in seen
+    ), seen
 
 
 def test_a_cancelled_stage_stops_all_of_its_threads():

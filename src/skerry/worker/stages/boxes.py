@@ -6,7 +6,7 @@ loop that it does not depend on, so they stay small however many tiles there are
 
 import math
 from collections.abc import Sequence
-from functools import reduce
+from functools import lru_cache, reduce
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -196,6 +196,7 @@ class Boxes:
         return found
 
 
+@lru_cache(maxsize=1024)
 def local_pieces(step: Patches, rank: int) -> list[Piece]:
     """Later pieces lie over earlier ones."""
     exchange, layout = step.exchange, step.results[0].layout

@@ -1,6 +1,8 @@
 """From a stage's members to the calls that one tile takes, on one rank."""
 
 import math
+from functools import reduce
+from typing import cast
 
 import numpy as np
 
@@ -13,12 +15,13 @@ from skerry.plan.views import Reshape
 from skerry.worker import pieces
 from skerry.worker.loops import reductions
 from skerry.worker.loops.ir import Expression
-from skerry.worker.stages import calls, passes, patches, writeback
-from skerry.worker.stages.boxes import Boxes, Spans, local_pieces
+from skerry.worker.stages import calls, passes, patches, slices, writeback
+from skerry.worker.stages.boxes import Boxes, Piece, Spans, local_pieces
 from skerry.worker.stages.calls import Frames, KernelCall
 from skerry.worker.stages.passes import Pass
 from skerry.worker.stages.patches import Block, Patch
 from skerry.worker.stages.reducing import Reducing, Totals
+from skerry.worker.stages.slices import Domain
 from skerry.worker.stages.storage import FIRST_INPUT, Groups, Storage
 
 _MOST_PATCHES = 128  # a view of more is copied, so that views of it stay simple
@@ -30,7 +33,8 @@ class _Loop:
 
     def __init__(self, shape: Shape, spans: Spans) -> None:
         self.shape, self.spans, self.expression = shape, spans, Expression()
-        self.lines: dict[int, int] = {}  # by slot, for its members and its leaves
+        # For its members and its leaves, by their slots and the slices that they are read through.
+        self.lines: dict[tuple[int, tuple[Piece, ...]], int] = {}
         self.members: list[int] = []
         self.leaves: list[list[Patch]] = []
         self.streams: dict[tuple[object, ...], int] = {}  # the lines of the leaves that are arrays
@@ -71,6 +75,7 @@ class Lowered:
         for slot, member in enumerate(stage.members, first):
             for operand in member.operands:
                 self._readers[operand].add(slot)
+        self._moved, self._passed_on = slices.move_up(stage, rank, boxes, self._readers)
         stored = [] if stage.lazy else [sink.slot for sink in stage.sinks[: len(stage.results)]]
         self._views = {k: self.storage.array(*self._kind(k)) for k in range(first)}
         self._outs = {slot: self.storage.array(*self._kind(slot)) for slot in stored}
@@ -154,14 +159,14 @@ class Lowered:
     def _add(self, slot: int) -> None:
         step, operands = self._stage.members[slot - len(self._stage.inputs)]
         kernel = step.kernel if type(step) is Compute else None
-        if is_view(step):
+        if slot in self._passed_on or slices.is_fused(step):
+            self._join_loop(slot)
+        elif is_view(step):
             self._views[slot] = self._view(slot)
             where = self._boxes.shapes[slot], self._boxes.needed[slot]
             patches.check_covered(self._views[slot], *where, step.name)
             if len(self._views[slot]) > _MOST_PATCHES and slot not in self._boxes.own:
                 self._views[slot] = self._flattened(slot, self._boxes.needed[slot])
-        elif isinstance(kernel, Pointwise) and kernel.typed:
-            self._join_loop(slot, kernel, operands)
         elif not (type(kernel) is Reduce and self._add_reduction(slot, kernel, operands[0])):
             self._add_kernel(slot)
 
@@ -244,34 +249,53 @@ class Lowered:
                 offset += piece.target.size * dtype.itemsize
         return found
 
-    def _join_loop(self, slot: int, kernel: Pointwise, operands: tuple[int, ...]) -> None:
-        boxes, number = self._boxes, slot - len(self._stage.inputs)
-        key = shape, _ = boxes.shapes[slot], boxes.needed[slot]
-        loop = self._open.get(key)
+    def _join_loop(self, slot: int) -> None:
+        number, domain = slot - len(self._stage.inputs), self._domain(slot)
+        step, operands = self._stage.members[number]
+        operands = (self._passed_on[slot],) if slot in self._passed_on else operands
+        # An operand that has been moved is in this domain already.
+        keys = [(k, () if k in self._moved else domain.slices) for k in operands]
+        for operand in (k for k, through in keys if through):
+            self._of(operand)  # which may end the loop that this member would have joined
+        loop = self._open.get(domain[:2])
         if loop and (len(loop.expression.lines) > _MOST_LINES or len(loop.streams) > _MOST_STREAMS):
             self._close(loop)
-        loop = self._open.setdefault(key, _Loop(*key))
-        for operand in operands:
-            if operand not in loop.lines:
-                old, new = boxes.specs[operand].shape, boxes.specs[slot].shape
-                labels, dtype = broadcast_labels(old, new), boxes.specs[operand].dtype
-                sources = [labels.index(d) if d in labels else None for d in range(len(new))]
-                view = patches.strided(self._of(operand), sources, shape)
-                if math.prod(len(x) - 1 for x in loop.edges_with(view)) > passes.MOST_REGIONS:
-                    single = self._single(operand, boxes.needed[operand])
-                    view = patches.strided(single, sources, shape)
-                view = view or self.storage.constant(-1, None, dtype, shape)
-                loop.lines[operand] = loop.stream(view, dtype.char)
-        assert kernel.typed
-        given = [
-            loop.lines[operands[k]]
-            if k >= 0
-            else loop.leaf(self.storage.constant(number, k, np.dtype(dtype), shape), dtype)
-            for k, dtype in zip(kernel.order, kernel.typed.operands, strict=True)
-        ]
-        loop.lines[slot] = loop.expression.apply(kernel.typed, given, boxes.specs[slot].dtype.char)
+        loop = self._open.setdefault(domain[:2], _Loop(*domain[:2]))
+        for key in keys:
+            if key not in loop.lines:
+                loop.lines[key] = self._leaf(loop, slot, *key)
+        if slot in self._passed_on:
+            line = loop.lines[keys[0]]
+        else:
+            kernel = cast(Pointwise, cast(Compute, step).kernel)
+            assert kernel.typed
+            given = [
+                loop.lines[keys[k]]
+                if k >= 0
+                else loop.leaf(self.storage.constant(number, k, np.dtype(dtype), loop.shape), dtype)
+                for k, dtype in zip(kernel.order, kernel.typed.operands, strict=True)
+            ]
+            line = loop.expression.apply(kernel.typed, given, step.results[0].dtype.char)
+        loop.lines[slot, ()], self._waiting[slot] = line, loop
         loop.members.append(slot)
-        self._waiting[slot] = loop
+
+    def _leaf(self, loop: _Loop, reader: int, slot: int, through: tuple[Piece, ...]) -> int:
+        boxes, dtype = self._boxes, self._boxes.specs[slot].dtype
+        old, new = boxes.specs[slot].shape, boxes.specs[reader].shape
+
+        def in_loop(view: list[Patch]) -> list[Patch]:
+            if slot in self._moved:
+                return view
+            labels = broadcast_labels(old, new)
+            sources = [labels.index(d) if d in labels else None for d in range(len(new))]
+            return reduce(
+                patches.placed, through, patches.strided(view, sources, boxes.shapes[reader])
+            )
+
+        view = in_loop(self._of(slot))
+        if math.prod(len(x) - 1 for x in loop.edges_with(view)) > passes.MOST_REGIONS:
+            view = in_loop(self._single(slot, boxes.needed[slot]))
+        return loop.stream(view or self.storage.constant(-1, None, dtype, loop.shape), dtype.char)
 
     def _close(self, loop: _Loop) -> None:
         del self._open[loop.shape, loop.spans]
@@ -279,7 +303,7 @@ class Lowered:
         for slot in loop.members:
             del self._waiting[slot]
             if slot in self._boxes.own or not self._readers[slot] <= inside:
-                results.append(loop.expression.tidy(loop.lines[slot]))
+                results.append(loop.expression.tidy(loop.lines[slot, ()]))
                 self._views[slot] = self._room_for(slot)
                 outs.append(self._views[slot])
         if results:
@@ -310,10 +334,13 @@ class Lowered:
         return room
 
     def _room_for(self, slot: int) -> list[Patch]:
-        needed = self._boxes.needed[slot]
+        shape, needed, _ = self._domain(slot)
         if slot in self._outs and self._own(slot) == needed:
             return self._target(slot)
-        return self.storage.buffer(*self._kind(slot), needed)
+        return self.storage.buffer(shape, self._boxes.specs[slot].dtype, needed)
+
+    def _domain(self, slot: int) -> Domain:
+        return self._moved.get(slot) or Domain(self._boxes.shapes[slot], self._boxes.needed[slot])
 
     def _kind(self, slot: int) -> tuple[Shape, np.dtype]:
         return self._boxes.shapes[slot], self._boxes.specs[slot].dtype
