@@ -32,6 +32,13 @@ def ensemble(x, weights):
     return [x, sk.sum(x * x, axis=0), sk.max(x, axis=(1, 2, 3))]
 
 
+def products(x, weights):
+    """In each order that a product's labels can have."""
+    labels = ["mn,mzyx->nzyx", "nm,mzyx->nzyx", "nm,mzyx->zyxn", "nm,mzyx->zxny"]
+    levels = sk.einsum("kz,mzyx->mkyx", weights[:5, :3] * 1, x * 2)
+    return [levels - 1, levels, *(sk.einsum(text, weights, x * 2) + 1 for text in labels)]
+
+
 def sliced(x, _):
     """Slices of formulas, of which some have other readers too."""
     square, first = x * x, x[:1] + 1
@@ -69,7 +76,7 @@ def tiled(meshes):
 
 
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i2"])
-@pytest.mark.parametrize("program", [stencils, ensemble, sliced, totals])
+@pytest.mark.parametrize("program", [stencils, ensemble, products, sliced, totals])
 def test_any_nest_has_the_bits_of_unfused_numpy(unfused, tiled, program, dtype):
     with unfused.as_default(), compiled_loops(unfused, False):
         want = [x.to_numpy().tobytes() for x in program(*operands(dtype))]

@@ -11,7 +11,7 @@ from skerry.ops.thin_products import ShortProduct
 from skerry.plan.kernel import Pointwise, Shape, Strided, broadcast_labels
 from skerry.plan.stages import Patches, Stage, is_view
 from skerry.plan.steps import Compute, Generate
-from skerry.plan.views import Reshape
+from skerry.plan.views import Reshape, Transpose
 from skerry.worker import pieces
 from skerry.worker.loops import reductions
 from skerry.worker.loops.ir import Expression
@@ -175,7 +175,8 @@ class Lowered:
         step, operands = self._stage.members[number]
         kernel = step.kernel if type(step) is Compute else None
         blocks = [self._operand(k, spans) for k, spans in zip(operands, boxes.asked[slot])]
-        self._views[slot] = self._room_for(slot)
+        turned = type(kernel) is ShortProduct and self._turned_room(slot)
+        self._views[slot] = turned or self._room_for(slot)
         result = self._operand(slot, boxes.needed[slot])
         if type(kernel) is ShortProduct:
             shapes = [boxes.shapes[k] for k in (*operands, slot)]
@@ -338,6 +339,17 @@ class Lowered:
         if slot in self._outs and self._own(slot) == needed:
             return self._target(slot)
         return self.storage.buffer(shape, self._boxes.specs[slot].dtype, needed)
+
+    def _turned_room(self, slot: int) -> list[Patch]:
+        """A product can be made in any order, so it takes that of a transpose that reads it."""
+        boxes, (reader, *others) = self._boxes, self._readers[slot] or [slot]
+        kernel = getattr(self._stage.members[reader - len(self._stage.inputs)].step, "kernel", None)
+        if others or slot in boxes.own or type(kernel) is not Transpose:
+            return []
+        shape, dtype = self._kind(slot)
+        spans = tuple(boxes.needed[slot][d] for d in kernel.order)
+        room = self.storage.buffer(boxes.shapes[reader], dtype, spans)
+        return patches.strided(room, list(map(kernel.order.index, range(len(shape)))), shape)
 
     def _domain(self, slot: int) -> Domain:
         return self._moved.get(slot) or Domain(self._boxes.shapes[slot], self._boxes.needed[slot])

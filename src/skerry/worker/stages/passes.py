@@ -275,25 +275,25 @@ class Product(Pass):
     def __init__(self, shape: Shape, spans: Spans, operands: list[Patch], dtype: np.dtype) -> None:
         self.terms, self.weight = (len(shape) - 1,), 2
         super().__init__(shape, spans, [[patch] for patch in operands], [dtype] * 3)
-        a, b, out = operands
-        free = [loop for loop in super().loops() if loop.dims != self.terms]
+        (a, b, _), columns = operands, self.loops()[-1]
         # The factors commute, so either may be the one that changes from column to column.
-        if free and free[-1].stride(a):
-            self.operands[:2], a, b = ([b], [a]), b, a
-        self.compiles &= bool(free) and (
-            [free[-1].stride(x) for x in (a, b, out)] == [0, dtype.itemsize, dtype.itemsize]
-            and free[-1].longest >= _SHORT_ROW
-        )
-        self._loops.clear()
+        if columns.stride(a):
+            self.operands[:2] = [b], [a]
+            self._loops.clear()
+        strides = [columns.stride(patch) for (patch,) in self.operands]
+        self.compiles = strides == [0, dtype.itemsize, dtype.itemsize]
+        self.compiles &= columns.longest >= _SHORT_ROW
 
     def request(self, nest: Loops, loops: list[Loop]) -> Request:
         return products.Product(nest._replace(walks="zuu"), self.dtypes[0].char)
 
     def _ordered(self, loops: list[Loop]) -> list[Loop]:
         *free, terms = loops
-        rows = [loop for loop in free[:-1] if not loop.stride(self.operands[1][0])]
-        row = max(rows, key=lambda loop: loop.longest, default=Loop((), 1, 1))
-        return _with_last(loops, row, terms, *free[-1:])
+        long, nothing = [loop for loop in free if loop.longest > 1], Loop((), 1, 1)
+        columns = min(long, key=lambda loop: loop.stride(self.writes[0]), default=nothing)
+        rows = [x for x in long if x is not columns and not x.stride(self.operands[1][0])]
+        row = max(rows, key=lambda loop: loop.longest, default=nothing)
+        return _with_last(loops, row, terms, columns)
 
     def _apply(self, arrays: list[np.ndarray], shape: list[int]) -> None:
         a, b = (np.broadcast_to(x, (*x.shape[:-1], shape[-1])) for x in arrays[:2])
