@@ -3,6 +3,7 @@
 A *seat* is a place in the order of machines, and so a run of ranks.
 """
 
+import mmap
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -12,15 +13,18 @@ import numpy as np
 
 from skerry.cluster.remote.protocol import Offer
 
-SLOW = 1.4  # times the median machine's seconds. Less than this may be chance
+# Times the median machine's seconds. Healthy virtual machines reach 1.5 by chance, and one that is
+# left out for nothing may have chunks that must then cross the network.
+SLOW = 1.75
 _FEWEST = 5  # machines, for their median to mean something
 _TIMED = 0.15  # seconds: many of the scheduler's turns, so that a shared core shows
 
 
 def measure_speed() -> float:
     """Turns a second of one fixed piece of arithmetic."""
-    x = np.linspace(1.0, 2.0, 2**15)
-    out, turns, began = np.empty_like(x), 0, time.perf_counter()
+    # Whole pages, since the speed would otherwise depend on how the arrays happen to be aligned.
+    x, out = np.frombuffer(mmap.mmap(-1, 2**19)).reshape(2, -1)
+    x[:], turns, began = 1.5, 0, time.perf_counter()
     while (elapsed := time.perf_counter() - began) < _TIMED or not turns:
         np.add(np.multiply(x, x, out=out), x, out=out)
         turns += 1
