@@ -69,7 +69,7 @@ class Executor:
             if type(handler) is StageRunner:
                 handler.ask_ahead()
         self._drop(batch.drops[0])
-        spill.room = partial(memory.unused, batch.limit)
+        spill.limit, spill.room = batch.limit, partial(memory.unused, batch.limit)
         for name in sorted(batch.spilled & values.keys()) if batch.spilled else ():
             self._move_to_disk(name)
         # Each is let go once it has run, since a user's function may have loaded a large table.

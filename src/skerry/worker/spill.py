@@ -28,6 +28,7 @@ from skerry.units import KiB, MiB, format_bytes
 _RUN = 64 * KiB  # as much as the system usually maps at a fault. Each run has a checksum
 _LEAST_RESIDENT = 32 * MiB  # of spilled pages, which a worker may hold even at its limit
 _FEW = 8 * MiB  # of them, which one step of the work may map without harm
+_MARGIN = 48 * MiB  # of the 64 by which a worker may pass its limit. The pager is late by the rest
 _LOOK = 0.001  # seconds between the pager's looks
 _CACHED = 32  # a file this many times smaller than the free memory will stay in the cache
 _MAP_NORESERVE = 0x4000
@@ -49,6 +50,7 @@ class Spill:
         self.folder = ""
         self.nbytes = 0  # written so far
         self.room: Callable[[], int] = lambda: 0  # the memory that other arrays leave
+        self.limit = self._at_start = 0  # on memory, and what the worker held before any work
         self.error: StoreError | None = None  # of the running instruction
         self.mapped: dict[int, weakref.ref[mmap.mmap]] = {}
         self._sizes: Collection[int] = ()
@@ -59,6 +61,8 @@ class Spill:
 
     def open(self, folder: str) -> int:
         """Choose the folder, and return the bytes that are free there."""
+        self._status = os.open("/proc/self/statm", os.O_RDONLY)
+        self._at_start = sum(self._resident())
         try:
             self.folder = os.path.expanduser(folder) or default_folder()
             os.makedirs(self.folder, 0o700, exist_ok=True)
@@ -107,9 +111,8 @@ class Spill:
         return bool(sizes and nbytes) and (nbytes in sizes or nbytes >= max(MiB, max(sizes) // 2))
 
     def allocate(self, nbytes: int) -> mmap.mmap:
-        if self._status < 0:
-            self._status = os.open("/proc/self/statm", os.O_RDONLY)
-            self._others = self._resident()
+        if not self._others:
+            self._others = self._resident()[1]
             clock = time.pthread_getcpuclockid(threading.get_ident())
             threading.Thread(target=self._page_out, args=(clock,), daemon=True).start()
         pages: mmap.mmap
@@ -167,10 +170,10 @@ class Spill:
             return
         if self.error and self._may_forget:
             self._drop_pages(_Void)
-        if self._resident() - self._others > self._allowance():
+        if self._resident()[1] - self._others > self._allowance():
             self._drop_pages(_File)
             if not is_running:
-                self._others = self._resident()
+                self._others = self._resident()[1]
 
     def gathered(self, view: np.ndarray) -> np.ndarray:
         """`view`, or a copy if it is small but lies on more pages than may be held at once. One
@@ -193,10 +196,16 @@ class Spill:
         return out
 
     def _allowance(self) -> int:
-        return _LEAST_RESIDENT + self.room() // 2
+        """The spilled bytes that may be resident. Other libraries' code and buffers take from the
+        same margin over the limit. If they have taken it all, thrashing would not win it back."""
+        usual = _LEAST_RESIDENT + self.room() // 2
+        left = self.limit + _MARGIN - (self._resident()[0] + self._others - self._at_start)
+        return min(usual, max(3 * _FEW, left)) if left > 0 else usual
 
-    def _resident(self) -> int:
-        return int(os.pread(self._status, 256, 0).split()[2]) * mmap.PAGESIZE
+    def _resident(self) -> tuple[int, int]:
+        """This process's bytes that are its own, and those that are pages of files."""
+        total, of_files = map(int, os.pread(self._status, 256, 0).split()[1:3])
+        return (total - of_files) * mmap.PAGESIZE, of_files * mmap.PAGESIZE
 
     def _page_out(self, clock: int) -> None:
         """A thread trims too, since one long call of NumPy's may go through a whole array."""
