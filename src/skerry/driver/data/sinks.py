@@ -140,7 +140,7 @@ class _Reading(NamedTuple):
 
 def _reading(value: Value, grain: Sequence[int], is_shared: bool) -> _Reading | None:
     """None if the chunks cut across the files, as those of time series do."""
-    lengths, limit = [dim.longest for dim in value.layout.dims], value.program.ledger.limit
+    lengths = [dim.longest for dim in value.layout.dims]
     pending = [
         x.step for x in ancestors([value.node], lambda x: x.name is not None) if x.name is None
     ]
@@ -153,14 +153,19 @@ def _reading(value: Value, grain: Sequence[int], is_shared: bool) -> _Reading | 
     is_alike = all(x[0] % grain[0] == 0 and x[1:] == tuple(grain[1:]) for x in files)
     if is_alike and not any(type(x) is Exchange and x.moved for x in pending):
         return by_chunks
+    is_along = is_alike or grain[0] == 1 or by_chunks.block[1:] == (*lengths[1:],)
+    return _in_slabs(value, grain[0], turn) or (by_chunks if is_along else None)
+
+
+def _in_slabs(value: Value, grain: int, turn: int) -> _Reading | None:
+    """Whole rows, a few chunks deep. None if a slab would be too much of the shard or the limit."""
+    lengths, limit = [dim.longest for dim in value.layout.dims], value.program.ledger.limit
     row, room = value.spec.shard_bytes // lengths[0], min((limit or _SLAB) // 2, _SLAB)
-    slab = grain[0] * max(1, min(room // 2, row * lengths[0] // 8) // (row * grain[0]))
-    if 4 * slab <= lengths[0] and 2 * row * slab <= (limit or math.inf):
-        rows = min(slab, turn or slab)
-        return _Reading(slab, rows, (rows, *lengths[1:]), row * slab)
-    return (
-        by_chunks if is_alike or grain[0] == 1 or by_chunks.block[1:] == (*lengths[1:],) else None
-    )
+    slab = grain * max(1, min(room // 2, row * lengths[0] // 8) // (row * grain))
+    if 4 * slab > lengths[0] or 2 * row * slab > (limit or math.inf):
+        return None
+    rows = min(slab, turn or slab)
+    return _Reading(slab, rows, (rows, *lengths[1:]), row * slab)
 
 
 def start(values: Sequence[Value]) -> None:
