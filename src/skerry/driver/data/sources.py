@@ -34,6 +34,7 @@ from skerry.worker.chunked import BLOCK
 _UNEVEN = 1.5  # how much larger than its share a shard may be, for the sake of whole chunks
 _SHARED = 1.1  # how often a chunk may be decoded, on average, to save moving it
 _SLAB = 16 * MiB  # of chunks, which a worker may as well hold at a time
+_MOST = 0.9  # of a window, which a slice of it may keep and still not be laid out anew
 _PASSES = 2  # how often a file is decoded in passing before it is kept, if there is room
 
 
@@ -172,12 +173,22 @@ class Source(Deferred):
 
     def _derived(self, window: Window, kept: Kept) -> Value:
         box, gone = self.box, set(range(len(window))) - set(kept)
+        if not any(box.dims[d].axes for d in gone) and (most := self._most_of(window)):
+            return Source(self.opened, window, kept, most.layout, self.asked, most).value()
         asked = self.asked and not any(box.dims[d].axes for d in gone)
         if window != self.window or any(box.dims[d].axes for d in gone):
             shape = tuple(map(len, window))
             box = Layout.of(box.mesh, shape, box.placements)
             box = box if asked else _chosen(self.opened, window, box)
         return Source(self.opened, window, kept, box, asked, self._view(window, box)).value()
+
+    def _most_of(self, window: Window) -> Value | None:
+        """A window that leaves out only a little, as those of `diff` do, stays where it lies. So
+        the two sides of a difference share their chunks."""
+        key = tuple(map(chunks.within, window, self.window))
+        is_slice = all(isinstance(side, range) and side.step == 1 for side in key)
+        is_most = _MOST * self.box.size <= math.prod(map(len, window)) < self.box.size
+        return _part_of(self.base, key) if is_slice and is_most else None  # type: ignore[arg-type]
 
     def _view(self, window: Window, box: Layout) -> Value | None:
         """A window that needs all the same chunks, on the same workers, shares their decoding."""

@@ -9,7 +9,8 @@ that a pass knows of which elements a step needs comes from its indexing map, in
 3. `outputs` chooses which of the program's live values to compute now.
 4. `relayout` computes a formula where it is wanted, in place of moving it there.
 5. `selections` narrows each step to what is needed of it, and `halos` widens a chain of shifts so
-   that one halo serves them all. Both rewrite the graph by `regions`.
+   that one halo serves them all. Both rewrite the graph by `regions`. Between them, `composition`
+   makes one exchange of several slices of one array.
 6. `roots` chooses the values that may be stored, and gives each a fusion group.
 7. `fusion` merges groups into stages wherever `tiling` says that it pays. `intervals` is the bounds
    inference beneath that.

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from skerry.driver.passes import (
     building,
+    composition,
     fusion,
     halos,
     ordering,
@@ -86,6 +87,8 @@ def _fused(batch: Batch) -> _Fused:
         rematerialisation.mark(terms := after("relayout", wanted), batch)
     if selections.push_down(terms, policy):
         rematerialisation.mark(terms := after("selections", wanted), batch)
+    if batch.fuse and composition.compose(terms, policy):
+        terms = after("composition", wanted)
     if batch.fuse:
         halos.deepen(terms, policy)
         terms = after("halos", wanted)

@@ -48,6 +48,7 @@ class Recorder(Program):
         super().__init__(like.mesh, like.policy, like.ledger.blank(), like.fuse)
         self.entry: Entry | None = None
         self.sources: dict[int, int] = {}  # the bytes of each file that is read, by its node
+        self.schedules: list[Schedule] = []
         self._issued_by: dict[int, Entry] = {}  # by the node's serial
         self._returned_by: dict[int, Entry] = {}
 
@@ -74,6 +75,7 @@ class Recorder(Program):
         self._returned_by.setdefault(value.node.serial, entry)
 
     def counted(self, nodes: list[Node], found: Schedule) -> None:
+        self.schedules += [found] * bool(found.instructions)
         for step, calls, *_, level in found.instructions:
             own = [nodes[k] for k in calls]
             self.sources.update((x.serial, x.step.decoded) for x in own if x.step.decoded)

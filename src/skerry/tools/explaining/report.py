@@ -38,6 +38,7 @@ class Explanation:
     stopped = False  # the function did not get to its end, and `notes` says why
     refused = False  # some operation has no plan, or the peak is over the memory_limit
     bytes_read = bytes_spilled = 0  # by all workers: decoded from files, and written to disk
+    schedule = ""  # the stages and collectives that would run, in the scheduler's printed form
     passes = 0.0  # how often each byte of those files is decoded, on average
 
     def __init__(

@@ -12,6 +12,7 @@ from skerry.api.calls import program_for
 from skerry.api.functions.subscripts import set_item
 from skerry.driver import hooks, sites
 from skerry.driver.current import entered_here
+from skerry.driver.passes.printing import format_schedule
 from skerry.errors import PlanError
 from skerry.tools.explaining.recorder import Entry, ValueRead
 from skerry.tools.explaining.report import Explanation
@@ -85,6 +86,7 @@ def explain(
     found.bytes_read = sum(x.ledger.decoded for x in recorders)
     found.bytes_spilled = sum(x.ledger.spilled for x in recorders)
     found.passes = found.bytes_read / max(1, sum(sum(x.sources.values()) for x in recorders))
+    found.schedule = "\n\n".join(format_schedule(x) for own in recorders for x in own.schedules)
     found.stopped, found.refused = bool(notes), refused
     if run.reads:
         notes.append(f"Zeros were made up for each read ({run.reads}), so a real run may differ.")

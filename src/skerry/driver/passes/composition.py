@@ -1,0 +1,78 @@
+"""Composing the maps of slices with that of the exchange which reads them.
+
+`concat([x[n:], x[:n]])` is then one exchange of `x`, which can release `x` as it is sent. As two
+views of one array, neither half could be given up while the other was still being read. Likewise
+`x[:] = x[::-1]` does not read its target, which can then be released too.
+"""
+
+import dataclasses
+import itertools
+from collections.abc import Sequence
+from functools import lru_cache
+
+from skerry.driver.passes.terms import Kind, Term
+from skerry.layout import DimMap
+from skerry.layout.overlap import within
+from skerry.plan.exchange import Exchange, Source
+from skerry.plan.policy import Policy
+
+
+def compose(terms: Sequence[Term], policy: Policy) -> bool:
+    """Edit the terms in place, and say whether any changed. They must then be put in order."""
+    is_changed = False
+    for term in terms:
+        step = term.step
+        if term.kind is not Kind.WHOLE or type(step) is not Exchange:
+            continue
+        if step.onto:
+            if term.nbytes > policy.floor and (copy := _without_target(step)):
+                term.become(copy, term.operands[:1], policy.small)
+                is_changed = True
+            continue
+        slices = tuple(x.exchange if x.kind is Kind.VIEW else None for x in term.operands)
+        bases = [x.operands[0] if own else x for x, own in zip(term.operands, slices)]
+        is_one_array = len(bases) > 1 and len(set(bases)) == 1
+        if is_one_array and (composed := _composed(step, slices)):
+            term.become(composed, bases[:1], policy.small)
+            is_changed = True
+    return is_changed
+
+
+@lru_cache(maxsize=256)
+def _without_target(step: Exchange) -> Exchange | None:
+    """None unless the assignment covers all of its target."""
+    (_, maps), *others = step.sources
+    is_total = not others and all(
+        mapping is None or sum(len(run.target) for run in mapping.segments) == length
+        for mapping, length in zip(maps, step.results[0].layout.shape, strict=True)
+    )
+    return dataclasses.replace(step, onto=False, in_place=False) if is_total else None
+
+
+@lru_cache(maxsize=256)
+def _composed(step: Exchange, slices: tuple[Exchange | None, ...]) -> Exchange | None:
+    """None unless all the pieces are cut from the array along just one dimension."""
+    if any(x and (len(x.sources) > 1 or x.onto or x.moved) for x in slices):
+        return None
+    inner = [
+        x.sources[0] if x else Source.all_of(own.layout) for x, own in zip(slices, step.sources)
+    ]
+    mapped = {d for _, maps in (*inner, *step.sources) for d, mapping in enumerate(maps) if mapping}
+    layout, target = inner[0].layout, step.results[0].layout
+    if len(mapped) != 1 or not (layout.plain and target.plain) or layout.partial:
+        return None
+    (d,), segments = mapped, []
+    for (_, first), (between, second) in zip(inner, step.sources):
+        if not (outer := second[d]):
+            return None
+        whole = range(between.shape[d])
+        pairs = itertools.product((first[d] or DimMap([(whole, whole)])).segments, outer.segments)
+        for (source, middle), (taken, place) in pairs:
+            if inside := within(taken, middle.start, middle.stop):
+                cut = slice(inside.start, inside.stop)
+                run = taken[cut]
+                start, stride = source[run[0] - middle.start], source.step * run.step
+                segments.append((range(start, start + stride * len(run), stride), place[cut]))
+    mapping = DimMap(sorted(segments, key=lambda segment: segment[1].start))
+    maps = tuple(mapping if k == d else None for k in range(len(layout.dims)))
+    return dataclasses.replace(step, sources=(Source(layout, maps),))
