@@ -18,7 +18,12 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 ## The graph, the scheduler and the compiler
 
 - [One pending graph](pending-graph.md)
-- [Stages](stages.md)
+- [One indexing map](indexing-map.md)
+- [Planning for memory](planning-for-memory.md)
+- [Products that tiles cannot change](thin-products.md)
+- [Reading twice in place of spilling](streaming.md)
+- [What still stands beside the graph](beside-the-graph.md)
+- [Stages](stages.md). **Partly superseded** by [indexing-map](indexing-map.md) and [planning-for-memory](planning-for-memory.md).
 - [Compiled loops, and who compiles them](compiled-loops.md). **Partly superseded** by [stages](stages.md).
 - [An order of adding that tiles cannot change](summation-order.md)
 - [An error in the data is a value](faults-as-values.md)

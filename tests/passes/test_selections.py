@@ -25,6 +25,11 @@ def assigned(x, draw):
     return y
 
 
+def with_a_corner_cleared(x):
+    x[0, :3, :3] = 0
+    return x - x.mean(1, keepdims=True)
+
+
 def grouped(x, draw, axis):
     codes = np.sort([draw.randrange(7) for _ in range(x.shape[axis])])
     codes = codes if draw.random() < 0.7 else np.array(draw.sample(list(codes), len(codes)))
@@ -124,6 +129,8 @@ def test_a_selection_has_the_bits_of_the_whole(meshes, files, thorough, shape, f
         lambda x: np.concatenate([x[..., 3600:], x[..., :3600] * 2], 2)[400],
         lambda x: reduce_by_group("sum", x, np.arange(30_000) // 30, 1000, 0)[13],
         lambda x: np.tanh(x)[400],
+        lambda x: sum_and_count_by_group(x[:, :9, :9], np.arange(30_000) // 30, 1000, 0)[0][13],
+        lambda x: with_a_corner_cleared(x * 2)[400],
     ],
 )
 def test_a_selection_of_three_terabytes_decodes_little(tmp_path, analysis):
@@ -138,10 +145,23 @@ def test_a_function_that_does_not_repeat_itself_never_gives_one_array_two_values
     def noisy(line):
         return line + np.random.default_rng().random(len(line))
 
-    zarr.create_array(tmp_path / "x", data=np.zeros((600, 1000)), chunks=(10, 1000))
+    data = np.zeros((600, 1000))
+    data[:40] = data[300:340] = np.nan  # the noise does not show in each worker's first tile
+    zarr.create_array(tmp_path / "x", data=data, chunks=(10, 1000))
     with sk.Mesh(2, memory_limit=limit):
         y = sk.apply_gufunc(noisy, "(i)->(i)", sk.open_zarr(tmp_path / "x"), vectorize=True)
         with pytest.raises(RuntimeError, match="two different results"):
-            (y.sum(axis=1) if limit else y[5]).to_numpy()
+            (y.sum(axis=1) if limit else y[50]).to_numpy()
         y.persist()
-        np.testing.assert_array_equal(y[5].to_numpy(), y.to_numpy()[5])
+        np.testing.assert_array_equal(y[50].to_numpy(), y.to_numpy()[50])
+
+
+@pytest.mark.parametrize("fuse", [True, False])
+def test_a_slice_steps_round_a_damaged_chunk(tmp_path, fuse):
+    data = np.random.default_rng(0).random((2000, 200))
+    zarr.create_array(tmp_path / "maps", data=data, chunks=(50, 200))
+    (tmp_path / "maps/c/39/0").write_bytes(b"damaged")
+    with sk.Mesh(2, fuse=fuse):
+        np.testing.assert_array_equal(
+            sk.open_zarr(tmp_path / "maps")[:1950].to_numpy(), data[:1950]
+        )

@@ -246,6 +246,7 @@ def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node],
     places: dict[Node, int] = {}
     calls: list[Any] = []
     classes: dict[object, int] = {}
+    from_files: set[Node] = set()
     for node in sorted([x for x in uses if x.name is None], key=by_serial):
         step, are_stored = node.step, True
         for x in node.operands:
@@ -254,7 +255,9 @@ def extract(roots: Iterable[Node], tile: int, began: float) -> tuple[list[Node],
                 places[x] = len(calls)
                 live = x.holds > uses[x] or x.step.borrows  # which is not its own to give up
                 calls.append(_call(Call, (x.step.results[0], (), 0, live, False, False, False)))
-        if type(step) is Exchange:
+        if step.is_file or not from_files.isdisjoint(node.operands):
+            from_files.add(node)  # a placeholder has no map, so it would stop a selection here
+        elif type(step) is Exchange:
             step = Placeholder.for_window(step, are_stored, tile) or step
         kind = classes.setdefault(_bits(node), len(classes) + 1) if node.arguments else 0
         operands = tuple([places[x] for x in node.operands])

@@ -17,16 +17,23 @@ def check_same(first: Any, second: Any) -> None:
         )
 
 
-def first_tile_twice(function: TileFunction) -> TileFunction:
-    is_checked = False
+def spot_checked(function: TileFunction) -> TileFunction:
+    """Tiles 1, 2, 4, 8 and so on are computed twice. One whose elements are all alike, as they are
+    under a mask of land, shows little, so the next is checked too."""
+    passed, due = 0, 0
 
     def run(bounds: Sequence[int], blocks: list[Any], out: np.ndarray) -> None:
-        nonlocal is_checked
-        if is_checked:
+        nonlocal passed, due
+        is_due, passed = passed >= due, passed + 1
+        if not is_due:
             return function(bounds, blocks, out)
-        function(bounds, list(blocks), first := np.empty_like(out))
+        function(bounds, list(blocks), first := np.empty_like(out))  # `out` may be an operand
         function(bounds, blocks, out)
-        is_checked = True
+        due = 2 * passed - 1 if _varies(first) else due
         return check_same(first, out)
 
     return run
+
+
+def _varies(block: np.ndarray) -> bool:
+    return block.size == 1 or block.tobytes() != block.flat[:1].tobytes() * block.size

@@ -184,7 +184,10 @@ class Source(Deferred):
 
     def _most_of(self, window: Window) -> Value | None:
         """A window that leaves out only a little, as those of `diff` do, stays where it lies. So
-        the two sides of a difference share their chunks."""
+        the two sides of a difference share their chunks. It must need them all, since a slice is
+        how a user steps round a damaged one."""
+        if self.opened.count(window) != self.opened.count(self.window):
+            return None
         key = tuple(map(chunks.within, window, self.window))
         is_slice = all(isinstance(side, range) and side.step == 1 for side in key)
         is_most = _MOST * self.box.size <= math.prod(map(len, window)) < self.box.size
