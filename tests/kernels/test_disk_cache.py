@@ -2,6 +2,7 @@
 
 import os
 
+import psutil
 import pytest
 
 import skerry as sk
@@ -80,3 +81,14 @@ def test_a_full_cache_loses_only_its_own_oldest_files(folder, monkeypatch):
             os.utime(path, (0, path.stat().st_mtime - 10))
     assert [name for name in "abcd" if DiskCache("zen").get(name)] == ["c", "d"]
     assert (folder / "notes.txt").exists()
+
+
+def test_many_workers_get_their_loops_from_several_compilers(folder):
+    with sk.Mesh((17,), shard_above=0) as mesh, compiled_loops(mesh, True):
+        x = sk.arange(17 * 2.0**13)
+        totals = [sk.max(x.astype(dtype) > 2) for dtype in ("f4", "f8")] + [sk.sum(x * 2 + 1)]
+        assert [float(total) for total in totals] == [1, 1, x.size**2]
+        agent = psutil.Process(mesh.workers[0].pid).parent()
+        children = agent.children()
+        assert len(children) == 17 + 3
+    assert not any(child.is_running() for child in children)

@@ -98,7 +98,7 @@ def _watch(worker, _, is_on):
         nest = _nest(form, worker)
         sweeps = [x for program in getattr(nest, "_programs", {}).values() for x in program]
         folds = [fold.is_strip for sweep in sweeps for fold in sweep.folds.values()]
-        threads = len(form.lowered.parts) if form.lowered.is_parallel else 1
+        threads = len(form.shares(nest))
         seen.append(
             [len(nest.calls), sum(folds), len(folds) - sum(folds), threads, len(form.lowered.calls)]
         )

@@ -36,7 +36,7 @@ def _choose(worker: Any, _: object, always: bool | None) -> None:
 
 def _wait_for(wanted: cache.Request) -> cache.Loop | None:
     give_up = time.monotonic() + 60
-    while (loop := _find(wanted)) is None and cache._cache:
+    while (loop := _find(wanted)) is None and cache._caches:
         assert time.monotonic() < give_up, f"{wanted} was not compiled"
         time.sleep(0.002)
     return loop

@@ -63,7 +63,7 @@ class Agent:
         self._grace: Watchdog | None = None  # runs from the first failure
         self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
         can_copy, endpoints = can_read_memory(), {}
-        self._compiler = compiler.start()
+        self._compilers = compiler.start(len(settings.ranks))
         gc.freeze()  # so that collecting garbage does not copy the pages that workers share
         for rank in settings.ranks:
             endpoints[rank] = self._fork(rank, can_copy)
@@ -235,7 +235,7 @@ class Agent:
     def stop(self, stop: Stop) -> None:
         self._relay.broadcast(stop)
         left = {monitor.pid for monitor in self._monitors.values()}
-        left |= {self._compiler} if self._compiler else set()
+        left |= self._compilers
         for pid in left:
             os.kill(pid, signal.SIGTERM if stop.reason and not is_stopped(pid) else signal.SIGKILL)
         grace = Watchdog(_GRACE)

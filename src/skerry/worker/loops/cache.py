@@ -1,10 +1,9 @@
 """Compiled loops, shared by all of a machine's workers.
 
-One helper process compiles each loop once, and appends its machine code to a cache in shared
+A helper process compiles each loop once, and appends its machine code to a cache in shared
 memory that the workers execute from. So no worker ever loads the compiler.
 """
 
-import contextlib
 import ctypes
 import hashlib
 import mmap
@@ -41,7 +40,8 @@ class _Cache:
         self._code = mmap.mmap(memory, CACHE_BYTES, prot=mmap.PROT_READ | mmap.PROT_EXEC)
         self._start = address(np.frombuffer(self._code, np.uint8))
         self._requests, self._seen = requests, ALIGN
-        self._asked: dict[Request, bytes] = {}
+        self._keys: dict[Request, bytes] = {}
+        self._unsent: dict[bytes, bytes] = {}
         self._ready: dict[bytes, Loop | None] = {}  # None if it could not be compiled
         self._lock = threading.Lock()
 
@@ -51,34 +51,43 @@ class _Cache:
 
     def is_coming(self, wanted: Request) -> bool:
         self.find(wanted)
-        return wanted in self._asked and self._asked[wanted] not in self._ready
+        return self._keys[wanted] not in self._ready
 
     def _find(self, wanted: Request) -> Loop | None:
         while self._seen < END.unpack_from(self._code)[0]:
             key, length = RECORD.unpack_from(self._code, self._seen)
             self._ready[key] = SIGNATURE(self._start + self._seen + RECORD.size) if length else None
             self._seen += RECORD.size + length
-        if (key := self._asked.get(wanted)) is None:
+        if (key := self._keys.get(wanted)) is None:
             # Pickles of equal objects can differ, so the key is made from the text.
             key = hashlib.blake2b(repr(wanted).encode(), digest_size=16).digest()
-            with contextlib.suppress(OSError):  # the queue is full, or the compiler has gone
-                if key not in self._ready:
-                    self._requests.send(key + pickle.dumps(wanted), socket.MSG_DONTWAIT)
-                self._asked[wanted] = key
+            self._keys[wanted], self._unsent[key] = key, key + pickle.dumps(wanted)
+        if (message := self._unsent.pop(key, None)) and key not in self._ready:
+            try:
+                self._requests.send(message, socket.MSG_DONTWAIT)
+            except BlockingIOError:  # all of the machine's workers have asked at once
+                self._unsent[key] = message
+            except OSError:  # the compiler has gone, or the loop is too long to send
+                self._ready[key] = None
         return self._ready.get(key)
 
 
-_cache: _Cache | None = None
+_caches: list[_Cache] = []  # one for each compiler
 
 
 def find(wanted: Request) -> Loop | None:
     """The loop, if it is ready. If not, it is asked for."""
-    return _cache.find(wanted) if _cache else None
+    return _cache_of(wanted).find(wanted) if _caches else None
 
 
 def is_coming(wanted: Request) -> bool:
-    """Whether the compiler has been asked for a loop, and has not yet answered."""
-    return bool(_cache and _cache.is_coming(wanted))
+    """Whether the compiler has yet to answer a request for a loop."""
+    return bool(_caches) and _cache_of(wanted).is_coming(wanted)
+
+
+def _cache_of(wanted: Request) -> _Cache:
+    """Workers are forks of one process, so they hash alike, and all ask the same compiler."""
+    return _caches[hash(wanted) % len(_caches)]
 
 
 def run(wanted: Request, table: bytes, frame: np.ndarray, *blocks: np.ndarray) -> bool:
@@ -91,5 +100,4 @@ def run(wanted: Request, table: bytes, frame: np.ndarray, *blocks: np.ndarray) -
 
 def attach(memory: int, requests: socket.socket) -> None:
     """Use this shared memory and this compiler, here and in any process forked from here."""
-    global _cache
-    _cache = _Cache(memory, requests)
+    _caches.append(_Cache(memory, requests))

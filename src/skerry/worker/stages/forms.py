@@ -1,5 +1,6 @@
 """A stage, lowered for one size of tile, and the choice between its plain and its compiled nest."""
 
+import itertools
 import math
 import time
 from functools import cached_property, lru_cache
@@ -8,6 +9,7 @@ from skerry.plan.stages import Stage
 from skerry.units import MiB
 from skerry.worker.context import Worker
 from skerry.worker.loops import cache
+from skerry.worker.spill import spill
 from skerry.worker.stages.boxes import Boxes
 from skerry.worker.stages.lowering import lower
 from skerry.worker.stages.nests import CompiledNest, Nest
@@ -19,7 +21,8 @@ WORTH_COMPILING = 2e-3  # once NumPy would have spent this long on a stage, in a
 _WORTH_WAITING = 5e-3  # if NumPy would take this long over one run
 WORTH_SWEEPING = 5e-3  # the same for each call, since planning a sweep takes a tenth of this
 _COMPILING, _READING = 0.015, 0.002  # a loop
-_LONGEST_WAIT, _POLL = 5.0, 5e-4
+_CROWDED = 2  # NumPy is so many times slower when all of a machine's cores are at it
+_LONGEST_WAIT, _POLL = 5.0, 1e-3
 WORTH_A_THREAD = 2**19  # elements of the largest member
 _ELEMENTS_A_CALL = 2**22  # after so many, a worker looks for a cancellation
 # Beyond the scratch that the driver has allowed for, threads may use this or a share of a shard.
@@ -33,8 +36,8 @@ class Form:
         self.count = math.prod(self.grid)
         tile = max(math.prod([span.longest for span in spans]) for spans in boxes.needed.values())
         self.tiles_a_call = max(1, _ELEMENTS_A_CALL // max(1, tile))
-        spare = max(_SPARE, max(x.shard_bytes for x in stage.specs) // _SPARE_SHARE)
-        fitting = 1 + spare // max(stage.scratch, _LEAST_SCRATCH)
+        spare = self._spare = max(_SPARE, max(x.shard_bytes for x in stage.specs) // _SPARE_SHARE)
+        fitting = 1 + spare // _LEAST_SCRATCH
         parts = max(1, min(cores, self.count, fitting, self.count * tile // WORTH_A_THREAD))
         self.lowered = lower(stage, rank, boxes, parts)
         # Cells that two parts use wait until both have ended, and might be most of the result.
@@ -66,14 +69,22 @@ class Form:
     def _wait(self, worker: Worker) -> None:
         """If compiling would take longer than NumPy, wait only as if the code were on disk."""
         coming = set(filter(cache.is_coming, self._compiled.requests))
-        patience = (
-            self._seconds if self._seconds > _COMPILING * len(coming) else _READING * len(coming)
-        )
+        is_worth_it = self._seconds > _COMPILING * len(coming)
+        patience = _CROWDED * self._seconds if is_worth_it else _READING * len(coming)
         give_up = time.monotonic() + min(patience, _LONGEST_WAIT)
-        while any(map(cache.is_coming, coming)) and time.monotonic() < give_up:
+        while (coming := set(filter(cache.is_coming, coming))) and time.monotonic() < give_up:
             worker.cancellation_point()
             worker.note_work()
             time.sleep(_POLL)
+
+    def shares(self, nest: Nest) -> list[range]:
+        """The tiles that each thread takes: whole parts, among as many as there is room for."""
+        parts = self.lowered.parts
+        count = min(len(parts), 1 + self._spare // max(1, nest.scratch))
+        # Each thread would keep pages of a spilled array in memory.
+        count = count if self.lowered.is_parallel and not spill.mapped else 1
+        starts = [parts[k * len(parts) // count].start for k in range(count)]
+        return list(itertools.starmap(range, itertools.pairwise([*starts, self.count])))
 
     @cached_property
     def _plain(self) -> Nest:

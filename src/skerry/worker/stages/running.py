@@ -74,8 +74,7 @@ class StageRunner:
         blocks = self.blocks(form, [*shards, *outs], arguments)
         for totals in lowered.totals:
             totals.start(blocks)
-        # Each thread would keep pages of a spilled array in memory.
-        parts = lowered.parts if lowered.is_parallel and not spill.mapped else [range(form.count)]
+        parts = form.shares(nest)
         runs = [_Run(self, form, nest, blocks, arguments) for _ in parts]
         if lowered.calls:
             self._share(runs, parts)
