@@ -54,6 +54,15 @@ def meshes() -> Iterator[Callable[[tuple[int, ...]], sk.Mesh]]:
         mesh.close()
 
 
+@pytest.fixture(autouse=True)
+def log_level() -> Iterator[None]:
+    """The command line lowers it, and some tests run that in their own process."""
+    logger = logging.getLogger("skerry")
+    level = logger.level
+    yield
+    logger.setLevel(level)
+
+
 @pytest.fixture
 def compat() -> Iterator[None]:
     """The patches to other packages. They are taken out again, so no other test depends on them."""
