@@ -19,7 +19,7 @@ from skerry.worker.stages.passes import Pass
 _CALL, _ELEMENT = 1.5e-6, 5e-10
 WORTH_COMPILING = 2e-3  # once NumPy would have spent this long on a stage, in all of its runs
 _WORTH_WAITING = 5e-3  # if NumPy would take this long over one run
-WORTH_SWEEPING = 5e-3  # the same for each call, since planning a sweep takes a tenth of this
+WORTH_SWEEPING = 5e-3  # the same, for each of its calls: planning a sweep takes a tenth of this
 _COMPILING, _READING = 0.015, 0.002  # a loop
 _CROWDED = 2  # NumPy is so many times slower when all of a machine's cores are at it
 _LONGEST_WAIT, _POLL = 5.0, 1e-3
@@ -50,25 +50,34 @@ class Form:
             for call in self.lowered.calls
             if isinstance(call, Pass) and call.compiles
         )
-        self._spent, self._is_linked, self._has_waited = 0.0, False, False
+        self._spent, self._has_waited = 0.0, False
+        self._linked: CompiledNest | None = None
 
     def nest(self, worker: Worker) -> Nest:
-        """The one for the next run. It waits for the compiler no longer than NumPy would take."""
+        """The best that is ready for the next run. A better one is made once the runs repay it."""
         self._spent += self._seconds
-        if not self._is_linked and self._seconds and self._spent >= WORTH_COMPILING:
-            self._is_linked = self._compiled.link()
-            if not (self._is_linked or self._has_waited) and self._seconds >= _WORTH_WAITING:
-                self._wait(worker)
-                self._is_linked, self._has_waited = self._compiled.link(), True
-        return self._compiled if self._is_linked else self._plain
+        if self._seconds and self._spent >= WORTH_COMPILING:
+            wanted = self._link(self._spent)
+            if not (self._linked or self._has_waited) and self._seconds >= _WORTH_WAITING:
+                self._wait(wanted, worker)
+                self._link(self._spent)
+                self._has_waited = True
+        return self._linked or self._plain
 
     def ask(self) -> None:
-        if not self._is_linked and self._seconds >= _WORTH_WAITING:
-            self._is_linked = self._compiled.link()
+        if not self._linked and self._seconds >= _WORTH_WAITING:
+            self._link(self._spent + self._seconds)
 
-    def _wait(self, worker: Worker) -> None:
+    def _link(self, spent: float) -> CompiledNest:
+        is_swept = spent >= WORTH_SWEEPING * len(self.lowered.calls)
+        wanted = self._swept if is_swept else self._unswept
+        if wanted is not self._linked and wanted.link():
+            self._linked = wanted
+        return wanted
+
+    def _wait(self, wanted: CompiledNest, worker: Worker) -> None:
         """If compiling would take longer than NumPy, wait only as if the code were on disk."""
-        coming = set(filter(cache.is_coming, self._compiled.requests))
+        coming = set(filter(cache.is_coming, wanted.requests))
         is_worth_it = self._seconds > _COMPILING * len(coming)
         patience = _CROWDED * self._seconds if is_worth_it else _READING * len(coming)
         give_up = time.monotonic() + min(patience, _LONGEST_WAIT)
@@ -91,12 +100,14 @@ class Form:
         return Nest(self.lowered)
 
     @cached_property
-    def _compiled(self) -> CompiledNest:
-        if self._seconds >= WORTH_SWEEPING * len(self.lowered.calls):
-            swept = CompiledNest(self.lowered, is_swept=True)
-            if swept.scratch <= self._allowed or swept.scratch <= self._plain.scratch:
-                return swept
+    def _unswept(self) -> CompiledNest:
         return CompiledNest(self.lowered, is_swept=False)
+
+    @cached_property
+    def _swept(self) -> CompiledNest:
+        nest = CompiledNest(self.lowered, is_swept=True)
+        fits = nest.scratch <= self._allowed or nest.scratch <= self._plain.scratch
+        return nest if fits else self._unswept
 
 
 # A loop's stages are used again and again, but a long program must not fill a worker with them.
