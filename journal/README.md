@@ -24,7 +24,8 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Reading twice in place of spilling](streaming.md)
 - [What still stands beside the graph](beside-the-graph.md)
 - [Stages](stages.md). **Partly superseded** by [indexing-map](indexing-map.md) and [planning-for-memory](planning-for-memory.md).
-- [Compiled loops, and who compiles them](compiled-loops.md). **Partly superseded** by [stages](stages.md).
+- [A stage as one loop nest](loop-nests.md)
+- [Compiled loops, and who compiles them](compiled-loops.md). **Partly superseded** by [stages](stages.md) and [loop-nests](loop-nests.md).
 - [An order of adding that tiles cannot change](summation-order.md)
 - [An error in the data is a value](faults-as-values.md)
 - [Spill is a mapped file](spill.md)
