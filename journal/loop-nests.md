@@ -50,16 +50,16 @@ Nothing was measured on a quiet machine with AVX-512. The figures below are from
 ## What was learnt
 
 - **I expected strips and rings to be most of the gain. They are about 5%** of the main job's stages. Windows of 4 to 64 KiB,
-  and every distance and level of prefetch, were within about 5% of each other. Sweeps matter more for long chains:
+  and every distance and level of prefetch, were within 15% of each other. Sweeps matter more for long chains:
   `shallow_water` went from 0.074 s to 0.053 on the quiet machine.
 - **Copying a halo and its shard into one block,** to spare a stencil its narrow regions, gained nothing, and was removed.
 - **A slice in the middle of a formula** ended its loop. The forecast took 15 passes and 50 ms, and takes 3 and 25.
 - **Loops over many fields** were slow because every large array began at a page, and so in the same set of the cache.
   Staggering them took 20 float32 fields from 19 ms to 9, and 24 float64 from 16 to 11, with vectors of 32 bytes.
-- **System time** is mostly the zeroing of results' pages after `mesh.wait()`, which gives the spare ones back on purpose.
-  That is unchanged.
-- **With an empty cache the first run at "medium" took 4.66 s,** in one trial. The workers' requests overflowed the compiler's queue,
-  and a worker that could not ask did not wait. They now ask again, and a large machine has up to four compilers. Turning off LLVM's strength
+- **System time** in loops over many fields was for results' fresh pages after `mesh.wait()`, which gives the spare ones back
+  on purpose. That is unchanged. A stage with an FFT spent a fifth to a half of its time in the system, and I did not find why.
+- **With an empty cache the first run at "medium" took 4.66 s,** in one trial, which was also that machine's first job
+  (4.09 s now). A worker whose request met a full queue did not wait for the loop. It now asks again, and a large machine has up to four compilers. Turning off LLVM's strength
   reduction cut compiling from 1,070 ms to 660 for 41 loops.
 - **Waiting** is mostly for the slowest worker, after the two large stages. The other collectives were about 4% of the run, so
   small all-reduces are not sent together. A worker with a core of its own polls for 2 ms; that was not measured alone.
