@@ -84,3 +84,9 @@ One GiB in chunks of 1 MB, on four workers and a busy machine, the better of two
 | `x + 1`, likewise | 16.58 s | 4.29 s |
 
 Sharded arrays, and codecs other than zstd and Blosc, are still read without looking ahead.
+
+## Opening many files
+
+`xr.open_mfdataset` of 365 daily files took 5.4 s of the driver's processor, on a busy machine. xarray alone takes 3.9 s to open them, of
+which the netCDF library's share is 1.0 s: the rest is xarray building indexes and decoding times. Workers could take that one second
+without importing xarray, which costs each about 110 MiB. So the driver still opens the files, and this is a miss.

@@ -78,6 +78,11 @@ spills two ensembles, and 0.09 more, since all of a stage's results go to disk t
 one more. So it misses the two ensembles a cycle. It also misses the limit plus 64 MiB, which is 201 MB. The arrays
 in memory peaked at 25 MB, so the rest is probably mapped pages, which the system can take back at any time.
 
+With the scheduler that plans for memory, the same job at half a shard spilled 14.4 ensembles and its workers added 169 MB
+each on average, in one run on a busy machine whose answers were not checked. At first they added 323 MB: the corner of the first halo was one tile over every member of the
+loaded array, and held all its chunks. Decoding such a box a slab at a time inside the reader was tried, and made the job more than twice as
+slow. What works is that a tile over a file is never thicker than planned along its outermost loop.
+
 **Still weak.**
 
 - Every figure here is with the spill in the system's cache. Far beyond that cache, a pass that strides

@@ -213,3 +213,15 @@ def test_calls_of_one_function_hold_one_copy_of_its_table():
             x = sk.apply_gufunc(lambda row: row + table[0], "(i)->(i)", x, output_dtypes=float)
         assert float(x.mean()) == 40
         assert status(mesh, "VmHWM") - before <= 64 * MiB
+
+
+def test_the_corner_of_a_halo_does_not_hold_all_of_a_file(tmp_path):
+    data = np.random.default_rng(0).random((64, 1024, 1024), np.float32)
+    zarr.create_array(tmp_path, data=data, chunks=(1, 512, 512), compressors=None)
+    with sk.Mesh((2, 2), memory_limit="32 MiB") as mesh:
+        x = sk.open_zarr(tmp_path, placements=(sk.Shard(1), sk.Shard(2)))
+        for _ in range(2):
+            x = x + sk.roll(x, 1, axis=1) + sk.roll(x, 1, axis=2)
+            data = data + np.roll(data, 1, axis=1) + np.roll(data, 1, axis=2)
+        assert (x.max(axis=(1, 2)).to_numpy() == data.max(axis=(1, 2))).all()
+        assert mesh.stats().peak_bytes <= (32 + 24) * MiB

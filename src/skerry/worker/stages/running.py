@@ -286,6 +286,8 @@ class _Streamed(Lazy):
             for k, own in zip(stage.sinks[0].loops, sides(first, 2 * math.prod(extents))):
                 if k is not None:
                     suited[k] = own[-1].stop - own[-1].start
+            if suited and any(member.step.is_file for member in stage.members):
+                suited[0] = min(suited[0], extents[0])  # a tile holds every chunk that it touches
             extents = tuple(suited)
         form, self._last = self._runner.form(extents), None
         self._run = None  # which frees its scratch first
