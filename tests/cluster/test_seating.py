@@ -1,6 +1,8 @@
 """Ranks go where their chunks are, and slow machines are the ones that are left spare."""
 
 import contextlib
+import itertools
+import random
 
 import numpy as np
 
@@ -28,11 +30,16 @@ def test_only_clearly_slow_machines_are_left_out_and_the_others_keep_their_seats
     assert [x.id for x in chosen] == [*"0623"]
 
 
-def test_a_seat_gets_the_home_of_its_chunks_unless_that_machine_is_left_out():
-    machines, homes = offers(1, 1, 1, 1, 2, 1), "3502"
-    chosen = seating.seated(machines[:4], machines[:5], lambda k, x: x.id == homes[k])
-    assert [x.id for x in chosen] == [*"3102"]
-    assert seating.seated(machines[:4], machines[:3], lambda *_: False) == machines[:4]
+def test_no_seating_has_more_ranks_at_home():
+    rng, machines = random.Random(0), offers(*[1] * 6)
+    for _ in range(300):
+        homes = [rng.sample(machines, 2) for _ in range(4)]
+        usable = rng.sample(machines, rng.choice([4, 5]))
+        chosen = seating.seated(machines[:4], usable, lambda k, x, homes=homes: x in homes[k])
+        assert len({x.id for x in chosen}) == 4 and all(x in usable for x in chosen)
+        seatings = chosen, *itertools.permutations(usable, 4)
+        ours, *others = (sum(x in own for x, own in zip(each, homes)) for each in seatings)
+        assert ours == max(others)
 
 
 def test_a_load_moves_idle_ranks_to_their_chunks(tmp_path, monkeypatch):
@@ -43,7 +50,7 @@ def test_a_load_moves_idle_ranks_to_their_chunks(tmp_path, monkeypatch):
 
     def are_at_home(mesh):
         homes = mesh._store.find("x").arrays[None].homes
-        return [worker.machine == own[0] for worker, own in zip(mesh.workers, homes, strict=True)]
+        return [worker.machine in own for worker, own in zip(mesh.workers, homes, strict=True)]
 
     with contextlib.ExitStack() as stack:
         for k, name in enumerate("abcd"):

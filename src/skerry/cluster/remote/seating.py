@@ -5,6 +5,7 @@ A *seat* is a place in the order of machines, and so a run of ranks.
 
 import mmap
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from statistics import median_high
 
@@ -42,19 +43,48 @@ def too_slow(offers: Sequence[Offer], most: int) -> list[Offer]:
 def seated(
     seats: Sequence[Offer], machines: Sequence[Offer], is_home: Callable[[int, Offer], bool]
 ) -> list[Offer]:
-    """Fill each seat from `machines`: with the home of its chunks, or else the machine that it has,
-    or else the fastest that is left. If the machines do not suffice, nothing changes."""
+    """Fill the seats from `machines`, so that as many as possible have their chunks at home.
 
-    def is_unchanged(seat: int, offer: Offer) -> bool:
-        return offer.id == seats[seat].id
+    A chunk has two homes, so a machine that is left out can often be made up for by a chain of
+    others that each move along. That is a largest bipartite matching, by augmenting paths. Other
+    seats keep their machines if they can. If the machines do not suffice, nothing changes.
+    """
 
     def suits(seat: int, offer: Offer) -> bool:
         return offer.cores == seats[seat].cores and offer.memory >= 0.95 * seats[seat].memory
 
-    free, chosen = sorted(machines, key=lambda offer: -offer.speed), dict[int, Offer]()
-    for is_wanted in (is_home, is_unchanged, suits):
-        for seat in (k for k in range(len(seats)) if k not in chosen):
-            if offer := next((x for x in free if is_wanted(seat, x) and suits(seat, x)), None):
-                chosen[seat] = offer
-                free.remove(offer)
-    return [chosen[k] for k in range(len(seats))] if len(chosen) == len(seats) else list(seats)
+    homes = [[x for x in machines if is_home(k, x) and suits(k, x)] for k in range(len(seats))]
+    taken = {x.id: k for k, x in enumerate(seats) if x in homes[k]}
+    for seat in sorted(set(range(len(seats))) - set(taken.values())):
+        _augment(seat, homes, taken)
+    by_id = {offer.id: offer for offer in machines}
+    chosen = {seat: by_id[key] for key, seat in taken.items()}
+    free = {key: offer for key, offer in by_id.items() if key not in taken}
+    for seat, offer in enumerate(seats):
+        if seat not in chosen and offer.id in free:
+            chosen[seat] = free.pop(offer.id)
+    for seat in sorted(set(range(len(seats))) - chosen.keys()):
+        if not (candidates := [offer for offer in free.values() if suits(seat, offer)]):
+            return list(seats)
+        chosen[seat] = free.pop(max(candidates, key=lambda offer: offer.speed).id)
+    return [chosen[seat] for seat in range(len(seats))]
+
+
+def _augment(first: int, homes: list[list[Offer]], taken: dict[str, int]) -> None:
+    """Give a seat one of its homes, if those that have them can move to others of their own."""
+    queue, wanted_by = deque([first]), dict[str, int]()
+    held = {seat: key for key, seat in taken.items()}
+    while queue:
+        seat = queue.popleft()
+        for offer in homes[seat]:
+            if offer.id in wanted_by:
+                continue
+            wanted_by[offer.id] = seat
+            if offer.id in taken:
+                queue.append(taken[offer.id])
+                continue
+            key: str | None = offer.id
+            while key is not None:
+                taken[key] = wanted_by[key]
+                key = held.get(wanted_by[key])
+            return

@@ -178,7 +178,8 @@ def _go_to_chunks(program: Program, version: Version, choose: Choose) -> None:
         # On a mesh of another shape a shard spans many blocks, and no one disk is its home.
         if 0 < math.prod(extent(box)) < 2 * math.prod(saved.block) * math.prod(saved.chunk):
             middle = tuple((s.start + s.stop) // 2 // n for s, n in zip(box, saved.chunk))
-            ranks[saved.homes[saved.block_of(middle)][0]].append(rank)
+            for disk in saved.homes[saved.block_of(middle)]:
+                ranks[disk].append(rank)
     program.session.move_to(lambda machine: ranks[store.disk_of(machine)])
 
 

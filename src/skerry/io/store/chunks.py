@@ -26,7 +26,6 @@ from skerry.worker.context import Slot, Worker
 from skerry.worker.tree import Tree
 
 THREADS = 2  # chunks that one worker has in hand, so that it works while a disk does
-STRIPES = 4  # disks that share a large block's second copy; a worker has a chunk in hand for each
 READ_BUFFERS = THREADS + HEDGES  # of a chunk's size
 BUFFERS = READ_BUFFERS + 2  # for a save
 
@@ -88,7 +87,7 @@ def write(worker: Worker, shards: list[Any], disks: Disks, targets: Sequence[Tar
 
     def send(target: Target, index: Index, data: memoryview) -> None:
         saved = target.saved
-        homes = saved.homes_of(index)
+        homes = saved.homes[saved.block_of(index)]
 
         def request(disk: str) -> None:
             if disk not in homes and (disk, saved.folder) not in begun:
@@ -119,7 +118,7 @@ def write(worker: Worker, shards: list[Any], disks: Disks, targets: Sequence[Tar
             tasks += [(target, codec, shard, box, index) for index in target.saved.indices(box)]
     try:
         with worker.timing(Slot.WROTE):
-            _for_each(worker, put, tasks, any(target.saved.is_striped for target in targets))
+            _for_each(worker, put, tasks)
     except OSError:
         if not written.failures:
             raise
@@ -218,7 +217,7 @@ def _scatter(
         disks = source.disks._replace(operation=_backlog(worker))
         reader = _Reader(source._replace(disks=disks), _courier(disks, worker.rank))
         with worker.timing(Slot.READ):
-            _for_each(worker, get, indices, saved.is_striped)
+            _for_each(worker, get, indices)
     except (StoreError, MeshError, MemoryError):
         raise
     except Exception as error:
@@ -274,10 +273,7 @@ class _Reader:
             return room, data, chunk
 
         rest = saved.preference(index, courier.links)
-        homes = list(itertools.islice(rest, 2))
-        if len(saved.homes[saved.block_of(index)]) > 2:  # several disks are quicker than one
-            homes.reverse()
-        homes.sort(key=lambda disk: disk != courier.own)
+        homes = sorted(itertools.islice(rest, 2), key=lambda disk: disk != courier.own)
         order = itertools.chain(homes, rest)
         found, errors, _ = courier.race(order, request, 1, disks.operation, disks.absent)
         damaged = [disk for disk, error in errors.items() if isinstance(error, ValueError)]
@@ -299,9 +295,7 @@ class _Reader:
         )
 
 
-def _for_each(
-    worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any], is_striped: bool
-) -> None:
+def _for_each(worker: Worker, function: Callable[[Any], None], tasks: Sequence[Any]) -> None:
     """The first failure ends it. Waiting counts as progress, as a disk has a limit of its own."""
     failures: list[OSError] = []
 
@@ -318,7 +312,7 @@ def _for_each(
     def advance() -> None:
         worker.board[Slot.PROGRESS] += 1
 
-    in_parallel(attempt, tasks, STRIPES if is_striped else THREADS, advance)
+    in_parallel(attempt, tasks, THREADS, advance)
     worker.cancellation_point()
     if failures:
         raise failures[0]

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from skerry.errors import StoreError
 from skerry.io.store import repair
 from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
-from skerry.io.store.chunks import STRIPES, Disks, Target, Written
+from skerry.io.store.chunks import Disks, Target, Written
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.volume import FULL
 from skerry.io.store.format.grids import grid_for
@@ -27,7 +27,6 @@ Order = tuple[Disks, list[Target]]  # the last arguments of `chunks.write`
 Write = Callable[[list[Label], Order], Iterable[Written]]
 
 ATTEMPTS = 3
-STRIPED_ABOVE = 256 * MiB
 _BATCH = 8 * MiB  # on one worker
 _LASTING = {*FULL, errno.EFBIG, errno.EROFS, errno.EACCES}
 
@@ -143,7 +142,7 @@ class Draft:
     def _holders(self, saved: Saved) -> Iterator[tuple[Index, Sequence[str]]]:
         moved = self._moved[saved.folder]
         for index in saved.indices():
-            yield index, moved.get(index) or saved.homes_of(index)
+            yield index, moved.get(index) or saved.homes[saved.block_of(index)]
 
     def _failure(self, causes: Sequence[tuple[str, OSError]]) -> StoreError:
         """The error to raise, given some disks' own. Clearing up will not wait for silent ones."""
@@ -157,11 +156,7 @@ class Draft:
 
 
 class Homes:
-    """Gives each block its writer's own disk, and then whichever have been given least. Pure.
-
-    A large block's second copy is striped over several disks. Some pairs of machines have a slow
-    path between them, which would otherwise hold up the whole save, or a lost machine's successor.
-    """
+    """Gives each block its writer's own disk, and then whichever has been given least. Pure."""
 
     def __init__(
         self, room: Mapping[str, float], own: Mapping[int, str], copies: int, turn: int
@@ -184,12 +179,9 @@ class Homes:
         # Machines take turns, or the last one might find that only its own disk is short of blocks.
         turns = defaultdict[tuple[str, ...], Iterator[int]](itertools.count)
         for homes, size in sorted(blocks.values(), key=lambda x: next(turns[tuple(x[0])])):
-            is_large = self._copies > 1 and size >= STRIPED_ABOVE
-            stripes = min(STRIPES, len(self._disks) - 1) if is_large else 1
-            while len(homes) < self._copies - 1 + stripes:
-                share = size // stripes if homes else size
-                homes.append(disk := self._least_loaded(homes, share))
-                self.load[disk] += share
+            while len(homes) < self._copies:
+                homes.append(disk := self._least_loaded(homes, size))
+                self.load[disk] += size
         return saved._replace(homes=tuple(tuple(blocks[k][0]) for k in range(len(blocks))))
 
     def _fits(self, disk: str, size: int) -> bool:

@@ -27,8 +27,7 @@ class Saved(NamedTuple):
     itemsize: _Size
     chunk: _Sides
     block: _Sides  # in chunks
-    # Where each block was meant to go, in C order. The disks after the first share its second copy.
-    homes: tuple[tuple[str, ...], ...]
+    homes: tuple[tuple[str, ...], ...]  # where each block was meant to go, in C order
     # The start of each chunk's checksum, in C order. A sound chunk in the wrong place fails it.
     marks: str = ""
 
@@ -86,19 +85,10 @@ class Saved(NamedTuple):
         """How many chunks a box touches, if it is not empty."""
         return math.prod(-(-s.stop // n) - s.start // n for s, n in zip(box, self.chunk))
 
-    @property
-    def is_striped(self) -> bool:
-        return any(len(homes) > 2 for homes in self.homes)
-
-    def homes_of(self, index: Index) -> tuple[str, ...]:
-        """One disk for each copy of a chunk. Neighbouring chunks take turns over the stripes."""
-        homes = self.homes[self.block_of(index)]
-        return homes if len(homes) <= 2 else (homes[0], homes[1 + sum(index) % (len(homes) - 1)])
-
     def preference(self, index: Index, disks: Collection[str]) -> Iterator[str]:
         """Where a chunk's copies belong, best first. Writers, repair and readers agree on it
         without a word, so a chunk that went around a slow or full home needs no record of that."""
-        homes, key = self.homes_of(index), self.key(index)
+        homes, key = self.homes[self.block_of(index)], self.key(index)
         yield from (home for home in homes if home in disks)
         others = (disk for disk in disks if disk not in homes)
         yield from sorted(others, key=lambda disk: hashlib.sha1(f"{key} {disk}".encode()).digest())
