@@ -33,6 +33,10 @@ class DiskAwayError(StoreError):
     """A disk that may have the data did not answer. Reading the array again asks it again."""
 
 
+class DamagedFileError(StoreError):
+    """A file is as it was when it was opened, and a chunk of it cannot be decoded."""
+
+
 class UpperBoundWarning(UserWarning):
     """A dry run met a shape that depends on the data, and went on with the largest it can be."""
 

@@ -8,7 +8,7 @@ from skerry.driver import sites
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
-from skerry.errors import MeshError, PlanError, misuse
+from skerry.errors import DamagedFileError, MeshError, PlanError, misuse
 from skerry.io.store.chunks import Unanswered
 from skerry.worker.shards import CHECK
 
@@ -119,8 +119,8 @@ def _check_files(program: Program, values: Sequence[Value]) -> None:
         program.ask(CHECK, values)
     except (MeshError, Unanswered):
         raise
-    except OSError as error:
-        raise misuse(f"the mesh cannot be recovered, as a source has gone: {error}") from error
-    except Exception:
+    except Exception as error:
+        if isinstance(error, OSError) and not isinstance(error, DamagedFileError):
+            raise misuse(f"the mesh cannot be recovered, as a source has gone: {error}") from error
         for half in (values[::2], values[1::2]) if len(values) > 1 else ():
             _check_files(program, half)

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from skerry.errors import StoreError
+from skerry.errors import DamagedFileError, StoreError
 from skerry.io.formats.base import EMPTY, File, Key, oriented, span
 from skerry.layout import Spec
 from skerry.layout.chunks import Window, edges, touched
@@ -64,7 +64,9 @@ class Unread(Chunked):
         except Exception as error:
             self._check(file, window)
             where = ", ".join(f"{side.start}:{side.stop}" for side in key)
-            raise StoreError(f"{file.name}[{where}] cannot be read: {error!r}") from None
+            # Decoders raise these two. Any other error may be the storage's, and may pass.
+            kind = DamagedFileError if isinstance(error, ValueError | RuntimeError) else StoreError
+            raise kind(f"{file.name}[{where}] cannot be read: {error!r}") from None
         self._check(file, window)  # afterwards, so that a change during the read is seen too
         self._worker.bytes_read += count * math.prod(file.grain) * self.dtype.itemsize
         block = oriented(block, window)
@@ -91,7 +93,7 @@ class Unread(Chunked):
                 what = "has changed since it was opened" if found else "is gone, in whole or part,"
                 raise StoreError(f"{file.name} {what} as this worker sees it; open it again")
             if found == EMPTY:  # zarr would take an empty shard for an absent one
-                raise StoreError(f"{file.name} cannot be read: its file {part} is cut short")
+                raise DamagedFileError(f"{file.name} cannot be read: its file {part} is cut short")
 
 
 def _chunks_along(window: Window, grain: Sequence[int], flow: int) -> Iterator[Key]:
