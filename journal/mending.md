@@ -1,3 +1,57 @@
 # A fault costs what it broke
 
-Figures to follow from the runs on 64 machines.
+**Problem.** At 3 TB one link was silent for 15 s, and all 512 workers dropped their shards and loaded
+them again, which took 173 s. The aims: a link that comes back costs no reload, and a machine that is
+destroyed halfway costs at most 1.25 times, from start to save.
+
+**The first is met. The second is missed: it costs 1.5 times, by either of the two designs that were built.**
+
+## A silent link
+
+The ranks already stop at their next exchange, and TCP loses no byte. So under `on_failure="recover"` a
+worker reports the cut and goes on waiting, and the driver gives the link three more deadlines. Cancelling
+the work was rejected without being built: it needs the cut link to finish the collectives that have begun, and
+loses every stage that was writing in place. This was tested in network namespaces, and not on real machines.
+
+## A lost machine
+
+| Design | What it does |
+|---|---|
+| **Restart** (`driver/recovery/replay.py`) | Every worker starts again, [where a copy of its chunks is](seating.md), and all replay the lineage |
+| **Successor** (`cluster/mending.py`, `net/message_log.py`) | The survivors wait with their shards. A spare runs the batches again, and is sent the old messages from the survivors' logs |
+
+64 two-core virtual machines, with shards of 5.43 GiB, by `benchmarks/full_size.py`. One run each, and the same bits in all.
+
+| Seconds | Undisturbed | With a machine destroyed halfway | Ratio | Where the extra time went |
+|---|---|---|---|---|
+| Restart | 167 | 250 | 1.50 | About 16 to notice, and 74 to start, load and replay |
+| Successor | 167 | 251 | 1.50 | About 18 to notice and start, 42 to load over the network, and the rest to replay |
+| Successor, with second copies striped | 156 | 246 | 1.57 | The same, but 34 to load |
+
+**So the successor did not win at this size.** It replays at one machine's pace, with no waiting for the
+slowest. But it must fetch its shard over the network, where a restart moves ranks along so that all read their own disks.
+It is still tried first, for two reasons that are expectations and not measurements: a restart's cost grows with the mesh's
+tail, and was 173 s for one cycle at 512 machines, while a successor's does not; and a worker that crashed is repeated beside its own disk.
+If a run at 512 machines does not bear that out, delete it. The restart stays in any case, for all that a successor cannot repeat.
+
+1.25 would leave 42 s. Noticing takes 16 of them, and halfway from start to save is about the eleventh of 13 cycles, whose
+arithmetic alone takes about 30. So no design that repeats the work on one machine can meet it. Checkpoints cannot
+either, since one takes 67 s. What might is to start the spare on the first suspicion, and to share the replay among
+the idle survivors, who have no memory left for it here. The cost of the logs, 1.5 GB a worker, was not measured on its own.
+
+### What was not obvious
+
+- **A worker can take an error to its grave.** One whose read had failed sends zeros, and only it knows. If its successor's
+  read succeeds, the neighbours hold zeros that nobody marks. So each link keeps a checksum of what has arrived,
+  and the successor compares it with what it would have sent.
+- **A paused worker may wake, and write.** So a successor never finishes a save. It replies with a failure, and the save takes a fresh draft.
+- **Steps that are not repeated still send messages,** such as the vote before a file is written. They are logged, since a
+  successor may need the newest, and are left out if their batch is one that it repeats.
+
+The chaos campaign seldom reaches a successor, since its meshes call `local_map` as they open. `tests/recovery/test_mending.py` does.
+
+## Checkpoints
+
+A long job checkpoints at Young's interval, the square root of twice the cost times the mean time between faults. Nobody knows that
+mean, so it is taken to be an hour. A fixed share of the job's time was rejected: it would checkpoint a small mesh every few seconds.
+The main job ends before its first checkpoint is due, so this has been tested only on one computer.

@@ -1,3 +1,41 @@
-# Which machine gets which ranks
+# Which machine gets which ranks, and where the time goes
 
-Figures to follow from the runs on 64 machines.
+**Problem.** The main job took 797 s at 3 TB, and 198 s with the same shard on 16 machines. Nobody had measured why.
+[The scaling page](../docs/scaling.md#the-same-shard-on-16-and-64-machines) now has each rank's seconds on 16 and 64 machines, beside the floors.
+All figures here are single runs on 64 two-core virtual machines, whose traffic goes through tunnels.
+
+## Ranks go where their chunks are
+
+A rank that read its own disk loaded its 5.43 GiB in 8 to 18 s, and one that read another's in 27 to 42. All wait for it.
+A mesh is opened before anyone knows what it will load, so the first large `load` starts the idle workers again, if that halves
+the ranks that are away from home. That took 2.6 and 3.0 s. A chunk has two homes, so seats are chosen by a bipartite matching: after a
+machine was destroyed, a chain of ranks moved along to their second copies, and the slowest load took 16 s.
+
+## The slowest machines are the spares
+
+Each pilot times a fixed piece of arithmetic for 0.15 s. The first version left out machines that were 1.4 times as slow as the
+median, and **did harm**: it left out two healthy ones, whose ranks then loaded over the network in 27 and 31 s. Its timings had
+a correlation of 0.1 to 0.5 with the seconds that each machine then computed for. With buffers of whole pages it was 0.3 to 0.5, and
+the slowest healthy machine seemed about 1.6 times as slow. So the threshold is now 1.75. That is meant for the nine machines that were 1.8 to 3.3 times as
+slow at 3 TB. These clusters had none like them, so **its gain has not been measured**.
+
+## What was tried on the save, and did not pay
+
+The save is two fifths of the job. The median rank writes for 47 s, and the slowest for 63 to 69.
+
+| Change | The slowest rank's seconds | Kept |
+|---|---|---|
+| None | 63, 69, 64, 67 | |
+| Four chunks in hand, not two | 59, for 2% fewer bytes | No |
+| The second copy striped over four disks (commit 03e70f8) | 63, 64 | No |
+
+*Wrong guess:* that slow paths made the tail. With bare TCP they do. The slowest machine got 89 MB/s from one peer and 192 from four, and
+a machine's rate had a correlation of 0.78 between two trials with the same peer, and of 0.12 with another. But with stripes the
+slowest savers were as slow as before, and were mostly machines that also computed slowly. Stripes also leave a rank only one home.
+
+## Not built
+
+- **Overlapping the load with the first stage, and the save with the last.** A stage takes about 2 s of 156, which is the most that either could gain.
+- **Letting ranks run further ahead.** They already wait only in exchanges. The job has two points a cycle where all must meet: the sum that gives
+  the weights, and its own read of the spread. The slowest rank computed for 48 s and still waited for 18, so what is left to hide is
+  the halo, 114 MB a cycle, behind the arithmetic. That is a matter for the scheduler.
