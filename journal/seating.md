@@ -16,8 +16,8 @@ machine was destroyed, a chain of ranks moved along to their second copies, and 
 Each pilot times a fixed piece of arithmetic for 0.15 s. The first version left out machines that were 1.4 times as slow as the
 median, and **did harm**: it left out two healthy ones, whose ranks then loaded over the network in 27 and 31 s. Its timings had
 a correlation of 0.1 to 0.5 with the seconds that each machine then computed for. With buffers of whole pages it was 0.3 to 0.5, and
-the slowest healthy machine seemed about 1.6 times as slow. So the threshold is now 1.75. That is meant for the nine machines that were 1.8 to 3.3 times as
-slow at 3 TB. These clusters had none like them, so **its gain has not been measured**.
+the slowest healthy machine seemed 1.5 and 1.7 times as slow in two trials. So the threshold is now 2, and was 1.75 in the later runs here. It is meant for the worst of the nine
+machines that were 1.8 to 3.3 times as slow at 3 TB. These clusters had none like them, so **its gain has not been measured**.
 
 ## What was tried on the save, and did not pay
 

@@ -21,7 +21,7 @@ def offers(*speeds):
 
 
 def test_only_clearly_slow_machines_are_left_out_and_the_others_keep_their_seats():
-    machines = offers(10, 3, 9, 11, 5, 8, 12)
+    machines = offers(10, 3, 9, 11, 4, 5, 12)
     assert seating.too_slow(machines, 1) == [machines[1]]
     assert seating.too_slow(machines, 4) == [machines[1], machines[4]]
     assert seating.too_slow(machines[:3], 1) == []

@@ -13,9 +13,9 @@ import numpy as np
 
 from skerry.cluster.remote.protocol import Offer
 
-# Times the median machine's seconds. Healthy virtual machines reach 1.5 by chance, and one that is
+# Times the median machine's seconds. Healthy virtual machines reach 1.7 by chance, and one that is
 # left out for nothing may have chunks that must then cross the network.
-SLOW = 1.75
+SLOW = 2.0
 _FEWEST = 5  # machines, for their median to mean something
 _TIMED = 0.15  # seconds: many of the scheduler's turns, so that a shared core shows
 
