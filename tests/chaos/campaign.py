@@ -19,6 +19,7 @@ from tests.chaos.lane import KINDS, Plan
 _ROOT = Path(__file__).parents[2]
 _SHORT_DEADLINE = 4.0
 _LANES = *["local"] * 8, *["mpi", "s3", "cluster"] * 2, "cluster-mpi", "slurm"
+_LANES += "files", "mending", "cluster-mending"
 # The shell is process 1 in there, and adopts the orphans. When it ends, the kernel ends the rest.
 ISOLATED = "unshare", "-nmpf" + "r" * bool(os.getuid()), "--mount-proc", "--kill-child"
 # A session of its own, or the kernel hangs up on a paused driver if the shell that began it all
@@ -61,7 +62,7 @@ def main() -> int:
         Plan(kind, _SHORT_DEADLINE if k % 3 and not KINDS[kind][0].is_cluster else None, *shared)
         for k, kind in enumerate(options.lanes)
     ]
-    return checker.report(run(plans, folder.absolute()))
+    return checker.report(run(plans, folder.absolute()), checker.JOBS)
 
 
 if __name__ == "__main__":

@@ -24,7 +24,10 @@ _WORKSPACE = 24 * 2**20  # by which an operation's own buffers may pass the limi
 # Under these every disk answers, so a mesh that closes can remove all that it has put there.
 _SPARES_DISKS = "interrupt", "pause_driver", "kill_driver", "kill_worker", "pause_worker"
 _SPARES_DISKS += "kill_worker_and_its_successor", "corrupt_chunks", "swap_chunks", "lose_two_disks"
-_SAVES, _LOADS = ("save", "update"), ("load", "hold")
+_SAVES, _LOADS = ("save", "update"), ("load", "hold", "select")
+# A long campaign proves too little unless each of these has succeeded.
+JOBS = *_SAVES, *_LOADS, "random_program", "advance", "partials", "too_big", "step", "main_job"
+JOBS += "redistribution", "settle", "release", "close", "recover", "read", "review", "write_file"
 
 
 class Violation(NamedTuple):
@@ -38,6 +41,7 @@ class Call:
     end: Event = field(default_factory=dict)  # empty if it never ended
     noticed: bool = False  # the mesh set about recovering by itself
     replaced: bool = False  # it gave up the workers of cancelled work
+    mendings: list[bool] = field(default_factory=list)  # for each recovery, whether it was one
 
     @property
     def span(self) -> tuple[float, float]:
@@ -46,6 +50,18 @@ class Call:
     @property
     def succeeded(self) -> bool:
         return bool(self.end) and not self.end["raised"]
+
+    @property
+    def kind(self) -> str:
+        """Its job, and which sort of that job."""
+        begin = self.begin
+        words = begin["job"], begin.get("way"), begin.get("damage") and "from a damaged source"
+        return " ".join(filter(None, (*words, begin.get("big") and "big")))
+
+    @property
+    def was_mended(self) -> bool:
+        """One machine was replaced while the rest kept their arrays, and that was enough."""
+        return self.succeeded and bool(self.mendings) and all(self.mendings)
 
     def __str__(self) -> str:
         return f"{self.begin} -> { ({k: v for k, v in self.end.items() if k != 'trace'}) }"
@@ -69,6 +85,7 @@ class History:
                     running[event["driver"]].end = event
                 case "noticed":
                     running[event["driver"]].noticed = True
+                    running[event["driver"]].mendings.append(event.get("mends", False))
                 case "replaced":
                     running[event["driver"]].replaced = True
                     replacements.append((event, running[event["driver"]], before[event["driver"]]))
@@ -195,6 +212,41 @@ def saved(history: History) -> Iterator[str]:
                 yield f"an acknowledged save is missing, or short of copies after repair: {name}"
 
 
+def written(history: History) -> Iterator[str]:
+    """A write that returns is all there. One that fails leaves each element old or right, and no
+    new file that opens."""
+    for call, looks in _writes(history):
+        if not looks:
+            yield f"nobody looked at the target: {call}"
+        if call.succeeded and call.begin["damage"] and not call.end.get("saw_damage"):
+            yield f"a write from a damaged source returned: {call}"
+        for look in looks:
+            if look["holds"] not in _may_hold(call) and not _was_cut_at_its_end(call, look):
+                yield f"the target holds {look['holds']} at {look['time']}: {call}"
+
+
+def _writes(history: History) -> Iterator[tuple[Call, list[Event]]]:
+    looks = [event for event in history.events if event["kind"] == "file"]
+    for call in history.of("write_file"):
+        yield call, [look for look in looks if look["seed"] == call.begin["seed"]]
+
+
+def _may_hold(call: Call) -> list[list[str] | None]:
+    if call.succeeded and not call.end.get("saw_damage"):
+        return [["right"]]
+    if call.begin["way"] == "xarray r+":
+        return [["old"], ["old", "right"], ["right"]]
+    return [["old"] if call.begin["way"] == "overwrite" else None]
+
+
+def _was_cut_at_its_end(call: Call, look: Event) -> bool:
+    """Ctrl-C or the driver's death may come once all is written. docs/data.md says that a whole
+    draft may then be all that is left of an overwrite."""
+    is_cut = not call.end or call.end["raised"] == "KeyboardInterrupt"
+    is_whole = look["holds"] == ["right"] or (look["holds"] is None and look["has_whole_draft"])
+    return is_cut and is_whole and not call.begin["damage"]
+
+
 def never_hangs(history: History) -> Iterator[str]:
     for call in history.calls:
         (begin, end), faults = call.span, history.during(call)
@@ -292,7 +344,7 @@ def _by(call: Call) -> str:
 
 
 _CHECKS = [right, saved, never_hangs, failed_is_silent, no_false_alarm, recovers, bounded]
-_CHECKS += [leaves_nothing, complete]
+_CHECKS += [written, leaves_nothing, complete]
 
 
 def check(lanes: dict[str, History]) -> list[Violation]:
@@ -300,6 +352,18 @@ def check(lanes: dict[str, History]) -> list[Violation]:
     for name, history in lanes.items():
         found += (Violation(c.__name__, f"{name}: {text}") for c in _CHECKS for text in c(history))
     return found
+
+
+def unreached(lanes: dict[str, History], jobs: Sequence[str]) -> Iterator[Violation]:
+    """Refusing everything would keep most promises. So each of `jobs` must succeed somewhere, as
+    must every sort of them that was tried, and a mending if there is a lane for that."""
+    calls = [call for history in lanes.values() for call in history.of(*jobs)]
+    wanted = {*jobs, *(call.kind for call in calls)}
+    reached = {x for call in calls if call.succeeded for x in (call.kind, call.begin["job"])}
+    for kind in sorted(wanted - reached):
+        yield Violation("unreached", f"this never succeeded: {kind}")
+    if calls and any("mending" in name for name in lanes) and not any(x.was_mended for x in calls):
+        yield Violation("unreached", "no mesh was ever mended")
 
 
 def summary(histories: Sequence[History]) -> str:
@@ -326,20 +390,38 @@ def summary(histories: Sequence[History]) -> str:
         ],
     }
     lines += [f"{what}: {max(own, default=0):.2f}, of {len(own)}" for what, own in worst.items()]
-    lines.append(f"finished: {dict(Counter(c.begin['job'] for c in calls if c.succeeded))}")
+    lines.append(f"finished: {dict(Counter(c.kind for c in calls if c.succeeded))}")
     lines.append(f"raised: {dict(Counter(filter(None, (c.end.get('raised') for c in calls))))}")
     lines.append(f"refused for a transform's workspace: {sum('refusal' in c.end for c in calls)}")
     lines.append(f"recovered unasked: {sum(call.noticed and call.succeeded for call in calls)}")
-    return "\n".join(lines)
+    begun, mended = sum(sum(c.mendings) for c in calls), sum(c.was_mended for c in calls)
+    lines.append(f"mendings begun: {begun}; calls that needed no other recovery: {mended}")
+    return "\n".join([*lines, *_summary_of_writes(histories)])
+
+
+def _summary_of_writes(histories: Sequence[History]) -> Iterator[str]:
+    writes = [write for history in histories for write in _writes(history)]
+    struck = Counter(
+        f"{call.begin['way']}, {call.end.get('raised', 'killed') or 'recovered'}"
+        for call, _ in writes
+        if call.noticed or not call.succeeded
+    )
+    yield f"writes that a fault struck: {dict(sorted(struck.items()))}"
+    late = sum(
+        any(x["holds"] not in _may_hold(call) for x in looks)
+        for call, looks in writes
+        if all(_was_cut_at_its_end(call, x) for x in looks)
+    )
+    yield f"writes that were cut short when already whole: {late}"
 
 
 def read(folders: Sequence[Path]) -> dict[str, History]:
     return {folder.name: History(Reader(folder).events()) for folder in folders}
 
 
-def report(folders: Sequence[Path]) -> int:
+def report(folders: Sequence[Path], jobs: Sequence[str] = ()) -> int:
     lanes = read(folders)
-    violations = check(lanes)
+    violations = [*check(lanes), *unreached(lanes, jobs)]
     for promise, detail in violations:
         print(f"BROKEN {promise}: {detail}")
     print(summary(list(lanes.values())), f"{len(violations)} violations", sep="\n")
@@ -347,4 +429,4 @@ def report(folders: Sequence[Path]) -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(report([*map(Path, sys.argv[1:])]))
+    sys.exit(report([*map(Path, sys.argv[1:])], JOBS))

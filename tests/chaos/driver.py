@@ -14,6 +14,7 @@ import logging
 import os
 import random
 import re
+import shutil
 import signal
 import socket
 import time
@@ -25,7 +26,7 @@ from typing import Any
 
 import skerry as sk
 from skerry.errors import NotSavedError
-from tests.chaos import jobs
+from tests.chaos import files, jobs
 from tests.chaos.checker import History
 from tests.chaos.model import Model
 from tests.chaos.record import Reader, Writer
@@ -64,7 +65,7 @@ class Driver:
     def overhear(self, record: logging.LogRecord) -> bool:
         text = record.getMessage()
         kind = next((kind for kind, start in _NEWS.items() if text.startswith(start)), "logged")
-        self.write(kind, message=text[:600])
+        self.write(kind, message=text[:600], mends="is repeating the lost work" in text)
         if "is back" in text or "is repeating the lost work" in text:
             self.note_workers()
         return False
@@ -85,6 +86,8 @@ class Driver:
     def call(self, job: Callable[..., Any], **arguments: Any) -> BaseException | None:
         found: jobs.Found = {}
         arguments |= {"scale": self.options.scale} if job in (jobs.save, jobs.load) else {}
+        if write := job is files.write_file and files.Write(**arguments):
+            write.prepare()
         self.write("begin", job=job.__name__, automatic=self.automatic, **arguments)
         faulthandler.dump_traceback_later(100)
         try:
@@ -98,8 +101,13 @@ class Driver:
             trace = "".join(traceback.format_exception(error))[-2500:]
             kind = next((x for x in _PUBLIC_ERRORS if isinstance(error, x)), type(error))
             self.write("end", raised=kind.__name__, message=str(error)[:900], trace=trace)
+            if write:
+                self.write("file", **write.look())
             return type(error)("")  # its traceback would keep the job's arrays alive
         self.write("end", raised=None, **found)
+        if write:
+            self.write("file", **write.look())
+            shutil.rmtree(write.target, ignore_errors=True)  # the lane looks again at the others
         if job is jobs.save and self.is_lasting(arguments):
             self.lasting.append(arguments["name"])
         self.note_workers()
@@ -135,7 +143,8 @@ class Driver:
         mesh.release()
 
     def settle(self, mesh: sk.Mesh, found: jobs.Found, seed: int) -> None:
-        self.residents = jobs.Residents(mesh, seed, self.options.name, self.options.files)
+        options = self.options
+        self.residents = jobs.Residents(mesh, seed, options.name, options.files, options.mendable)
         self.model = Model(self.options.name)
 
     def attempt(self, job: Callable[..., Any], **arguments: Any) -> None:
@@ -182,9 +191,14 @@ class Driver:
         if next(self.turns) % 3 == 0:  # a lane waits for a load before it goes on
             return jobs.load, {"name": rng.choice([shared, *self.lasting]), "seed": seed}
         has_field, is_roomy = self.model.has_field, self.settings["memory_limit"] == _ROOMY
+        # After a step that failed, or a function of the user's, a mesh can only start afresh.
+        is_free = not options.mendable
+        damage = rng.choice([None, None, None, None, *["flipped", "short"] * is_free])
+        way = rng.choice(files.WAYS)
+        written = {"folder": options.files, "seed": seed, "way": way, "damage": damage}
         choices = [
-            (10, jobs.random_program, {"seed": seed}),
-            (1.5, jobs.random_program, {"seed": seed, "big": True}),
+            (10 * is_free, jobs.random_program, {"seed": seed}),
+            (1.5 * is_free, jobs.random_program, {"seed": seed, "big": True}),
             (1, jobs.save, {"name": jobs.FIELD, "token": seed}),
             (2 if has_field else 10, self.model.hold, {"name": jobs.FIELD, "seed": seed}),
             (2 * has_field, self.model.update, {"name": jobs.FIELD, "token": seed}),
@@ -194,7 +208,9 @@ class Driver:
             (6, self.residents.step, {"seed": seed}),
             (6, jobs.save, {"name": shared, "token": seed}),
             (2, jobs.load, {"name": shared, "seed": seed}),
-            (0.8 * is_roomy, jobs.redistribution, moved),
+            (0.8 * is_roomy * is_free, jobs.redistribution, moved),
+            (3, jobs.select, {"name": rng.choice([shared, jobs.FIELD]), "seed": seed}),
+            (options.writes * bool(options.files), files.write_file, written),
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
             (0.3, self.settle, {"seed": seed}),
             (0.3, self.release, {}),
@@ -231,6 +247,8 @@ if __name__ == "__main__":
     parser.add_argument("--mesh", required=True, help="sk.Mesh's arguments, as JSON; two axes")
     parser.add_argument("--seed", type=int, default=0, help="of the main job's inputs")
     parser.add_argument("--files", help="a folder that every worker sees, for Zarr files")
+    parser.add_argument("--mendable", action="store_true", help="no job that rules out mending")
+    parser.add_argument("--writes", type=float, default=4, help="their weight; other jobs have 45")
     parser.add_argument("--near", help="any worker's address, if `cluster` is not one")
     parser.add_argument("--shard-mib", type=int, default=12, help="in a large redistribution")
     parser.add_argument(

@@ -176,18 +176,47 @@ def load(mesh: sk.Mesh, found: Found, name: str, seed: int, scale: int) -> None:
     found |= {"got": digest(arrays), "want": digest(want), "token": token}
 
 
+def select(mesh: sk.Mesh, found: Found, name: str, seed: int) -> None:
+    """A part of a load, or of a formula of it, is read before anything has read the whole."""
+    rng = random.Random(seed)
+    arrays = sk.load(name, placements={"big": tuple(rng.choices(PLACEMENTS, k=mesh.ndim))})
+    token, (rows, columns) = int(arrays["token"]), arrays["big"].shape
+    row, column, step = rng.randrange(rows), rng.randrange(columns), rng.choice([1, 2, 7, -1, -3])
+    picks = np.array(rng.choices(range(rows), k=9))
+    selections = [
+        lambda xp, x: x[row],
+        lambda xp, x: x[row::step, : column + 1],
+        lambda xp, x: (x * 3 - 1)[row : row + 1, column::step],
+        lambda xp, x: (x % 1009)[picks],
+        lambda xp, x: (x.T + 1)[column, ::step],
+        lambda xp, x: xp.sum(x, axis=0)[column::step],
+        lambda xp, x: xp.concat([x, -x])[row : row + rows : 5, column],
+        lambda xp, x: (x - x[row])[::step, column],
+    ]
+    chosen = dict(zip("ab", rng.sample(selections, 2)))
+    theirs = pattern(np, token, (rows, columns))
+    found["got"] = digest({key: part(sk, arrays["big"]) for key, part in chosen.items()})
+    found["want"] = digest({key: part(np, theirs) for key, part in chosen.items()})
+    found |= {"token": token, "is_partial": True}
+
+
 class Residents:
     """Arrays of every origin that live as long as the mesh, and so must come back with it."""
 
     _SHAPE = 257, 190
 
-    def __init__(self, mesh: sk.Mesh, seed: int, owner: str, files: str | None) -> None:
+    def __init__(
+        self, mesh: sk.Mesh, seed: int, owner: str, files: str | None, mendable: bool = False
+    ) -> None:
         def add_rank_zero(comm: Any, shard: np.ndarray) -> np.ndarray:
             return shard + comm.all_reduce(np.array(int(comm.rank == 0)), axis=None)
 
         data, self._name = pattern(np, seed, self._SHAPE), f"{owner}/state"
         given = sk.asarray(data, placements=(sk.Shard(0), sk.Shard(1)))
-        mapped = sk.local_map(add_rank_zero, given * 2, placements=given.placements)
+        if mendable:
+            mapped = given * 2 + 1
+        else:
+            mapped = sk.local_map(add_rank_zero, given * 2, placements=given.placements)
         self._pairs = {
             "state": (given + 0, data),
             "formula": (given * 3 + 1, data * 3 + 1),

@@ -15,8 +15,8 @@ import psutil
 
 from skerry.driver.recovery.cleanup import CHECKPOINTS
 from skerry.tools import cli
-from tests.chaos import harms
-from tests.chaos.checker import PATIENCE, PROMISE
+from tests.chaos import files, harms
+from tests.chaos.checker import PATIENCE, PROMISE, History
 from tests.chaos.record import Event, Writer
 from tests.chaos.worlds import Bucket, Cluster, Slurm, World
 from tests.support.processes import is_alive
@@ -28,6 +28,10 @@ KINDS = {
     "cluster": (Cluster, "tcp"),
     "cluster-mpi": (Cluster, "mpi"),
     "slurm": (Slurm, "tcp"),
+    "files": (World, "tcp"),  # most jobs write files, and each fault waits for one
+    # In these, the drivers that recover keep to jobs after which one machine can be replaced alone.
+    "mending": (World, "tcp"),
+    "cluster-mending": (Cluster, "tcp"),
 }
 _PASSING = "pins", "leases", "retired"  # folders of a disk that are empty when nobody uses it
 _DRIVERS = {
@@ -65,7 +69,9 @@ class Lane:
         for name, shape in zip(_DRIVERS, self.rng.sample(world.shapes, plan.drivers)):
             mesh = _DRIVERS[name] | {"shape": shape, "transport": KINDS[plan.kind][1]}
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
-            world.add_driver(name, mesh, f"--seed={plan.seed}")
+            is_mendable = "mending" in plan.kind and mesh["on_failure"] == "recover"
+            words = ["--mendable"] * is_mendable + ["--writes=100"] * (plan.kind == "files")
+            world.add_driver(name, mesh, f"--seed={plan.seed}", *words)
         going = self.await_loads(0)
         for number, harm in enumerate(self.deal()):
             if not going or self.faults_so_far() >= plan.faults:
@@ -83,8 +89,16 @@ class Lane:
         _until(lambda: all(x.poll() is not None for x in world.drivers.values()), PATIENCE)
         _until(lambda: not self.leftovers(), PATIENCE, pause=1)  # for killed drivers' clean-ups
         self.write("swept", left=self.leftovers())
+        self.look_at_failed_writes()
         exits = {name: x.poll() for name, x in world.drivers.items()}
         self.write("over", exits=exits, promised=["swept", *["verified"] * going])
+
+    def look_at_failed_writes(self) -> None:
+        """Their drivers may have been killed, and a worker that woke may have written since."""
+        for call in History(self.world.reader.events()).of("write_file"):
+            if not call.succeeded:
+                write = files.Write(*(call.begin[key] for key in files.Write._fields))
+                self.write("file", **write.look())
 
     def verify(self) -> None:
         """Drivers load only some names. Every one must be whole, before two disks are lost."""
@@ -155,6 +169,9 @@ class Lane:
         machine, driver = rng.randrange(world.machines), rng.choice(list(world.drivers))
         time.sleep(rng.uniform(0, 0.3))
         _until(lambda: self.last(driver)["kind"] == "begin", 2)  # so that it lands in a job
+        if self.plan.kind == "files":
+            _until(lambda: self.last(driver).get("job") == "write_file", 5, pause=0.02)
+            time.sleep(rng.uniform(0, 0.1))
         workers = {name: world.workers(name) for name in world.drivers}
         began, target = time.time(), harms.Target(world, machine, driver, self.deadline, rng)
         facts = {"harm": harm.__name__, "machine": machine, "target": driver, "beyond": beyond}
@@ -194,7 +211,7 @@ class Lane:
                 if event["time"] > since and event["kind"] == "begin":
                     begun.add(event["driver"])
                 elif event["kind"] == "end" and "token" in event and event["driver"] in begun:
-                    done.add(event["driver"])
+                    done |= set() if event.get("is_partial") else {event["driver"]}
             return len(done) == len(self.world.drivers)
 
         if not (done := _until(loaded, PATIENCE)):

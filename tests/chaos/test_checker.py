@@ -16,6 +16,14 @@ def call(job, began, ended, arguments=(), driver="a", **found):
     return [begin | dict(arguments, driver=driver), end | {"driver": driver} | found]
 
 
+def write(way, time, holds, damage=None, **found):
+    begun = call(
+        "write_file", time, time + 0.1, {"seed": time, "way": way, "damage": damage}, **found
+    )
+    look = {"kind": "file", "time": time + 0.2, "seed": time, "has_whole_draft": False}
+    return [*begun, look | {"holds": holds}]
+
+
 def sound():
     name = {"name": "x"}
     fault = {"fault": 0, "harm": "kill_worker", "target": "a", "beyond": False}
@@ -40,6 +48,13 @@ def sound():
         "settled": [{"kind": "settled", "time": 60, "fault": 0}],
         "later": call("step", 61, 62),
         "too large": call("random_program", 63, 64, refusal=_REFUSAL),
+        "selection": call("select", 64.1, 64.2, name, token=2, got="33", want="33"),
+        "write": write("new", 70, ["right"]),
+        "new, damaged": write("new", 71, None, "short", saw_damage=True),
+        "r+, damaged": write("xarray r+", 72, ["old", "right"], "short", saw_damage=True),
+        "overwrite, damaged": write("overwrite", 73, ["old"], "short", saw_damage=True),
+        "new, failed": write("new", 53.5, None, raised="MeshError"),
+        "new, interrupted": write("new", 74, ["right"], raised="KeyboardInterrupt"),
         "verified": [{"kind": "verified", "time": 66, "began": 65, "whole": ["x"]}],
         "close": call("close", 67, 68, left=[]),
         "swept": [{"kind": "swept", "time": 499, "left": []}],
@@ -86,6 +101,18 @@ PLANTS = [
     ("no_false_alarm", "too large", {"refusal": _REFUSAL | {"needed": 28 * MiB}}),
     ("no_false_alarm", "too large", {"refusal": _REFUSAL | {"program": "b = a + 1"}}),
     ("no_false_alarm", "too large", {"raised": "PlanError", "message": "memory_limit"}),
+    ("right", "selection", {"got": "34"}),
+    ("saved", "selection", {"token": 1}),
+    ("written", "write", {"holds": None}),
+    ("written", "write", {"holds": ["right", "wrong"]}),
+    ("written", "write", {"kind": "nothing"}),
+    ("written", "new, damaged", {"holds": ["right", "wrong"]}),
+    ("written", "r+, damaged", {"holds": ["old", "wrong"]}),
+    ("written", "r+, damaged", {"holds": ["unreadable"]}),
+    ("written", "overwrite, damaged", {"holds": None, "has_whole_draft": True}),
+    ("written", "overwrite, damaged", {"holds": ["old", "right"]}),
+    ("written", "new, failed", {"holds": ["right"]}),
+    ("written", "new, interrupted", {"holds": ["right", "wrong"]}),
     ("leaves_nothing", "close", {"left": ["a pin"]}),
     ("leaves_nothing", "swept", {"left": ["a checkpoint"]}),
     ("complete", "swept", {"kind": "nothing"}),
@@ -102,6 +129,27 @@ def test_a_planted_violation_is_caught(promise, part, change):
     parts = sound()
     parts[part][-1] |= change
     assert broken(parts) == {promise}
+
+
+def test_a_write_from_a_damaged_source_may_not_return():
+    assert broken(sound() | {"write": write("new", 70, ["right"], "flipped")}) == {"written"}
+
+
+def test_a_campaign_must_reach_every_sort_of_job_and_a_mending():
+    def unreached(lane, jobs, *more):
+        events = [e for part in (*sound().values(), *more) for e in part]
+        history = checker.History(sorted(events, key=lambda e: e["time"]))
+        return [detail for _, detail in checker.unreached({lane: history}, jobs)]
+
+    jobs = "step", "write_file"
+    assert not unreached("local", jobs)
+    assert unreached("local", ["hold"]) == ["this never succeeded: hold"]
+    refused = write("xarray new", 80, None, raised="StoreError")
+    assert unreached("local", jobs, refused) == ["this never succeeded: write_file xarray new"]
+    mending = {"kind": "noticed", "time": 61.1, "driver": "a", "mends": True}
+    assert not unreached("mending", jobs, [mending])
+    restart = mending | {"mends": False}
+    assert unreached("mending", jobs, [mending, restart]) == ["no mesh was ever mended"]
 
 
 def test_one_drivers_mishap_does_not_excuse_anothers_failure():
