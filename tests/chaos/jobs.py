@@ -213,18 +213,19 @@ class Residents:
 
         data, self._name = pattern(np, seed, self._SHAPE), f"{owner}/state"
         given = sk.asarray(data, placements=(sk.Shard(0), sk.Shard(1)))
-        if mendable:
-            mapped = given * 2 + 1
-        else:
-            mapped = sk.local_map(add_rank_zero, given * 2, placements=given.placements)
         self._pairs = {
             "state": (given + 0, data),
             "formula": (given * 3 + 1, data * 3 + 1),
             "partial": (given.sum(axis=0), data.sum(axis=0)),
-            "mapped": (mapped, data * 2 + 1),
             "sorted": (sk.sort(given % 1009, axis=0), np.sort(data % 1009, axis=0)),
             "masked": (given[given % 3 == 0], data[data % 3 == 0]),
         }
+        if mendable:  # A large array that no save covers makes mending quicker than starting again.
+            sums = (xp.cumsum(pattern(xp, seed, _FIELD_SHAPE), axis=0) for xp in (sk, np))
+            self._pairs["unsaved"] = tuple(sums)
+        else:
+            mapped = sk.local_map(add_rank_zero, given * 2, placements=given.placements)
+            self._pairs["mapped"] = mapped, data * 2 + 1
         if files:
             sk.to_zarr(given - 5, path := f"{files}/{owner}-{seed}.zarr")
             self._pairs["opened"] = sk.open_zarr(path), data - 5
