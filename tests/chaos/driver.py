@@ -188,6 +188,10 @@ class Driver:
         moved = {"seed": seed, "shard": options.shard_mib * 2**20, "address": self.address}
         if len(self.lasting) < 4 and rng.random() < (0.02 if self.lasting else 0.5):
             return jobs.save, {"name": f"lasting/{options.name}-{len(self.lasting)}", "token": seed}
+        # A successor repeats every load since the mesh started, and gives up if one's version has
+        # been saved over. So one mendable driver keeps to names that never are.
+        if options.mendable and self.settings["memory_limit"] == _ROOMY:
+            return self.choose_steadily(seed)
         if next(self.turns) % 3 == 0:  # a lane waits for a load before it goes on
             return jobs.load, {"name": rng.choice([shared, *self.lasting]), "seed": seed}
         has_field, is_roomy = self.model.has_field, self.settings["memory_limit"] == _ROOMY
@@ -217,6 +221,23 @@ class Driver:
             (0.05, self.close, {}),
         ]
         return rng.choices(choices, [weight for weight, _, _ in choices])[0][1:]
+
+    def choose_steadily(self, seed: int) -> tuple[Callable[..., Any], dict[str, Any]]:
+        if not self.lasting:
+            return jobs.save, {"name": f"lasting/{self.options.name}-0", "token": seed}
+        loaded = {"name": self.rng.choice(self.lasting), "seed": seed}
+        if not self.model.has_field:
+            return self.model.hold, loaded
+        way, shared = self.rng.choice(files.WAYS), self.rng.choice(SHARED_NAMES)
+        written = {"folder": self.options.files, "seed": seed, "way": way, "damage": None}
+        choices = [
+            *[(jobs.load, loaded), (self.model.advance, {"seed": seed, "reloads": False})] * 3,
+            *[(job, {"seed": seed}) for job in (jobs.partials, jobs.too_big, self.residents.step)],
+            (jobs.select, loaded),
+            (jobs.save, {"name": shared, "token": seed}),
+            (files.write_file, written),
+        ]
+        return self.rng.choice(choices)
 
     def run(self) -> None:
         faulthandler.enable()
