@@ -41,7 +41,6 @@ class Call:
     end: Event = field(default_factory=dict)  # empty if it never ended
     noticed: bool = False  # the mesh set about recovering by itself
     replaced: bool = False  # it gave up the workers of cancelled work
-    mendings: list[bool] = field(default_factory=list)  # for each recovery, whether it was one
 
     @property
     def span(self) -> tuple[float, float]:
@@ -57,11 +56,6 @@ class Call:
         begin = self.begin
         words = begin["job"], begin.get("way"), begin.get("damage") and "from a damaged source"
         return " ".join(filter(None, (*words, begin.get("big") and "big")))
-
-    @property
-    def was_mended(self) -> bool:
-        """One machine was replaced while the rest kept their arrays, and that was enough."""
-        return self.succeeded and bool(self.mendings) and all(self.mendings)
 
     def __str__(self) -> str:
         return f"{self.begin} -> { ({k: v for k, v in self.end.items() if k != 'trace'}) }"
@@ -85,7 +79,6 @@ class History:
                     running[event["driver"]].end = event
                 case "noticed":
                     running[event["driver"]].noticed = True
-                    running[event["driver"]].mendings.append(event.get("mends", False))
                 case "replaced":
                     running[event["driver"]].replaced = True
                     replacements.append((event, running[event["driver"]], before[event["driver"]]))
@@ -142,6 +135,17 @@ class History:
                 if event["time"] > time:
                     break
         return workers, lost
+
+    def mendings(self) -> Iterator[bool]:
+        """For each that began, whether a later call read a value before any other recovery."""
+        notices = [event for event in self.events if event["kind"] == "noticed"]
+        for notice in (event for event in notices if event.get("mends")):
+            driver, began = notice["driver"], notice["time"]
+            later = [x["time"] for x in notices if x["driver"] == driver and x["time"] > began]
+            later += [x.span[0] for x in self.of("open") if _by(x) == driver and x.span[0] > began]
+            until = min(later, default=math.inf)
+            reads = (call.span for call in self.calls if _by(call) == driver and "got" in call.end)
+            yield any(began < begin and end < until for begin, end in reads)
 
     def error_times(self) -> Iterator[tuple[Call, float]]:
         """For each refusal, the seconds since the fault, or since the call began if later."""
@@ -362,7 +366,8 @@ def unreached(lanes: dict[str, History], jobs: Sequence[str]) -> Iterator[Violat
     reached = {x for call in calls if call.succeeded for x in (call.kind, call.begin["job"])}
     for kind in sorted(wanted - reached):
         yield Violation("unreached", f"this never succeeded: {kind}")
-    if calls and any("mending" in name for name in lanes) and not any(x.was_mended for x in calls):
+    was_mended = any(any(history.mendings()) for history in lanes.values())
+    if jobs and any("mending" in name for name in lanes) and not was_mended:
         yield Violation("unreached", "no mesh was ever mended")
 
 
@@ -394,8 +399,8 @@ def summary(histories: Sequence[History]) -> str:
     lines.append(f"raised: {dict(Counter(filter(None, (c.end.get('raised') for c in calls))))}")
     lines.append(f"refused for a transform's workspace: {sum('refusal' in c.end for c in calls)}")
     lines.append(f"recovered unasked: {sum(call.noticed and call.succeeded for call in calls)}")
-    begun, mended = sum(sum(c.mendings) for c in calls), sum(c.was_mended for c in calls)
-    lines.append(f"mendings begun: {begun}; calls that needed no other recovery: {mended}")
+    mendings = [is_done for history in histories for is_done in history.mendings()]
+    lines.append(f"mendings begun: {len(mendings)}, and finished: {sum(mendings)}")
     return "\n".join([*lines, *_summary_of_writes(histories)])
 
 

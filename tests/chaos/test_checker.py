@@ -148,7 +148,7 @@ def test_a_campaign_must_reach_every_sort_of_job_and_a_mending():
     assert unreached("local", jobs, refused) == ["this never succeeded: write_file xarray new"]
     mending = {"kind": "noticed", "time": 61.1, "driver": "a", "mends": True}
     assert not unreached("mending", jobs, [mending])
-    restart = mending | {"mends": False}
+    restart = mending | {"mends": False, "time": 63.5}
     assert unreached("mending", jobs, [mending, restart]) == ["no mesh was ever mended"]
 
 
