@@ -276,4 +276,6 @@ if __name__ == "__main__":
         "--scale", type=int, default=1, help="of saves. Give all drivers the number of machines"
     )
     parser.add_argument("--rest", type=float, default=2.0, help="idle seconds for each busy one")
-    Driver(parser.parse_args()).run()
+    if (parsed := parser.parse_args()).mendable and parsed.scale != 1:
+        parser.error("--mendable needs --scale 1")
+    Driver(parsed).run()

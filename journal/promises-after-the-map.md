@@ -1,0 +1,80 @@
+# The promises, after steps gained maps
+
+**Problem.** The scheduler, the compiler and the writers of files were rewritten, and a lost machine
+can now be [mended](mending.md) alone. `make chaos` wrote one small file and looked at it only if the write
+returned. It read every load whole. Each of its meshes ran a `local_map` at once, which rules out mending.
+And it would have passed if some job had always been refused. This check was made by someone who wrote
+none of the library.
+
+## What is promised, and what checks it
+
+The names are functions of `tests/chaos/checker.py`. "Not checked" means not by the campaign's record;
+most of those have tests of their own, which this entry does not vouch for.
+
+| Promise | Made in | In the record |
+|---|---|---|
+| A value equals NumPy's, or is within the tolerance; no partial is seen | README | `right` |
+| A selection of a lazy load gives those elements | data.md, saving.md | `right` and `saved`, of the job `select` (new) |
+| A selection decodes only its own chunks | data.md | Not checked |
+| The same bits on the same mesh shape, under any transport or memory limit | README, memory.md | `repeatable`, for the main job. `right`, for each random program run twice |
+| The same bits with or without fusion, or on mixed processors | README | Not checked |
+| A save that returned is never lost; one that did not leaves a whole version; a stale disk gives no answer | README, saving.md | `saved`. When a machine is lost, each driver must manage some load, and every name is verified only at the end |
+| A save loads on a mesh of another shape | README | `right`: the drivers' shapes differ |
+| A load outlasts its name | saving.md | `right`, `recovers` |
+| A save is possible with one disk of three lost | saving.md | Not checked: any refusal of a save during a harmful fault is accepted |
+| Owners, sharing and quotas | saving.md | Not checked |
+| Closing leaves no pin or checkpoint | recovery.md | `leaves_nothing`, but not in S3. Spill files are not checked |
+| A write of a file that returns is all there | data.md | `written` (new) |
+| A failed write leaves no new file that opens, and each element of an `r+` target old or right | data.md | `written` (new), for Zarr in a local folder |
+| A failed overwrite leaves the old array, or a whole draft | data.md | `written` (new) |
+| A damaged source chunk raises `StoreError`, and harms nothing else | data.md | `written` (new), `no_false_alarm`, `recovers` |
+| The same for appends, NetCDF, `mode="w"`, consolidated metadata, object stores, and a target that is its own source | data.md | Not checked |
+| A source that changes after opening raises | data.md | Not checked |
+| An error within 30 s, and every worker gone by then | README, failures.md | `never_hangs`. A call that recovers has 120 s. Ranks are seen to end, not to raise |
+| A failed mesh returns no array | failures.md | `failed_is_silent` |
+| Short pauses, Ctrl-C and others' mishaps fail nothing | failures.md | `no_false_alarm` |
+| Cancelled work stops within 10 s; a jump of the clock or the loss of Slurm's controller does no harm | failures.md | Not checked |
+| Ranks that order their collectives differently fail at once | local-map.md | Not checked |
+| Bytes damaged on a link or in spill never become a value; a full spill disk costs one result | failures.md, memory.md | Not checked |
+| Live arrays come back bit for bit, and under `"recover"` the program sees no failure | recovery.md | `right`, `recovers` |
+| One lost machine is replaced alone | recovery.md | `right`, and `unreached` (new) demands one such mending. Nothing demands it of each fault |
+| A link that comes back costs no worker; a job outlives its time limit; periodic checkpoints | recovery.md, slurm.md | Not checked |
+| A mesh that gives up its workers carries on | recovery.md | `right`, after `release` |
+| A redistribution peaks under 1.5 shards, or adds 1.1 | README, memory.md | `bounded`, on drivers that do not spill |
+| Other operations keep their bounds, and `memory_limit` holds | memory.md | Not checked, but for the refusal of `too_big` |
+
+## What was added
+
+No old check, limit or deadline changed, which a second reader confirmed. The new jobs take about an eighth of the draw.
+
+- **`write_file`** opens a Zarr array of 8 MB, does one of five analyses, and writes the result: new or over an old array with
+  `sk.to_zarr`, and new or `r+` with xarray. A third of the sources have a flipped bit or a short chunk. The zarr package
+  reads the target at once, and again at the lane's end if the write failed. In a `files` lane most jobs are these, and each fault waits for one.
+  There is one allowance, which is counted: Ctrl-C or the driver's death may come when the file is already whole and right.
+- **`select`** loads a name and reads two of eight selections of it, or of formulas of it, before anything has read the whole.
+- **`mending` and `cluster-mending` lanes,** whose recovering drivers avoid what rules out a mending. So their counts come from a workload that
+  was chosen to allow it. A mending counts as finished when a later call has read a value before any other recovery.
+- **`unreached`** fails a long campaign in which some job, or some sort of write that was tried, never succeeded.
+
+Each was shown a bug, planted in a copy of the library. `test_checker.py` has planted records too.
+
+PLANTS
+
+## Found
+
+**One damaged chunk can stop a whole mesh from recovering.** If a worker dies while the program holds a value made from
+an undecodable chunk, the recovery refuses, "as a source has gone", though the file is as it was. Without the death, only that value would raise.
+The replay takes any `OSError` among its values for a changed file. No value is wrong, and `recover()` works once the array is
+dropped. The first `files` lane met it twice, in a campaign of 16 faults. The checker has no excuse for it.
+
+**Mendings often give way to a full restart,** which costs time only. A successor repeats every load since the workers started.
+
+| The recovering drivers | Mendings begun | Finished |
+|---|---|---|
+| No `local_map` and no failing step | 1 | 0 |
+| And a large array that no save covers | 9 | 1 |
+| And no load of a name that is saved over | 9 | 4 |
+
+These were short runs of 12 to 16 kills and pauses, and the first shared its faults with another lane. A script confirmed two causes. A job that has
+loaded a name and then saved over it is not mended, though that is how a job usually saves its state. Nor, on stand-in machines, was the
+second lost machine of a job that had loaded anything. We infer that its loads still had the first lost disk's old address.
