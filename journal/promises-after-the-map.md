@@ -58,14 +58,19 @@ No old check, limit or deadline changed, which a second reader confirmed. The ne
 
 Each was shown a bug, planted in a copy of the library. `test_checker.py` has planted records too.
 
-PLANTS
+| The bug | Reports |
+|---|---|
+| Writers ignore an error in their operands | 7 of `written`, for wrong elements in an `r+` target |
+| `to_zarr` writes its metadata first, in the same copy | 8 of `written`, for a new file that opened |
+| A narrowed load forgets where its elements lie | 4 of `right`, in `select`. That copy had the next bug too; with no fault, this one made 13 of 40 selections wrong |
+| A successor's uploads are off by one, and its messages are not compared | 4 of `right`, in the mended driver |
+| No mesh is ever mended | `unreached` |
 
 ## Found
 
-**One damaged chunk can stop a whole mesh from recovering.** If a worker dies while the program holds a value made from
-an undecodable chunk, the recovery refuses, "as a source has gone", though the file is as it was. Without the death, only that value would raise.
-The replay takes any `OSError` among its values for a changed file. No value is wrong, and `recover()` works once the array is
-dropped. The first `files` lane met it twice, in a campaign of 16 faults. The checker has no excuse for it.
+**One damaged chunk could stop a whole mesh from recovering.** If a worker died while the program held a value made from
+an undecodable chunk, the recovery refused, "as a source has gone", though the file was as it had been. Without the death, only that value raised.
+The replay took any `OSError` among its values for a changed file. No value was wrong. The first `files` lane met it twice, in a campaign of 16 faults. `c27e080` fixes it.
 
 **Mendings often give way to a full restart,** which costs time only. A successor repeats every load since the workers started.
 
