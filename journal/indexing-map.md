@@ -34,7 +34,9 @@ knows of it, and every sum keeps its order, so no bit changes.
   one array, once a selection could narrow it. 1,353 random programs had not. We did not want to stop narrowing users'
   functions, since that is what makes one map of a seawater formula possible at 3 TB. So where one is narrowed or not
   kept, blocks 1, 2, 4 and so on are computed twice, and a difference raises. At first it was only the first block, and a
-second reader defeated that with a mask of land. It is a spot check and not a proof.
+second reader defeated that with a mask of land. The first reader then defeated the spot check, with a function that
+  fills rare gaps at random. Checking every block always would double the cost of every streamed function. But one run
+  cannot disagree with itself, so every block is checked only when a function runs for the *second* time.
 - Small assignments stood in a batch as placeholders with no map, so that a loop over rows is planned once. That stopped
   every selection of a resample, whose plan has such a step. Above a file they now keep their maps.
 

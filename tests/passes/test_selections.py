@@ -152,8 +152,29 @@ def test_a_function_that_does_not_repeat_itself_never_gives_one_array_two_values
         y = sk.apply_gufunc(noisy, "(i)->(i)", sk.open_zarr(tmp_path / "x"), vectorize=True)
         with pytest.raises(RuntimeError, match="two different results"):
             (y.sum(axis=1) if limit else y[50]).to_numpy()
+        y = sk.apply_gufunc(noisy, "(i)->(i)", sk.open_zarr(tmp_path / "x"), vectorize=True)
         y.persist()
         np.testing.assert_array_equal(y[50].to_numpy(), y.to_numpy()[50])
+
+
+@pytest.mark.parametrize(
+    "reads",
+    [
+        lambda y: [y.sum().to_numpy(), y.sum().to_numpy()],
+        lambda y: (y - y.mean(0)).max().to_numpy(),
+    ],
+)
+def test_a_function_that_is_seldom_random_is_refused_when_it_runs_again(tmp_path, reads):
+    def filled(line):
+        return np.where(np.isnan(line), np.random.default_rng().random(len(line)), line)
+
+    data = np.random.default_rng(0).random((4000, 1000))
+    data[1500, 3] = np.nan
+    zarr.create_array(tmp_path / "x", data=data, chunks=(100, 1000))
+    with sk.Mesh(2, memory_limit="8 MiB"):
+        y = sk.apply_gufunc(filled, "(i)->(i)", sk.open_zarr(tmp_path / "x"), vectorize=True)
+        with pytest.raises(RuntimeError, match="two different results"):
+            reads(y)
 
 
 @pytest.mark.parametrize("fuse", [True, False])

@@ -26,7 +26,7 @@ from skerry.plan.instructions import Batch, Fault, Instruction
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage, is_streamed
-from skerry.plan.steps import Compute, Generate, Step
+from skerry.plan.steps import Compute, Generate, Recheck, Step, rechecked
 from skerry.units import format_bytes
 from skerry.worker.shards import DIGESTS
 
@@ -414,6 +414,8 @@ class Program:
                 graph.place(nodes[k], True)
         for k in planned.passed:
             nodes[k].seen = True
+        for k in planned.rechecked:
+            nodes[k].step = rechecked(nodes[k].step, Recheck.ALL)
         graph.collect()
         for k in planned.spent:
             graph.evict(nodes[k])

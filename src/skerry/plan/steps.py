@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from enum import Enum
+from enum import Enum, IntEnum
 from functools import cached_property, lru_cache
 from typing import Any
 
@@ -22,6 +22,14 @@ class Reading(Enum):
     BOXES = "a box at a time, in any order"
     IN_ORDER = "a box at a time, once through in C order"
     EDGES = "a few boxes, which are a small part of the shard"
+
+
+class Recheck(IntEnum):
+    """Which blocks of a user's function are computed twice, to see that it repeats itself."""
+
+    NONE = 0  # its result is stored
+    SOME = 1  # it is not stored, and this is the first time that it runs
+    ALL = 2  # it has run before, so a difference from that time would give one array two values
 
 
 class Step:
@@ -55,6 +63,7 @@ class Step:
     shareable = False  # two equal calls may be run as one
     may_raise = False  # the data may make it fail
     foreign = False  # it runs the user's own code
+    recheck = Recheck.NONE
     alone = False  # no other rank takes part, so each may abandon it without agreement
     repeatable = False  # it has no results, and a lost worker's successor may run it again
 
@@ -103,7 +112,7 @@ class Compute(Step):
 
     kernel: Kernel
     results: tuple[Spec, ...]
-    twice: bool = False  # its first block is computed twice; see `rechecked`
+    recheck: Recheck = Recheck.NONE
 
     may_fault = alone = True
 
@@ -146,11 +155,11 @@ class Compute(Step):
 
 
 @lru_cache(maxsize=256)
-def rechecked(step: Step) -> Step:
+def rechecked(step: Step, recheck: Recheck = Recheck.SOME) -> Step:
     """For a step whose result is not kept whole, and so may be computed again by a later read. If a
     user's function draws random numbers, say, the two reads would differ, so that is refused."""
-    if type(step) is Compute and step.foreign and not step.twice:
-        return replace(step, twice=True)
+    if type(step) is Compute and step.foreign and step.recheck < recheck:
+        return replace(step, recheck=recheck)
     return step
 
 

@@ -40,7 +40,7 @@ def _compute(step: steps.Compute, worker: Worker) -> Handler:
 
     def run(shards: list[Any], arguments: tuple[Any, ...]) -> Sequence[Local]:
         shards += arguments
-        first = kernel(list(shards), wanted) if step.twice else ()
+        first = kernel(list(shards), wanted) if step.recheck else ()
         results = kernel(shards, wanted)
         for pair in zip(first, results):
             check_same(*pair)

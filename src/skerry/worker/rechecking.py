@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 
 from skerry.plan.kernel import TileFunction
+from skerry.plan.steps import Recheck
 
 
 def check_same(first: Any, second: Any) -> None:
@@ -13,12 +14,12 @@ def check_same(first: Any, second: Any) -> None:
         raise RuntimeError(
             "a function gave two different results for the same data. Only a part of its result is "
             "being computed, or none of it is being kept, so another read could differ from this "
-            "one. Make the function deterministic, or call persist() on its result first"
+            "one. Make the function deterministic, or call persist() on its result before any read"
         )
 
 
-def spot_checked(function: TileFunction) -> TileFunction:
-    """Tiles 1, 2, 4, 8 and so on are computed twice. One whose elements are all alike, as they are
+def checked(function: TileFunction, recheck: Recheck) -> TileFunction:
+    """Some tiles means numbers 1, 2, 4, 8 and so on. One whose elements are all alike, as they are
     under a mask of land, shows little, so the next is checked too."""
     passed, due = 0, 0
 
@@ -29,7 +30,7 @@ def spot_checked(function: TileFunction) -> TileFunction:
             return function(bounds, blocks, out)
         function(bounds, list(blocks), first := np.empty_like(out))  # `out` may be an operand
         function(bounds, blocks, out)
-        due = 2 * passed - 1 if _varies(first) else due
+        due = 2 * passed - 1 if recheck is Recheck.SOME and _varies(first) else due
         return check_same(first, out)
 
     return run

@@ -30,6 +30,11 @@ class Unit:
         return self.members[-1].is_staged
 
     @property
+    def computed(self) -> list[Term]:
+        """Its members, and those of its lazy operands."""
+        return [*self.members, *(x for group, _ in self.lazy.values() for x in group.members)]
+
+    @property
     def overwritable(self) -> set[Term]:
         """The inputs that a result could be written over, were this the last to read them."""
         aliases = self.tiling.aliases.values() if self.is_stage else ()

@@ -5,11 +5,12 @@ less than that. But a loop's arrays must not be computed from its very start on 
 value whose recipe has grown long is spilled after all, and later recipes start from it.
 """
 
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Sequence
 
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.terms import Kind, Term
-from skerry.plan.steps import rechecked
+from skerry.plan.steps import Recheck, rechecked
 
 _LONGEST_RECIPE = 64  # steps
 
@@ -23,6 +24,13 @@ def mark(terms: Sequence[Term], batch: Batch) -> None:
         term.rematerialised = is_wanted and term in cheap and batch.fuse
         if term.rematerialised:
             term.step = rechecked(term.step)
+
+
+def recheck_repeats(members: Iterable[Term]) -> None:
+    """A user's function that is a member of two stages runs twice within this one batch."""
+    for term, count in Counter(x for x in members if x.step.foreign).items():
+        if count > 1:
+            term.step = rechecked(term.step, Recheck.ALL)
 
 
 def recomputable(terms: Sequence[Term], batch: Batch) -> set[Term]:

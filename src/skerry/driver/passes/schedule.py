@@ -95,6 +95,7 @@ def _fused(batch: Batch) -> _Fused:
     halos.split_off(terms, policy)
     terms = after("views", wanted)
     units = ordering.order(fusion.fuse(terms, roots.group(terms, batch), batch))
+    rematerialisation.recheck_repeats(x for unit in units for x in unit.computed)
     _show("fusion", batch, units)
     return _Fused(calls, units, rematerialisation.recomputable(terms, batch))
 

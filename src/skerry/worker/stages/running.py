@@ -21,7 +21,7 @@ from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Lazy, Local, Patchwork
-from skerry.worker.rechecking import spot_checked
+from skerry.worker.rechecking import checked
 from skerry.worker.spill import spill
 from skerry.worker.stages import forms
 from skerry.worker.stages.calls import KernelCall
@@ -221,7 +221,7 @@ class _Run:
         if type(step) is Compute:
             wanted = ShapeDtype(shapes[len(stage.inputs) + member], step.results[0].dtype)
             function = step.kernel.tiled([shapes[k] for k in operands], wanted)
-            return spot_checked(function) if step.twice else function
+            return checked(function, step.recheck) if step.recheck else function
         producer, opened = self._runner.producers[member], list[Any]()
 
         def produce(bounds: Sequence[int], blocks: list[Any], out: np.ndarray) -> None:
