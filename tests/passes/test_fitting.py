@@ -8,8 +8,9 @@ import reanalysis
 
 import skerry as sk
 from skerry.driver.passes import fitting, schedule
+from skerry.plan.stages import Stage
 from skerry.units import GiB
-from tests.passes.support import SHARD, batch_of, planned, stored
+from tests.passes.support import SHARD, batch_of, planned, steps, stored, watching
 
 
 def test_fitting_gives_up_what_is_only_live_and_never_what_is_required(dry):
@@ -79,3 +80,17 @@ def test_more_room_is_never_refused_wherever_the_batches_end(tmp_path, monkeypat
     for limit in (6.5, 8, 11, 16):
         peak = main_job_peak(tmp_path, CHANGES["unchanged"], int(limit * GiB), spill)
         assert peak <= limit * GiB
+
+
+@pytest.mark.parametrize("is_held", [True, False])
+def test_the_main_job_works_in_place_on_inputs_that_are_made_and_not_loaded(is_held):
+    with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB", spill=False) as mesh:
+        inputs = reanalysis.inputs(sk, "tidewell", seed=0)
+        x = inputs["ensemble"] if is_held else inputs.pop("ensemble")
+        for _ in range(3):
+            x = reanalysis.forecast(sk, x, inputs["u"], inputs["v"], inputs["ocean"])
+        with watching(mesh) as schedules:
+            x.persist()
+        stages = [stage for planned in schedules for stage in steps(planned, Stage)]
+        whole = [stage for stage in stages if not stage.lazy and stage.results[-1].shape == x.shape]
+        assert 1 <= len(whole) <= 2 and mesh.stats().peak_bytes < 6.5 * GiB

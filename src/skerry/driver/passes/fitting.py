@@ -71,16 +71,21 @@ def _relieved(batch: Batch, planned: Schedule, room: int) -> Batch:
             return range(x.start, x.stop)
         return range(x.last_use + 1, x.stop) if x.call in optional else range(0)
 
+    def worth(x: LiveRange) -> tuple[int, bool, bool, int]:
+        """Computing a value again keeps its operands alive, which may undo the gain. A value that
+        is only kept for later is seldom the link between two others, so it goes first."""
+        return x.nbytes, x.is_cheap, x.call in optional and x.last_use < x.stop - 1, x.call
+
     while excess[worst := int(excess.argmax())] > 0:
         present = [x for x in left if worst in relief(x)]
         if not present:
             excess[worst] = 0
             continue
-        left.remove(value := max(present, key=lambda x: (x.nbytes, x.is_cheap, x.call)))
+        left.remove(value := max(present, key=worth))
         excess[relief(value).start : value.stop] -= value.nbytes
         unkept.add(value.call)
         if value.is_cheap:
-            again.add(value.call)
+            again |= _recipe(batch, value.call, {x.call for x in planned.ranges})
         elif value.call not in needed:  # whatever is computed from it must wait too
             unkept |= _descendants(batch, value.call)
     return batch._replace(
@@ -109,6 +114,16 @@ def _ancestors(batch: Batch) -> set[int]:
     for k in reversed(range(len(batch.calls))):
         if k in reached:
             reached.update(batch.calls[k].operands)
+    return reached
+
+
+def _recipe(batch: Batch, last: int, stored: set[int]) -> set[int]:
+    """The steps back to other stored values. Unless they are repeated too, one would be stored in
+    the place of the last."""
+    reached, left = {last}, [last]
+    while left:
+        left += (new := set(batch.calls[left.pop()].operands) - stored - reached)
+        reached |= new
     return reached
 
 
