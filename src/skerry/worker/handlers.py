@@ -96,7 +96,8 @@ def _download(step: steps.Download, worker: Worker) -> Handler:
         for box in itertools.islice(tiles(shards[0].shape, step.tile), index, index + first_copy):
             tile = read_contiguous(shards[0], box)
             slot = first and first._replace(offset=worker.rank * step.tile * tile.itemsize)
-            worker.reply = box, None if slot and slot.write(tile) else tile
+            # The reply leaves after the batch, whose later steps may write over the shard.
+            worker.reply = box, None if slot and slot.write(tile) else np.require(tile, None, "O")
         return ()
 
     return run
