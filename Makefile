@@ -88,7 +88,7 @@ release: test site oldest coverage
 SUITES ?= xarray numpy scipy sklearn
 .PHONY: suites
 suites: setup
-	$(PYTEST) -n $(JOBS) --thorough tests/packages
+	$(PYTEST) -n $(JOBS) --thorough tests/compat
 	for suite in $(SUITES); do $(BIN)/python -m tests.suites.on_a_mesh $$suite -n $(JOBS) || exit; done
 
 # The long form of every test, and the random programs. It takes hours. Its parts are below.
@@ -111,11 +111,11 @@ tools:
 
 # Random programs and the main job, with many more workers killed and paused.
 recovery: setup
-	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/recovery tests/cluster/test_finishing.py
+	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/driver/recovery tests/cluster/test_finishing.py
 
 # The rule checker's long form.
 rules: setup
-	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/rules
+	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/ops/rules
 
 # Every parser of a socket or a disk, on many more inputs.
 .PHONY: fuzz
@@ -131,7 +131,7 @@ programs: setup
 
 # The memory bound for every pair of placements, a piece of over 2 GiB, and long loops.
 movement: setup
-	$(PYTEST) -n 2 --thorough --timeout 3600 tests/movement
+	$(PYTEST) -n 2 --thorough --timeout 3600 tests/plan
 
 # The main job against NumPy on 512 workers, and at "small" on 32.
 .PHONY: main-job
@@ -141,23 +141,23 @@ main-job: setup
 # The commit protocol's larger models, a power cut at every sync, and every harm to every disk.
 .PHONY: store
 store: setup
-	$(PYTEST) -n 4 --thorough --timeout 3600 tests/store
+	$(PYTEST) -n 4 --thorough --timeout 3600 tests/io/store
 
 # Every fault at the default deadline, and Ray clusters in network namespaces.
 .PHONY: faults
 faults: setup
-	$(PYTEST) -n 4 --thorough --timeout 900 tests/cluster tests/transport
+	$(PYTEST) -n 4 --thorough --timeout 900 tests/cluster tests/net
 
 # The standard's own suite, on a mesh. SUITE is a checkout; see docs/array-api.md.
 .PHONY: array-api
 array-api: setup
 	@[ -d "$(SUITE)/array_api_tests" ] || { echo "Give SUITE=<a checkout of array-api-tests>"; exit 1; }
 	$(BIN)/pip install --quiet --constraint constraints.txt ndindex pytest-json-report
-	cd $(SUITE) && PYTHONPATH=$(CURDIR)/tests/array_api ARRAY_API_TESTS_MODULE=skerry_on_a_mesh \
+	cd $(SUITE) && PYTHONPATH=$(CURDIR)/tests/api/array_api ARRAY_API_TESTS_MODULE=skerry_on_a_mesh \
 		ARRAY_API_TESTS_VERSION=2024.12 OPENBLAS_NUM_THREADS=1 $(CURDIR)/$(BIN)/python -m pytest -q \
 		-n $(JOBS) --tb=short -W ignore --disable-deadline --derandomize -o xfail_strict=true \
-		--xfails-file=$(CURDIR)/tests/array_api/expected_failures.txt --rootdir=. \
-		--skips-file=$(CURDIR)/tests/array_api/left_to_chance.txt array_api_tests $(TESTS)
+		--xfails-file=$(CURDIR)/tests/api/array_api/expected_failures.txt --rootdir=. \
+		--skips-file=$(CURDIR)/tests/api/array_api/left_to_chance.txt array_api_tests $(TESTS)
 
 # The main job beside its peers, and a chart of that. About half an hour on 32 cores, with
 # 128 GiB of memory. For a quick look: make bench-main-job TRIALS=small

@@ -11,7 +11,7 @@ from skerry.driver import hooks
 from skerry.plan.operation import RULES
 from skerry.plan.partials import PASSES
 from skerry.tools.checking.checker import POLICIES
-from tests.rules.calls import CALLED, WITHOUT_RULES
+from tests.ops.rules.calls import CALLED, WITHOUT_RULES
 
 PAGE = Path(__file__).with_name("rules.md")
 KINDS = {"b": "booleans", "i": "integers", "f": "floats", "c": "complex"}

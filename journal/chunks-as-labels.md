@@ -16,7 +16,7 @@ whole array, xrft made one segment, and `to_zarr` wrote other chunks, all silent
   name. A program in which nothing has labels tests one flag for each call. In a dry run `x + x` took
   11.7 µs without labels and 12.7 µs with them.
 
-Labels agree with Dask's on the expressions of `tests/data/test_chunks.py`. They differ on purpose
+Labels agree with Dask's on the expressions of `tests/api/adapters/test_chunks.py`. They differ on purpose
 after `pad`, `diff` and rolling windows, where Dask's become ragged and ours keep their length.
 
 `map_blocks` pads the blocks to one shape, and is then an ordinary generalised ufunc. That needs no

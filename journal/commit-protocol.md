@@ -17,7 +17,7 @@ built on it assume that a disk never forgets, and need a majority to read, so no
 
 A folder or a bucket is the same protocol with one member.
 
-**The model** (`tests/store/model.py`, `make store`) runs the real generators, a message at a time,
+**The model** (`tests/io/store/model.py`, `make store`) runs the real generators, a message at a time,
 with lost messages and one forgetful disk, and tries a load in every state. Its 14 scenarios have
 1.48 million states, the largest 503,022. Four deliberate breakages are each caught. It covers two
 or three disks, two actors and one name. It does not cover founding a store, or `--forget`.
@@ -34,7 +34,7 @@ or three disks, two actors and one name. It does not cover founding a store, or 
 Some of those traces had two faults overlapping in one round, which is beyond the promise. The model
 now rules that out, and the fixes were kept.
 
-**On real disks,** `tests/store/test_crashes.py` keeps only what was synced, before each fsync of a
+**On real disks,** `tests/io/store/test_crashes.py` keeps only what was synced, before each fsync of a
 save. Random shapes on four meshes at once found a bug that no model would: a mesh served only the
 stand-in disks that existed when it opened.
 

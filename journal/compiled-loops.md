@@ -41,7 +41,7 @@ two's complement fixes are compiled; `exp`, `sin` and `power` go to NumPy a tile
 NaNs: given two, x86 returns its first operand's, and both LLVM and NumPy's compiler may swap
 operands. We considered redoing a tile in NumPy when it has a NaN, but ocean data is a third NaN. So
 wherever arithmetic's result is stored or passed on, every NaN becomes the usual one, both ways.
-`tests/kernels/test_fusion.py` compares the bytes for every function and dtype on edge values.
+`tests/worker/test_fusion.py` compares the bytes for every function and dtype on edge values.
 
 **A halo is read where it lies.** The shard is cut into regions in which every operand is one
 strided array, and the loop takes a table of them. A forecast step has nine.

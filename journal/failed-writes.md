@@ -24,4 +24,4 @@ alternative was a file with half of a variable in it, or one that HDF5 can no lo
 **A wrong guess.** Chunks with no metadata were taken for our own leftovers by their names, so `overwrite=True`
 deleted a folder of `2020/01/15`. An unfinished write now leaves a mark, and without one nothing is deleted.
 
-**Checked by** `tests/data/test_failed_writes.py`.
+**Checked by** `tests/io/formats/test_failed_writes.py`.

@@ -44,5 +44,5 @@ second reader defeated that with a mask of land. The first reader then defeated 
 reshape keeps whole runs of the merged dimensions. The passes grew from 1,628 lines of code to about 2,300, though they
 were meant to shrink: they now do the work of `relayout`, rematerialisation, printing and verifying as well.
 
-**Checked by** `tests/passes`, where a verifier runs after each pass, and by the rule checker, which computes pieces of
+**Checked by** `tests/driver/passes`, where a verifier runs after each pass, and by the rule checker, which computes pieces of
 every rule's result from only the boxes that its map names.

@@ -48,7 +48,7 @@ the idle survivors, who have no memory left for it here. The cost of the logs, 1
 - **Steps that are not repeated still send messages,** such as the vote before a file is written. They are logged, since a
   successor may need the newest, and are left out if their batch is one that it repeats.
 
-The chaos campaign seldom reaches a successor, since its meshes call `local_map` as they open. `tests/recovery/test_mending.py` does.
+The chaos campaign seldom reaches a successor, since its meshes call `local_map` as they open. `tests/driver/recovery/test_mending.py` does.
 
 ## Checkpoints
 

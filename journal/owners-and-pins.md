@@ -1,6 +1,6 @@
 # Owners, pins, and a lock that can be taken away
 
-None of these was chosen by timing. The reasons are below, and `tests/store` has each case.
+None of these was chosen by timing. The reasons are below, and `tests/io/store` has each case.
 
 ## Owners
 

@@ -18,7 +18,7 @@ recomputed. So an element must be a function of the seed and its own position.
 element's own stream if it is rejected: a ziggurat, Marsaglia and Tsang's gamma, and the binomial and Poisson
 by recursion on those, which is exact and short, but slow.
 
-**Checked by** `tests/numpy_functions/test_random.py`: bits across meshes, a chi-squared test of each law, the
+**Checked by** `tests/api/functions/test_random.py`: bits across meshes, a chi-squared test of each law, the
 normal's tails, and correlation between neighbours and draws. No battery such as TestU01 has been run on the
 salted variant.
 

@@ -12,7 +12,7 @@ indexes, and each process of the campaign is limited to 2 GiB.
 
 - `tensordot` with a matrix of one element. NumPy's gives 0 for 0 times infinity there, and NaN elsewhere.
 - Indices that are out of range. We raise at the next read and NumPy at once, so the two programs
-  would part ways. `tests/algorithms/test_contracts.py` covers them.
+  would part ways. `tests/ops/test_contracts.py` covers them.
 - Writes that NumPy refuses. We cast a scalar that is out of range, since the driver does not know its value.
 
 **A tolerance that was too wide.** A scan has as many terms as its result is long. For a while that

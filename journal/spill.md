@@ -64,7 +64,7 @@ gets memory that forgets what is written to it, and the result carries the error
 depends on the data, such as a sort, is not made to forget, and goes over the limit while it runs.
 
 **Checked.** 500 random programs, a third of them with a tenth of their results' memory, and the analyses in
-`tests/data/test_spill.py` on ten times the memory, all with the same bits.
+`tests/io/formats/test_spill.py` on ten times the memory, all with the same bits.
 
 **The main job,** `benchmarks/main_job.py --size medium --mesh 2x4`, once each, on a busy machine:
 

@@ -26,7 +26,7 @@ The peak of resident memory during one call in a fresh process, with NumPy 2.4.6
 
 Each function now states such a figure, rounded up, and the limit counts it. The FFT that took 966 MiB
 under a limit of 200 is refused. Doing a long prime length in less memory was not tried.
-`tests/movement/test_workspaces.py` runs each under the least limit that accepts it.
+`tests/plan/test_workspaces.py` runs each under the least limit that accepts it.
 
 ## Looking for siblings
 

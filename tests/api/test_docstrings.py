@@ -8,7 +8,7 @@ from operator import attrgetter
 import pytest
 
 import skerry as sk
-from tests.rules.calls import public_functions
+from tests.ops.rules.calls import public_functions
 
 CLASSES = "Array", "Mesh", "random.Generator"
 NAMES = [

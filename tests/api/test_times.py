@@ -7,7 +7,7 @@ import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.data.conftest import downloads  # noqa: F401
+from tests.io.formats.conftest import downloads  # noqa: F401
 
 RNG = np.random.default_rng(0)
 DATES = np.datetime64("2001-01-01", "h") + RNG.permutation(20_000)[:35].reshape(5, 7)

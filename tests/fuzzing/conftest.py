@@ -12,7 +12,7 @@ import pytest
 
 from skerry.units import MiB
 from tests.fuzzing.reading import Reader
-from tests.store.conftest import s3  # noqa: F401
+from tests.io.store.conftest import s3  # noqa: F401
 from tests.support.faults import PROMISE
 
 

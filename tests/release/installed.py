@@ -27,8 +27,8 @@ TOOLS = "pytest pytest-timeout pytest-xdist hypothesis psutil scipy moto[s3] fla
 # What leans hardest on other libraries and on Python itself.
 SAMPLE = """
     tests/release/test_readme.py tests/test_main_job.py
-    tests/store/test_round_trips.py tests/data/test_files.py
-    tests/numpy_functions/test_against_numpy.py
+    tests/io/store/test_round_trips.py tests/io/formats/test_files.py
+    tests/api/functions/test_against_numpy.py
 """
 WITH_NO_EXTRAS = """
 import skerry as sk

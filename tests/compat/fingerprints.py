@@ -1,0 +1,36 @@
+"""`python -m tests.compat.fingerprints` adds the installed sources to `patches.toml`.
+
+Run it for a new version of a package, and keep the result only if `make suites` then passes.
+"""
+
+import importlib
+import json
+import pkgutil
+import re
+from pathlib import Path
+
+from skerry import compat
+from skerry.api.adapters import for_xarray, patching
+
+
+def installed():
+    """The fingerprint of each patch that is declared. It needs a process with none in place."""
+    fingerprints = {}
+    for switch in (for_xarray, compat._switch):
+        for library in switch.libraries:
+            importlib.import_module(library)
+            for patch in switch.patches(library):
+                functions = list(map(pkgutil.resolve_name, patch.places))
+                fingerprints[patch.places[0]] = patching.fingerprint(functions)
+    return fingerprints
+
+
+def with_installed(entry, fingerprints):
+    sources = dict.fromkeys([*json.loads(entry["sources"]), fingerprints[entry["place"]]])
+    return f'["{entry["place"]}"]\nsources = {json.dumps(list(filter(None, sources)))}'
+
+
+if __name__ == "__main__":
+    path, fingerprints = Path(patching.__file__).with_name("patches.toml"), installed()
+    entry = r'(?m)^\["(?P<place>.*)"\]\nsources = (?P<sources>.*)$'
+    path.write_text(re.sub(entry, lambda x: with_installed(x, fingerprints), path.read_text()))

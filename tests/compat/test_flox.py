@@ -1,0 +1,115 @@
+"""The kinds of call in flox's documentation, and every statistic."""
+
+import flox
+import flox.xarray
+import numpy as np
+import pandas as pd
+import pytest
+from xarray.groupers import BinGrouper
+
+from tests.compat.support import check, examples, field
+
+RNG = np.random.default_rng(0)
+REGIONS = RNG.integers(0, 5, (6, 8))
+
+
+def data(on):
+    x = field(time=30, lat=6, lon=8)
+    x = x.where(x < 1.5).assign_coords(region=(("lat", "lon"), REGIONS))
+    return on(x, time=7)
+
+
+def reduce(x, *by, **options):
+    return flox.xarray.xarray_reduce(x, *by, **options)
+
+
+def last_over_first(codes, values, *, axis=-1, size=None, fill_value=None, dtype=None, **kwargs):
+    import numpy_groupies
+
+    options = {"axis": axis, "size": size, "fill_value": fill_value, "dtype": dtype}
+    return numpy_groupies.aggregate_numpy.aggregate(codes, values, func=np.ptp, **options)
+
+
+OWN = flox.Aggregation("ptp", numpy=last_over_first, chunk=None, combine=None, fill_value=-1)
+
+
+@examples(
+    {
+        "climatology": lambda x: reduce(x, x.time.dt.month, func="mean", method="cohorts"),
+        "regions": lambda x: reduce(
+            x, "region", func="sum", expected_groups=np.arange(7), fill_value=-1
+        ),
+        "names": lambda x: reduce(x, x.time.dt.season, func="std", ddof=1),
+        "two variables": lambda x: reduce(x.to_dataset(), "region", x.time.dt.year, func="max"),
+        "bins": lambda x: reduce(
+            x, "lat", func="mean", expected_groups=[-70, 0, 30, 99], isbin=True
+        ),
+        "histogram": lambda x: reduce(
+            x,
+            x.rename("t"),
+            func="count",
+            dim=["lat", "lon"],
+            fill_value=0,
+            expected_groups=pd.IntervalIndex.from_breaks(np.arange(-3.0, 3)),
+        ),
+        "labels on the mesh": lambda x: reduce(x, (x > 0).astype(int).rename("warm"), func="mean"),
+        "quantiles": lambda x: reduce(x, x.time.dt.year, func="quantile", q=[0.1, 0.5]),
+        "own aggregation": lambda x: reduce(x.fillna(0), x.time.dt.year, func=OWN),
+        "all dimensions": lambda x: reduce(x, x.time.dt.year, func="var", dim=...),
+        "xarray's, by the data": lambda x: (
+            x.assign_coords(t=x.variable).groupby(t=BinGrouper(np.arange(-3.0, 3))).mean()
+        ),
+        "xarray's, by two": lambda x: x.groupby(["time.year", "region"]).mean(),
+        "xarray's cumsum": lambda x: x.groupby("time.year").cumsum(),
+        "scan": lambda x: [
+            flox.groupby_scan(x.data, np.arange(8) % 3, func=f) for f in ("nancumsum", "ffill")
+        ],
+    }
+)
+def test_flox(mesh, downloads, example):
+    check(lambda on: example(data(on)), downloads, most=6)  # the labels that occur
+
+
+FUNCTIONS = [
+    "sum",
+    "prod",
+    "min",
+    "max",
+    "mean",
+    "var",
+    "std",
+    "argmax",
+    "argmin",
+    "first",
+    "last",
+    "median",
+]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    "func", ["count", "any", "all", *FUNCTIONS, *(f"nan{f}" for f in FUNCTIONS)]
+)
+@pytest.mark.parametrize("dtype", ["f8", "f4", "i2", "?"])
+def test_every_statistic(mesh, downloads, func, dtype):
+    values, labels = (3 * RNG.random((3, 4, 12)) - 1).astype(dtype), RNG.integers(0, 3, (4, 12))
+    if dtype[0] == "f" and "arg" not in func:
+        values[0, labels == 1] = values[1, 2, 3] = np.nan
+    if func in ("any", "all"):
+        values = values > 0
+    more = {
+        "expected_groups": np.array([0, 1, 5]),
+        "fill_value": False if values.dtype == bool else 7,
+    }
+
+    def example(on):
+        found = [
+            flox.groupby_reduce(on(values), np.arange(12) // 5, func=func),
+            flox.groupby_reduce(on(values), labels[0], func=func, **more),
+            flox.groupby_reduce(on(values), on(labels), func=func, axis=-1, **more),
+        ]
+        if "arg" not in func:
+            found.append(flox.groupby_reduce(on(values), labels, func=func, min_count=15, **more))
+        return [own[0] for own in found]
+
+    check(example, downloads, rtol=1e-4, atol=1e-5)

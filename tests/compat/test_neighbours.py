@@ -1,0 +1,156 @@
+"""Skerry changes no other package until it is asked to. Each script runs in a new process."""
+
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+from skerry.api.adapters import patching
+
+# Lower this when a patch is retired. Never raise it.
+MOST_PATCHES = 57
+
+SNAPSHOT = """
+import pickle, sys, warnings
+import numpy as np, dask.array, flox.xarray, pint, scipy.linalg, scipy.sparse, sparse, zarr
+import xarray as xr, xeofs, xgcm, xrft
+warnings.simplefilter("error", RuntimeWarning)
+FOUNDATIONS = {"dask", "pint", "scipy", "sparse", "zarr", "numpy"}
+WATCHED = FOUNDATIONS | {"flox", "xarray", "xeofs", "xgcm", "xrft"}
+
+def snapshot():
+    things = {}
+    for name, module in list(sys.modules.items()):
+        if name.partition(".")[0] in WATCHED:
+            for key, x in list(vars(module).items()):
+                if callable(x) or type(x) is type(sys):
+                    things[module, key] = x
+                if type(x) is type:
+                    things |= {(x, k): f for k, f in vars(x).items() if callable(f)}
+    return things
+
+def changed():
+    return {place: x for place, x in before.items() if vars(place[0]).get(place[1]) is not x}
+
+def packages(places):
+    return {getattr(x, "__module__", x.__name__).partition(".")[0] for x, _ in places}
+
+before, hooks = snapshot(), list(sys.meta_path)
+"""
+
+
+def run(*parts):
+    script = "\n".join(map(textwrap.dedent, parts))
+    command = [sys.executable, "-c", script]
+    done = subprocess.run(command, capture_output=True, text=True, cwd=Path(__file__).parents[2])
+    assert not done.returncode, done.stderr
+
+
+def test_each_step_changes_only_what_it_says():
+    run(
+        SNAPSHOT,
+        """
+        xr.DataArray(np.ones(4)).chunk().sum().compute()
+        assert {m for m in sys.modules if "skerry" in m} == {"skerry", "skerry.xarray_plugin"}
+
+        import skerry as sk
+        sk.Mesh(2).__enter__()
+        assert np.sum(sk.ones(4)).item() == 4 and sk.compat
+        assert not changed() and sys.meta_path == hooks, changed()
+
+        sk.compat.enable()
+        assert {"dask", "xrft", "xarray"} <= packages(changed())
+        for (owner, name), old in changed().items():
+            if packages([(owner, name)]) <= FOUNDATIONS:
+                assert type(owner) is type(sys) and owner.__name__ != getattr(old, "__module__", "")
+        for function in scipy.linalg.svd, dask.array.mean, dask.array.reductions.mean, dask.compute:
+            assert pickle.loads(pickle.dumps(function)) is function
+        sk.compat.disable()
+        assert not changed() and sys.meta_path == hooks, changed()
+
+        x = xr.DataArray(sk.arange(4.0), {"t": [0, 0, 1, 1]})
+        assert packages(changed()) == {"xarray", "flox"}
+        sk.compat.disable()
+        assert isinstance(x.groupby("t").mean().data, sk.Array) and changed()
+        """,
+    )
+
+
+def test_every_patch_is_listed_with_its_source_and_what_would_retire_it():
+    listed = patching.listed()
+    assert len(listed) <= MOST_PATCHES and all(entry["retired_by"] for entry in listed.values())
+    run(
+        f"""
+        from tests.compat.fingerprints import installed
+        sources = { {place: entry["sources"] for place, entry in listed.items()} }
+        fingerprints = installed()
+        assert fingerprints.keys() == sources.keys()
+        assert not [place for place in sources if fingerprints[place] not in sources[place]]
+        """
+    )
+
+
+def test_another_source_warns_and_other_parameters_refuse_only_our_arrays():
+    run(
+        """
+        import pytest, xgcm.grid_ufunc, skerry as sk
+        xgcm.grid_ufunc.apply_as_grid_ufunc = lambda renamed: "theirs"
+        with pytest.warns(RuntimeWarning, match="version of xgcm, .*:apply_as_grid_ufunc"):
+            sk.compat.enable()
+        assert xgcm.grid_ufunc.apply_as_grid_ufunc(1) == "theirs"
+        with sk.Mesh(2, dry_run=True), pytest.raises(RuntimeError, match="adapter for xgcm"):
+            xgcm.grid_ufunc.apply_as_grid_ufunc(sk.ones(1))
+        """
+    )
+
+
+def test_without_dask_xarray_does_not_choose_us_unasked(tmp_path):
+    run(
+        f"""
+        import importlib.util, sys
+        find = importlib.util.find_spec
+        importlib.util.find_spec = lambda name, *more: None if name == "dask" else find(name, *more)
+        import xarray as xr
+        path = "{tmp_path}/a.zarr"
+        xr.Dataset(dict(a=("x", [1.0]))).to_zarr(path)
+        assert xr.open_zarr(path).a.chunks is None and "skerry.api" not in sys.modules
+
+        import skerry as sk
+        with sk.Mesh(2, dry_run=True):
+            assert isinstance(xr.open_zarr(path, chunked_array_type="skerry").a.data, sk.Array)
+            with xr.set_options(chunk_manager="skerry"):
+                assert isinstance(xr.open_zarr(path).a.data, sk.Array)
+        """
+    )
+
+
+def test_xarray_is_adjusted_if_it_first_meets_us_inside_a_quantity():
+    run(
+        """
+        import pint_xarray, xarray as xr, skerry as sk
+        with sk.Mesh(2, dry_run=True):
+            x = xr.DataArray(pint_xarray.unit_registry.Quantity(sk.ones(4), "m"), dims="x")
+            assert isinstance(x.chunk(x=2).data.magnitude, sk.Array)
+        """
+    )
+
+
+def test_dasks_functions_name_the_line_that_they_need():
+    run(
+        """
+        import dask.array, pytest, skerry as sk
+        with sk.Mesh(2, dry_run=True), pytest.raises(TypeError, match="sk.compat.enable"):
+            dask.array.fft.fft(sk.ones(4))
+        """
+    )
+
+
+def test_a_package_is_patched_once_it_is_whole_whatever_loads_it(tmp_path):
+    """pytest loads a plug-in's modules with one loader, and here does so after we have begun."""
+    (tmp_path / "first.py").write_text("import skerry\nskerry.compat.enable()\n")
+    (tmp_path / "test_it.py").write_text(
+        "import pytest\npytest.register_assert_rewrite('xgcm')\nimport xgcm\n"
+        "def test(): assert xgcm.grid_ufunc.apply_as_grid_ufunc.__wrapped__\n"
+    )
+    command = [sys.executable, "-m", "pytest", "-p", "first", "-W", "error:Skerry:RuntimeWarning"]
+    subprocess.run(command, cwd=tmp_path, check=True)

@@ -1,0 +1,37 @@
+"""Movements that can release their source only once its slices are composed with them."""
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from tests.driver.passes.support import SHARD, planned, stored
+
+
+def reversed_in_place(x):
+    x[:] = x[::-1]
+    return x
+
+
+def assigned_then_sliced(x):
+    """The source is as large as what is wanted of the result, but covers only half of that."""
+    source = x[600:] + 1
+    np.asarray(source)
+    x[: len(source)] = source
+    return x[300 : 300 + len(source)]
+
+
+MOVES = [lambda x: np.concatenate([x[len(x) // 2 :], x[: len(x) // 2]]), reversed_in_place]
+STRIDED = [lambda x: np.concatenate([x[::-2], x[-2::-2]])]
+
+
+@pytest.mark.parametrize("move", MOVES)
+def test_a_dropped_source_is_released_as_it_is_sent(dry, move):
+    x = move(stored(dry))
+    assert planned(dry, x).peak < 0.6 * SHARD
+
+
+@pytest.mark.parametrize("move", [*MOVES, *STRIDED, assigned_then_sliced])
+def test_the_elements_are_numpys(mesh, move):
+    data = np.random.default_rng(0).random((1203, 701))
+    x = sk.asarray(data, placements=(sk.Shard(0), sk.Shard(0)))
+    np.testing.assert_array_equal(move(x).to_numpy(), move(data))

@@ -1,0 +1,96 @@
+"""Schedules under a limit."""
+
+import inspect
+import types
+
+import pytest
+import reanalysis
+
+import skerry as sk
+from skerry.driver.passes import fitting, schedule
+from skerry.plan.stages import Stage
+from skerry.units import GiB
+from tests.driver.passes.support import SHARD, batch_of, planned, steps, stored, watching
+
+
+def test_fitting_gives_up_what_is_only_live_and_never_what_is_required(dry):
+    x = stored(dry)
+    arrays = [sk.exp(x + k) for k in range(4)]
+    wished = batch_of(dry, arrays[1])
+    assert schedule.schedule(wished).peak >= 4 * SHARD
+    for room, kept in [(2.5, 2), (1.5, 1), (0.5, 1)]:
+        _, found = fitting.fit(wished, int(room * SHARD), ())
+        assert len(found.kept) == kept and wished.required <= {k for k, _ in found.kept}
+        assert (found.peak <= room * SHARD) == (room > 1)
+
+
+def test_a_loop_is_planned_once_and_few_schedules_are_remembered(dry, monkeypatch):
+    monkeypatch.setattr(schedule, "MOST_CALLS", 100)
+    monkeypatch.setattr(schedule, "known", {})
+    x, found = stored(dry), []
+    for k in range(3):
+        x = x * (k + 0.5) - 7
+        found.append(planned(dry, x))
+        dry.wait()
+    assert found[0] is found[1] is found[2]
+    for count in range(1, 30):
+        for _ in range(count):
+            x = x + 1
+        dry.wait()
+        assert sum(len(batch.calls) for batch in schedule.known) <= 100
+
+
+NORTH = "xp.concat([t[:, :, 1:, :], t[:, :, -1:, :]], axis=2)"
+UPDATE = "(1.05 * shrink + shift).mT @ xp.reshape(anomalies, (members, -1))"
+CHANGES = {
+    "unchanged": ("range(3)", "range(3)"),
+    "one forecast step": ("range(3)", "range(1)"),
+    "eight forecast steps": ("range(3)", "range(8)"),
+    "north by pad": (NORTH, "xp.pad(t, ((0, 0), (0, 0), (0, 1), (0, 0)), 'edge')[:, :, 1:]"),
+    "vertical mixing": ("- 4.0 * t)", "- 4.0 * t) + 0.01 * (xp.roll(t, 1, axis=1) - t)"),
+    "einsum": (UPDATE, "xp.einsum('mn,mzyx->nzyx', 1.05 * shrink + shift, anomalies)"),
+    "transposed": (UPDATE, "(xp.reshape(anomalies, (members, -1)).mT @ (shrink + shift)).mT"),
+    "250 members": ("(50, 50, 8640", "(250, 10, 8640"),
+}
+
+
+def main_job_peak(folder, change, limit, spill=False):
+    """For two cycles at 3 TB, from load to save."""
+    source, job = inspect.getsource(reanalysis), types.ModuleType("job")
+    assert change[0] in source
+    exec(source.replace(*change), vars(job))
+    with sk.Mesh((16, 32), store=folder, dry_run=True, memory_limit=limit, spill=spill) as mesh:
+        inputs = job.inputs(sk, "tidewell", seed=0)
+        sk.save(inputs | {"observed": inputs["observed"][:2]}, "inputs")
+        inputs = sk.load("inputs")
+        sk.save(job.run(sk, **inputs, watch=False), "results")
+        assert not mesh.stats().bytes_spilled
+        return mesh.stats().peak_bytes
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_the_main_job_works_in_place_after_small_changes(tmp_path, name):
+    assert main_job_peak(tmp_path, CHANGES[name], "7 GiB") <= 7 * GiB
+
+
+@pytest.mark.parametrize("spill", [False, None])
+@pytest.mark.parametrize("length", [2048, 150, 61])
+def test_more_room_is_never_refused_wherever_the_batches_end(tmp_path, monkeypatch, length, spill):
+    monkeypatch.setattr("skerry.driver.program.BATCH_LENGTH", length)
+    for limit in (6.5, 8, 11, 16):
+        peak = main_job_peak(tmp_path, CHANGES["unchanged"], int(limit * GiB), spill)
+        assert peak <= limit * GiB
+
+
+@pytest.mark.parametrize("is_held", [True, False])
+def test_the_main_job_works_in_place_on_inputs_that_are_made_and_not_loaded(is_held):
+    with sk.Mesh((16, 32), dry_run=True, memory_limit="7 GiB", spill=False) as mesh:
+        inputs = reanalysis.inputs(sk, "tidewell", seed=0)
+        x = inputs["ensemble"] if is_held else inputs.pop("ensemble")
+        for _ in range(3):
+            x = reanalysis.forecast(sk, x, inputs["u"], inputs["v"], inputs["ocean"])
+        with watching(mesh) as schedules:
+            x.persist()
+        stages = [stage for planned in schedules for stage in steps(planned, Stage)]
+        whole = [stage for stage in stages if not stage.lazy and stage.results[-1].shape == x.shape]
+        assert 1 <= len(whole) <= 2 and mesh.stats().peak_bytes < 6.5 * GiB

@@ -1,0 +1,31 @@
+"""Which values are stored, and which are computed by their readers."""
+
+import skerry as sk
+from skerry.driver.passes import schedule
+from skerry.plan.stages import Stage
+from tests.driver.passes.support import SHARD, archive, batch_of, planned, steps, stored, watching
+
+
+def test_a_selection_reaches_its_source(dry):
+    x = stored(dry)
+    corner = sk.exp(x * 2 + sk.sin(x))[:8, :8].copy()
+    assert planned(dry, corner).peak < SHARD / 8
+
+
+def test_a_reduction_is_stored_though_its_readers_are_asked_to_compute_it(dry):
+    """A reader took the first tile's part of each sum for the whole."""
+    y = stored(dry).sum(axis=1) + 1
+    batch = batch_of(dry, y)
+    found = schedule.schedule(batch._replace(rematerialised=frozenset(range(len(batch.calls)))))
+    lazy = [stage.members[-1].step.name for stage in steps(found, Stage) if stage.lazy]
+    assert "reduce" not in lazy
+
+
+def test_a_scan_across_a_files_order_is_computed_once(tmp_path):
+    """Each block that was written once had whole columns computed again."""
+    with sk.Mesh(2, dry_run=True) as mesh, watching(mesh) as seen:
+        x = archive(tmp_path, (3650, 180, 360), (10, 180, 360))
+        x = x.redistribute((sk.Shard(1),))
+        sk.to_zarr(sk.cumulative_sum(x - 15, axis=0) / 7, tmp_path / "out", chunks=(10, 90, 360))
+    lazy = [x for each in seen for x in steps(each, Stage) if x.lazy]
+    assert not any(member.step.name == "scan" for x in lazy for member in x.members)

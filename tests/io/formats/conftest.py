@@ -1,0 +1,19 @@
+import pytest
+
+from skerry.driver.data import transfers
+from tests.io.store.conftest import s3  # noqa: F401
+
+
+@pytest.fixture
+def downloads(monkeypatch: pytest.MonkeyPatch) -> list[int]:
+    """The number of elements in each array that the program has read."""
+    sizes, download = [], transfers.download
+
+    def counted(value):
+        # The mesh is shared, and may checkpoint earlier tests' small arrays at any moment.
+        if not value.program._aside:
+            sizes.append(value.layout.size)
+        return download(value)
+
+    monkeypatch.setattr(transfers, "download", counted)
+    return sizes

@@ -1,0 +1,288 @@
+"""A write that returns is all there. One that fails leaves each element old or right, and no new
+file that opens."""
+
+import contextlib
+import functools
+import os
+import random
+import sys
+import threading
+import time
+from concurrent.futures import CancelledError
+
+import cloudpickle
+import netCDF4
+import numpy as np
+import obstore
+import pytest
+import xarray as xr
+import zarr
+from numpy.testing import assert_array_equal
+from zarr.storage import LocalStore
+
+import skerry as sk
+from skerry.api.adapters import writing
+from skerry.io.formats.replacing import draft_of_file
+from tests.io.formats.test_replacing import files
+
+SKERRY = {"chunked_array_type": "skerry"}
+MAPS = np.random.default_rng(0).uniform(10, 11, (24, 80, 90))
+cloudpickle.register_pickle_by_value(sys.modules[__name__])  # workers lack `tests`
+
+
+def dataset(maps=MAPS, start=0):
+    times = {"time": np.arange(start, start + len(maps))}
+    return xr.Dataset({"sst": (("time", "y", "x"), maps)}, times)
+
+
+def archive(path, maps=MAPS, **options):
+    dataset(maps).to_zarr(path, encoding={"sst": {"chunks": (2, *maps.shape[1:])}}, **options)
+    return path
+
+
+@pytest.fixture
+def damaged(mesh, tmp_path):
+    """One chunk of twelve cannot be read, so only one rank meets the error."""
+    (archive(tmp_path / "in") / "sst/c/3/0/0").write_bytes(b"junk")
+    return xr.open_zarr(tmp_path / "in", **SKERRY).drop_encoding()
+
+
+@pytest.mark.parametrize(
+    "analysis",
+    [
+        lambda ds: ds + 273.15,
+        lambda ds: ds - ds.mean("time"),
+        lambda ds: ds.roll(time=11) + 1,
+        lambda ds: ds.cumsum("time").assign_coords(time=ds.time),
+    ],
+)
+def test_what_stands_in_for_an_error_never_reaches_a_file(damaged, tmp_path, analysis):
+    target = archive(tmp_path / "out", np.full_like(MAPS, -1))
+    with pytest.raises(sk.StoreError, match="cannot be read"):
+        analysis(damaged).to_zarr(target, mode="r+")
+    written = zarr.open_array(target / "sst")[...]
+    assert ((written == -1) | np.isclose(written, analysis(dataset()).sst)).all()
+    assert not list(target.rglob(".skerry*"))
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("tree", [False, True])
+def test_half_of_a_new_zarr_does_not_open(damaged, tmp_path, version, tree):
+    def write(ds):
+        data = xr.DataTree.from_dict({"a/b": ds}) if tree else ds
+        data.to_zarr(tmp_path / "out", zarr_format=version)
+
+    with pytest.raises(sk.StoreError):
+        write(damaged)
+    assert not files(tmp_path / "out")
+    write(dataset().chunk(time=5, **SKERRY))
+    opened = xr.open_zarr(tmp_path / "out", "a/b" if tree else None, consolidated=True, chunks=None)
+    xr.testing.assert_identical(opened, dataset())
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_failed_append_leaves_the_old_length(damaged, tmp_path, version):
+    target = archive(tmp_path / "out", MAPS[:6], zarr_format=version)
+    with pytest.raises(sk.StoreError):
+        damaged.assign_coords(time=damaged.time + 6).to_zarr(target, append_dim="time")
+    with pytest.raises(sk.StoreError):
+        damaged.isel(time=slice(2, 8)).drop_vars("time").rename(sst="v").to_zarr(target, mode="a")
+    for consolidated in (True, False):
+        opened = xr.open_zarr(target, consolidated=consolidated, chunks=None)
+        xr.testing.assert_identical(opened, dataset(MAPS[:6]))
+    dataset(MAPS[6:], 6).chunk(**SKERRY).to_zarr(target, append_dim="time")
+    xr.testing.assert_identical(xr.open_zarr(target, consolidated=True, chunks=None), dataset())
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_group_that_was_not_replaced_does_not_open(damaged, tmp_path, version):
+    target = archive(tmp_path / "out", group="g", zarr_format=version)
+    with pytest.raises(sk.StoreError):
+        damaged.to_zarr(target, group="g", mode="w")
+    with pytest.raises((KeyError, FileNotFoundError)):
+        xr.open_zarr(target, group="g", chunks=None)
+
+
+def test_an_append_to_netcdf_discards_nobody_elses(tmp_path):
+    (path := tmp_path / "a.nc").write_text("old")
+    with pytest.raises(sk.StoreError, match="another program"), draft_of_file(path, copy=True):
+        path.write_text("old, theirs")
+    assert files(tmp_path) == {"a.nc": b"old, theirs"}
+
+
+def test_object_stores_through_xarray(damaged, s3):
+    config = {name.lower(): value for name, value in s3.items()}
+    bucket = obstore.store.S3Store("ocean", config=config, client_options={"allow_http": True})
+    store, where = zarr.storage.ObjectStore(bucket), {"group": "failed-writes"}
+    dataset().isel(time=slice(6)).chunk(time=2, **SKERRY).to_zarr(store, mode="a", **where)
+    with pytest.raises(sk.StoreError):
+        damaged.to_zarr(store, append_dim="time", **where)
+    xr.testing.assert_identical(xr.open_zarr(store, chunks=None, **where), dataset(MAPS[:6]))
+    with pytest.raises(ValueError, match="would delete"):
+        xr.open_zarr(store, **where, **SKERRY).to_zarr(store, mode="w", **where)
+
+
+def test_a_template_opens_before_it_is_filled(mesh, tmp_path):
+    ds = dataset().chunk(time=2, **SKERRY)
+    ds.to_zarr(tmp_path / "out", compute=False)
+    ds.isel(time=slice(2, 6)).to_zarr(tmp_path / "out", region="auto")
+    written = xr.open_zarr(tmp_path / "out", chunks=None).sst
+    assert_array_equal(written[2:6], MAPS[2:6])
+    assert written[6:].isnull().all()
+
+
+def test_a_failed_netcdf_leaves_no_file_or_the_old_one(damaged, tmp_path):
+    (folder := tmp_path / "out").mkdir()
+    dataset(-MAPS).rename(sst="old").to_netcdf(folder / "old.nc")
+    (folder / "old.nc").chmod(0o640)
+    before = files(folder)
+    for write in (
+        lambda: damaged.to_netcdf(folder / "new.nc"),
+        lambda: damaged.sst.to_netcdf(folder / "old.nc"),
+        lambda: damaged.to_netcdf(folder / "old.nc", mode="a"),
+        lambda: xr.DataTree.from_dict({"a": damaged}).to_netcdf(folder / "new.nc"),
+        lambda: xr.save_mfdataset([damaged, damaged], [folder / "a.nc", folder / "b.nc"]),
+    ):
+        with pytest.raises(sk.StoreError):
+            write()
+        assert files(folder) == before
+    dataset().chunk(**SKERRY).to_netcdf(folder / "old.nc", mode="a")
+    xr.testing.assert_equal(
+        xr.load_dataset(folder / "old.nc"), dataset().assign(old=-dataset().sst)
+    )
+    assert os.listdir(folder) == ["old.nc"]
+    assert (folder / "old.nc").stat().st_mode & 0o777 == 0o640
+
+
+class Private(LocalStore):
+    """Like /tmp on a cluster, it is another folder for every process but the one that made it."""
+
+    def __reduce__(self):
+        return LocalStore, (self.root.with_name("elsewhere"),)
+
+
+def test_a_folder_that_the_workers_do_not_share_is_refused(mesh, tmp_path):
+    (tmp_path / "elsewhere").mkdir()
+    with pytest.raises(sk.StoreError, match="not the same place"):
+        sk.to_zarr(sk.ones((9, 9)), Private(tmp_path / "a"))
+    with pytest.raises(sk.StoreError, match="not the same place"):
+        dataset().chunk(**SKERRY).to_zarr(Private(tmp_path / "b"))
+    assert not list(tmp_path.rglob("zarr.json"))
+    assert not files(tmp_path / "elsewhere")
+    sk.to_zarr(sk.ones((9, 9)), tmp_path / "a", overwrite=True)
+    assert not list(tmp_path.rglob(".skerry*"))
+
+
+def test_a_target_may_be_its_own_source(mesh, tmp_path):
+    both = dataset().assign(other=-dataset().sst)
+    both.to_zarr(tmp_path / "a")
+    ds = xr.open_zarr(tmp_path / "a", **SKERRY)
+    with pytest.raises(ValueError, match="would delete"):
+        (ds + 1).to_zarr(tmp_path / "a", mode="w")
+    ds.assign(sst=ds.other, other=ds.sst[::-1].variable).to_zarr(tmp_path / "a", mode="r+")
+    written = xr.open_zarr(tmp_path / "a", chunks=None)
+    assert_array_equal(written.sst, -MAPS)
+    assert_array_equal(written.other, MAPS[::-1])
+
+
+def test_two_regions_may_share_a_chunk(mesh, tmp_path):
+    x = sk.open_zarr(archive(tmp_path / "in"), "sst")
+    for turn in range(5):
+        target = zarr.create_array(
+            tmp_path / str(turn), shape=x.shape, chunks=(12, 80, 90), dtype=float
+        )
+        writing.store([x[:7], x[7:]], [target] * 2, regions=[(slice(7),), (slice(7, None),)])
+        assert_array_equal(target[...], MAPS)
+
+
+@pytest.mark.parametrize("by_workers", [False, True])
+@pytest.mark.parametrize("side", [slice(None, None, 2), slice(6, 2, -1), slice(7, None, -2)])
+def test_a_region_is_filled_as_numpy_fills_it(mesh, tmp_path, side, by_workers):
+    expected = np.zeros(8)
+    target = zarr.create_array(tmp_path, data=expected, chunks=(3,)) if by_workers else np.zeros(8)
+    with pytest.raises(ValueError, match="does not fit"):
+        writing.store(sk.ones(5), target, regions=(side,))
+    writing.store(sk.arange(1.0, 5), target, regions=(side,))
+    expected[side] = np.arange(1, 5)
+    assert_array_equal(target[...], expected)
+
+
+def test_overwrite_deletes_no_other_file(mesh, tmp_path):
+    (tmp_path / "readings/2020").mkdir(parents=True)
+    (tmp_path / "readings/2020/01").write_text("these have the names of chunks")
+    sk.to_zarr(sk.ones(3), tmp_path / "array")
+    (tmp_path / "array/README").write_text("about this array")
+    before = files(tmp_path)
+    for name in ("readings", "array"):
+        with pytest.raises(FileExistsError, match="something other"):
+            sk.to_zarr(sk.zeros(3), tmp_path / name, overwrite=True)
+    assert files(tmp_path) == before
+
+
+def test_a_saved_array_is_not_written_over(tmp_path):
+    with sk.Mesh(1, store=tmp_path.as_uri()):
+        sk.save(sk.ones(3), "kept")
+        with pytest.raises(ValueError, match="never changes"):
+            sk.to_zarr(sk.zeros(3), tmp_path / "kept", "data", overwrite=True)
+        assert sk.load("kept").sum() == 3
+
+
+@pytest.mark.parametrize("rounding", [{"least_significant_digit": 1}, {"significant_digits": 2}])
+def test_netcdf_rounds_as_it_says(mesh, tmp_path, rounding):
+    for name, ds in {"ours": dataset().chunk(**SKERRY), "theirs": dataset()}.items():
+        ds.to_netcdf(tmp_path / f"{name}.nc", encoding={"sst": rounding})
+    with netCDF4.Dataset(tmp_path / "ours.nc") as a, netCDF4.Dataset(tmp_path / "theirs.nc") as b:
+        assert_array_equal(a["sst"][...], b["sst"][...])
+
+
+def test_complex_netcdf_is_read(mesh, tmp_path):
+    (ds := dataset(MAPS * 1j)).to_netcdf(tmp_path / "a.nc", auto_complex=True)
+    opened = xr.open_dataset(tmp_path / "a.nc", auto_complex=True, chunks={}, **SKERRY)
+    xr.testing.assert_equal(opened.compute(), ds)
+
+
+def test_a_swap_that_keeps_sizes_and_times_is_noticed(mesh, tmp_path):
+    def unpack(data):
+        zarr.create_array(tmp_path / "a", data=data, compressors=None, overwrite=True)
+        for path in (tmp_path / "a").rglob("*"):
+            os.utime(path, (1e9, 1e9))
+
+    unpack(MAPS)
+    x = sk.open_zarr(tmp_path / "a")
+    mesh.wait()
+    unpack(MAPS + 1)
+    with pytest.raises(sk.StoreError, match="has changed"):
+        x.to_numpy()
+
+
+@pytest.mark.parametrize("harm", ["cancel", "kill"])
+def test_harm_at_any_moment_of_a_write(tmp_path, harm, thorough):
+    """An anomaly mixes every rank's data, so any rank's blanks would spoil all of it."""
+    rng, maps = random.Random(0), np.tile(MAPS, (2, 3, 3))
+    source, expected = archive(tmp_path / "in", maps), maps - maps.mean(axis=0)
+    with sk.Mesh((2, 2), machines=2, on_failure="recover") as mesh:
+
+        def write(target):
+            x = sk.open_zarr(source, "sst")
+            writing.store(x - x.mean(axis=0), target)
+
+        def fresh():
+            options = {"chunks": (4, 80, 90), "overwrite": True}
+            return zarr.create_array(tmp_path / "out", data=np.full_like(maps, -9), **options)
+
+        write(fresh())
+        target, began = fresh(), time.monotonic()
+        write(target)
+        seconds = time.monotonic() - began
+        for _ in range(40 if thorough else 8 if harm == "cancel" else 2):
+            target, victim, has_returned = fresh(), rng.choice(mesh.workers).pid, False
+            strike = mesh.cancel if harm == "cancel" else functools.partial(os.kill, victim, 9)
+            (timer := threading.Timer(rng.uniform(0, seconds), strike)).start()
+            with contextlib.suppress(CancelledError, sk.MeshError):
+                write(target)
+                has_returned = True
+            timer.join()
+            mesh.recover()
+            mesh.wait()
+            is_right = np.isclose(written := target[...], expected)
+            assert (is_right if has_returned else is_right | (written == -9)).all()

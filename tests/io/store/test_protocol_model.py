@@ -1,0 +1,93 @@
+"""The commit protocol, checked exhaustively on small models. `make store` runs the larger ones."""
+
+import pytest
+
+from skerry.io.store.protocol import records
+from skerry.io.store.protocol.terms import Roster, stamp
+from skerry.io.store.protocol.voter import Voter
+from tests.io.store import model
+from tests.io.store.model import Scenario, Violation, changer, cleaner, explore, loader, saver
+
+
+def two_savers(disks, **options):
+    roster = model.roster_of(disks)
+    return Scenario(disks, disks, (saver(roster, "9"), saver(roster, "1")), **options)
+
+
+def cleaning(disks, **options):
+    roster = model.roster_of(disks)
+    return Scenario(disks, disks, (saver(roster, "9"), cleaner(roster, stamp(2, "9"))), **options)
+
+
+def loading(disks):
+    roster = model.roster_of(disks)
+    return Scenario(disks, disks, (saver(roster, "9"), loader(roster)))
+
+
+def changing(disks, members, *wanted):
+    actors = [changer(disks, new, nonce) for new, nonce in zip(wanted, "xy")]
+    return Scenario(disks, members, (*actors, saver(disks, "9"))[:2], always_loads=False)
+
+
+SMALL = {
+    "a save after a crash, on 2": lambda: two_savers("AB", in_turn=True, snapshots=True),
+    "a save after a crash, on 3": lambda: two_savers("ABC", in_turn=True),
+    "two saves at once, on 2": lambda: two_savers("AB"),
+    "a save and its cleaner, on 2": lambda: cleaning("AB"),
+    "a save and a refilling": lambda: changing("AB", "AB", "AB"),
+}
+LARGE = {
+    "a save after a crash, on 3, with any past": lambda: two_savers(
+        "ABC", in_turn=True, snapshots=True
+    ),
+    "two saves at once, on 2, with any past": lambda: two_savers("AB", snapshots=True),
+    "two saves at once, on 3": lambda: two_savers("ABC"),
+    "a save and its cleaner, on 3": lambda: cleaning("ABC"),
+    "a save and a load": lambda: loading("ABC"),
+    "a save and a newcomer": lambda: changing("ABC", "AB", "ABC"),
+    "a save and an eviction": lambda: changing("ABC", "ABC", "AB"),
+    "a save and the stale disk's eviction": lambda: changing("ABC", "ABC", "BC"),
+    "two evictions at once": lambda: changing("ABC", "ABC", "AB", "BC"),
+}
+
+
+def pytest_generate_tests(metafunc):
+    if "scenario" in metafunc.fixturenames:
+        chosen = SMALL | LARGE if metafunc.config.getoption("--thorough") else SMALL
+        metafunc.parametrize("scenario", chosen.values(), ids=chosen)
+
+
+@pytest.fixture(autouse=True)
+def fresh_caches():
+    yield
+    model.forget()
+
+
+def test_no_interleaving_loses_a_save(scenario):
+    states = explore(scenario())
+    print(f"{states} states")
+    assert states > 1000
+
+
+def test_it_catches_a_commit_on_one_disk(monkeypatch):
+    monkeypatch.setattr(Roster, "to_write", 1)
+    with pytest.raises(Violation):
+        explore(two_savers("AB", in_turn=True))
+
+
+def test_it_catches_a_stamp_that_is_not_reserved(monkeypatch):
+    monkeypatch.setattr(Voter, "reserve", lambda self, roster, key, _: self._merge(roster, key))
+    with pytest.raises(Violation):
+        explore(two_savers("ABC", in_turn=True))
+
+
+def test_it_catches_a_cleaner_that_takes_no_promises(monkeypatch):
+    monkeypatch.setattr(Voter, "promise", lambda self, roster, key, _: self._merge(roster, key))
+    with pytest.raises(Violation):
+        explore(cleaning("AB"))
+
+
+def test_it_catches_collecting_too_eagerly(monkeypatch):
+    monkeypatch.setattr(records.Found, "outdates", lambda self, version: version < self.stamp)
+    with pytest.raises(Violation):
+        explore(cleaning("AB"))

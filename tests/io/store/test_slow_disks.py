@@ -1,0 +1,216 @@
+"""Saves and loads go around a disk that is slow or full, and spread their copies evenly."""
+
+import contextlib
+import math
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.stalls import HUNG_AFTER
+from skerry.io.store.format.grids import grid_for
+from skerry.io.store.repair import repair
+from skerry.io.store.saving import Draft, Homes
+from skerry.layout import Layout, Spec
+from tests.io.store.support import chunk_files, field, is_whole, same_bits, version_folders
+from tests.support.lab import run_in_lab, script
+
+LARGE = (1200, 1500)  # 14 MB
+
+
+def test_a_save_goes_around_a_disk_that_takes_nothing_for_a_while(tmp_path, monkeypatch):
+    begin, finish = Draft.begin, Draft.finish
+
+    def begin_and_pause(*arguments):
+        begin(*arguments)
+        server.send_signal(signal.SIGSTOP)
+
+    def lose_and_finish(draft):
+        drafts.append(draft)
+        assert not chunk_files(tmp_path / "machine-2")
+        server.kill()
+        finish(draft)
+
+    drafts = []
+    (tmp_path / "machine-2").mkdir()
+    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+        mesh._store._scrubber.stop()  # the save itself must make two copies
+        server = mesh._store._servers["machine-2"]
+        monkeypatch.setattr(Draft, "begin", begin_and_pause)
+        monkeypatch.setattr(Draft, "finish", lose_and_finish)
+        sk.save(sk.asarray(field(0, LARGE)), "x")
+        (draft,) = drafts
+        assert any("machine-2" in homes for homes in draft.version.arrays[None].homes)
+        assert is_whole(tmp_path)
+    shutil.rmtree(tmp_path / "machine-0")
+    with sk.Mesh(1, store=tmp_path):
+        assert same_bits(sk.load("x"), field(0, LARGE))
+
+
+def test_a_load_reads_the_other_copy_while_its_own_disk_gives_nothing(tmp_path):
+    """Opening a pipe blocks, and a disk that is waited for is given up only after `HUNG_AFTER`."""
+    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+        mesh._store._scrubber.stop()
+        sk.save(sk.asarray(field(0, LARGE)), "x")
+        for path in (pipes := chunk_files(tmp_path / "machine-0")):
+            path.unlink()
+            os.mkfifo(path)
+        began = time.monotonic()
+        assert same_bits(sk.load("x"), field(0, LARGE))
+        assert pipes and time.monotonic() - began < HUNG_AFTER
+
+
+def test_a_disk_that_is_lost_after_its_writes_costs_no_second_save(tmp_path, monkeypatch):
+    finish, drafts = Draft.finish, []
+
+    def lose_and_finish(draft):
+        drafts.append(draft)
+        assert chunk_files(tmp_path / "machine-1")
+        shutil.rmtree(tmp_path / "machine-1" / "versions")
+        finish(draft)
+
+    with sk.Mesh(3, machines=3, store=tmp_path) as mesh:
+        mesh._store._scrubber.stop()
+        monkeypatch.setattr(Draft, "finish", lose_and_finish)
+        sk.save(sk.asarray(field(0, LARGE)), "x")
+        assert len(drafts) == 1 and is_whole(tmp_path)
+        assert same_bits(sk.load("x"), field(0, LARGE))
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_background_repair_takes_few_chunks_at_once_while_a_job_runs(
+    tmp_path, monkeypatch, is_busy
+):
+    def calling(fleet, disk, method, *arguments, **more):
+        if method == "is_busy" and not is_busy:
+            return False  # other tests may be keeping this machine busy
+        if method == "fetch":
+            running.append(disk)
+            most.append(len(running))
+        try:
+            return call(fleet, disk, method, *arguments, **more)
+        finally:
+            if method == "fetch":
+                running.remove(disk)
+
+    call, running, most = Fleet.call, [], []
+    with sk.Mesh(2, machines=2, store=tmp_path) as mesh:
+        mesh._store._scrubber.stop()
+        sk.save(sk.asarray(field(0, LARGE)), "x")
+        shutil.rmtree(tmp_path / "machine-1/versions")
+        monkeypatch.setattr(Fleet, "call", calling)
+        with mesh._store.catalog() as job, job.saving("other"), mesh._store.catalog() as catalog:
+            catalog.gives_way = True
+            repair(catalog, deep=False)
+        assert is_whole(tmp_path) and (max(most) == 1) == is_busy
+
+
+def small_disks(*megabytes):
+    for k, size in enumerate(megabytes):
+        os.makedirs(disk := f"store/machine-{k}")
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}m", "none", disk], check=True)
+    return Path("store").absolute()
+
+
+def test_a_save_goes_around_a_full_disk():
+    run_in_lab(save_beside_a_full_disk)
+
+
+def save_beside_a_full_disk():
+    root = small_disks(40, 8, 40)
+    with sk.Mesh(3, machines=3, store=root) as mesh:
+        mesh._store._scrubber.stop()
+        sk.save(sk.asarray(field(0, LARGE)), "x")
+        with contextlib.suppress(OSError):
+            (root / "machine-1/filler").write_bytes(bytes(2**23))
+        assert shutil.disk_usage(root / "machine-1").free == 0
+        sk.save(sk.asarray(field(1, LARGE)), "y")
+        with pytest.raises(sk.StoreError, match="No space"):
+            sk.save(sk.asarray(field(2, LARGE)), "x")
+        assert is_whole(root) and len(version_folders(root)) == 2
+        assert same_bits(sk.load("x"), field(0, LARGE)) and same_bits(sk.load("y"), field(1, LARGE))
+
+
+def test_a_save_that_cannot_fit_is_refused_before_it_writes():
+    run_in_lab(save_too_much)
+
+
+def save_too_much():
+    """There is room for two copies in all, but only if one disk took both of some chunks."""
+    root = small_disks(40, 6, 6)
+    with sk.Mesh(3, machines=3, store=root):
+        sk.save(sk.arange(5), "x")
+        Draft.begin = None
+        with pytest.raises(sk.StoreError, match=r"No space. It needs 27\.\d MiB.* Nothing was"):
+            sk.save(sk.asarray(field(0, LARGE)), "x")
+        assert int(sk.load("x").sum()) == 10
+
+
+def test_a_large_save_does_not_wait_for_the_old_version_to_go(tmp_path, monkeypatch):
+    def held_up(fleet, disk, method, *arguments, **more):
+        if method == "drop" and len(arguments) == 1:
+            assert has_returned.wait(60)
+        return call(fleet, disk, method, *arguments, **more)
+
+    call, has_returned = Fleet.call, threading.Event()
+    monkeypatch.setattr("skerry.io.store.places._REMOVED_LATER", 2**20)
+    monkeypatch.setattr(Fleet, "call", held_up)
+    with sk.Mesh(2, store=tmp_path.as_uri()) as mesh:
+        mesh._store._scrubber.stop()
+        for seed in range(2):
+            sk.save(sk.asarray(field(seed)), "x")
+        assert len(version_folders(tmp_path)) == 2
+        threading.Timer(0.5, has_returned.set).start()
+    assert version_folders(tmp_path) == {(tmp_path / "x").resolve().name}
+
+
+def test_what_a_killed_driver_left_makes_way_for_the_next_save():
+    run_in_lab(save_after_an_abandoned_draft)
+
+
+def save_after_an_abandoned_draft():
+    root = small_disks(20, 20)
+    code = f"""
+        from skerry.io.store.saving import Draft
+        Draft.finish = lambda _: os.kill(os.getpid(), 9)
+        with sk.Mesh(2, machines=2, store={str(root)!r}):
+            sk.save(sk.ones({LARGE}), "abandoned")
+        """
+    assert subprocess.run([sys.executable, *script(code)]).returncode == -signal.SIGKILL
+    assert shutil.disk_usage(root / "machine-0").free < field(0, LARGE).nbytes
+    with sk.Mesh(2, machines=2, store=root):
+        sk.save(sk.asarray(field(0, LARGE)), "x")
+        assert same_bits(sk.load("x"), field(0, LARGE)) and is_whole(root)
+
+
+@pytest.mark.parametrize(
+    ("ranks", "machines", "disks"), [(32, 8, 8), (512, 512, 512), (512, 512, 560), (30, 3, 3)]
+)
+def test_copies_are_spread_evenly(ranks, machines, disks):
+    names = [f"disk-{k}" for k in range(disks)]
+    own = {rank: names[rank * machines // ranks] for rank in range(ranks)}
+    spec = Spec(Layout.of((ranks,), (ranks, 2**20), [sk.Shard(0)]), np.dtype(float))
+    for turn in range(3):
+        homes = Homes(dict.fromkeys(names, math.inf), own, 2, turn).place("x", spec).homes
+        assert all(first == own[rank] != second for rank, (first, second) in enumerate(homes))
+        counts = Counter(disk for pair in homes for disk in pair)
+        mean = 2 * ranks / disks
+        assert all(mean - 1 <= counts[disk] <= mean + 1 for disk in names)
+
+
+@pytest.mark.parametrize("shape", [(1000,), (40, 50), (16, 32, 3)])
+def test_no_rank_hears_from_all_when_a_small_array_is_saved(shape):
+    mesh, placements = ((1000,), [0]) if len(shape) == 1 else ((16, 32), [0, 1])
+    layout = Layout.of(mesh, shape, [sk.Shard(d) for d in placements])
+    grid = grid_for(Spec(layout, np.dtype(float)))
+    assert grid.layout.largest <= 32 * layout.largest

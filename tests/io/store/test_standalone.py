@@ -1,0 +1,332 @@
+"""Disk servers with no cluster: their own account, people with certificates, and old stores."""
+
+import contextlib
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.io.store import standalone
+from skerry.io.store.disks.disk import Disk
+from skerry.io.store.disks.keys import key_of, pin_name, split_version
+from skerry.io.store.disks.link import disk_secret
+from skerry.io.store.format.codec import Codec
+from skerry.io.store.format.manifest import Saved
+from skerry.io.store.protocol.voter import Voter
+from skerry.tools.cli import main
+from tests.io.store.support import chunk_files, eventually, field, same_bits
+from tests.support.lab import ALICE, BOB, CLI, NODE, STRANGER, Lab, run_in_lab, script
+from tests.support.slurm import Notebook, Slurm
+
+SECRET = "0123456789abcdef" * 4
+GRID = (np.arange(301 * 703) % 251).reshape(301, 703).astype(float)
+
+
+class Servers:
+    """`skerry store serve` for each of three folders. A test acts as one person at a time."""
+
+    def __init__(self, root, monkeypatch):
+        self.root, self._monkeypatch, self.processes = root, monkeypatch, {}
+        (secret := root / "secret").touch(0o600)
+        secret.write_text(SECRET)
+        monkeypatch.setenv("SKERRY_SECRET_FILE", str(secret))
+        with contextlib.ExitStack() as stack:
+            socks = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(3)]
+            self.ports = [sock.getsockname()[1] for sock in socks]
+        self._entries = [f"machine-{k}=127.0.0.1:{port}" for k, port in enumerate(self.ports)]
+        self.url = "disks://" + ",".join(self._entries[:2])
+
+    def start(self, *which, more=lambda k: ()):
+        for k in which:
+            words = [f"--disks={','.join(self._entries)}", f"--name=machine-{k}"]
+            words += [f"--data={x}" for x in (self.root / f"disks/machine-{k}", *more(k))]
+            command = [sys.executable, *CLI, "store", "serve", "--repair-after=0", *words]
+            self.processes[k] = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+        for k in which:
+            assert "is serving" in self.processes[k].stderr.readline()
+
+    def stop(self, *which):
+        for k in which:
+            with self.processes.pop(k) as process:
+                process.kill()
+
+    def become(self, person):
+        """With None, the servers' own account."""
+        self._monkeypatch.setenv(standalone.VARIABLE, str(self.root / f"{person}.credentials"))
+        if person:
+            standalone.install(standalone.admit(person, disk_secret(SECRET.encode())))
+
+    def mesh(self, person):
+        self.become(person)
+        return sk.Mesh(2, store=self.url, shard_above=0)
+
+
+@pytest.fixture
+def servers(tmp_path, monkeypatch):
+    yield (found := Servers(tmp_path, monkeypatch))
+    found.stop(*found.processes)
+
+
+def test_names_belong_to_their_owners_who_may_share_them(servers, capsys):
+    servers.start(0, 1, 2)
+    with servers.mesh("bob") as bob, servers.mesh("ann") as ann:
+        sk.save(sk.asarray(field(0), device=bob), "x")
+        sk.save(sk.asarray(field(1), device=ann), "x")
+        with pytest.raises(sk.StoreError, match="not shared with you"):
+            sk.load("~bob/x", device=ann)
+        sk.share("x", "ann", device=bob)
+        pin = ann._store.pin("~bob/x")
+        sk.save(sk.load("x", device=bob) + 1, "x")
+        assert same_bits(sk.load("~bob/x", device=ann), field(0) + 1)
+        assert same_bits(sk.load("x", device=ann), field(1))
+        assert list(servers.root.glob(f"disks/*/versions/{pin.version.folder}"))
+        pin.release()
+        eventually(lambda: not list(servers.root.glob(f"disks/*/versions/{pin.version.folder}")))
+        with pytest.raises(sk.StoreError, match="not yours"):
+            sk.save(sk.ones(3, device=ann), "~bob/x")
+        assert main(["store", "rm", "--force", servers.url, "~bob/x"]) == 1
+        assert main(["store", "ls", servers.url]) == 0
+        assert [x.split("\t")[::3] for x in capsys.readouterr().out.splitlines()] == [
+            ["x", "ok"],
+            ["~bob/x", "shared with you"],
+        ]
+        assert main(["store", "share", servers.url, "x", "*"]) == 0
+        assert same_bits(sk.load("~ann/x", device=bob), field(1))
+        sk.share("x", [], device=bob)
+        with pytest.raises(sk.StoreError, match="not shared with you"):
+            sk.load("~bob/x", device=ann)
+    servers.become(None)
+    assert main(["store", "rm", servers.url, "~bob/x"]) == 1
+    assert main(["store", "rm", "--force", servers.url, "~bob/x"]) == 0
+
+
+def test_no_request_of_one_person_touches_anothers_save(servers):
+    """Ann knows every path and stamp of Bob's, and has the ticket that he gave to Carl."""
+    servers.start(0, 1, 2)
+    with servers.mesh("bob"):
+        sk.save(sk.asarray(field(0)), "x")
+        sk.share("x", "carl")
+    servers.become("carl")
+    version = standalone.Standalone(servers.url).find("~bob/x")
+    saved, (key, stamp) = version.arrays[None], split_version(version.folder)
+    path = saved.key((0, 0))
+    chunk = next(servers.root.glob(f"disks/*/versions/{path}")).read_bytes()
+    before = {x: x.read_bytes() for x in servers.root.glob("disks/**/*") if x.is_file()}
+    servers.become("ann")
+    with standalone.Standalone(servers.url).catalog() as catalog:
+        roster, disk, high = catalog.view().roster, saved.homes[0][0], "f" * 16 + "-" + "0" * 8
+        own, theirs = key_of("x", "ann"), pin_name(version.folder, "0" * 8, "carl")
+        forged = {"name": "x", "owner": "ann", "version": high, "arrays": [[None, saved]]}
+        attacks = [
+            ("get", path, ""),
+            ("get", path, version.ticket),
+            ("get", f"{own}-{stamp}/../{path}", ""),
+            ("put", path, chunk),
+            ("repair", path, chunk),
+            ("fetch", path, len(chunk), "", "machine-0", ["127.0.0.1", servers.ports[0]]),
+            ("is_sound", path, len(chunk), ""),
+            ("sizes", saved.folder),
+            ("begin", {path: "text"}),
+            ("finish", saved.folder, ["c.0.0"]),
+            ("renew", version.folder),
+            ("drop", version.folder),
+            ("pin", [theirs]),
+            ("pin", {pin_name(version.folder, "0" * 8, "ann"): ""}),
+            ("pin", {pin_name(version.folder, "0" * 8, "ann"): version.ticket}),
+            ("pin", {pin_name(f"{own}-{stamp}", "0" * 8, "carl"): ""}),
+            ("unpin", [theirs]),
+            ("retire", f"{own}-{stamp}", forged),
+            ("reserve", roster, key, high),
+            ("promise", roster, key, high),
+            ("accept", roster, key, high, {"version": "", "arrays": None}),
+            ("accept", roster, own, high, forged),
+            ("prepare", roster, high),
+            ("propose", roster, high, roster),
+            ("install", [roster.store, 99, roster.members], {}),
+        ]
+        harmless = {"room", "is_busy", "pins", "versions", "retired"}
+        assert {x[0] for x in attacks} >= (Disk._METHODS | Voter.WRITES) - harmless
+        for attack in attacks:
+            with pytest.raises(OSError, match=r"not allowed|not a name"):
+                catalog.fleet.call(disk, *attack)
+        looks = [("read", roster, key), ("entries", roster), ("versions",), ("pins",), ("retired",)]
+        seen = str([catalog.fleet.call(disk, *look) for look in looks])
+        assert "float64" not in seen and version.folder not in seen
+    assert {x: x.read_bytes() for x in before} == before
+    with servers.mesh("carl"):
+        assert same_bits(sk.load("~bob/x"), field(0))
+
+
+def test_no_record_of_one_person_stops_the_repair_of_anothers_save(servers):
+    """Those that are refused are put on the disks all the same, as by an older server."""
+    servers.start(0, 1, 2)
+    with servers.mesh("zoe"):
+        sk.save(sk.asarray(field(0)), "x")
+    victim = chunk_files(servers.root)[0]
+    servers.become("bob")
+    stamp, sound_chunk = f"{1:016x}-{0:08x}", Codec(Saved("", (1,), "uint8", 1, (1,), (1,), ()))
+
+    def array(name, shape, dtype="uint8", chunk=(1,), homes=([],)):
+        folder = f"{key_of(name, 'bob')}-{stamp}/data"
+        return {"arrays": [[None, [folder, shape, dtype, 1, chunk, [2**62] * len(chunk), homes]]]}
+
+    refused = {
+        "number": {"arrays": 0},
+        "nest": {"arrays": None, "note": [[[]]]},
+        "readers": {"arrays": None, "readers": [[[]]]},
+        "zero": array("zero", [5], chunk=[0]),
+        "homes": array("homes", [5], homes=[]),
+        "chunk": array("chunk", [5], chunk=[2**40]),
+    }
+    taken = {
+        "empty": array("empty", [0, 2**60], chunk=[1, 1], homes=[]),
+        "vast": array("vast", [2**60]),
+        "dtype": array("dtype", [1], "junk"),
+    }
+    with standalone.Standalone(servers.url).catalog() as catalog:
+        roster, disks = catalog.view().roster, list(catalog.fleet.addresses)
+        for name, fields in (refused | taken).items():
+            record = {"name": name, "owner": "bob", "version": stamp} | fields
+            request = "accept", roster, key_of(name, "bob"), stamp, record
+            assert bool(catalog.fleet.ask(disks, *request)) == (name in taken), name
+            for disk in disks:
+                Disk(f"{servers.root}/disks/{disk}").call(*request)
+        folder = taken["dtype"]["arrays"][0][1][0]
+        catalog.fleet.call(disks[0], "begin", {f"{folder}/zarr.json": ""})
+        catalog.fleet.call(disks[0], "put", f"{folder}/c.0", sound_chunk.encode(np.ones(1)))
+    count = len(chunk_files(servers.root))
+    victim.unlink()
+    eventually(lambda: len(chunk_files(servers.root)) == count)
+    with pytest.raises(sk.StoreError, match="makes no sense"):
+        standalone.Standalone(servers.url).find("number")
+
+
+def test_the_servers_repair_by_themselves_and_use_every_folder(servers):
+    def more(k):
+        return [servers.root / f"second-{k}"]
+
+    def copies(*ks):
+        folders = [x for k in ks for x in (servers.root / f"disks/machine-{k}", *more(k))]
+        return [len(chunk_files(folder)) for folder in folders]
+
+    data = field(0, (2000, 2500))
+    servers.start(0, 1, 2, more=more)
+    with servers.mesh("ann") as mesh:
+        sk.save(sk.asarray(data), "x")
+        count = len(list(mesh._store.find("x").arrays[None].indices()))
+        assert all(copies(0, 1, 2))
+        servers.stop(0)
+        eventually(lambda: sum(copies(1, 2)) == 2 * count)
+        sk.save(sk.ones(3), "y")
+        servers.stop(1, 2)
+        servers.start(2)  # which remembers its second folder
+        assert same_bits(sk.load("x"), data)
+
+
+def old_stores(folder):
+    """Written by commit a94d961. In "disks", a fourth machine was lost and its chunks repaired."""
+    with tarfile.open(Path(__file__).with_name("written-by-a94d961.tar.xz")) as archive:
+        archive.extractall(folder, filter="data")
+
+
+def assert_has_old_arrays():
+    assert same_bits(sk.load("run/grid"), GRID)
+    assert same_bits(sk.load("small")["n"], np.arange(5))
+    with pytest.raises(FileNotFoundError):
+        sk.load("gone")
+
+
+@pytest.mark.parametrize("kind", ["plain", "disks"])
+@pytest.mark.filterwarnings("ignore:this store is one folder")
+def test_a_store_from_before_names_had_owners_loads_and_takes_saves(tmp_path, kind):
+    old_stores(tmp_path)
+    shutil.rmtree(tmp_path / "disks/machine-0")
+    with sk.Mesh(3, store=tmp_path / kind):
+        assert_has_old_arrays()
+        sk.save(sk.load("run/grid") + 1, "run/grid")
+        assert same_bits(sk.load("run/grid"), GRID + 1)
+
+
+def test_old_disks_are_served_to_everybody_and_replaced_by_nobody(servers):
+    old_stores(servers.root)
+    servers.start(0, 1, 2)
+    with servers.mesh("ann"):
+        assert_has_old_arrays()
+        assert main(["store", "rm", servers.url, "small"]) == 1
+        sk.save(sk.load("run/grid") + 1, "run/grid")
+        assert same_bits(sk.load("run/grid"), GRID + 1) and same_bits(sk.load("~/run/grid"), GRID)
+    with servers.mesh("bob"):
+        assert_has_old_arrays()
+
+
+def test_a_lab_sets_up_a_store_under_an_account_of_its_own():
+    run_in_lab(set_up_a_store)
+
+
+def serve_and_admit(lab):
+    disks = "--disks=10.88.0.1,10.88.0.2,10.88.0.3"
+    for user in (ALICE, BOB):
+        os.unlink(f"{user}/.skerry/secret")
+    servers = [
+        lab.start(NODE, [*CLI, "store", "serve", disks, f"--data=d{k}"], k) for k in (1, 2, 3)
+    ]
+    assert all("is serving" in server.stdout.readline() for server in servers)
+    for user, name in ((ALICE, "alice"), (BOB, "bob")):
+        credentials = lab.run(NODE, [*CLI, "store", "admit", name])
+        assert name in lab.start(user, [*CLI, "store", "join"]).communicate(credentials)[0]
+    return servers
+
+
+def set_up_a_store():
+    def on_mesh(user, code):
+        return lab.run(user, script(f"with sk.Mesh(2, store='disks://10.88.0.2'): {code}"))
+
+    _servers = serve_and_admit(lab := Lab(nodes=False))
+    assert on_mesh(BOB, "sk.save(sk.full((600, 600), 2.0), 'thesis')") == ""
+    assert on_mesh(ALICE, "sk.save(sk.zeros(3), 'thesis')") == ""
+    assert on_mesh(BOB, "print(sk.load('thesis').sum())") == "720000.0"
+    posing = "os.environ['SKERRY_USER'] = 'bob'; sk.load('~bob/thesis')"
+    assert "not shared with you" in on_mesh(ALICE, posing)
+    assert "skerry store admit" in on_mesh(STRANGER, "sk.load('~bob/thesis')")
+    chunk = chunk_files(Path(str(NODE)).absolute())[0]
+    assert "Permission denied" in lab.run(ALICE, script(f"open({str(chunk)!r})"), machine=1)
+
+
+def test_names_belong_to_their_owners_under_slurm():
+    run_in_lab(own_names_under_slurm)
+
+
+def own_names_under_slurm():
+    """Workers run on the very machines that have the disks, under their owners' accounts."""
+    slurm = Slurm()
+    _servers = serve_and_admit(slurm.lab)
+    alice, bob = Notebook(slurm, ALICE), Notebook(slurm, BOB)
+    for value, person in enumerate((alice, bob), 1):
+        person("mesh = sk.Mesh(3, cluster='slurm', machines=3, store='disks://10.88.0.2')")
+        assert not person(f"sk.save(sk.full((600, 600), {value}), 'thesis')")
+    assert len(slurm.jobs("RUNNING")) == 2
+    assert bob("print(int(sk.load('thesis').max()))") == "2"
+    assert "not shared with you" in bob(
+        "os.environ['SKERRY_USER'] = 'alice'; sk.load('~alice/thesis')"
+    )
+    assert "not yours" in bob("sk.save(sk.zeros(3), '~alice/thesis')")
+    chunks = [str(x) for x in chunk_files(Path(str(NODE)).absolute())]
+    pry = (
+        f"lambda _: np.array(sum(os.access(x, os.R_OK) or os.access(x, os.W_OK) for x in {chunks}))"
+    )
+    assert (
+        chunks and bob(f"print(int(sk.local_map({pry}, placements=(sk.Partial('sum'),))))") == "0"
+    )
+    assert not alice("sk.share('thesis', 'bob')")
+    assert not bob("hers = sk.load('~alice/thesis')")
+    assert "not yours" in bob("mesh._store.remove('~alice/thesis')")
+    assert not alice("sk.save(sk.zeros(3), 'thesis'); sk.share('thesis', [])")
+    assert bob("mesh.release(); print(int(hers.sum()))").endswith("360000")
+    assert "not shared with you" in bob("sk.load('~alice/thesis')")

@@ -1,0 +1,194 @@
+"""Calls over TLS: who may make them, and how a slow server is told from a lost one."""
+
+import contextlib
+import errno
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from skerry.net import rpc, tls, watchdog, wire
+from skerry.net.connections import connect, connect_each, listen, listen_locally, with_process
+from skerry.net.quotas import Limits
+from tests.io.store.support import eventually
+from tests.support.clock import FakeClock
+
+SECRET = b"a secret"
+
+
+@contextlib.contextmanager
+def serving(handle, **limits):
+    listener = listen("127.0.0.1")
+    server = rpc.Server(
+        listener, tls.issue(SECRET, "disk n1"), handle, bool, lambda _: Limits(**limits)
+    )
+    with contextlib.closing(server):
+        server.start()
+        yield listener.getsockname()
+
+
+def call(address, credentials, *arguments, name="disk n1", **options):
+    with contextlib.closing(rpc.Client(address, credentials, name)) as client:
+        return client.call(*arguments, **options)
+
+
+def test_the_handler_is_told_the_name_that_was_proved():
+    name = "user:ålice/" + "x" * 200
+    with serving(lambda caller, *rest: [caller, *rest]) as address:
+        assert call(address, tls.issue(SECRET, name), "who", {"a": 1}) == [name, "who", {"a": 1}]
+
+
+def test_neither_end_accepts_another_secret_or_name():
+    handled, ours, theirs = [], tls.issue(SECRET, "alice"), tls.issue(b"another", "alice")
+    with serving(lambda *own: handled.append(own)) as address:
+        with pytest.raises(PermissionError, match="another secret"):
+            call(address, theirs, "x")
+        with pytest.raises(PermissionError, match="and not 'disk n2'"):
+            call(address, ours, "x", name="disk n2")
+        with pytest.raises(ConnectionError):  # it trusts the server, which must not trust it
+            call(address, theirs._replace(authority=ours.authority), "x")
+        assert not handled
+        call(address, ours, "x")
+        assert handled
+
+
+def test_credentials_cannot_vouch_for_another_name():
+    from cryptography import x509
+    from cryptography.hazmat.primitives import serialization as pem
+
+    alice, bob = tls.issue(SECRET, "alice"), tls.issue(SECRET, "bob")
+    key = pem.load_pem_private_key(alice.identity, None)
+    own, model = (x509.load_pem_x509_certificates(x.identity)[0] for x in (alice, bob))
+    dates = own.not_valid_before_utc, own.not_valid_after_utc
+    subject = x509.Name.from_rfc4514_string("CN=forged")
+    builder = x509.CertificateBuilder(
+        own.subject, subject, key.public_key(), 2, *dates, list(model.extensions)
+    )
+    forged = builder.sign(key, None).public_bytes(pem.Encoding.PEM)
+    private = key.private_bytes(pem.Encoding.PEM, pem.PrivateFormat.PKCS8, pem.NoEncryption())
+    chain = alice._replace(identity=private + forged + own.public_bytes(pem.Encoding.PEM))
+    with serving(lambda caller, _: caller) as address, pytest.raises(ConnectionError):
+        call(address, chain, "who")
+
+
+@pytest.mark.parametrize("size", [0, 1, 2**14 + 1, 3 * 2**20 + 7])
+def test_a_buffer_goes_both_ways_and_lands_where_it_is_wanted(size):
+    data, room = os.urandom(size), bytearray(size + 1)
+    with serving(lambda _, __, chunk: chunk[::-1]) as address:
+        found = call(address, tls.issue(SECRET, "x"), "reverse", data, into=memoryview(room))
+    assert found == data[::-1] == room[:size]
+
+
+def test_a_slow_call_is_waited_for_and_its_error_is_passed_on(monkeypatch):
+    monkeypatch.setattr(rpc, "TICK", 0.02)
+    monkeypatch.setattr(rpc, "SILENCE", 1.0)
+
+    def handle(*_):
+        threading.Event().wait(2.0)
+        raise OSError(errno.ENOENT, "no such chunk")
+
+    with serving(handle) as address, pytest.raises(FileNotFoundError, match="no such chunk"):
+        call(address, tls.issue(SECRET, "x"), "get")
+
+
+ANN, BOB = (tls.issue(SECRET, name) for name in ("ann", "bob"))
+
+
+def test_a_caller_with_many_calls_keeps_only_itself_waiting():
+    def handle(caller, _):
+        running.append(caller)
+        return caller == "ann" or go.wait(60)
+
+    running, go = [], threading.Event()
+    with serving(handle, calls=32) as address, ThreadPoolExecutor(40) as pool:
+        waiting = [pool.submit(call, address, BOB, "x") for _ in range(40)]
+        eventually(lambda: len(running) == 32)
+        assert call(address, ANN, "x") and running.count("bob") == 32
+        go.set()
+        assert all(x.result() for x in waiting)
+
+
+def test_a_sender_waits_for_as_long_as_its_own_requests_take_its_memory(monkeypatch):
+    def handle(caller, _, data):
+        running.append(caller)
+        return caller == "ann" or go.wait(60)
+
+    for module in ("rpc", "quotas"):
+        monkeypatch.setattr(f"skerry.net.{module}.TICK", 0.02)
+    monkeypatch.setattr(rpc, "SILENCE", 1.0)
+    running, go, data = [], threading.Event(), bytes(2**25)  # more than a socket's buffers
+    with serving(handle, memory=2**20) as address, ThreadPoolExecutor(3) as pool:
+        waiting = [pool.submit(call, address, BOB, "x", data) for _ in range(3)]
+        eventually(lambda: running)
+        assert not go.wait(2.0) and call(address, ANN, "x", data)
+        assert running == ["bob", "ann"]
+        go.set()
+        assert all(x.result() for x in waiting)
+
+
+def test_answers_that_are_never_read_hold_up_their_callers_next_calls():
+    def handle(caller, _):
+        made.append(caller)
+        return bytes(2**25)
+
+    made = []
+    with serving(handle, memory=2**20, calls=2) as address, contextlib.ExitStack() as stack:
+        for _ in range(8):
+            link = stack.enter_context(contextlib.closing(connect(address, BOB, "disk n1", 30)))
+            link.put(rpc.Request("get", []), 30)
+        eventually(lambda: len(made) == 3)
+        assert len(call(address, ANN, "get")) == 2**25 and made.count("bob") == 3
+
+
+def test_too_many_links_cost_the_idlest_and_too_long_a_message_its_own():
+    with serving(lambda *_: True, links=2, message=1000) as address:
+        with contextlib.ExitStack() as stack:
+            links = []
+            for _ in range(3):
+                link = stack.enter_context(contextlib.closing(connect(address, BOB, "disk n1", 30)))
+                link.put(rpc.Request("x", []), 30)
+                assert link.take(rpc.Answer, 30).result
+                links.append(link)
+            links[2].put_frame(wire.header_for(bytes(1000)), 30)
+            for link in links[::2]:
+                with pytest.raises(ConnectionResetError):
+                    link.take(rpc.Answer, 30)
+        assert call(address, BOB, "x")
+
+
+def test_a_message_that_would_swell_when_decoded_is_refused():
+    with serving(lambda *_: True, memory=2**20) as address:
+        assert call(address, BOB, "x", "0" * 10**5)
+        with pytest.raises(ConnectionError):
+            call(address, BOB, "x", [[]] * 10**5)
+
+
+def test_a_silent_server_is_given_up_by_the_clock(monkeypatch):
+    clock = FakeClock(monkeypatch)
+    with listen("127.0.0.1") as silent, ThreadPoolExecutor(1) as pool:
+        outcome = pool.submit(connect, silent.getsockname(), tls.issue(SECRET, "x"), "y", 1e-3)
+        with silent.accept()[0]:
+            assert not threading.Event().wait(0.1) and not outcome.done()
+            clock.advance(1)
+            assert isinstance(outcome.exception(), TimeoutError)
+
+
+def test_a_watchdog_does_not_count_our_own_pause(monkeypatch):
+    clock, own = FakeClock(monkeypatch), watchdog.Watchdog(5, slack=1)
+
+    def looks(*gaps, alive=False):
+        return [clock.advance(gap) or own.expired(alive) for gap in gaps]
+
+    assert looks(3600, 1, 1, 1, 1) == [False] * 4 + [True]
+    assert looks(1, alive=True) + looks(2, 2, 1, 1) == [False] * 4 + [True]
+
+
+def test_a_link_without_tls_is_only_for_the_process_that_was_named():
+    with listen_locally() as listener, ThreadPoolExecutor(1) as pool:
+        for pid in os.getpid(), os.getppid():
+            calls = [(listener.getsockname().decode(), with_process(pid, "agent"))]
+            outcome = pool.submit(list, connect_each(calls, 30))
+            with listener.accept()[0] as sock:
+                sock.send(b"?")
+                assert isinstance(outcome.result()[0][1], PermissionError) == (pid != os.getpid())
