@@ -12,7 +12,7 @@ from skerry.api.time_array import ticks_of, time_dtype
 from skerry.driver import operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
-from skerry.io.formats import groups, netcdf, replacing, zarrs
+from skerry.io.formats import groups, netcdf, plain, replacing, zarrs
 from skerry.io.formats.base import File, opening, span
 from skerry.io.formats.targets import Target, ZarrTarget
 from skerry.layout.tiles import Box, tiles
@@ -50,7 +50,8 @@ def open_zarr(
     device
         The mesh to use, in place of the default one.
     """
-    return from_file(zarrs.open_zarr(store, variable, decode, storage_options), placements)
+    opened = zarrs.open_zarr(store, variable, decode, storage_options, plain.file_of)
+    return from_file(opened, placements)
 
 
 @operation

@@ -8,7 +8,7 @@ import os
 import re
 import struct
 import zipfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -112,11 +112,14 @@ class Stamps:
 
 
 def open_zarr(
-    where: Any, variable: str | None, decode: bool, options: Options
+    where: Any,
+    variable: str | None,
+    decode: bool,
+    options: Options,
+    file_of: Callable[[Any], ZarrFile] = ZarrFile,
 ) -> File | dict[str, File]:
+    """`file_of` may choose a quicker reader for each array."""
     import zarr
-
-    from skerry.io.formats.plain import file_of
 
     def describe(array: Any) -> File:
         file = file_of(array)
