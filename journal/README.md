@@ -107,3 +107,4 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Reading the stages](reading-the-stages.md)
 - [A third reading: NumPy's functions](reading-the-functions.md)
 - [A reading of files, xarray and linear algebra](reading-files-and-algebra.md)
+- [Readings of the writers and the store](readings-of-writers-and-store.md)

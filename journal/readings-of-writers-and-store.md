@@ -1,0 +1,60 @@
+# Readings of the writers and the store
+
+A reader who had not written it first read the code that writes or deletes files, and recovery. The same reader then
+read changes, most of them before they were merged, and tried to break each with small programs. The aim was lost data,
+wrong answers, hangs, and checks that had been loosened.
+
+## What was already there
+
+All five were reproduced at `b86cd0c`, and none of them at `b712453`.
+
+| What | Why it mattered |
+|---|---|
+| **Two regions of one target in one `store()` raced for the chunk between them** | One region's elements were lost in silence, in 10 runs of 10 |
+| **`to_zarr(overwrite=True)` deleted the user's own files** | It took files named by digits for chunks, and removed anything else inside an array's folder |
+| **Swapping two variables with `mode="r+"` wrote over one and then raised** | The old values were gone |
+| **`to_zarr` through the store's link destroyed a confirmed save** | A save is promised to last |
+| A write through the driver ignored a region's step | It wrote to the wrong elements in silence |
+
+The reader also compared the promises with what the campaign's checker judged from the clients' record, and listed ten
+gaps. Among them, nothing looked at a failed write or for leaked files, and a campaign could pass though one sort of job
+never succeeded. [The promises](promises-after-the-map.md) says what is checked now.
+
+## What the changes would have brought
+
+Each was reproduced unless the table says otherwise.
+
+| Change | What the reading found | Afterwards |
+|---|---|---|
+| The scheduler | **A vectorized function that draws random numbers gave two values for one array**, in silence, as its result was made again and not stored | The first mend, a spot check, missed a function that is random on only a few lines. The second passed that program too |
+| Failed writes | **NetCDF's `mode="a"` dropped another process's append.** A failed write of a group opened as NaN, through its consolidated metadata | Both mended |
+| Plain Zarr chunks | **A big-endian array was read with its bytes swapped.** A chunk that was short by under 16 bytes gave garbage, as it had before | Both mended |
+| Writable copies and delayed writes | Two copies of a deleted array diverged in silence. Under a Dask client, a second `compute()` of a write returned without writing | Both mended |
+| Taking turns on Ray | Every mesh waited for ever behind one that another program's actor kept out. Closing a holder's standard input aborted gRPC | Both mended |
+| Retrying after a silent disk | The retry failed the mesh, since a function's digest had been taken from the zeros that stood in for the data | Mended |
+| Counting a save as a point to recover from | A loop that saved its large array but not a small sum got 1 checkpoint and not 15, and replayed 1,646 steps and not 71 | Not merged |
+| The checker, for mended meshes | By reading alone: the survivors of a mending that fell back were never looked at again. A second version waited for a line that is never logged | The first was mended, and the second not merged |
+
+## What held
+
+| Subject | Trial |
+|---|---|
+| Loop nests and their compilation | 3,044 random programs, over five changes, had the same bits as unfused ones |
+| The scheduler | 2,786 random programs were right, and so were 50 on damaged files |
+| Mending | 76 random meshes gave right answers after faults, and 37 of them ended mended |
+| Spill | Each of 451 damaged elements was caught |
+| NetCDF and Icechunk | 186 writes |
+| Freeing a source under an index or a mask | 929 selections |
+| Joined files | Of 753 selections of nested joins, 671 were right. The other 82 raised, after a file had been changed |
+| Quantiles of groups | 917 agreed with xarray's own, with NaNs and infinities |
+| Saving by slabs | 720 saves loaded rightly. Of those, 286 were cut into slabs, and 22 lost a worker between slabs |
+
+## Left
+
+- The scheduler's fusion, tiling, intervals, fitting and ordering, and the stages' boxes, were tried but not read. The
+  compiler's storage and trees were not read closely.
+- The changes to the checker were read, and that is all.
+- A failed write of a group with `mode="w"` has already deleted the old store.
+- `.values` after `unify_chunks()` can be a writable copy where NumPy would share the memory, so a write to it is lost.
+- By reading alone: the planner may count on reusing a donated view that is not contiguous, and a recovery may blame a
+  user's function for another result when a disk is away.
