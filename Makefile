@@ -128,6 +128,7 @@ PROGRAMS ?= 100000
 programs: setup
 	$(BIN)/python -m tests.programs.campaign --count $(PROGRAMS)
 	$(BIN)/python -m tests.programs.campaign --count $$(( $(PROGRAMS) / 10 )) --staged
+	$(BIN)/python -m tests.programs.campaign --count $$(( $(PROGRAMS) / 10 )) --archived
 
 # The memory bound for every pair of placements, a piece of over 2 GiB, and long loops.
 movement: setup

@@ -3,6 +3,7 @@
 Each is checked against NumPy, then run again for the same bits on a twin mesh, with no reads on
 the way or with all that there can be, and with ample memory or a tenth of it.
 With `--staged` they are those of `staged.py`, and the twin also has short batches and is harmed.
+With `--archived` they are those of `archived.py`: from files, and under a sweep of memory limits.
 """
 
 import argparse
@@ -32,6 +33,7 @@ from tests.support.programs import (
     short_of_memory,
     shrink,
 )
+from tests.support.programs.archived import examine_archived, generate_archived
 from tests.support.programs.staged import examine_staged, generate_staged
 
 SHAPES = [(2, 3), (3,), (2, 2), (1, 4), (2, 2, 2), (5,), (1,)]
@@ -42,9 +44,9 @@ if verifier.verify not in schedule.observers:
 
 
 @contextlib.contextmanager
-def twins(shape: tuple[int, ...], staged: bool) -> Iterator[tuple[sk.Mesh, sk.Mesh]]:
+def twins(shape: tuple[int, ...], recovers: bool) -> Iterator[tuple[sk.Mesh, sk.Mesh]]:
     """Two meshes that differ in all that must not change a bit."""
-    options = {"machines": min(2, max(shape)), "on_failure": "recover" if staged else "raise"}
+    options = {"machines": min(2, max(shape)), "on_failure": "recover" if recovers else "raise"}
     with (
         tempfile.TemporaryDirectory() as folder,
         sk.Mesh(shape, fuse=False, store=f"file://{folder}/first") as first,
@@ -53,19 +55,26 @@ def twins(shape: tuple[int, ...], staged: bool) -> Iterator[tuple[sk.Mesh, sk.Me
         yield first, second
 
 
-def examine(meshes: tuple[sk.Mesh, sk.Mesh], staged: bool, program: Program) -> None:
-    first, second = meshes
+def examine_general(first: sk.Mesh, second: sk.Mesh, program: Program) -> None:
     reads = _read_all if program.seed % 8 == 1 else None
+    expected = check(program, first)
+    with short_of_memory(second, expected) if program.seed % 3 == 0 else nullcontext():
+        assert_same_bits(expected, run(program, second, reads))
+
+
+KINDS = {
+    "general": (generate, examine_general),
+    "staged": (generate_staged, examine_staged),
+    "archived": (generate_archived, examine_archived),
+}
+
+
+def examine(meshes: tuple[sk.Mesh, sk.Mesh], kind: str, program: Program) -> None:
     try:
-        if staged:
-            examine_staged(first, second, program)
-            return
-        expected = check(program, first)
-        with short_of_memory(second, expected) if program.seed % 3 == 0 else nullcontext():
-            assert_same_bits(expected, run(program, second, reads))
+        KINDS[kind][1](*meshes, program)
     except sk.MeshError:
-        first.recover()
-        second.recover()
+        for mesh in meshes:
+            mesh.recover()
         raise
 
 
@@ -74,14 +83,14 @@ def _read_all(arrays: dict[str, sk.Array]) -> None:
         x.to_numpy()
 
 
-def failures_among(staged: bool, seeds: range) -> list[str]:
+def failures_among(kind: str, seeds: range) -> list[str]:
     logging.getLogger("skerry").setLevel(logging.ERROR)
     shape, found = SHAPES[seeds.start // _CHUNK % len(SHAPES)], []
-    with twins(shape, staged) as meshes:
-        test = partial(examine, meshes, staged)
+    with twins(shape, kind != "general") as meshes:
+        test = partial(examine, meshes, kind)
         for seed in seeds:
             try:
-                program = generate_staged(seed) if staged else generate(seed)
+                program = KINDS[kind][0](seed)
             except MemoryError as error:
                 found.append(f"The generator needs fixing for seed {seed}: {error}")
                 continue
@@ -103,7 +112,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--count", type=int, default=100_000)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
-    parser.add_argument("--staged", action="store_true")
+    for kind in ("staged", "archived"):
+        parser.add_argument(
+            f"--{kind}", action="store_const", const=kind, dest="kind", default="general"
+        )
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
     options = parser.parse_args()
     seeds, start, failed = range(options.first, options.first + options.count), time.time(), 0
@@ -112,9 +124,7 @@ def main() -> None:
     # A line with an absurd result must raise, and not take the whole machine's memory.
     resource.setrlimit(resource.RLIMIT_DATA, (2 * GiB, 2 * GiB))
     with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
-        for done, failures in enumerate(
-            pool.map(partial(failures_among, options.staged), chunks), 1
-        ):
+        for done, failures in enumerate(pool.map(partial(failures_among, options.kind), chunks), 1):
             failed += len(failures)
             for failure in failures:
                 print(failure, flush=True)

@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 import skerry as sk
 from tests.programs.campaign import twins
 from tests.support.programs import assert_same_bits, check, generate, run, short_of_memory
+from tests.support.programs.archived import examine_archived, generate_archived
 from tests.support.programs.staged import examine_staged, generate_staged
 
 
@@ -68,9 +69,16 @@ def test_delays_reads_machines_and_fusion_change_no_bit(meshes, thorough):
 
 @pytest.mark.parametrize("shape", [(3,), (2, 2)], ids=str)
 def test_stages_batches_memory_cancels_and_kills_change_no_bit(shape, thorough):
-    with twins(shape, staged=True) as meshes:
+    with twins(shape, recovers=True) as meshes:
         fitted = [
             examine_staged(*meshes, generate_staged(seed))
             for seed in range(len(shape), 600 if thorough else 16, 2)
         ]
     assert any(fitted)
+
+
+@pytest.mark.parametrize("big", [False, True], ids=["small", "several tiles"])
+def test_files_thin_slices_and_memory_limits_change_no_bit(big, thorough):
+    with twins((2, 2), recovers=True) as meshes:
+        for seed in range((2 if big else 6) * (50 if thorough else 1)):
+            examine_archived(*meshes, generate_archived(seed, big=big))

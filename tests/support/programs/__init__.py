@@ -5,7 +5,7 @@
     assert_same_bits(bits, run(program, other)) # no reads on the way, so fusion has its chance
 
 To cover a new operation, add one function to `entries.py`. `staged.py` writes programs of
-another kind, for the passes.
+another kind, for the passes, and `archived.py` those over files and under memory limits.
 """
 
 from tests.support.programs import data_dependent, entries, numpy_entries
