@@ -10,7 +10,7 @@ import skerry as sk
 from skerry.driver.passes import fitting, schedule
 from skerry.plan.stages import Stage
 from skerry.units import GiB
-from tests.driver.passes.support import SHARD, batch_of, planned, steps, stored, watching
+from tests.driver.passes.support import SHARD, archive, batch_of, planned, steps, stored, watching
 
 
 def test_fitting_gives_up_what_is_only_live_and_never_what_is_required(dry):
@@ -94,3 +94,9 @@ def test_the_main_job_works_in_place_on_inputs_that_are_made_and_not_loaded(is_h
         stages = [stage for planned in schedules for stage in steps(planned, Stage)]
         whole = [stage for stage in stages if not stage.lazy and stage.results[-1].shape == x.shape]
         assert 1 <= len(whole) <= 2 and mesh.stats().peak_bytes < 6.5 * GiB
+
+
+@pytest.mark.parametrize("mib", range(4, 80, 6))
+def test_buffers_that_are_too_large_only_together_are_not_refused(tmp_path, mib):
+    with sk.Mesh(2, memory_limit=mib * 2**20, dry_run=True):
+        archive(tmp_path, (400, 400, 400), (2, 400, 400)).reshape(8, -1).std(1).persist()

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from skerry.driver.passes import tiling
 from skerry.driver.passes.batch import Batch
+from skerry.driver.passes.spilling import SLACK
 from skerry.driver.passes.terms import NARROW, Kind, Term, shares_needed
 from skerry.layout.tiles import extent
 from skerry.layout.tiles import tiles as tiles_of
@@ -78,6 +79,9 @@ def _to_store(root: Term, group: Group, batch: Batch) -> list[Term]:
         return files
     # A tile's buffers may pass a small limit, as they do in any schedule.
     room = batch.limit * 3 // 4 + _SMALL_BUFFERS
+    sizes = sorted((tiles.buffers.get(x, 0) for x in members), reverse=True)
+    if tiles.scratch > batch.limit + SLACK and sum(sizes) > room:  # they are too large together
+        room = min(room, sizes[0] - 1)
     bulky = [x for x in members if tiles.buffers.get(x, 0) > room]
     return ([x for x in bulky if x.kind is Kind.KERNEL] or bulky)[-1:]
 

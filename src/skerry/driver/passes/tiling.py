@@ -168,11 +168,18 @@ class _Nest:
             loop.extent = -(-loop.length // max(1, round(loop.length / extent)))
 
     def _thin(self, loop: Loop) -> None:
-        """The chunks that a tile touches are held, so long margins must cost time and not room."""
+        """The chunks that a tile touches are held, so long margins must cost time and not room.
+        But a tile is thinned only as far as that saves a chunk, and never to a sliver of one."""
+        grain = min(x.step.grain[x.step.flow] for x in self._files)
+        least, best = sum(map(self._chunks_held, self._files)), loop.extent
         while loop.price is not Price.NEVER and loop.extent > max(1, loop.margin // 2):
-            if NARROW * sum(map(self._chunks_held, self._files)) <= self._limit:
+            is_small = _ROWS * elements(self._boxes[0]) <= self._tile
+            if NARROW * least <= self._limit or (is_small and _ROWS * loop.extent <= grain):
                 break
             loop.extent = 1 << (loop.extent - 1).bit_length() - 1
+            if (held := sum(map(self._chunks_held, self._files))) < least:
+                least, best = held, loop.extent
+        loop.extent = best
 
     def _cost(self, inputs: list[Term], buffers: list[int]) -> tuple[float, int]:
         """The time and the scratch memory, but for carried reductions and files' chunks."""
