@@ -18,7 +18,7 @@ of an input before the stage that would overwrite it.
 
 If that schedule does not fit, `fitting` goes down a fixed ladder: drop what can be loaded again; give up the largest
 values that are live at the peak; compute only what was asked for; spill. It reads the live ranges to choose, so it plans
-at most five times. The first and last rungs do not depend on the room, which is why more room cannot make a batch fail.
+at most five times. The first and last rungs do not depend on the room, so the ladder itself cannot make more room worse.
 
 **Figures.** Dry runs of the main job at 3 TB on 16x32, with a limit of 6.5 GiB. An ensemble's shard is 5.43 GiB. The
 machine was busy, so the times are rough.
@@ -34,7 +34,14 @@ it was a second rule for a case that marking values for rematerialisation alread
 get cheaper everywhere. Driver time for a first call, in CPU seconds, went from 0.49 to 0.33 for a heat equation and from
 0.18 to 0.05 for k-means, but from 0.37 to 0.40 for the small main job and from 0.17 to 0.34 for a tridiagonal solver.
 
-**Still weak.** The promise about more room holds within a batch. With `spill=False`, an array that was stored because there
+Two cliffs showed only when we changed the job in ways that we had not planned for. With its inputs made and not loaded,
+the forecast took four ensembles: `relayout` had copied the formula for each shift, to save a halo. And a heat equation
+written with assignments kept a deep halo and an array for each step beyond the deepest halo, because the chain was cut at
+the assigned value and not at the assignment. It now takes 1.03 shards for up to 30 steps, where b86cd0c took 2.0 to 3.1.
+
+**Still weak.** A stencil written with `pad` takes 2 shards, and one written with `diff` and `prepend` takes 3, as at
+b86cd0c: their results are cut one row away from their operands. More room can still make a program fail, in two ways that we know. Which values are roots depends on the limit, and of 92
+sweeps of it, two (with chunks of 32 MB) were refused at 128 MiB though they ran at 96. With `spill=False`, an array that was stored because there
 was room cannot be given up later unless it comes straight from a file or the store, so a reader found a program that runs
 under 32 and 42 MiB, but not under 34 to 40. `x = x + x.T` takes 2.06 shards, as the transpose is moved whole before the sum begins. There is no
 cheaper plan for a first sight, and a plan is not reused when only sizes change.

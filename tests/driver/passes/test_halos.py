@@ -1,5 +1,8 @@
 """Chained shifts and their halos."""
 
+import numpy as np
+import pytest
+
 import skerry as sk
 from skerry.plan.stages import Halo, Stage
 from tests.driver.passes.support import SHAPE, SHARD, planned, steps, stored
@@ -21,3 +24,44 @@ def test_a_value_that_a_later_collective_needs_is_not_widened(dry):
         x = x + 0.1 * (sk.roll(x, 1, 0) - x)
         x = x * 2 - x.sum()
     assert planned(dry, x).peak < SHARD / 4
+
+
+def around(t):
+    return t[2:, 1:-1] + t[:-2, 1:-1] + t[1:-1, 2:] + t[1:-1, :-2]
+
+
+def assigned(t):
+    t[1:-1, 1:-1] = t[1:-1, 1:-1] + 0.2 * (around(t) - 4 * t[1:-1, 1:-1])
+    return t
+
+
+def added(t):
+    t[1:-1, 1:-1] += 0.2 * around(t)
+    return t
+
+
+def with_walls(t):
+    t = 0.5 * (sk.roll(t, 1, 0) + sk.roll(t, -1, 1))
+    t[0], t[-1] = 0, t[-2]
+    return t
+
+
+@pytest.mark.parametrize("step", [assigned, added, with_walls])
+@pytest.mark.parametrize("turns", [1, 5, 8, 12, 17, 30])
+def test_a_long_chain_of_stencils_works_in_place(step, turns):
+    with sk.Mesh((4, 8), dry_run=True) as mesh:
+        t = sk.random.default_rng(0).random((40_000, 40_000))
+        mesh.wait()
+        for _ in range(turns):
+            t = step(t)
+        mesh.wait()
+        assert mesh.stats().peak_bytes < 1.1 * t.nbytes / 32
+
+
+@pytest.mark.parametrize("step", [assigned, added])
+def test_a_chain_that_is_cut_in_several_places_has_numpys_bits(meshes, step):
+    want = np.random.default_rng(0).random((1301, 1207))
+    t = sk.asarray(want, placements=(sk.Shard(0), sk.Shard(1)), device=meshes((2, 3)))
+    for _ in range(17):
+        t, want = step(t), step(want)
+    np.testing.assert_array_equal(t.to_numpy(), want)

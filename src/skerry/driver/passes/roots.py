@@ -180,6 +180,9 @@ class _Roots:
         if reading is Reading.EDGES:
             if any(x.dwarfs(term) and not x.is_output for x in computed if x.step.produces):
                 return False  # it is a selection, and far smaller than what it is taken from
+            is_assignment = term.exchange and term.exchange.onto and not term.rematerialised
+            if is_assignment and any(x.rematerialised for x in computed):
+                return False  # it ends a deep halo's chain, which every later reader would repeat
             self._forced.update(x for x in computed if not (x.rematerialised and is_once))
             return True
         base = term.base
