@@ -1,17 +1,19 @@
 """Moving an array to another layout, without changing its elements."""
 
 import dataclasses
+import itertools
 from collections.abc import Sequence
 
 import numpy as np
 
-from skerry.layout import MONOIDS, Layout, Placement
+from skerry.layout import MONOIDS, Dim, DimMap, Layout, Placement
 from skerry.layout.defaults import default_layout
 from skerry.plan.drafts import Draft
 from skerry.plan.exchange import AllReduce
 from skerry.plan.operation import Operands, rule
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
+from skerry.plan.remapping import Remapping, remapped
 
 
 def layout_for(
@@ -46,6 +48,20 @@ def alignment(operands: Operands, policy: Policy, layout: Layout) -> Plan:
     """Moves an array to where another lies. What is already on the right worker is not copied."""
     plan = _asked("align", operands, policy)
     return plan.returning(plan.align(0, layout))
+
+
+@rule
+def slab_alignment(
+    operands: Operands, policy: Policy, layout: Layout, axis: int, start: int, stop: int
+) -> list[Plan]:
+    """Gives each worker only `start:stop`, along one axis, of its shard in a plain `layout`."""
+    dim = layout.dims[axis]
+    runs = [range(*span)[start:stop] for (span,) in dim.spans]
+    cuts = list(itertools.accumulate(map(len, runs), initial=0))
+    mapping = DimMap(zip(runs, itertools.starmap(range, itertools.pairwise(cuts))))
+    maps = tuple(mapping if d == axis else None for d in range(len(layout.dims)))
+    remapping = Remapping((maps,), (layout.with_dim(axis, Dim.cut(dim.axes, cuts)),))
+    return remapped(_asked("align", operands, policy), [0], lambda _: remapping)
 
 
 @rule

@@ -203,3 +203,49 @@ def test_workers_save_and_load_without_importing_zarr(tmp_path):
             print(int(sk.local_map(has_zarr, sk.load("x"), placements=(sk.Replicate(),)).sum()))
         """
     assert subprocess.check_output([sys.executable, *script(code)], text=True) == "0\n"
+
+
+@pytest.mark.parametrize(
+    ("shape", "placements", "merged"),
+    [
+        ((37, 301, 203), (sk.Shard(1), sk.Shard(2)), (37, -1)),
+        ((3, 901, 803), (sk.Shard(0), sk.Shard(2)), (3, -1)),
+        ((37, 301, 203), (sk.Shard(2), sk.Shard(1)), (-1,)),
+        ((37, 301, 203), (sk.Replicate(), sk.Shard(1)), (-1, 203)),
+        ((5, 3, 7), (sk.Shard(1), sk.Shard(2)), (5, -1)),
+    ],
+)
+def test_a_reshaped_array_is_saved_in_slabs(pair, monkeypatch, shape, placements, merged):
+    monkeypatch.setattr(saving, "_MOVED_AT_ONCE", 0)
+    data = np.random.default_rng(0).random(shape)
+    x = sk.asarray(data, placements=placements, device=pair[0]).reshape(merged)
+    assert not x._get().layout.plain
+    sk.save(x, "slabs")
+    assert same_bits(sk.load("slabs", device=pair[1]), data.reshape(merged))
+
+
+def test_a_save_after_a_reshape_takes_about_one_shard(tmp_path):
+    with sk.Mesh((2, 2), store=tmp_path.as_uri()) as mesh:
+        x = (sk.random.default_rng(0).random((64, 600, 600)).reshape(64, -1) + 1).persist()
+        sk.save(x, "x")
+        assert not x._get().layout.plain and mesh.stats().bytes_moved > x.nbytes / 4
+        assert mesh.stats().peak_bytes < 1.5 * x.nbytes / 4
+
+
+def test_a_dry_run_loads_from_the_chunks_that_it_would_have_saved(tmp_path):
+    def moved(dry_run):
+        with sk.Mesh(2, store=tmp_path.as_uri(), dry_run=dry_run) as mesh:
+            sk.save(sk.ones((61, 61, 13, 40)), "x")
+            before = mesh.stats().bytes_moved
+            sk.load("x", placements=[sk.Shard(3)]).persist()
+            return mesh.stats().bytes_moved - before
+
+    assert moved(True) == moved(False) > 0
+
+
+def test_reading_a_load_that_is_over_the_limit_does_not_decode_it_for_every_tile(tmp_path):
+    data = np.random.default_rng(0).random((3000, 1001))
+    with sk.Mesh(2, store=tmp_path.as_uri(), memory_limit=6 << 20) as mesh:
+        sk.save(sk.asarray(data), "x")
+        assert same_bits(sk.load("x", placements=[sk.Replicate()]), data)
+        assert mesh.stats().bytes_read < 5 * data.nbytes

@@ -5,7 +5,7 @@ import math
 import warnings
 import weakref
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
@@ -14,19 +14,21 @@ import numpy as np
 
 from skerry.driver import operations, progress
 from skerry.driver.data.sources import Read
-from skerry.driver.graph import Value
+from skerry.driver.graph import Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import StoreError
 from skerry.io.store import chunks
 from skerry.io.store.catalog import Label, Version
-from skerry.io.store.format.grids import grid_for, reading_layout, trade
+from skerry.io.store.format.grids import Slab, grid_for, reading_layout, slabs, trade
+from skerry.io.store.format.manifest import Saved
 from skerry.io.store.pins import Pin
 from skerry.io.store.places import Machines, Store
 from skerry.io.store.saving import Order, batches, check_names
 from skerry.layout import Layout, Spec
 from skerry.layout.tiles import extent
+from skerry.ops import placing
 from skerry.plan.movement import resolved
 from skerry.plan.steps import Reading, Task
 from skerry.units import MiB
@@ -35,6 +37,7 @@ from skerry.worker.shards import CHECK
 Choose = Callable[[Label, tuple[int, ...], np.dtype], Layout]  # where a saved array is to lie
 
 WORTH_MOVING = 512 * MiB  # of a shard, which takes about as long to fetch as workers do to start
+_MOVED_AT_ONCE = 16 * MiB  # a shard up to this size is not worth cutting into slabs
 DRIVERS_MODULE = "skerry.io.store.format.zarr3"  # is slow to import, and needed by the first save
 # What a dry run has pretended to save, so that it can go on to plan the load.
 _imagined: weakref.WeakKeyDictionary[Program, dict[str, dict[Label, Spec]]] = (
@@ -71,7 +74,8 @@ def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
     check_names(name, specs)
     if program.checkpoints is None:
         for labels in batches(specs):
-            program.tell(*_aligned([values[label] for label in labels]))
+            for slab in _slabs(batch := [values[label] for label in labels]):
+                program.tell(*_aligned(batch, slab))
         _imagined.setdefault(program, {})[name] = specs
         return
     store = store_of(program)
@@ -124,9 +128,12 @@ def has_room(program: Program, nbytes: int) -> bool:
 
 
 def _commit(program: Program, name: str, values: Mapping[Label, Value]) -> Version:
-    def write(labels: list[Label], order: Order) -> Iterable[chunks.Written]:
+    def write(labels: list[Label], order: Order) -> Iterator[chunks.Written]:
         job.stage(sum(values[label].spec.nbytes for label in labels))
-        return program.ask(*_aligned([values[label] for label in labels]), order).values()
+        for slab in _slabs(batch := [values[label] for label in labels]):
+            yield from (replies := program.ask(*_aligned(batch, slab), (*order, slab)).values())
+            if any(reply.failures for reply in replies):
+                return
 
     specs = {label: _reduced(value) for label, value in values.items()}
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
@@ -137,9 +144,9 @@ def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:
     """The version is found and pinned now. The workers read it in the background, and again
     whenever they have had to drop it."""
     if specs := _imagined.get(program, {}).get(name):
-        layouts = {label: choose(label, x.shape, x.dtype) for label, x in specs.items()}
         return {
-            label: _imagine(program, Spec(layouts[label], x.dtype)) for label, x in specs.items()
+            label: _restore(program, label, _imagine(x), choose(label, x.shape, x.dtype))
+            for label, x in specs.items()
         }
     store, machines, check = store_of(program), _machines(program), _check(program)
 
@@ -183,22 +190,19 @@ def _go_to_chunks(program: Program, version: Version, choose: Choose) -> None:
     program.session.move_to(lambda machine: ranks[store.disk_of(machine)])
 
 
-def _imagine(program: Program, spec: Spec) -> Value:
-    scratch = chunks.READ_BUFFERS * math.prod(grid_for(spec).chunk) * spec.dtype.itemsize
-    step = Load(chunks.read, (spec,), scratch=scratch, decoded=spec.nbytes)
-    (value,) = _emit(program, step, grid_for(spec).chunk, None)
-    value.node.rereadable = True
-    return value
+def _imagine(spec: Spec) -> chunks.Source:
+    """The chunks that a save would have made, on no disk."""
+    _, chunk, block = grid_for(spec)
+    saved = Saved("", spec.shape, spec.dtype.name, spec.dtype.itemsize, chunk, block, ())
+    return chunks.Source(saved, chunks.Disks((), {}))
 
 
-def _emit(
-    program: Program, step: Load, chunk: tuple[int, ...], source: chunks.Source | None
-) -> list[Value]:
+def _emit(program: Program, step: Load, source: chunks.Source) -> list[Value]:
     """The schedule decides whether it is loaded at once, or read as a file is."""
-    (spec,) = step.results
+    (spec,), chunk = step.results, source.saved.chunk
     if not (spec.shape and spec.layout.plain):
         return program.emit(step)
-    function = partial(chunks.stream, source=source, layout=spec.layout)  # type: ignore[arg-type]
+    function = partial(chunks.stream, source=source, layout=spec.layout)
     scratch = chunks.READ_BUFFERS * math.prod(chunk) * spec.dtype.itemsize
     window = tuple(map(range, spec.shape))
     read = LoadByChunks(function, (spec,), 0, scratch, window=window, grain=chunk, at_once=step)
@@ -216,7 +220,7 @@ def _restore(
     read = partial(chunks.read, source=source, stage=stage, layout=result.layout)
     scratch = chunks.READ_BUFFERS * source.saved.file_size + buffered * dtype.itemsize
     step = Load(read, (result,), moved * dtype.itemsize, scratch, True, decoded=result.nbytes)
-    (value,) = _emit(program, step, source.saved.chunk, source)
+    (value,) = _emit(program, step, source)
     if pin:
         value.node.pin, value.node.renew = pin, partial(_renewed, value.node.step, pin, label)
     value = operations.redistribute(value, layout)
@@ -265,11 +269,25 @@ def _reduced(value: Value) -> Spec:
     return Spec(layout, value.dtype)
 
 
-def _aligned(values: Sequence[Value]) -> tuple[Save, list[Value]]:
+def _slabs(values: Sequence[Value]) -> Sequence[Slab | None]:
+    """Most of a factored array lies outside its worker's block, so it is moved and written a slab
+    at a time. What has yet to be read from a file goes at once, or each slab might read it all."""
+    x = values[0]
+    if len(values) > 1 or x.layout.plain or x.layout.partial or x.spec.shard_bytes < _MOVED_AT_ONCE:
+        return [None]
+    nodes = ancestors([x.node], lambda node: node.name is not None)
+    is_unread = any(node.name is None and node.step.decoded for node in nodes)
+    return [None] if is_unread else slabs(x.spec) or [None]
+
+
+def _aligned(values: Sequence[Value], slab: Slab | None) -> tuple[Save, list[Value]]:
     """Reduce each value as a read would, and move what crosses its grid's lines."""
     grids = [grid_for(_reduced(value)) for value in values]
     blocks = [
-        operations.align(operations.resolve(x), grid.layout) for x, grid in zip(values, grids)
+        operations.apply(placing.slab_alignment, [x], grid.layout, *slab)[0]
+        if slab
+        else operations.align(operations.resolve(x), grid.layout)
+        for x, grid in zip(values, grids)
     ]
     chunk = max(math.prod(grid.chunk) * x.dtype.itemsize for x, grid in zip(values, grids))
     scratch = chunks.BUFFERS * chunk

@@ -151,6 +151,8 @@ def download(value: Value) -> np.ndarray:
 
     missing -= read_next()  # which first waits for the value to be computed
     if missing:
+        if value.node.name is None and not value.node.step.view:
+            program.compute([value])  # or it would be made again for every tile
         with progress.job("reading", missing * out.itemsize) as job:
             while missing:
                 missing -= (count := read_next())

@@ -15,7 +15,7 @@ from skerry.io.store.disks.courier import HEDGES, Courier, courier_for
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.disks.threads import in_parallel
 from skerry.io.store.format.codec import Codec
-from skerry.io.store.format.grids import edges
+from skerry.io.store.format.grids import Slab, edges
 from skerry.io.store.format.manifest import Index, Saved, checksum_of
 from skerry.layout import Layout
 from skerry.layout.tiles import Box, extent, inside, intersect, relative
@@ -68,8 +68,15 @@ class Unanswered(DiskAwayError):
     """No disk answered at all, so it is no use asking them why."""
 
 
-def write(worker: Worker, shards: list[Any], disks: Disks, targets: Sequence[Target]) -> None:
-    """Write and sync this rank's block of each array, and reply with what was `Written`."""
+def write(
+    worker: Worker,
+    shards: list[Any],
+    disks: Disks,
+    targets: Sequence[Target],
+    slab: Slab | None = None,
+) -> None:
+    """Write and sync this rank's block of each array, or the `slab` of it that the shard holds,
+    and reply with what was `Written`."""
 
     if worker.is_repeating:  # its predecessor may yet wake and write, so the draft must be left
         worker.reply = Written({}, {}, {}, [(f"rank {worker.rank}", OSError("it was replaced"))])
@@ -115,6 +122,7 @@ def write(worker: Worker, shards: list[Any], disks: Disks, targets: Sequence[Tar
     for shard, target in zip(shards, targets, strict=True):
         if target.layout.is_first_copy(worker.rank):
             box, codec = target.layout.box(worker.rank), Codec(target.saved)
+            box = slab.of(box) if slab else box
             tasks += [(target, codec, shard, box, index) for index in target.saved.indices(box)]
     try:
         with worker.timing(Slot.WROTE):

@@ -16,6 +16,8 @@ from skerry.units import KiB, MiB
 _SMALLEST_BLOCK = 256 * KiB  # below this, a file's sync costs more than its bytes
 _SMALLEST_CHUNK, _LARGEST_CHUNK = 1 * MiB, 4 * MiB
 _MOST_SOURCES = 32  # shards that are gathered to make up one block, however small they are
+_SLABS = 8  # into which a block is cut, at most
+_MOST_FACTORED_PARTS = 16
 _SLACK = 1.15  # reading this much too much is cheaper than an exchange
 
 
@@ -23,6 +25,18 @@ class Grid(NamedTuple):
     layout: Layout  # each worker's shard is a whole block, or empty
     chunk: tuple[int, ...]
     block: tuple[int, ...]  # in chunks
+
+
+class Slab(NamedTuple):
+    """A stretch of every shard along one dimension, counted from the shard's own start."""
+
+    dim: int
+    start: int
+    stop: int
+
+    def of(self, box: Box) -> Box:
+        rows = range(box[self.dim].start, box[self.dim].stop)[self.start : self.stop]
+        return (*box[: self.dim], slice(rows.start, rows.stop), *box[self.dim + 1 :])
 
 
 @lru_cache(maxsize=256)
@@ -53,6 +67,18 @@ def grid_for(spec: Spec) -> Grid:
         for own, size, side, count, ways in zip(axes, layout.shape, chunk, block, parts)
     )
     return Grid(Layout(layout.mesh, dims), tuple(chunk), block)
+
+
+def slabs(spec: Spec) -> list[Slab]:
+    """Every block, in a few parts that are whole chunks, or none if it cannot be cut."""
+    grid = grid_for(spec)
+    # Planning a cut through a factored dimension compares every pair of its parts.
+    may_cut = [x.plain or x.parts <= _MOST_FACTORED_PARTS for x in spec.layout.dims]
+    counts = np.minimum(grid.block, _SLABS) * may_cut
+    if counts[d := int(counts.argmax())] < 2:
+        return []
+    rows = grid.chunk[d] * -(-grid.block[d] // _SLABS)
+    return [Slab(d, k, k + rows) for k in range(0, grid.layout.dims[d].longest, rows)]
 
 
 @lru_cache(maxsize=256)
