@@ -1,5 +1,9 @@
 import numpy as np
 
+from skerry.api.calls import operation, value_of
+from skerry.driver import operations
+from skerry.layout import Layout
+from skerry.ops import placing
 from skerry.tools.checking.checker import Case
 
 M, V, T = (4, 6), (6,), (2, 6, 4)
@@ -30,6 +34,21 @@ def overlapping(xp, x):
 
 def everywhere(xp, x):
     return x if xp is np else x.redistribute([xp.Replicate()] * len(x.placements))
+
+
+def slab(xp, x):
+    """Only a save of a large array uses this rule, so it is applied directly."""
+
+    @operation
+    def columns(x):
+        mesh = (value := value_of(x)).layout.mesh
+        rows = Layout.of(mesh, x.shape, [xp.Shard(0)] * len(mesh))
+        (part,) = operations.apply(
+            placing.slab_alignment, [operations.resolve(value)], rows, 1, 1, 4
+        )
+        return xp.Array(part)
+
+    return x[:, 1:4] if xp is np else columns(x)
 
 
 def definite(xp, x):
@@ -97,6 +116,7 @@ CASES = [
     Case("overlapping assignment", overlapping, [M]),
     Case("roll", lambda xp, x: (xp.roll(x, (1, -2), (0, 1)), xp.roll(x, 5)), [M]),
     Case("redistribute", everywhere, [M]),
+    Case("slab", slab, [M]),
     Case("flip", lambda xp, x: xp.flip(x), [M]),
     Case("concat", lambda xp, x, y: xp.concat([x, y, x[:0], x]), [M, (1, 6)]),
     Case("stack", lambda xp, x, y: xp.stack([x, y], axis=1), [V, V]),
