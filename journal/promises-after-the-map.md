@@ -83,3 +83,7 @@ The replay took any `OSError` among its values for a changed file. No value was 
 These were short runs of 12 to 16 kills and pauses, and the first shared its faults with another lane. A script confirmed two causes. A job that has
 loaded a name and then saved over it is not mended, though that is how a job usually saves its state. Nor, on stand-in machines, was the
 second lost machine of a job that had loaded anything. We infer that its loads still had the first lost disk's old address.
+
+**A gap in the new harness.** A trial at `41c44da` (`--lanes files mending --faults 40`, seed 331827, 42 faults) gave two reports. One was that
+nobody had looked at a target, whose driver was killed just after the write. The lane now looks at those too. The other was
+that so short a run had never drawn `release`.

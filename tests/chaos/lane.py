@@ -89,14 +89,17 @@ class Lane:
         _until(lambda: all(x.poll() is not None for x in world.drivers.values()), PATIENCE)
         _until(lambda: not self.leftovers(), PATIENCE, pause=1)  # for killed drivers' clean-ups
         self.write("swept", left=self.leftovers())
-        self.look_at_failed_writes()
+        self.look_at_targets()
         exits = {name: x.poll() for name, x in world.drivers.items()}
         self.write("over", exits=exits, promised=["swept", *["verified"] * going])
 
-    def look_at_failed_writes(self) -> None:
-        """Their drivers may have been killed, and a worker that woke may have written since."""
-        for call in History(self.world.reader.events()).of("write_file"):
-            if not call.succeeded:
+    def look_at_targets(self) -> None:
+        """A driver may have been killed before it looked, and after a failure a worker that woke
+        may have written since."""
+        history = History(self.world.reader.events())
+        seen = {event["seed"] for event in history.events if event["kind"] == "file"}
+        for call in history.of("write_file"):
+            if not call.succeeded or call.begin["seed"] not in seen:
                 write = files.Write(*(call.begin[key] for key in files.Write._fields))
                 self.write("file", **write.look())
 
