@@ -65,3 +65,28 @@ def test_a_chain_that_is_cut_in_several_places_has_numpys_bits(meshes, step):
     for _ in range(17):
         t, want = step(t), step(want)
     np.testing.assert_array_equal(t.to_numpy(), want)
+
+
+def with_a_store(x, kept):
+    """`kept` is never shifted, so nothing but the cuts of `x` can end its chain."""
+    flow = 0.1 * x * x - 0.2 * kept
+    return 0.5 * (np.roll(x, 1, 0) + np.roll(x, -1, 0)) - flow, kept + flow
+
+
+@pytest.mark.parametrize("turns", [9, 20, 40])
+def test_a_field_that_is_never_shifted_is_not_computed_again_from_the_start(dry, turns):
+    fields = stored(dry), stored(dry)
+    with dry._program.lock:
+        for _ in range(turns):
+            fields = with_a_store(*fields)
+        schedule = planned(dry, *fields)
+    assert sum(len(x.members) for x in steps(schedule, Stage)) < 16 * turns
+    assert schedule.peak < 5 * SHARD  # however many turns there are
+
+
+def test_coupled_fields_have_numpys_bits_across_the_cuts(mesh):
+    want = tuple(np.random.default_rng(0).random((2, 2301, 307)))
+    fields = [sk.asarray(x, placements=(sk.Shard(0), sk.Shard(0))) for x in want]
+    for _ in range(25):
+        fields, want = with_a_store(*fields), with_a_store(*want)
+    np.testing.assert_array_equal([x.to_numpy() for x in fields], want)
