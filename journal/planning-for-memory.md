@@ -39,6 +39,20 @@ the forecast took four ensembles: `relayout` had copied the formula for each shi
 written with assignments kept a deep halo and an array for each step beyond the deepest halo, because the chain was cut at
 the assigned value and not at the assignment. It now takes 1.03 shards for up to 30 steps, where b86cd0c took 2.0 to 3.1.
 
+So we then planned ten kinds of time-stepping loop, for 5, 12 and 40 turns, and looked for any figure that grew with the
+turns. Two more classes showed. A running total was one formula at the end of the batch, so it held every turn's array;
+a formula that would keep three arrays waiting for a collective is now stored. And a field that is never shifted was
+widened through every cut of the chain, so each stage computed it again from the start; a value that two stretches of the
+chain read is now fetched. Peaks in shards for 40 turns, in dry runs on 4x8 with three fields held:
+
+| Loop | b86cd0c | Now |
+|---|---|---|
+| Leapfrog; Runge-Kutta; Adams-Bashforth | 5.3; 4.4; 6.4 | 3.4; 3.3; 4.4 |
+| Shallow water | 7.4 | 5.4 |
+| With a running total and maximum | 44.2 | 3.4 |
+| Normalised each turn, with a total | 44.2 | 4.0 |
+| Two fields updated in place through slices | 44.9 | 8.1 |
+
 **Still weak.** A stencil written with `pad` takes 2 shards, and one written with `diff` and `prepend` takes 3, as at
 b86cd0c: their results are cut one row away from their operands. More room can still make a program fail, in two ways that we know. Which values are roots depends on the limit, and of 92
 sweeps of it, two (with chunks of 32 MB) were refused at 128 MiB though they ran at 96. With `spill=False`, an array that was stored because there

@@ -1,5 +1,7 @@
 """Which values are stored, and which are computed by their readers."""
 
+import pytest
+
 import skerry as sk
 from skerry.driver.passes import schedule
 from skerry.plan.stages import Stage
@@ -29,3 +31,14 @@ def test_a_scan_across_a_files_order_is_computed_once(tmp_path):
         sk.to_zarr(sk.cumulative_sum(x - 15, axis=0) / 7, tmp_path / "out", chunks=(10, 90, 360))
     lazy = [x for each in seen for x in steps(each, Stage) if x.lazy]
     assert not any(member.step.name == "scan" for x in lazy for member in x.members)
+
+
+@pytest.mark.parametrize("is_normalised", [False, True])
+def test_a_total_over_the_turns_of_a_loop_does_not_hold_every_turn(dry, is_normalised):
+    x, total = stored(dry), stored(dry)
+    with dry._program.lock:
+        for _ in range(40):
+            x = x + 0.1 * (sk.roll(x, 1, 0) + sk.roll(x, -1, 0) - 2 * x)
+            x = x / x.max() if is_normalised else x
+            total = total + x
+        assert planned(dry, x, total).peak < 3 * SHARD

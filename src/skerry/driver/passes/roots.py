@@ -40,7 +40,11 @@ class Groups(NamedTuple):
 def group(terms: Sequence[Term], batch: Batch) -> Groups:
     forced = _piled_up(terms)
     while True:
-        groups = _groups(terms, _Roots(terms, batch, forced).roots, batch.fuse)
+        roots = _Roots(terms, batch, forced).roots
+        if totals := _running_totals(terms, roots) - forced:
+            forced |= totals
+            continue
+        groups = _groups(terms, roots, batch.fuse)
         more = {x for root, own in groups.stored.items() for x in _to_store(root, own, batch)}
         for term, own in groups.lazy.items():
             is_suited = _suits_readers(term, own, batch)
@@ -65,6 +69,27 @@ def _piled_up(terms: Sequence[Term]) -> set[Term]:
             else:
                 piles[term] = min(shown, term.elements) if len(below) == 1 else shown, patches
     return too_high
+
+
+def _running_totals(terms: Sequence[Term], roots: set[Term]) -> set[Term]:
+    """Formulas that would keep several arrays waiting for a later collective. A sum over the turns
+    of a loop would otherwise be one formula at the end, which holds every turn's array."""
+    phases: dict[Term, int] = {}  # the collectives that come before each term
+    for term in terms:
+        is_collective = not term.is_staged and bool(term.step.moved)
+        phases[term] = max([0, *(phases[x] for x in term.operands)]) + is_collective
+    totals, beneath = set[Term](), dict[Term, set[Term]]()
+    for term in (x for x in terms if x.is_staged and x not in roots):
+        large = [x for x in term.data if not (term.dwarfs(x) or x.is_output)]
+        large = [x for x in large if not (x.kind is Kind.HELD and x.live)]
+        arrays = set[Term]().union(*(beneath.get(x, [x]) for x in large))
+        can_be_stored = term.kind is Kind.KERNEL and not term.rematerialised
+        waits = can_be_stored and any(phases[x] > phases[term] for x in term.readers if x.is_staged)
+        if waits and len(arrays) > _FEW_ARRAYS:
+            totals.add(term)
+        else:
+            beneath[term] = arrays
+    return totals
 
 
 def _to_store(root: Term, group: Group, batch: Batch) -> list[Term]:
