@@ -79,8 +79,8 @@ def test_a_file_is_explained_without_being_read(mesh, tmp_path):
     sk.to_zarr(sk.asarray(DATA), tmp_path / "data.zarr")
     x = sk.open_zarr(tmp_path / "data.zarr")
     issued = mesh._program.next_name
-    found = sk.explain(lambda: (x[1:] ** 2).sum(), show=False)
-    assert mesh._program.next_name == issued and found.bytes_moved
+    found = sk.explain(lambda: (x[1:] - x[:-1]) ** 2, show=False)
+    assert mesh._program.next_name == issued and found.bytes_moved and found.bytes_read
     np.testing.assert_array_equal(x, DATA)
 
 
