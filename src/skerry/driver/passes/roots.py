@@ -203,18 +203,22 @@ class _Roots:
         if term.kind is not Kind.VIEW:
             return False
         if reading is Reading.EDGES:
-            if any(x.dwarfs(term) and not x.is_output for x in computed if x.step.produces):
-                return False  # it is a selection, and far smaller than what it is taken from
-            is_assignment = term.exchange and term.exchange.onto and not term.rematerialised
-            if is_assignment and any(x.rematerialised for x in computed):
-                return False  # it ends a deep halo's chain, which every later reader would repeat
-            self._forced.update(x for x in computed if not (x.rematerialised and is_once))
-            return True
+            return self._shows_edges(term, computed, is_once)
         base = term.base
         if base.is_staged and not base.step.uniform:
             if base is term or (base.dwarfs(term) and not base.is_output):
                 return False
             self._forced.add(base)
+        return True
+
+    def _shows_edges(self, view: Term, computed: list[Term], is_once: bool) -> bool:
+        """Whether a halo can be taken through a view, from the `computed` values beneath it."""
+        if any(x.dwarfs(view) and not x.is_output for x in computed if x.step.produces):
+            return False  # it is a selection, and far smaller than what it is taken from
+        is_assignment = view.exchange and view.exchange.onto and not view.rematerialised
+        if is_assignment and any(x.rematerialised for x in computed):
+            return False  # it ends a deep halo's chain, which every later reader would repeat
+        self._forced.update(x for x in computed if not (x.rematerialised and is_once))
         return True
 
 
