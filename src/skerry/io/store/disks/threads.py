@@ -1,5 +1,6 @@
 """Making calls on threads that can be left behind, since a call to a stuck disk never returns."""
 
+import contextvars
 import queue
 import threading
 from collections import deque
@@ -46,7 +47,9 @@ def in_parallel(
                 done.put((index, error))
 
     for _ in range(min(threads, len(results))):
-        threading.Thread(target=work, name="skerry-store", daemon=True).start()
+        # A save computes on these threads, and the context has NumPy's settings for errors.
+        run = contextvars.copy_context().run
+        threading.Thread(target=run, args=[work], name="skerry-store", daemon=True).start()
     try:
         left, ticker = len(results), Ticker()
         while left:

@@ -1,0 +1,10 @@
+"""The threads on which a save computes and sends its chunks."""
+
+import numpy as np
+
+from skerry.io.store.disks.threads import in_parallel
+
+
+def test_calls_keep_the_callers_settings_for_floating_point_errors():
+    with np.errstate(all="ignore"):
+        assert in_parallel(lambda _: np.geterr(), range(3)) == [np.geterr()] * 3
