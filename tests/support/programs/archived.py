@@ -33,6 +33,7 @@ from tests.support.programs.writing import (
 )
 
 _EXACT = 2**24  # the product of two such numbers is exact, and so is the sum of any array of them
+_LARGEST_CHUNK = 300_000  # decoding a larger one could pass a limit by more than is allowed
 _LIMITS = (0.1, 0.6, 1.2, 1.7, 2.2, 2.7, 3.3, 4.5)  # in shards of the first array
 
 
@@ -337,4 +338,7 @@ def _chunks(seed: int, shape: tuple[int, ...]) -> tuple[int, ...]:
     cuts = [rng.choice([1, 1, 2, 3]) for _ in shape]
     if shape:
         cuts[rng.randrange(len(shape))] = rng.choice([1, 4, 7])
-    return tuple(max(1, -(-n // k)) for n, k in zip(shape, cuts, strict=True))
+    chunks = [max(1, -(-n // k)) for n, k in zip(shape, cuts, strict=True)]
+    while math.prod(chunks) > _LARGEST_CHUNK:
+        chunks[chunks.index(max(chunks))] //= 2
+    return tuple(chunks)
