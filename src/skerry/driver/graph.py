@@ -169,6 +169,9 @@ class Graph:
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
         self.pending.pop(node, None)
+        # A step on its way from the file may have been stored by itself, and checkpointed then.
+        if node.rereadable and any(x.is_cut for x in ancestors([node], lambda _: False)):
+            node.rereadable = False
         if node.step.borrows:
             return
         self.released += node.operands
