@@ -53,7 +53,9 @@ chain read is now fetched. Peaks in shards for 40 turns, in dry runs on 4x8 with
 | Normalised each turn, with a total | 44.2 | 4.0 |
 | Two fields updated in place through slices | 44.9 | 8.1 |
 
-**Still weak.** A stencil written with `pad` takes 2 shards, and one written with `diff` and `prepend` takes 3, as at
+**Still weak.** A total over turns still holds every turn's array if the turns do not depend on each other, or if each is a
+product that moves its operand in panels: 32 shards for 30 turns, as at b86cd0c. Two buffers that are assigned to in turn take
+5.5 shards where they took 4.1. A stencil written with `pad` takes 2 shards, and one written with `diff` and `prepend` takes 3, as at
 b86cd0c: their results are cut one row away from their operands. More room can still make a program fail, in two ways that we know. Which values are roots depends on the limit, and of 92
 sweeps of it, two (with chunks of 32 MB) were refused at 128 MiB though they ran at 96. With `spill=False`, an array that was stored because there
 was room cannot be given up later unless it comes straight from a file or the store, so a reader found a program that runs

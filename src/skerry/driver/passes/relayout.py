@@ -7,7 +7,8 @@ the formula's operands are small, or have just come from the wanted layout, it i
 
 from collections.abc import Sequence
 
-from skerry.driver.passes.terms import Kind, Term
+from skerry.driver.passes.halos import is_thin
+from skerry.driver.passes.terms import Term
 from skerry.layout import Dim, Layout, Spec
 from skerry.plan.exchange import Exchange
 from skerry.plan.maps import Along
@@ -22,7 +23,7 @@ def avoid_moves(terms: Sequence[Term], policy: Policy) -> bool:
     """Edit the terms in place, and say whether any changed. They must then be put in order."""
     is_changed = False
     for term in terms:
-        if term.kind is Kind.VIEW:  # it moves only a halo, and one deep halo serves many such
+        if is_thin(term):  # one deep halo serves many such moves
             continue
         if not _is_move(term) or term.nbytes <= policy.floor or not _is_formula(term.operands[0]):
             continue

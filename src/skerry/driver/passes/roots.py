@@ -198,6 +198,8 @@ class _Roots:
         is_once = not (reader.exchange and reader.exchange.panel)
         takes_boxes = is_once and (reading is Reading.EDGES or SlabExchange.suits(reader.step))
         computed = _beneath(term)
+        if reading is Reading.EDGES and _ends_a_chain(term, computed):
+            return False
         if takes_boxes and computed and all(x.rematerialised for x in computed):
             return True
         if term.kind is not Kind.VIEW:
@@ -215,11 +217,15 @@ class _Roots:
         """Whether a halo can be taken through a view, from the `computed` values beneath it."""
         if any(x.dwarfs(view) and not x.is_output for x in computed if x.step.produces):
             return False  # it is a selection, and far smaller than what it is taken from
-        is_assignment = view.exchange and view.exchange.onto and not view.rematerialised
-        if is_assignment and any(x.rematerialised for x in computed):
-            return False  # it ends a deep halo's chain, which every later reader would repeat
         self._forced.update(x for x in computed if not (x.rematerialised and is_once))
         return True
+
+
+def _ends_a_chain(view: Term, computed: list[Term]) -> bool:
+    """Whether it is the assignment at a cut in a chain of halos. Unless it is stored, every later
+    reader would compute the chain again."""
+    is_assignment = view.exchange is not None and view.exchange.onto and not view.rematerialised
+    return is_assignment and any(x.rematerialised for x in computed)
 
 
 def _beneath(view: Term) -> list[Term]:
