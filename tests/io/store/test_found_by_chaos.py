@@ -385,3 +385,16 @@ def test_a_death_during_a_stuck_commit_is_reported_in_time(tmp_path, monkeypatch
         with pytest.raises(sk.MeshError, match=r"rank 0 .* was killed"):
             sk.save(sk.zeros(3), "x")
         assert time.monotonic() - killed[0] < 30
+
+
+def test_a_lease_that_a_saver_left_after_its_commit_is_removed(tmp_path):
+    data = field((300, 300))
+    with sk.Mesh(3, machines=3, store=tmp_path):
+        sk.save(sk.asarray(data), "x")
+    version = next(tmp_path.glob("*/versions/*"))
+    (lease := version.parents[1] / "leases" / version.name).touch()
+    os.utime(lease, (1e9, 1e9))
+    main(["store", "repair", str(tmp_path)])
+    assert not lease.exists() and any(version.iterdir())
+    with sk.Mesh(3, machines=3, store=tmp_path):
+        assert same_bits(sk.load("x"), data)

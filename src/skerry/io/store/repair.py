@@ -79,6 +79,16 @@ def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
                 has_drafts |= bool(others)
                 continue
             catalog.collect(key, found, held)
+    # A saver that died just after its commit has left a lease on a version that stays.
+    current = {version_folder(k, x["record"]["version"]) for k, x in entries.items() if x["record"]}
+    fleet.each(
+        [
+            (disk, "drop", folder, True)
+            for disk, folders in held.items()
+            for folder, age in folders.items()
+            if folder in current and abandoned_after < age < math.inf
+        ]
+    )
     return has_drafts
 
 
