@@ -34,7 +34,12 @@ It is still tried first, for two reasons that are expectations and not measureme
 tail, and was 173 s for one cycle at 512 machines, while a successor's does not; and a worker that crashed is repeated beside its own disk.
 If a run at 512 machines does not bear that out, delete it. The restart stays in any case, for all that a successor cannot repeat.
 
-1.25 would leave 42 s. Noticing takes 16 of them, and halfway from start to save is about the eleventh of 13 cycles, whose
+**At 512 machines** the successor took the job from 283 s to 416, which is 1.47 times, with the same bits. The machine was destroyed
+154 s in, during the last cycles, so nearly all of the run was repeated. A restart was not timed there. From the undisturbed run it
+would cost about 16 s to notice, 10 to start, and most of the 148 to load and run, against the successor's 133 in all. That is an
+estimate, and a narrow margin, so the question stays open.
+
+At 64 machines, 1.25 would leave 42 s. Noticing takes 16 of them, and halfway from start to save is about the eleventh of 13 cycles, whose
 arithmetic alone takes about 30. So no design that repeats the work on one machine can meet it. Checkpoints cannot
 either, since one takes 67 s. What might is to start the spare on the first suspicion, and to share the replay among
 the idle survivors, who have no memory left for it here. The cost of the logs, 1.5 GB a worker, was not measured on its own.

@@ -33,6 +33,12 @@ The save is two fifths of the job. The median rank writes for 47 s, and the slow
 a machine's rate had a correlation of 0.78 between two trials with the same peer, and of 0.12 with another. But with stripes the
 slowest savers were as slow as before, and were mostly machines that also computed slowly. Stripes also leave a rank only one home.
 
+## At 3 TB
+
+The job took 283 s on 512 machines, against 797 before and 156 on 64. The median rank read for 14 s and the slowest for 27.
+Moving the ranks took 8 s. The rest is where it was: the median rank waited for 79 s and computed for 42, and the save took
+118 s where the slowest bare link would need 89. That run still had the stripes. [The scaling page](../docs/scaling.md#the-main-job-at-3-tb) has it all.
+
 ## Not built
 
 - **Overlapping the load with the first stage, and the save with the last.** A stage takes about 2 s of 156, which is the most that either could gain.

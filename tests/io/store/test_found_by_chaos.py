@@ -388,7 +388,7 @@ def test_a_death_during_a_stuck_commit_is_reported_in_time(tmp_path, monkeypatch
 
 
 def test_a_lease_that_a_saver_left_after_its_commit_is_removed(tmp_path):
-    data = field((300, 300))
+    data = field(0)
     with sk.Mesh(3, machines=3, store=tmp_path):
         sk.save(sk.asarray(data), "x")
     version = next(tmp_path.glob("*/versions/*"))
