@@ -106,5 +106,6 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Reading the driver](reading-the-driver.md)
 - [Reading the stages](reading-the-stages.md)
 - [A third reading: NumPy's functions](reading-the-functions.md)
+- [Readings of the new scheduler and the compiler](reading-the-new-core.md)
 - [A reading of files, xarray and linear algebra](reading-files-and-algebra.md)
 - [Readings of the writers and the store](readings-of-writers-and-store.md)
