@@ -88,6 +88,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 
 ## Measurements
 
+- [Whole analyses, before and after the new scheduler](general-speed.md)
 - [What broke with size](scale.md). The figures are from before stages.
 - [The three analyses against Dask](analyses.md)
 - [The speed targets, side by side](speed-targets.md). The figures are from before stages.
