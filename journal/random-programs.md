@@ -39,3 +39,60 @@ comes from the plan's operands, and not from its steps alone.
 
 All are mended. But the fault campaigns, which draw the same programs, then met a wrong `isin` that these
 runs had not shown, as NumPy shares the mistake ([chaos.md](chaos.md)).
+
+## Programs over files: `--archived`
+
+The worst bugs of b86cd0c were found by reading the code, and fresh random programs had missed them.
+Their arrays were small, came from the driver, and were read after every rounded line, which left little pending.
+`archived.py` draws planes picked by integers, dimensions of length 1, indices that are views or come from
+files, Zarr and the store as sources and as targets, and writes, deletions, waits and reads between them.
+Half its programs have arrays of 10 to 50 tiles at the default thresholds. The data are small whole numbers, so NumPy can
+run a whole program alone. Each is then run unfused, and four times fused for the same bits: with ample memory, and under
+three of eight limits from 0.1 to 4.5 shards. One fused run in 50 loses a worker. A refusal counts as a failure.
+
+**Against b86cd0c.** Of about 300 programs, 20 failed, and two of those were refusals. We matched each to a known bug by
+its shrunk form and its symptom, and did not put the bugs back one at a time. All 21 seeds (with the last row's) pass at 9516872.
+
+| Bug | Seeds |
+|---|---|
+| A wrong assignment or `add.at` through a view of an index | 9500011, 9500087, 9500091, 9600098 |
+| A broadcast or sliced index raises "not contiguous" | 9600064, 9600070 |
+| A later write to a loaded index changes an earlier assignment | 9500084 |
+| The sign of `fmax` of zeros depends on what is read | 9500120, 9500143 |
+| So does the sign of a NaN from a file | 9500036 |
+| A halo widens a plane picked from a split dimension | 9800595 |
+
+The halo's bug is still a narrow target. We ran only those programs that join parts of a plane, 815 of about 8,000, and one failed.
+No program here can catch the bugs with dates, failed writes, Ctrl-C, `explain` or a swapped store.
+None was seen to catch the wrong gather by a transposed index, or the planner's `IndexError`.
+
+**Runs.** They were short, and are far from the 100,000 that we want after a rewrite.
+
+| Commit | Kind | Seeds | Programs | Failed |
+|---|---|---|---|---|
+| 9bc12c5, with a draft of the first cure below | Archived | From 9,100,000, in five runs 10,000 apart | 325 | 1 lost array, 5 refusals |
+| 9516872 | Archived | From 9,300,000, in six runs 10,000 apart | 1,383, on six mesh shapes | 3 refusals |
+| 9516872 | Staged | From 8,200,000 | 250 | 0 |
+| 05c1d80 | General | From 8,300,000 | 1,000 | 0 |
+| 05c1d80 | Archived | From 9,400,000 | 625 | 2 refusals |
+
+None gave a wrong value. The 1,383 reached 29 of the 54 rules: alignment, arrangement, assignment, batched, bounds_check, broadcast,
+concatenation, counting, creation, elementwise, gather, line_scan, margin, product, readable, rearrange, redistribution, reduction,
+reshape, resolution, rolling, scan, scatter, selection, slicing, sort, transpose, window_reduction and window_view.
+
+**Found and mended.**
+
+- A chunk of over a quarter of the limit was read in tiles of one element, so opening 3 MB took 14 s.
+- Seed 9140002 lost an array without any fault. A file is read, and then redistributed. Under a limit the read was stored alone, and a
+  save checkpointed it, which cuts its lineage. The result was later dropped as something that could be read again. It is now kept.
+- A save computes on the store's threads, which lacked NumPy's settings for errors, so workers printed warnings.
+
+**Found and not mended.**
+
+- An operation's buffers may pass a limit by only 24 MiB, as [the documents say](../docs/memory.md#spill). The first five refusals were of that kind, so chunks
+  now have at most 300,000 elements. The next three (9330104, 9330114 and 9350166) all open a file of about 10 MB with a `Replicate()` under a limit
+  of under 3 MiB. In the second, the exchange counts 23 MB of buffers beside the read's 9.5. That is within the letter of the documents, but
+  b86cd0c ran it, so the campaign goes on reporting such refusals.
+- Seed 9400200 is refused a load that needs 32 MiB under a limit of 211 KiB. Seed 9400542, on 1x4, is refused an assignment by an index from a
+  file, and told that it needs 17.8 MiB under a limit of 3. That is within the 24 MiB, so the documents do not excuse it. Neither cause is known.
+- Once, a worker printed an ignored `AttributeError` from `Scratch.__del__`. Our guess is a signal within `__init__`, after a kill.
