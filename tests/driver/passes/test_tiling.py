@@ -1,8 +1,10 @@
 """Tiles, and what can be written in place."""
 
+import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.api.functions.reducing import reduce_by_group
 from skerry.plan.stages import Stage
 from tests.driver.passes.support import SHARD, archive, planned, steps, stored, watching
 
@@ -29,3 +31,12 @@ def test_chunks_too_large_for_the_limit_do_not_make_tiles_of_one_element(tmp_pat
     with sk.Mesh(2, dry_run=True, memory_limit="500 MiB") as mesh, watching(mesh) as schedules:
         archive(tmp_path, (2**30,), (2**24,)).sum().persist()
     assert min(steps(schedules[0], Stage)[0].extents) >= 1024
+
+
+def test_a_group_by_takes_tiles_as_large_with_many_groups_as_with_few(dry, tmp_path):
+    def tile(count):
+        x, codes = archive(tmp_path, (3600, 400, 500), (30, 400, 500)), np.arange(3600) % count
+        stages = steps(planned(dry, reduce_by_group("sum", x, codes, count, 0)), Stage)
+        return max(stages, key=lambda stage: stage.decoded).extents
+
+    assert tile(2) == tile(12)

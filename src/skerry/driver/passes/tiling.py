@@ -133,6 +133,8 @@ class _Nest:
                     relations = term.map.operands[0].relations
                     extra = {x.dims[0]: x.extra for x in relations if type(x) is Along and x.dims}
                     box = tuple(intervals.extended(x, extra.get(d, 0)) for d, x in enumerate(box))
+                if term.is_reduction:  # its tiles are sized by their terms, and not by its groups
+                    box = tuple(() if d in term.map.whole else x for d, x in enumerate(box))
                 weight = _COSTLY_STEP if step.costly and not step.is_file else _STEP
                 work[box] = work.get(box, 0) + weight
         return work
