@@ -170,3 +170,20 @@ def test_a_neighbour_whose_name_is_not_text_upsets_no_agent(tmp_path):
     (program := tmp_path / os.fsdecode(b"odd\xff")).symlink_to(shutil.which("cat"))
     with subprocess.Popen([program], stdin=subprocess.PIPE) as neighbour:
         assert neighbour.pid in ProcessTree().descendants(os.getpid())
+
+
+def test_ctrl_c_within_a_weak_references_callback_is_not_lost(tmp_path):
+    text = """
+import signal, time, weakref
+signal.signal(signal.SIGINT, signal.default_int_handler)
+with sk.Mesh(2):
+    try:
+        thing = {2}
+        watched = weakref.ref(thing, lambda _: signal.raise_signal(signal.SIGINT))
+        del thing
+        time.sleep(20)
+    except KeyboardInterrupt:
+        print("interrupted")
+"""
+    with script(tmp_path, text) as driver:
+        assert driver.stdout.readline() == "interrupted\n"

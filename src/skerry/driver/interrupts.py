@@ -4,6 +4,7 @@ Python runs a handler in the main thread, between any two steps of whatever that
 """
 
 import contextlib
+import functools
 import inspect
 import signal
 import sys
@@ -48,6 +49,23 @@ def held_back() -> Iterator[None]:
         with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
             for number in reversed(dict.fromkeys(arrived)):
                 stack.callback(signal.raise_signal, number)
+
+
+@functools.cache
+def raise_lost_interrupts() -> None:
+    """Python only prints a `KeyboardInterrupt` that it raises within a weak reference's callback or
+    a finaliser. A loop over arrays runs many of those, so from now on it is raised again."""
+    earlier = sys.unraisablehook
+
+    def hook(details: "sys.UnraisableHookArgs") -> None:
+        if details.exc_type is KeyboardInterrupt:  # not at once, or this hook would swallow it too
+            threading.Timer(
+                0.01, signal.pthread_kill, [threading.get_ident(), signal.SIGINT]
+            ).start()
+        else:
+            earlier(details)
+
+    sys.unraisablehook = hook
 
 
 def refuse_handlers() -> None:

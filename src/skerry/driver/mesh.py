@@ -20,7 +20,7 @@ import numpy as np
 from skerry.cluster import allowance
 from skerry.cluster.launchers import Resources, choose_launcher, default_lease, job_script
 from skerry.cluster.session import Session
-from skerry.driver import current, hooks, progress, sites
+from skerry.driver import current, hooks, interrupts, progress, sites
 from skerry.driver.cells import cells
 from skerry.driver.data import saving
 from skerry.driver.forms.meshes import mesh_html, mesh_text
@@ -199,6 +199,7 @@ class Mesh:
         program.cancel = self._supervisor.cancel
         threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
         atexit.register(self.close)
+        interrupts.raise_lost_interrupts()
         current.opened(self)
         cells.opened(self)
         if store:
