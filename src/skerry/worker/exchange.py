@@ -14,7 +14,7 @@ from skerry.plan.exchange import Exchange
 from skerry.plan.stages import SlabExchange
 from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
-from skerry.worker.lazy import Local, read, writable
+from skerry.worker.lazy import Lazy, Local, read, writable
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
 from skerry.worker.send_ahead import AHEAD, SendAhead
@@ -154,7 +154,7 @@ class Exchanger:
                 if into.flags.c_contiguous:
                     memory.populate(into)
             if piece.peer == self._rank:
-                data = self._chunk(piece.source.of(shards[piece.operand]), index)
+                data = self._to_send(piece.source, shards[piece.operand], index)
                 if piece.term and number in self._folded_into:
                     data = [memory.usage.count(part.copy()) for part in data]
             else:
@@ -195,6 +195,8 @@ class Exchanger:
                 yield peer, self._to_send(window, shard, index)
 
     def _to_send(self, window: pieces.Window, shard: Any, index: int) -> list[np.ndarray]:
+        if isinstance(shard, Lazy) and self._step.rounds.slices > 1:  # compute only this chunk
+            return [window.part(box).of(shard) for box in self._boxes(window.shape, index)]
         return self._chunk(window.of(shard), index)
 
     def _chunk(self, view: np.ndarray, index: int) -> list[np.ndarray]:

@@ -40,6 +40,15 @@ class Window:
         part = Window([*self.sides[:d], side, *self.sides[d + 1 :]])
         return part, slice(rows.start, rows.start + len(rows))
 
+    def part(self, box: Box) -> "Window":
+        """What a box of it shows, if it has no gaps. The box may leave out the last sides."""
+        sides = list(self.sides)
+        for d, side in enumerate(box):
+            start, (step,), (n,) = sides[d]
+            shown = range(start, start + step * n, step)[side]
+            sides[d] = shown.start, (step,), (len(shown),)
+        return Window(sides)
+
     def of(self, shard: Local) -> np.ndarray:
         if isinstance(shard, Lazy):  # then the window has no gaps
             sides = [(start, step, n) for start, (step,), (n,) in self.sides]

@@ -225,3 +225,18 @@ def test_the_corner_of_a_halo_does_not_hold_all_of_a_file(tmp_path):
             data = data + np.roll(data, 1, axis=1) + np.roll(data, 1, axis=2)
         assert (x.max(axis=(1, 2)).to_numpy() == data.max(axis=(1, 2))).all()
         assert mesh.stats().peak_bytes <= (32 + 24) * MiB
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_wide_halo_of_an_array_that_is_not_stored_is_computed_a_round_at_a_time(order):
+    shape = 730, 200, 300
+    with sk.Mesh(2, memory_limit="48 MiB", spill=False) as mesh:
+        float(sk.sum(sk.arange(2.0**20) * 2))  # the compiler is not array memory
+        before = status(mesh, "VmRSS")
+        x = sk.random.default_rng(0).random(shape, dtype="f4")
+        got = (np.roll(x[:, ::order], 150, 0)[:, :, ::order] * 2).max(1).to_numpy()
+        assert status(mesh, "VmHWM") - before <= (48 + 12) * MiB
+    with sk.Mesh(2):
+        data = sk.random.default_rng(0).random(shape, dtype="f4").to_numpy()
+    want = np.roll(data[:, ::order], 150, 0)[:, :, ::order] * 2
+    np.testing.assert_array_equal(got, want.max(1))
