@@ -74,6 +74,21 @@ bottleneck and zarrs. `dask-array` was not tried.
 **All six are slower than at b86cd0c, and the four that were compared miss their aims.** Each read its input once and spilled nothing.
 The answers of the last two were not checked in these runs.
 
+### After a fix to the tiles
+
+The group-bys and weighted means above were slow because a reduction's tile was sized by its terms *times its groups*, so a resample took tiles
+of a few thousand elements, each with a call from Python. With that fixed, on a busy machine, a resample of 1 GiB went from 7.7 s to 1.4,
+and `regional_means` from 19 to 5.0, where b86cd0c took 2.8 and 4.3. On a quiet machine, alternating with b86cd0c three times (`--settings 0`,
+so with no check against Dask; it was slower for both commits than the machine above):
+
+| | b86cd0c | Now |
+|---|---|---|
+| resample | 2.45, 2.38, 2.53 | 2.27, 2.48, 2.42 |
+| anomaly | 5.23, 5.32, 5.42 | 5.19, 5.57, 5.37 |
+| climatology | 2.76, 2.89, 2.86 | 2.69, 2.83, 2.72 |
+
+So those three are level with b86cd0c, and no better. The other rows were not measured again.
+
 ## Transfers
 
 `python benchmarks/transfers.py`, at 06aa979, as shares of a plain copy's 7,600 MB/s. The aim was a half.

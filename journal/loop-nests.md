@@ -31,6 +31,9 @@ sizes are those of b86cd0c.
 | medium | 2.80 | 4.27 | 3.52 | 3.34 | 3.28 | 2.71 |
 | small | 0.34 | 1.14 | 0.66 | 1.12 | 0.97 | 0.55 |
 
+After the scheduler's later fixes, alternating three times with a new seed, "medium" took 3.45 to 3.52 s on a first run and 2.65 to 2.68 warm,
+against 4.19 to 4.77 and 3.25 to 3.84 at b86cd0c, with the same checksum. Its real peak was 2.44 ensembles against 2.45, so the aim of 2.3 is missed.
+
 Two workers with 32x8x540x540 between them took 4.14 s warm with one core each, and 2.47 with two: 1.68 times the speed,
 as the median of three (1.50 to 1.75). A first run gave 1.71.
 
