@@ -87,3 +87,35 @@ second lost machine of a job that had loaded anything. We infer that its loads s
 **A gap in the new harness.** A trial at `41c44da` (`--lanes files mending --faults 40`, seed 331827, 42 faults) gave two reports. One was that
 nobody had looked at a target, whose driver was killed just after the write. The lane now looks at those too. The other was
 that so short a run had never drawn `release`.
+
+**A lease that stayed for good.** The short campaign once left a lease's empty file in the store. Repair never removed the lease of a
+current version, as a hand-made one showed. That this was the cause is inferred, as the record was gone. `1679729` fixes it.
+
+## The campaigns
+
+All ran on one computer, with new seeds, and none was run again. Each is `python -m tests.chaos.campaign --lanes ... --faults N`.
+
+| Commit | Lanes | N | Seed | Struck | Violations |
+|---|---|---|---|---|---|
+| `e064086`, a trial, before the branch was rebased | `slurm local` | 60 | 147998 | 62 | 0 |
+| `05c1d80` | `local local local local files files mending mpi s3 cluster cluster-mending cluster-mpi slurm` | 300 | 192759 | 315 | 0 |
+| `f8f3867`, after the last change | `local local local files files mending` | 50 | 872150 | 58 | 0 |
+
+The large one had 16 cores, and the computer's load reached 188. Of its faults, 69 fell on top of another, and 5 more missed.
+Every driver was told within 22.5 s, the last worker ended after 24.6 s, and the longest of 14,990 calls took 52 s.
+
+| What | Count |
+|---|---|
+| `save`, `update`; `load`, `hold`, `select` | 1,278 and 286; 4,888, 361 and 490 |
+| Random programs, small and big; main jobs | 1,445 and 224; 61 |
+| `advance`, `step`, `partials`, `too_big`, `redistribution` | 1,254, 1,042, 381, 221 and 62 |
+| `open`, `settle`, `release`, `close`, `give_up`; each of `recover`, `read` and `review` | 71, 119, 38, 44 and 2; 88 |
+| Writes that returned; that refused a damaged source | 1,126; 519 |
+| Writes that a fault struck: recovered, Ctrl-C, `MeshError`, driver killed | 38, 18, 13 and 5 |
+| Calls that recovered unasked; mendings begun, and finished | 277; 23 and 7 |
+| Errors that the checker accepts: `NotSavedError`, Ctrl-C, `MeshError`, `StoreError` | 261, 206, 183 and 164 |
+| Excuses: a transform's workspace; a write cut short when already whole | 0; 0 |
+
+**The aim was missed.** It was 1,500 faults on one computer after the last change, and 60 on 16 real machines. Three changes to the library came after
+the large campaign, and only the 58 faults came after those. That campaign had 2,637 calls, 437 finished writes or refusals of a damaged source,
+6 mendings of which 1 finished, and no excuse. None of these ran on real machines.
