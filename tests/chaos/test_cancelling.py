@@ -272,3 +272,25 @@ def test_a_local_map_is_never_given_blanks(tmp_path):
         gate.touch()
         assert (x.to_numpy() == DATA + 1).all()
         assert mesh.workers == workers and not (tmp_path / "blank").exists()
+
+
+def test_cancelling_work_on_an_array_larger_than_the_machine_keeps_the_workers(tmp_path):
+    """The late rank never makes that array, but must still take its part in the halo."""
+
+    def late_on_one_rank(block):
+        if block.size and block.flat[0] == 7:
+            time.sleep(1)  # so that the other rank is in the halo
+            (tmp_path / "reached").touch()
+            time.sleep(2)
+        return block
+
+    with sk.Mesh((2,)) as mesh:
+        kept = sk.asarray(np.arange(1e6) + 7)
+        mesh.wait()
+        workers = mesh.workers
+        with cut_short(tmp_path):
+            u = sk.apply_gufunc(late_on_one_rank, "()->()", kept, output_dtypes=float)[:, None]
+            float(np.diff(sk.random.default_rng(0).random((10**6, 10**5)) * u, axis=0).max())
+        del u
+        assert float(kept[0]) == 7 and mesh.workers == workers
+        assert mesh.stats().peak_bytes < 2**30

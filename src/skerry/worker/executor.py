@@ -2,6 +2,7 @@
 
 import gc
 import math
+import mmap
 import pickle
 import zlib
 from collections import defaultdict
@@ -25,6 +26,7 @@ from skerry.worker.spill import pages_of, spill
 from skerry.worker.stages.running import Handler, StageRunner
 from skerry.worker.timeline import timed
 
+_NO_RESERVE = 0x4000  # Linux's MAP_NORESERVE, which Python names only from 3.13
 _SITE, _PROGRESS, _LEFT = int(Slot.SITE), int(Slot.PROGRESS), int(Slot.LEFT)
 _ENTERED, _ALONE = int(Slot.ENTERED), int(Slot.ALONE)
 
@@ -272,7 +274,18 @@ class Executor:
     def _blanks(self, step: Step) -> list[Any]:
         """Stand-ins, so that this rank keeps its place in later collectives."""
         rank = self._worker.rank
-        return [_kept(np.zeros(x.layout.local_shape(rank), x.dtype)) for x in step.results]
+        return [_zeros(x.layout.local_shape(rank), x.dtype) for x in step.results]
+
+
+def _zeros(shape: tuple[int, ...], dtype: np.dtype) -> Any:
+    """A lazy or spilled result may be larger than the machine. Its zeros then take no memory."""
+    try:
+        return _kept(np.zeros(shape, dtype))
+    except MemoryError:
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _NO_RESERVE
+        zeros = np.ndarray(shape, dtype, mmap.mmap(-1, math.prod(shape) * dtype.itemsize, flags))
+        zeros.flags.writeable = False
+        return zeros
 
 
 def _kept(result: Local) -> Any:
