@@ -99,7 +99,8 @@ All ran on one computer, with new seeds, and none was run again. Each is `python
 |---|---|---|---|---|---|
 | `e064086`, a trial, before the branch was rebased | `slurm local` | 60 | 147998 | 62 | 0 |
 | `05c1d80` | `local local local local files files mending mpi s3 cluster cluster-mending cluster-mpi slurm` | 300 | 192759 | 315 | 0 |
-| `f8f3867`, after the last change | `local local local files files mending` | 50 | 872150 | 58 | 0 |
+| `f8f3867` | `local local local files files mending` | 50 | 872150 | 58 | 0 |
+| `45db857`, after the last change, and run by its author | the same | 40 | 530917 | 47 | 0 |
 
 The large one had 16 cores, and the computer's load reached 188. Of its faults, 69 fell on top of another, and 5 more missed.
 Every driver was told within 22.5 s, the last worker ended after 24.6 s, and the longest of 14,990 calls took 52 s.
@@ -116,6 +117,6 @@ Every driver was told within 22.5 s, the last worker ended after 24.6 s, and the
 | Errors that the checker accepts: `NotSavedError`, Ctrl-C, `MeshError`, `StoreError` | 261, 206, 183 and 164 |
 | Excuses: a transform's workspace; a write cut short when already whole | 0; 0 |
 
-**The aim was missed.** It was 1,500 faults on one computer after the last change, and 60 on 16 real machines. Three changes to the library came after
-the large campaign, and only the 58 faults came after those. That campaign had 2,637 calls, 437 finished writes or refusals of a damaged source,
+**The aim was missed.** It was 1,500 faults on one computer after the last change, and 60 on 16 real machines. Four changes to the library came after
+the large campaign, and only the 47 faults came after them all. The campaign of 58 had 2,637 calls, 437 finished writes or refusals of a damaged source,
 6 mendings of which 1 finished, and no excuse. None of these ran on real machines.
