@@ -41,7 +41,8 @@ def test_any_file_on_one_disk(trials, tmp_path):
         @trials(10, 5_000)
         def check(rng):
             path = rng.choice(sorted(x for x in tmp_path.glob("*/*/**/*") if x.is_file()))
-            sound = path.read_bytes()
+            # A pin is an empty file, and the last trial's may be removed at any moment.
+            sound = b"" if path.parent.name == "pins" else path.read_bytes()
             name = damaged(path.name.encode(), rng).translate(None, b"/\0")[:99]
             stray = path.parents[rng.randrange(2)] / f"{name.decode(errors='surrogateescape')}~"
             rng.choice([stray.touch, stray.mkdir])()
