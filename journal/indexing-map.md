@@ -41,7 +41,7 @@ second reader defeated that with a mask of land. The first reader then defeated 
   every selection of a resample, whose plan has such a step. Above a file they now keep their maps.
 
 **Still weak.** Chunk labels come from each operation's declaration, and not from the map. A selection through a
-reshape keeps whole runs of the merged dimensions. The passes grew from 1,628 lines of code to about 2,300, though they
+reshape keeps whole runs of the merged dimensions. The passes grew from 1,628 lines of code to 2,382, though they
 were meant to shrink: they now do the work of `relayout`, rematerialisation, printing and verifying as well.
 
 **Checked by** `tests/driver/passes`, where a verifier runs after each pass, and by the rule checker, which computes pieces of
