@@ -5,18 +5,3 @@ from skerry.layout.layout import Layout, Spec
 from skerry.layout.monoids import MONOID_OF, MONOIDS
 from skerry.layout.overlap import DimMap, Segment
 from skerry.layout.placements import Partial, Placement, Replicate, Shard
-
-__all__ = [
-    "MONOIDS",
-    "MONOID_OF",
-    "Dim",
-    "DimMap",
-    "Factor",
-    "Layout",
-    "Partial",
-    "Placement",
-    "Replicate",
-    "Segment",
-    "Shard",
-    "Spec",
-]

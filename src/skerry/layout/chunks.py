@@ -125,16 +125,7 @@ def aligned(like: Layout, window: Window, grain: Sequence[int]) -> Layout:
         *((d,) * len(mesh) for d in splittable),
         *itertools.islice(every, _MOST_ASSIGNMENTS),
     ]
-    layouts = [
-        Layout(
-            mesh,
-            (
-                _snapped(own, [axis for axis, split in enumerate(jobs) if split == d], mesh)
-                for d, own in enumerate(bounds)
-            ),
-        )
-        for jobs in dict.fromkeys(assignments)
-    ]
+    layouts = [_snapped(mesh, splits, bounds) for splits in dict.fromkeys(assignments)]
     best = min(layout.largest for layout in layouts)
     return next(layout for layout in layouts if layout.largest <= _NEARLY * best)
 
@@ -176,8 +167,11 @@ def _run(first: int, step: int, count: int) -> range:
     return range(first, first + step * count, step) if count > 1 else range(first, first + 1)
 
 
-def _snapped(bounds: np.ndarray, axes: Sequence[int], mesh: tuple[int, ...]) -> Dim:
-    """Even cuts, each moved to the nearest of `bounds`."""
-    even = np.array(Dim.balanced(int(bounds[-1]), axes, mesh).cuts)
-    nearest = np.searchsorted((bounds[:-1] + bounds[1:]) / 2, even)
-    return Dim.cut(axes, bounds[nearest].tolist())
+def _snapped(mesh: tuple[int, ...], splits: Sequence[int], bounds: Sequence[np.ndarray]) -> Layout:
+    """Each mesh axis `splits` one dimension evenly, with each cut moved to the nearest bound."""
+    dims = []
+    for d, starts in enumerate(bounds):
+        even = Dim.balanced(int(starts[-1]), (a for a, s in enumerate(splits) if s == d), mesh)
+        nearest = np.searchsorted((starts[:-1] + starts[1:]) / 2, even.cuts)
+        dims.append(Dim.cut(even.axes, starts[nearest].tolist()))
+    return Layout(mesh, dims)

@@ -1,7 +1,7 @@
 """Where an array goes when nobody has said."""
 
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import lru_cache
 
 from skerry.layout.dims import Dim
@@ -38,13 +38,18 @@ def default_layout(
     return Layout(mesh, spread_dims(mesh, range(len(mesh)), shape))
 
 
-def scattered(layout: Layout, axes: Iterable[int]) -> Layout:
-    """`layout` with its partial `axes` splitting each shard further: a reduce-scatter's result."""
-    dims, axes = list(layout.dims), tuple(axes)
-    chosen = spread(layout.mesh, axes, [dim.longest for dim in dims])
+def spread_over(layout: Layout, dims: Sequence[int], axes: Iterable[int]) -> Layout:
+    """`layout` with `dims` cut further, by mesh axes that it does not use."""
+    chosen = spread(layout.mesh, axes, [layout.dims[d].longest for d in dims])
     for axis, d in sorted(chosen.items()):
-        dims[d] = nested(dims[d], axis, layout.mesh[axis])
-    return Layout(layout.mesh, dims, set(layout.partial) - set(axes), layout.monoid)
+        layout = layout.with_dim(dims[d], nested(layout.dims[dims[d]], axis, layout.mesh[axis]))
+    return layout
+
+
+def scattered(layout: Layout, axes: Collection[int]) -> Layout:
+    """`layout` with its partial `axes` splitting each shard further: a reduce-scatter's result."""
+    reduced = layout.with_partial(set(layout.partial) - set(axes))
+    return spread_over(reduced, range(len(layout.dims)), axes)
 
 
 def nested(dim: Dim, axis: int, ways: int) -> Dim:

@@ -1,7 +1,7 @@
 """A whole array's position on a mesh."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from functools import cached_property, lru_cache
 from typing import NamedTuple, Self
 
@@ -106,6 +106,10 @@ class Layout(Interned):
     def plain(self) -> bool:
         return all(dim.plain for dim in self.dims)
 
+    def ways(self, axes: Iterable[int]) -> int:
+        """How many workers these mesh axes have between them."""
+        return math.prod(self.mesh[axis] for axis in axes)
+
     def part(self, dim: int, rank: int) -> int:
         return int(parts_by_rank(self.mesh, self.dims[dim].axes)[rank])
 
@@ -127,6 +131,13 @@ class Layout(Interned):
 
     def with_partial(self, axes: Iterable[int]) -> "Layout":
         return Layout(self.mesh, self.dims, axes, self.monoid)
+
+    def made_plain(self, chosen: Container[int]) -> "Layout":
+        """Those of the `chosen` dimensions that have factors are cut evenly instead."""
+        return self.with_dims(
+            Dim.balanced(dim.size, dim.axes, self.mesh) if d in chosen and not dim.plain else dim
+            for d, dim in enumerate(self.dims)
+        )
 
     def rebalanced(self) -> "Layout":
         """The same placements, with plain and even cuts."""
@@ -158,8 +169,7 @@ class Spec(NamedTuple):
     @property
     def all_bytes(self) -> int:
         """On all workers together, with every copy and every term."""
-        layout = self.layout
-        return self.nbytes * math.prod(layout.mesh[a] for a in layout.replicas + layout.partial)
+        return self.nbytes * self.layout.ways(self.layout.replicas + self.layout.partial)
 
     def __repr__(self) -> str:
         return f"{self.dtype}{list(self.shape)} {self.layout.placements}"

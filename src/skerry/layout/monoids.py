@@ -11,6 +11,10 @@ class Monoid(NamedTuple):
     identity: Callable[[np.dtype], Any]
     kinds: str  # the dtype kinds for which the identity changes no value
 
+    def of_nothing(self, dtype: np.dtype) -> Any:
+        """NumPy's result for no terms, where it has one. So a sum's is 0.0, and not -0.0."""
+        return self.identity(dtype) if self.combine.identity is None else self.combine.identity
+
 
 def _zero(dtype: np.dtype) -> Any:
     # Adding +0.0 would turn a -0.0 into +0.0. Adding -0.0 changes nothing.

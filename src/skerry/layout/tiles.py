@@ -2,8 +2,9 @@
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Hashable, Iterator, Mapping, Sequence
 from functools import lru_cache
+from typing import Any
 
 import numpy as np
 
@@ -32,6 +33,11 @@ def sides(shape: tuple[int, ...], limit: int = TILE) -> list[list[slice]]:
 
 def whole(shape: Sequence[int]) -> Box:
     return tuple(slice(0, size) for size in shape)
+
+
+def box_of(sides: Mapping[Hashable, slice], labels: Sequence[Hashable], array: Any) -> Box:
+    """The box of an array that has these `sides` by its dimensions' labels, and all of the rest."""
+    return tuple(sides.get(x, slice(0, n)) for x, n in zip(labels, array.shape, strict=True))
 
 
 def extent(box: Box) -> tuple[int, ...]:

@@ -9,20 +9,14 @@ from typing import Any
 import numpy as np
 
 from skerry.layout import MONOIDS, Spec
-from skerry.layout.tiles import TILE, Box, extent, tiles
-from skerry.plan.kernel import (
-    Footprint,
-    Kernel,
-    Shape,
-    ShapeDtype,
-    TileFunction,
-    broadcast_labels,
-    lies_over,
-)
-from skerry.plan.operation import Labels, Operands, Operation, common_shape, rule
-from skerry.plan.policy import Policy
+from skerry.layout.tiles import TILE, box_of, extent, tiles
+from skerry.ops.filling import Filling
+from skerry.plan import Labels, Operands, Operation, Policy, common_shape, rule
+from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, broadcast_labels, lies_over
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read_contiguous
+
+Results = tuple[ShapeDtype, ...]
 
 _BLOCK = 4 * TILE  # elements that a function is given at once, unless one line has more
 _TERMS = TILE // 8  # elements of each reduction that it is given at once
@@ -37,7 +31,7 @@ def batched(
     name: str,
     function: Callable[..., Any] | None,
     cores: tuple[int, ...],
-    results: tuple[ShapeDtype, ...],
+    results: Results,
     separable: bool = False,
 ) -> Operation:
     """linalg and gufuncs: each operand's last `cores` dimensions are whole, and the rest a batch.
@@ -50,8 +44,7 @@ def batched(
     inputs = tuple(broadcast_labels(own, batch) + (None,) * n for own, n in zip(batches, cores))
     outputs = tuple((*range(len(batch)), *(None,) * len(shape)) for shape, _ in results)
     wanted = tuple(ShapeDtype(batch + shape, dtype) for shape, dtype in results)
-    kernel = _blockwise(function, inputs, outputs, (*operands, *wanted))
-    return Operation(f"{name}()", inputs, outputs, wanted, replace(kernel, separable=separable))
+    return _offer(name, Blockwise(function, inputs, outputs, separable=separable), operands, wanted)
 
 
 @rule
@@ -77,47 +70,33 @@ def lines(
     batch = [d for d in range(len(sizes)) if d not in axes]
     outputs = ((*batch[:place], None, *batch[place:]),)
     result = ShapeDtype(tuple(length if d is None else sizes[d] for d in outputs[0]), dtype)
-    kernel = _blockwise(function, inputs, outputs, (*operands, result))
-    return Operation(f"{name}()", inputs, outputs, (result,), kernel)
+    return _offer(name, Blockwise(function, inputs, outputs), operands, (result,))
 
 
 @rule
 def labelled(
-    operands: Operands,
-    policy: Policy,
-    name: str,
-    inputs: tuple[Labels, ...],
-    outputs: tuple[Labels, ...],
-    results: tuple[ShapeDtype, ...],
-    monoid: str | None,
+    operands: Operands, policy: Policy, name: str, kernel: "Blockwise", results: Results
 ) -> Operation:
     """register_rule: a user's own labels. Their function comes with each call."""
-    kernel = replace(
-        _blockwise(None, inputs, outputs, (*operands, *results)), monoid=monoid, separable=True
-    )
-    return Operation(f"{name}()", inputs, outputs, results, kernel, monoid)
+    return _offer(name, kernel, operands, results)
 
 
-def _blockwise(
-    function: Callable[..., Any] | None,
-    inputs: tuple[Labels, ...],
-    outputs: tuple[Labels, ...],
-    arrays: Sequence[Spec | ShapeDtype],
-) -> "Blockwise":
+def _offer(name: str, kernel: "Blockwise", operands: Operands, results: Results) -> Operation:
     """A line or a matrix larger than a block is copied in and out, and the function's library has
     a workspace besides. A function says how large, in bytes an element, as its `workspace`."""
+    function, arrays = kernel.function, list[Any]([*operands, *results])
     cores = [
         math.prod(size for label, size in zip(labels, x.shape, strict=True) if label is None)
-        for labels, x in zip((*inputs, *outputs), arrays, strict=True)
+        for labels, x in zip((*kernel.inputs, *kernel.outputs), arrays, strict=True)
     ]
     workspace = getattr(function, "workspace", 0)
     looks_up = function and not workspace and cores[-1] == 1  # in a table, which it does not copy
-    if max(cores) <= TILE or looks_up:
-        return Blockwise(function, inputs, outputs)
-    copies = sum(core * x.dtype.itemsize for core, x in zip(cores, arrays, strict=True))
-    # A user's function is given a second copy, and is taken to make one temporary.
-    scratch = copies + workspace * max(cores) if function else 2 * copies
-    return Blockwise(function, inputs, outputs, scratch * max(1, _BLOCK // max(cores)))
+    if max(cores) > TILE and not looks_up:
+        copies = sum(core * x.dtype.itemsize for core, x in zip(cores, arrays, strict=True))
+        # A user's function is given a second copy, and is taken to make one temporary.
+        scratch = copies + workspace * max(cores) if function else 2 * copies
+        kernel = replace(kernel, scratch=scratch * max(1, _BLOCK // max(cores)))
+    return Operation(f"{name}()", kernel.inputs, kernel.outputs, results, kernel, kernel.monoid)
 
 
 def lines_fit(x: Spec, policy: Policy, axes: Sequence[int]) -> bool:
@@ -141,7 +120,7 @@ class WithOptions:
 
 
 @dataclass(frozen=True)
-class Blockwise(Kernel):
+class Blockwise(Filling):
     """Calls `function` on a few of the batch at a time. Dimensions labelled None are whole.
 
     Labels that the results lack are cut too, and `monoid` combines the pieces' results in order.
@@ -157,20 +136,20 @@ class Blockwise(Kernel):
     releases: bool = False
 
     @property
-    def may_raise(self) -> bool:
+    def may_raise(self) -> bool:  # type: ignore[override]
         """A function may say that no data can make it fail."""
         return getattr(self.function, "may_raise", True)
 
     @property
-    def foreign(self) -> bool:
+    def foreign(self) -> bool:  # type: ignore[override]
         return self.function is None
 
     def footprint(self, operands: Sequence[Shape], result: Shape) -> Footprint | None:
         """A gufunc's bits may depend on the size of its batch, as a matrix product's do."""
         is_separable = getattr(self.function, "separable", not self.foreign or self.separable)
-        return (
-            Footprint(self.inputs, self.outputs[0]) if is_separable and not self.releases else None
-        )
+        if self.releases or not is_separable:
+            return None
+        return Footprint(self.inputs, self.outputs[0])
 
     def giving(self, result: int) -> Kernel | None:
         return (
@@ -193,8 +172,8 @@ class Blockwise(Kernel):
         fills = made >= _NEARLY * operands[0].shard_bytes
         return replace(self, releases=True) if not place and in_order and fills else None
 
-    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
-        return lambda _, blocks, out: self._fill(blocks, [out])
+    def fill(self, operands: list[Local], out: np.ndarray) -> None:
+        self._fill(operands, [out])
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         x: Any = shards[0]
@@ -204,10 +183,7 @@ class Blockwise(Kernel):
         return outs
 
     def _fill(
-        self,
-        shards: list[Local],
-        outs: Sequence[np.ndarray],
-        releaser: memory.Releaser | None = None,
+        self, shards: list[Local], outs: list[np.ndarray], releaser: memory.Releaser | None = None
     ) -> None:
         function: Any = self.function or shards.pop()
         arrays = list(zip((*self.inputs, *self.outputs), (*shards, *outs), strict=True))
@@ -223,13 +199,10 @@ class Blockwise(Kernel):
         core *= math.prod(extent(pieces[-1])) if pieces else 1
         if not pieces:
             for out in outs:
-                combine, identity, _ = MONOIDS[str(self.monoid)]
-                out[...] = identity(out.dtype) if combine.identity is None else combine.identity
-        for box, piece in itertools.product(
-            tiles(list(batch.values()), max(1, _BLOCK // core)), pieces
-        ):
+                out[...] = MONOIDS[str(self.monoid)].of_nothing(out.dtype)
+        for box, piece in itertools.product(tiles(list(batch.values()), _BLOCK // core), pieces):
             sides = dict(zip((*batch, *terms), box + piece, strict=True))
-            boxes = [_select(sides, labels, array.shape) for labels, array in arrays]
+            boxes = [box_of(sides, labels, array) for labels, array in arrays]
             results = function(*map(read_contiguous, shards, boxes))
             results = results if isinstance(results, tuple) else (results,)
             results = results if self.only is None else (results[self.only],)
@@ -241,7 +214,3 @@ class Blockwise(Kernel):
                 out[place] = result
             if releaser:
                 releaser.advance(math.prod(extent(boxes[0])))
-
-
-def _select(sides: dict[Hashable, slice], labels: Labels, shape: tuple[int, ...]) -> Box:
-    return tuple(sides.get(label, slice(0, n)) for label, n in zip(labels, shape, strict=True))

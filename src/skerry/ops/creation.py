@@ -11,10 +11,7 @@ import numpy as np
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import scattered
-from skerry.plan.drafts import Draft
-from skerry.plan.operation import Operands, rule
-from skerry.plan.plans import Plan
-from skerry.plan.policy import Policy
+from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.steps import Generate
 
 Positions = Sequence[range | np.ndarray]
@@ -31,9 +28,8 @@ def creation(
 ) -> Plan:
     """zeros, arange, linspace, eye, random numbers and the like. Each worker makes its shard."""
     plan = Draft("create", operands, policy)
-    slot = plan.add(
-        Generate(function, (Spec(scattered(layout, layout.partial), dtype),), function is constant)
-    )
+    made = Spec(scattered(layout, layout.partial), dtype)
+    slot = plan.add(Generate(function, (made,), function is constant))
     return plan.returning(plan.redistribute(slot, layout))
 
 

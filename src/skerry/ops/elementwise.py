@@ -8,9 +8,8 @@ from typing import Any
 import numpy as np
 
 from skerry.ops.captured import Captured
+from skerry.plan import Operands, Operation, Policy, common_shape, rule
 from skerry.plan.kernel import Pointwise, Shape, ShapeDtype, TileFunction, Typed, broadcast_labels
-from skerry.plan.operation import Operands, Operation, common_shape, rule
-from skerry.plan.policy import Policy
 from skerry.worker.functions import Function, call, is_exact
 from skerry.worker.lazy import Local, stored
 from skerry.worker.loops import ir, trees
@@ -46,11 +45,11 @@ class Elementwise(Pointwise):
     typed: Typed | None
 
     @property
-    def costly(self) -> bool:
+    def costly(self) -> bool:  # type: ignore[override]
         return not (self.exact or self.function in (np.maximum, np.minimum))
 
     @property
-    def may_raise(self) -> bool:
+    def may_raise(self) -> bool:  # type: ignore[override]
         """Of NumPy's own functions, only an integer's negative power does."""
         own = self.function.function if isinstance(self.function, Bound) else self.function
         own = own.ufunc if isinstance(own, Output) else own
@@ -58,7 +57,7 @@ class Elementwise(Pointwise):
         return not known or (own is np.power and self.dtype.kind in "iu")
 
     @property
-    def foreign(self) -> bool:
+    def foreign(self) -> bool:  # type: ignore[override]
         return isinstance(self.function, Captured)
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
@@ -76,27 +75,12 @@ class Elementwise(Pointwise):
         def run(_: object, blocks: list[Any], out: np.ndarray) -> None:
             operands = [blocks[index] for index in order]
             if is_ufunc and out.flags.c_contiguous:
-                call(
-                    partial(function, out=out if exact else out.reshape(-1)),
-                    operands,
-                    out.shape,
-                    exact,
-                )
+                writing = partial(function, out=out if exact else out.reshape(-1))
+                call(writing, operands, out.shape, exact)
             else:
                 out[...] = call(function, operands, out.shape, exact)
 
         return run
-
-
-@dataclass(frozen=True)
-class Bits:
-    """The same bits, as another dtype. A boolean stays 0 or 1, which compiled loops rely on."""
-
-    dtype: np.dtype
-    __name__ = "view"
-
-    def __call__(self, x: np.ndarray) -> np.ndarray:
-        return x != 0 if self.dtype.kind == "b" else x.view(self.dtype).copy()
 
 
 @dataclass(frozen=True)
@@ -116,41 +100,47 @@ class Output:
 
 @dataclass(frozen=True)
 class Bound:
-    """A NumPy function whose operands after the first are passed by these `keywords`."""
+    """A function that is given some `constants` first, and its last operands by these `keywords`.
+
+    Unlike a `functools.partial`, it equals another like it, so that plans are found again.
+    """
 
     function: Function
-    keywords: tuple[str, ...]
+    keywords: tuple[str, ...] = ()
+    constants: tuple[Any, ...] = ()
 
     @property
     def __name__(self) -> str:
         return self.function.__name__
 
-    def __call__(self, x: Any, *others: Any) -> Any:
-        return self.function(x, **dict(zip(self.keywords, others, strict=True)))
+    def __call__(self, *operands: Any) -> Any:
+        count = len(operands) - len(self.keywords)
+        named = dict(zip(self.keywords, operands[count:], strict=True))
+        return self.function(*self.constants, *operands[:count], **named)
 
 
-@dataclass(frozen=True)
-class WithPart:
+def view(dtype: np.dtype, x: np.ndarray) -> np.ndarray:
+    """The same bits, as another dtype. A boolean stays 0 or 1, which compiled loops rely on."""
+    return x != 0 if dtype.kind == "b" else x.view(dtype).copy()
+
+
+def with_part(name: str, whole: np.ndarray, part: np.ndarray) -> np.ndarray:
     """Complex numbers with their "real" or "imag" part replaced."""
-
-    name: str
-    __name__ = "with_part"
-
-    def __call__(self, whole: np.ndarray, part: np.ndarray) -> np.ndarray:
-        whole = whole.copy()
-        setattr(whole, self.name, part)
-        return whole
+    whole = whole.copy()
+    setattr(whole, name, part)
+    return whole
 
 
-@dataclass(frozen=True)
-class Unless:
-    """Passes its first operand through, unless its second is true anywhere."""
+def unless(error: type[Exception], message: str, x: np.ndarray, wrong: np.ndarray) -> np.ndarray:
+    """Passes `x` through, unless `wrong` is true anywhere."""
+    if np.any(wrong):
+        raise error(message)
+    return np.array(x)
 
-    error: type[Exception]
-    message: str
-    __name__ = "unless"
 
-    def __call__(self, x: np.ndarray, wrong: np.ndarray) -> np.ndarray:
-        if np.any(wrong):
-            raise self.error(self.message)
-        return np.array(x)
+def unravel_index(shape: Shape, dim: int, flat: np.ndarray) -> Any:
+    return np.unravel_index(flat, shape)[dim]
+
+
+def ravel_multi_index(shape: Shape, mode: Any, *indices: np.ndarray) -> Any:
+    return np.ravel_multi_index(indices, shape, mode)

@@ -11,11 +11,8 @@ import numpy as np
 from skerry.layout import Dim, Spec
 from skerry.ops.blockwise import WithOptions, batched, lines_fit
 from skerry.ops.creation import Positions, grid
-from skerry.plan.drafts import Draft
+from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
 from skerry.plan.kernel import ShapeDtype
-from skerry.plan.operation import Operands, rule
-from skerry.plan.plans import Offer, Plan
-from skerry.plan.policy import Policy
 
 _SHORTEST = 16  # a line that is worth splitting
 # NumPy transforms some lines side by side in vectors, and the rest alone. Where its compiler may

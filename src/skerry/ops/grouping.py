@@ -5,22 +5,20 @@ import math
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 import numpy as np
 
-from skerry.layout import MONOIDS, Dim, DimMap, Layout, Spec
+from skerry.layout import MONOIDS, Dim, Layout, Spec
 from skerry.layout.tiles import TILE, extent, tiles, whole
 from skerry.ops.creation import Positions, grid
 from skerry.ops.elementwise import Elementwise
 from skerry.ops.lookups import combine_at
-from skerry.plan.drafts import Draft
-from skerry.plan.exchange import Exchange, Source
+from skerry.plan import Draft, Offer, Operands, Operation, Plan, Policy, rule
+from skerry.plan.exchange import Exchange, Source, maps_along
 from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction
 from skerry.plan.maps import IndexingMap, Segments
-from skerry.plan.operation import Operands, Operation, rule
-from skerry.plan.plans import Offer, Plan
-from skerry.plan.policy import Policy
 from skerry.plan.steps import Generate
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, stored, writable
@@ -88,21 +86,16 @@ def _in_place(
         return None
     met = Dim.cut(rows.axes, (0, *(cut + p for p, cut in enumerate(owned.cuts[1:]))))
     numbers = Spec(Layout(layout.mesh, [met]), np.dtype(np.intp))
-    slots = [
-        x,
-        plan.align(1, Layout(layout.mesh, [rows])),
-        plan.add(Generate(GroupNumbers(met.cuts), (numbers,))),
-    ]
+    codes = plan.align(1, Layout(layout.mesh, [rows]))
+    slots = [x, codes, plan.add(Generate(partial(_group_numbers, met.cuts), (numbers,)))]
 
     def spec(groups: Dim) -> Spec:
         dims = layout.with_dim(axis, groups).dims
         return Spec(layout.with_dims((*[Dim.whole(2)] * kernel.counted, *dims)), dtype)
 
     def moved(runs: Iterable[tuple[range, range]], groups: Dim, *slots: int) -> int:
-        old, place = plan.layout(slots[0]), axis + kernel.counted
-        mapping = DimMap(runs)
-        source = Source(old, tuple(mapping if d == place else None for d in range(len(old.dims))))
-        onto = len(slots) > 1
+        old, onto = plan.layout(slots[0]), len(slots) > 1
+        source = Source(old, maps_along(old, axis + kernel.counted, runs))
         return plan.add(Exchange((source,), (spec(groups),), policy.floor, onto, True), *slots)
 
     def row(index: int) -> range:
@@ -123,15 +116,10 @@ def _in_place(
     return plan.returning(moved(ends, owned, joined, own))
 
 
-@dataclass(frozen=True)
-class GroupNumbers:
+def _group_numbers(cuts: tuple[int, ...], positions: Positions) -> np.ndarray:
     """Generates the groups that each part meets. All but the first repeat the one before them."""
-
-    cuts: tuple[int, ...]
-
-    def __call__(self, positions: Positions) -> np.ndarray:
-        (index,) = grid(positions)
-        return index - np.searchsorted(self.cuts[1:], index, "right")
+    (index,) = grid(positions)
+    return index - np.searchsorted(cuts[1:], index, "right")
 
 
 @dataclass(frozen=True)
@@ -153,11 +141,8 @@ class GroupReduce(Kernel):
         """Only the first dimension of the codes is cut, so that their order is kept."""
         labels, stop = tuple(range(len(operands[0]))), self.axis + self.spanned
         codes = (self.axis, *[None] * (self.spanned - 1))
-        inputs = [
-            (*labels[: self.axis], *codes, *labels[stop:]),
-            codes,
-            *[("group",)] * self.numbered,
-        ]
+        terms = (*labels[: self.axis], *codes, *labels[stop:])
+        inputs = [terms, codes, *[("group",)] * self.numbered]
         output = (*[None] * self.counted, *labels[: self.axis], "group", *labels[stop:])
         return Footprint(tuple(inputs), output) if len(inputs) == len(operands) else None
 
@@ -190,8 +175,7 @@ class GroupReduce(Kernel):
         return _Totals(self, shapes[1], is_fresh=True)
 
     def _emptied(self, out: np.ndarray) -> np.ndarray:
-        combine, identity, _ = MONOIDS[self.monoid]
-        out[...] = identity(out.dtype) if combine.identity is None else combine.identity
+        out[...] = MONOIDS[self.monoid].of_nothing(out.dtype)
         return out
 
 
@@ -222,10 +206,10 @@ class _Totals:
             if len(self._blocks) > 1 and rows.stop <= stop:
                 tree = self._trees.setdefault(tuple(place), trees.Tree(self._combine))
                 tree.push(out.copy())
-                is_last = k + 1 == len(self._blocks)
-                out[...] = (
-                    self._trees.pop(tuple(place)).total() if is_last else kernel._emptied(out)
-                )
+                if k + 1 < len(self._blocks):
+                    kernel._emptied(out)
+                else:
+                    out[...] = self._trees.pop(tuple(place)).total()
         if stop == self._rows and out.dtype.kind in "fc":
             trees.tidy(out)
 

@@ -1,4 +1,4 @@
-"""The signature rules. Each family of operations shares one."""
+"""Looking values up in a sorted table, and counting them into bins."""
 
 import math
 from collections.abc import Callable, Iterator, Sequence
@@ -12,12 +12,8 @@ from skerry.layout.tiles import TILE, tiles
 from skerry.ops.blockwise import batched
 from skerry.ops.group import Group
 from skerry.ops.routing import Batch, batch_size, budget, room, rounds
-from skerry.plan.drafts import Draft
+from skerry.plan import Draft, Offer, Operands, Operation, Policy, resolved, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
-from skerry.plan.movement import resolved
-from skerry.plan.operation import Operands, Operation, rule
-from skerry.plan.plans import Offer
-from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import Local, read_contiguous, stored, writable
@@ -48,19 +44,16 @@ def look_up(
     task = Search(lookup, dim, dtype, batch_size(nbytes, each, dim.parts))
     moved = (dim.parts > 1) * math.prod(layout.mesh) * x.layout.largest * each
     result = Spec(x.layout, dtype)
-    yield plan.returning(plan.task(task, slots, result, most_moved=moved, scratch=nbytes))
+    yield plan.returning(plan.task(task, slots, result, moved=moved, scratch=nbytes))
 
 
 @rule
 def tally(
-    operands: Operands,
-    policy: Policy,
-    function: Callable[..., None],
-    tables: int,
-    result: ShapeDtype,
+    operands: Operands, policy: Policy, function: Callable[..., None], result: ShapeDtype
 ) -> Operation:
-    """histogram: the first operands are whole `tables`, and the rest are counted into bins."""
-    labels, samples = tuple(range(len(operands[-1].shape))), len(operands) - tables
+    """histogram: a whole table for each dimension of the result, then what is counted into bins."""
+    labels, tables = tuple(range(len(operands[-1].shape))), len(result.shape)
+    samples = len(operands) - tables
     inputs, outputs = ((None,),) * tables + (labels,) * samples, ((None,) * len(result.shape),)
     return Operation("tally", inputs, outputs, (result,), Tally(function, tables, samples), "sum")
 

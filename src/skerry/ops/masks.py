@@ -9,37 +9,20 @@ import itertools
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from skerry.layout import Dim, Factor, Layout, Spec
+from skerry.layout.defaults import spread_over
 from skerry.layout.layout import parts_by_rank
 from skerry.layout.tiles import Box, extent, tiles
 from skerry.ops.routing import Batch, numbers
-from skerry.ops.rows import (
-    Pull,
-    Push,
-    Rows,
-    Side,
-    can_free,
-    is_worth_releasing,
-    locate,
-    most_moved,
-    one_split,
-    route_for,
-    rows_replaced,
-    slab_lag,
-    spread_over,
-    unravel,
-)
+from skerry.ops.rows import Pull, Push, Rows, Side, can_free, locate, one_split, route_for, unravel
 from skerry.ops.scans import scan
 from skerry.ops.views import slicing
-from skerry.plan.drafts import Draft
-from skerry.plan.operation import Operands, rule
-from skerry.plan.plans import Plan
-from skerry.plan.policy import Policy
-from skerry.plan.steps import Task
+from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
 from skerry.worker.lazy import read
@@ -55,7 +38,8 @@ def counting(operands: Operands, policy: Policy, dims: tuple[int, ...], total: i
 
     It gives `ByCount`'s operands, and then the `total` if that is not known yet.
     """
-    plan, x = Draft("count", operands, policy), operands[0]
+    # The counts go where the rows are, however large they may be there.
+    plan, x = Draft("count", operands, policy, asked=True), operands[0]
     layout = x.layout
     row = math.prod(size for d, size in enumerate(x.shape) if d not in dims) * x.dtype.itemsize
     if total is not None and total * row > max(x.nbytes, policy.shard_above):
@@ -66,10 +50,9 @@ def counting(operands: Operands, policy: Policy, dims: tuple[int, ...], total: i
     dim = _stretches(layout, dims)
     lengths = np.take(dim.lengths, parts_by_rank(layout.mesh, dim.axes))
     spec = Spec(Layout(layout.mesh, [dim]), _INT64)
-    totals = plan.add(Task(Totals(tuple(lengths.tolist())), (spec,), may_fault=True), counts)
+    totals = plan.task(partial(_totals, lengths.tolist()), [counts], spec, may_fault=True)
     ends = plan.apply(scan, [totals], "sum", 0, _INT64)
     last = [plan.apply(slicing, [ends], (range(dim.size)[-1:],))] if total is None else []
-    plan.asked = True  # the counts go where the rows are
     return plan.returning(counts, totals, plan.align(ends, spec.layout), *last)
 
 
@@ -82,11 +65,10 @@ def selection(
     here, there = _sides(operands, dims, total, place)
     source, result = Spec(here.layout, dtype), Spec(there.layout, dtype)
     pairing = ByCount(_pieces(here, source, result, policy) if operands[1].dtype == bool else 1)
-    route, scratch = route_for(here, there, pairing, dtype, policy, source=here)
-    lag = source.shard_bytes // 4 if pairing.pieces > 1 else slab_lag(route, dtype)
-    slots, moved = [plan.align(0, here.layout), 1, 2, 3], most_moved(route, there, dtype)
-    slot = plan.task(Select(route, True), slots, result, most_moved=moved, scratch=scratch, lag=lag)
-    return plan.returning(slot)
+    route = route_for(here, there, pairing, dtype, policy, source=here)
+    costs = route.costs(there) | ({"lag": source.shard_bytes // 4} if pairing.pieces > 1 else {})
+    slots = [plan.align(0, here.layout), 1, 2, 3]
+    return plan.returning(plan.task(Select(route), slots, result, **costs))
 
 
 def _pieces(here: Side, source: Spec, result: Spec, policy: Policy) -> int:
@@ -96,11 +78,8 @@ def _pieces(here: Side, source: Spec, result: Spec, policy: Policy) -> int:
     freed much. A small result is not worth the rounds, and only leading rows lie unbroken.
     """
     is_leading = here.dims == tuple(range(len(here.dims)))
-    if (
-        not is_leading
-        or 4 * result.nbytes < source.nbytes
-        or not is_worth_releasing(source, policy)
-    ):
+    is_small = 4 * result.nbytes < source.nbytes
+    if is_small or not is_leading or not policy.is_worth_releasing(source.shard_bytes):
         return 1
     return _PIECES * math.prod(here.layout.dims[d].parts for d in here.dims[1:])
 
@@ -114,10 +93,9 @@ def masked_assignment(
     (here, there), own = _sides(operands, dims, total, place), operands[4].layout.dims[place]
     if sorted(own.axes) == sorted(there.axes):
         there = Side(there.layout.with_dim(place, own), there.dims)
-    route, scratch = route_for(here, there, ByCount(), x.dtype, policy)
+    route = route_for(here, there, ByCount(), x.dtype, policy)
     slots = [plan.align(0, here.layout), plan.broadcast(4, there.layout), 1, 2, 3]
-    moved, result = most_moved(route, there, x.dtype), Spec(here.layout, x.dtype)
-    slot = plan.task(Pull(route, False), slots, result, most_moved=moved, scratch=scratch)
+    slot = plan.task(Pull(route, False), slots, Spec(here.layout, x.dtype), **route.costs(there))
     return plan.returning(plan.align(slot, x.layout))
 
 
@@ -128,10 +106,9 @@ def positions(operands: Operands, policy: Policy, total: int, flat: bool) -> Pla
     here = Side(operands[0].layout, tuple(range(ndim)))
     listed = _listed(here, total, 0).layout
     there = Side(listed.with_dims([*listed.dims, Dim.whole(1 if flat else ndim)]), (0,))
-    route, scratch = route_for(here, there, ByCount(), dtype, policy)
-    task, moved = PushPositions(route, True, flat=flat), most_moved(route, there, dtype)
-    result = Spec(there.layout, dtype)
-    return plan.returning(plan.task(task, [0, 0, 1, 2], result, most_moved=moved, scratch=scratch))
+    route = route_for(here, there, ByCount(), dtype, policy)
+    task, result = PushPositions(route, flat=flat), Spec(there.layout, dtype)
+    return plan.returning(plan.task(task, [0, 0, 1, 2], result, **route.costs(there)))
 
 
 def _sides(operands: Operands, dims: tuple[int, ...], total: int, place: int) -> tuple[Side, Side]:
@@ -143,7 +120,7 @@ def _sides(operands: Operands, dims: tuple[int, ...], total: int, place: int) ->
 
 
 def _listed(rows: Side, total: int, place: int) -> Side:
-    return rows_replaced(rows, place, [Dim.balanced(total, sorted(rows.axes), rows.layout.mesh)])
+    return rows.renumbered(place, [Dim.balanced(total, sorted(rows.axes), rows.layout.mesh)])
 
 
 def _stretches(layout: Layout, dims: tuple[int, ...]) -> Dim:
@@ -204,7 +181,7 @@ class Select(Push):
             memory.use_small_pages(out)  # it is filled in many places at once
         count, counted = operands[0].size, 0
         for slab, into in route.slabs(source, out):
-            for batch in self.send(worker, Rows(slab, route.here.dims), operands, into):
+            for batch in self.send(worker, Rows(slab, route.here.dims).get, operands, into):
                 for rows in batch.spent if frees else ():
                     start, row = memory.address(source), source.nbytes // count
                     memory.give_back(source, start + rows.start * row, start + rows.stop * row)
@@ -215,28 +192,23 @@ class Select(Push):
         return [out]
 
 
-@dataclass(frozen=True)
-class Totals:
-    """The task that sums each stretch for `ByCount`. It is local, so it may raise."""
-
-    lengths: tuple[int, ...]  # how many stretches each rank has
-
-    def __call__(self, worker: Any, shards: list[Any]) -> list[np.ndarray]:
-        (counts,), totals, start = shards, np.zeros(self.lengths[worker.rank], np.int64), 0
-        length = math.prod(counts.shape) // max(1, len(totals))
-        for box in tiles(counts.shape):
-            tile, size = read(counts, box).reshape(-1), math.prod(extent(box))
-            if tile.dtype != bool and tile.min() < 0:
-                raise ValueError("repeats may not contain negative values.")
-            first, last = start // length, (start + size - 1) // length
-            edges = np.maximum(np.arange(first, last + 1) * length - start, 0)
-            if tile.dtype == bool and len(edges) <= 16:
-                sums: Any = [np.count_nonzero(piece) for piece in np.split(tile, edges[1:])]
-            else:
-                sums = np.add.reduceat(tile, edges, dtype=np.int64)
-            totals[first : last + 1] += sums
-            start += size
-        return [totals]
+def _totals(lengths: Sequence[int], worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+    """Sums each stretch for `ByCount`, of which each rank has so many. It may raise."""
+    (counts,), totals, start = shards, np.zeros(lengths[worker.rank], np.int64), 0
+    length = math.prod(counts.shape) // max(1, len(totals))
+    for box in tiles(counts.shape):
+        tile, size = read(counts, box).reshape(-1), math.prod(extent(box))
+        if tile.dtype != bool and tile.min() < 0:
+            raise ValueError("repeats may not contain negative values.")
+        first, last = start // length, (start + size - 1) // length
+        edges = np.maximum(np.arange(first, last + 1) * length - start, 0)
+        if tile.dtype == bool and len(edges) <= 16:
+            sums: Any = [np.count_nonzero(piece) for piece in np.split(tile, edges[1:])]
+        else:
+            sums = np.add.reduceat(tile, edges, dtype=np.int64)
+        totals[first : last + 1] += sums
+        start += size
+    return [totals]
 
 
 def _hits(mask: np.ndarray, limit: int) -> Iterator[np.ndarray]:
@@ -269,22 +241,19 @@ class PushPositions(Push):
 
     flat: bool = False
 
-    def _rows(self, worker: Worker, shard: np.ndarray) -> Any:
-        return _Positions(self.route.here.layout, worker.rank, self.flat)
+    def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
+        out = memory.empty(self.route.there.layout.local_shape(worker.rank), _INT64)
+        for _ in self.send(worker, partial(self._positions, worker.rank), shards[1:], out):
+            pass
+        return [out]
 
-
-class _Positions:
-    dtype = np.dtype(np.intp)
-
-    def __init__(self, layout: Layout, rank: int, flat: bool) -> None:
-        self._layout, self._flat = layout, flat
-        self._spans = [dim.spans[layout.part(d, rank)] for d, dim in enumerate(layout.dims)]
-
-    def get(self, rows: np.ndarray | slice, box: Box) -> np.ndarray:
-        lengths = [stop - start for span in self._spans for start, stop in span]
+    def _positions(self, rank: int, rows: np.ndarray | slice, box: Box) -> np.ndarray:
+        layout = self.route.here.layout
+        spans = [dim.spans[layout.part(d, rank)] for d, dim in enumerate(layout.dims)]
+        lengths = [stop - start for span in spans for start, stop in span]
         digits, columns = iter(unravel(numbers(rows), lengths)), list[Any]()
-        for dim, span in zip(self._layout.dims, self._spans, strict=True):
-            index = columns.pop() if self._flat and columns else 0
+        for dim, span in zip(layout.dims, spans, strict=True):
+            index = columns.pop() if self.flat and columns else 0
             for factor, (start, _) in zip(dim.factors, span, strict=True):
                 index = next(digits) + (index * factor.size + start)
             columns.append(index)

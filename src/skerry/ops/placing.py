@@ -6,13 +6,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from skerry.layout import MONOIDS, Dim, DimMap, Layout, Placement
+from skerry.layout import MONOIDS, Dim, Layout, Placement
 from skerry.layout.defaults import default_layout
-from skerry.plan.drafts import Draft
-from skerry.plan.exchange import AllReduce
-from skerry.plan.operation import Operands, rule
-from skerry.plan.plans import Plan
-from skerry.plan.policy import Policy
+from skerry.plan import Draft, Operands, Plan, Policy, rule
+from skerry.plan.exchange import AllReduce, maps_along
 from skerry.plan.remapping import Remapping, remapped
 
 
@@ -39,14 +36,14 @@ def layout_for(
 @rule
 def redistribution(operands: Operands, policy: Policy, layout: Layout) -> Plan:
     """redistribute, and `placements=`."""
-    plan = _asked("redistribute", operands, policy)
+    plan = Draft("redistribute", operands, policy, asked=True)
     return plan.returning(plan.redistribute(0, layout))
 
 
 @rule
 def alignment(operands: Operands, policy: Policy, layout: Layout) -> Plan:
     """Moves an array to where another lies. What is already on the right worker is not copied."""
-    plan = _asked("align", operands, policy)
+    plan = Draft("align", operands, policy, asked=True)
     return plan.returning(plan.align(0, layout))
 
 
@@ -58,46 +55,39 @@ def slab_alignment(
     dim = layout.dims[axis]
     runs = [range(*span)[start:stop] for (span,) in dim.spans]
     cuts = list(itertools.accumulate(map(len, runs), initial=0))
-    mapping = DimMap(zip(runs, itertools.starmap(range, itertools.pairwise(cuts))))
-    maps = tuple(mapping if d == axis else None for d in range(len(layout.dims)))
+    maps = maps_along(layout, axis, zip(runs, map(range, cuts, cuts[1:])))
     remapping = Remapping((maps,), (layout.with_dim(axis, Dim.cut(dim.axes, cuts)),))
-    return remapped(_asked("align", operands, policy), [0], lambda _: remapping)
+    return remapped(Draft("align", operands, policy, asked=True), [0], lambda _: remapping)
 
 
 @rule
 def resolution(operands: Operands, policy: Policy) -> Plan:
     """Reduces a partial, for an operation that reads it more than once."""
-    plan = _asked("resolve", operands, policy)
+    plan = Draft("resolve", operands, policy, asked=True)
     return plan.returning(plan.resolve(0))
 
 
 @rule
 def beside(operands: Operands, policy: Policy, dims: tuple[int, ...]) -> Plan:
     """Cuts the first operand as `dims` of the second are cut. The second is not read."""
-    plan, like = _asked("align", operands, policy), operands[1].layout
+    plan, like = Draft("align", operands, policy, asked=True), operands[1].layout
     return plan.returning(plan.align(0, Layout(like.mesh, (like.dims[d] for d in dims))))
 
 
 @rule
 def spreading(operands: Operands, policy: Policy) -> Plan:
     """Broadcasts the first operand to lie as the second does. The second is not read."""
-    plan = _asked("spread", operands, policy)
+    plan = Draft("spread", operands, policy, asked=True)
     return plan.returning(plan.broadcast(0, operands[1].layout.with_partial(())))
 
 
 @rule
 def readable(operands: Operands, policy: Policy) -> Plan:
     """to_numpy: reduced and plain. A tiny total need not come back down the tree to be read."""
-    plan = _asked("read", operands, policy)
+    plan = Draft("read", operands, policy, asked=True)
     slot = plan.resolve(0)
     if not plan.layout(slot).plain:
         slot = plan.align(slot, plan.layout(slot).rebalanced())
     elif plan.calls and isinstance(tree := plan.calls[-1].step, AllReduce):
         plan.calls[-1] = plan.calls[-1]._replace(step=dataclasses.replace(tree, to_all=False))
     return plan.returning(slot)
-
-
-def _asked(name: str, operands: Operands, policy: Policy) -> Draft:
-    plan = Draft(name, operands, policy)
-    plan.asked = True
-    return plan

@@ -11,9 +11,9 @@ import numpy as np
 from skerry.layout import MONOIDS
 from skerry.layout.tiles import TILE, Box, extent, tiles
 from skerry.ops import blas, thin_products
+from skerry.ops.filling import Filling
+from skerry.plan import Labels, Operands, Operation, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
-from skerry.plan.operation import Labels, Operands, Operation, rule
-from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, stored, writable
 from skerry.worker.loops import trees
@@ -92,9 +92,8 @@ class Product(Kernel):
         a, b, *earlier = shards
         out = writable(earlier[0]) if earlier else memory.empty(*wanted[0])
         sizes = dict(zip(self.left + self.right, a.shape + b.shape, strict=True))
-        groups = batch, rows, columns, inner = thin_products.groups(
-            self.left, self.right, self.result
-        )
+        groups = thin_products.groups(self.left, self.right, self.result)
+        batch, rows, columns, inner = groups
         shapes = [[sizes[label] for label in group] for group in groups]
         if not earlier and 0 in shapes[3]:
             out[...] = 0
@@ -205,15 +204,13 @@ def _matrices(
 
 
 @dataclass(frozen=True)
-class Diagonal(Kernel):
+class Diagonal(Filling):
     """Takes matrices and their rows' and columns' indices. What lies elsewhere is the identity."""
 
     monoid: str
 
-    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
-        x, rows, columns = map(stored, shards)
-        out = memory.empty(*wanted[0])
+    def fill(self, operands: list[Local], out: np.ndarray) -> None:
+        x, rows, columns = map(stored, operands)
         out[...] = MONOIDS[self.monoid].identity(out.dtype)
         _, i, j = np.intersect1d(rows, columns, assume_unique=True, return_indices=True)
         out[..., i] = x[..., i, j]
-        return [out]

@@ -14,10 +14,7 @@ from skerry.ops import blockwise
 from skerry.ops.blockwise import lines_fit
 from skerry.ops.group import Group
 from skerry.ops.sorting import select
-from skerry.plan.drafts import Draft
-from skerry.plan.operation import Operands, rule
-from skerry.plan.plans import Offer
-from skerry.plan.policy import Policy
+from skerry.plan import Draft, Offer, Operands, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
 
@@ -62,11 +59,7 @@ class Quantiles:
     axes: tuple[int, ...]
     dtype: np.dtype
     may_raise = False
-
-    @property
-    def workspace(self) -> int:
-        """Bytes for each element: the copy that is sorted, and a mask of its NaNs."""
-        return 9
+    workspace = 9  # bytes for each element: the copy that is sorted, and a mask of its NaNs
 
     def __call__(self, tile: np.ndarray) -> np.ndarray:
         lines = np.moveaxis(tile, self.axes, range(-len(self.axes), 0)).copy()
@@ -124,11 +117,7 @@ class Quantiles:
 
 
 def of_weighted_lines(
-    function: Callable[..., np.ndarray],
-    q: np.ndarray,
-    cores: int,
-    x: np.ndarray,
-    weights: np.ndarray,
+    function: Callable[..., Any], q: np.ndarray, cores: int, x: np.ndarray, weights: np.ndarray
 ) -> np.ndarray:
     """One of NumPy's functions, over the last `cores` dimensions. Its results for `q` come last."""
     shape = (*x.shape[: x.ndim - cores], -1)

@@ -13,12 +13,13 @@ import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.layout.tiles import Box, inside, tiles
-from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction
-from skerry.plan.operation import Operands, Operation, rule
-from skerry.plan.policy import Policy
-from skerry.worker import memory
+from skerry.ops.filling import Filling
+from skerry.plan import Operands, Operation, Policy, rule
+from skerry.plan.kernel import Footprint, Shape, ShapeDtype, TileFunction
 from skerry.worker.lazy import Local, read
 from skerry.worker.loops import trees
+
+Bounds = Sequence[int]  # a start and a stop for each of some dimensions
 
 _SHORT, _FEW_ROWS = 12, 64
 
@@ -41,7 +42,7 @@ def reduction(
 
 
 @dataclass(frozen=True)
-class Reduce(Kernel):
+class Reduce(Filling):
     """An empty shard gives the identity."""
 
     monoid: str
@@ -62,28 +63,25 @@ class Reduce(Kernel):
     def _is_ordered(self, dtype: np.dtype) -> bool:
         return self.monoid in ("sum", "prod") and dtype.kind in "fc"
 
-    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
-        (x,), out = shards, memory.empty(*wanted[0])
-        add, axes = self.tiled([x.shape], wanted[0]), sorted(self.axes)
+    def fill(self, operands: list[Local], out: np.ndarray) -> None:
+        (x,), axes = operands, sorted(self.axes)
+        if 0 in x.shape:
+            monoid = MONOIDS[self.monoid]
+            out[...] = monoid.identity(out.dtype) if self.neutral else monoid.of_nothing(out.dtype)
+            return
+        add = self.tiled([x.shape], ShapeDtype(out.shape, out.dtype))
         kept = out.reshape([1 if d in axes else n for d, n in enumerate(x.shape)])
-        for box in (
-            tiles(x.shape) if 0 not in x.shape else [tuple(map(slice, x.shape))] * bool(out.size)
-        ):
+        for box in tiles(x.shape):
             place = collapsed(box, self.axes)
-            bounds = [
-                end or 0
-                for side in (*place, *(box[d] for d in axes))
-                for end in (side.start, side.stop)
-            ]
+            sides = (*place, *(box[d] for d in axes))
+            bounds = [end for side in sides for end in (side.start, side.stop)]
             add(bounds, [read(x, box)], inside(kept, place))
-        return [out]
 
     def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
         if 0 in shapes[0]:
-            return _Empty(self, shapes[0], wanted.dtype)
-        return (_Pairwise if self._is_ordered(wanted.dtype) else _AnyOrder)(
-            self, shapes[0], wanted.dtype
-        )
+            return lambda _, __, out: self.fill([np.empty(shapes[0])], out)
+        reduction = _Pairwise if self._is_ordered(wanted.dtype) else _AnyOrder
+        return reduction(self, shapes[0], wanted.dtype)
 
 
 class _Reduction:
@@ -94,30 +92,18 @@ class _Reduction:
         self.axes, self.combine = tuple(sorted(kernel.axes)), MONOIDS[kernel.monoid].combine
         self._expand = tuple([None if d in self.axes else slice(None) for d in range(len(shape))])
 
-    def __call__(self, bounds: Sequence[int], blocks: list[Any], out: np.ndarray) -> None:
+    def __call__(self, bounds: Bounds, blocks: list[Any], out: np.ndarray) -> None:
         split = len(bounds) - 2 * len(self.axes)
         out = out if out.ndim == len(self.shape) else out[self._expand]
         self.add(bounds[:split], bounds[split:], blocks[0], out)
 
-    def add(
-        self, place: Sequence[int], ends: Sequence[int], tile: np.ndarray, out: np.ndarray
-    ) -> None:
+    def add(self, place: Bounds, ends: Bounds, tile: np.ndarray, out: np.ndarray) -> None:
         """`place` tells this part of the result from others. `ends` are along the reduced axes."""
         raise NotImplementedError
 
 
-class _Empty(_Reduction):
-    def add(
-        self, place: Sequence[int], ends: Sequence[int], tile: np.ndarray, out: np.ndarray
-    ) -> None:
-        numpys = None if self.kernel.neutral else self.combine.identity
-        out[...] = MONOIDS[self.kernel.monoid].identity(self.dtype) if numpys is None else numpys
-
-
 class _AnyOrder(_Reduction):
-    def add(
-        self, place: Sequence[int], ends: Sequence[int], tile: np.ndarray, out: np.ndarray
-    ) -> None:
+    def add(self, place: Bounds, ends: Bounds, tile: np.ndarray, out: np.ndarray) -> None:
         part = self._of(tile, self.axes)
         if any(ends[::2]):
             part = self._of(np.array([out, part], self.dtype), (0,))[0]
@@ -143,15 +129,10 @@ class _Pairwise(_Reduction):
         self._order = long[::-1] or list(range(len(self.axes)))[:1]
         self._trees: dict[tuple[int, ...], trees.Tree] = {}
 
-    def add(
-        self, place: Sequence[int], ends: Sequence[int], tile: np.ndarray, out: np.ndarray
-    ) -> None:
+    def add(self, place: Bounds, ends: Bounds, tile: np.ndarray, out: np.ndarray) -> None:
         if tile.dtype != self._work:
-            tile = (
-                (tile if tile.dtype.kind != "c" or self.dtype.kind == "c" else tile.real)
-                .astype(self.dtype)
-                .astype(self._work, copy=False)
-            )
+            tile = tile if self.dtype.kind == "c" else tile.real
+            tile = tile.astype(self.dtype).astype(self._work, copy=False)
         for k in self._order:
             axis, start, stop = self.axes[k], ends[2 * k], ends[2 * k + 1]
             if stop - start == self.shape[axis]:
@@ -194,9 +175,8 @@ def _reduced(combine: np.ufunc, tile: np.ndarray, axes: tuple[int, ...], dtype: 
     if 1 < inner <= _SHORT and count >= 4 * _FEW_ROWS:
         head, tail = np.split(tile, [count - count % _FEW_ROWS], d)
         head = head.reshape(*tile.shape[:d], -1, _FEW_ROWS, *tile.shape[d + 1 :])
-        tile = np.concatenate(
-            [combine.reduce(head, d, dtype), tail], d, dtype=dtype, casting="unsafe"
-        )
+        head = combine.reduce(head, d, dtype)
+        tile = np.concatenate([head, tail], d, dtype=dtype, casting="unsafe")
     return combine.reduce(tile, axes, dtype, keepdims=True)
 
 

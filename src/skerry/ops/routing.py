@@ -14,7 +14,7 @@ import numpy as np
 from skerry.layout import Spec
 from skerry.ops.group import Group
 from skerry.ops.sorting import stable_order
-from skerry.plan.policy import Policy
+from skerry.plan import Policy
 from skerry.units import KiB, MiB
 
 ITEM = 64  # bytes of indices, orders and owners that routing one item takes

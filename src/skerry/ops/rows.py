@@ -5,7 +5,7 @@ the array here, the array there, and then the pairing's own; a result is left ou
 """
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any, Protocol
@@ -13,19 +13,17 @@ from typing import Any, Protocol
 import numpy as np
 
 from skerry.layout import Dim, Factor, Layout, Spec
-from skerry.layout.defaults import nested, spread
 from skerry.layout.tiles import TILE, Box, extent, inside, tiles
 from skerry.ops.group import Group
 from skerry.ops.lookups import combine_at
 from skerry.ops.routing import BUFFERS, ITEM, Batch, Wave, batch_size, budget, numbers, rounds
-from skerry.plan.policy import Policy
+from skerry.plan import Policy
 from skerry.worker import memory
 from skerry.worker.context import Worker
-from skerry.worker.lazy import read
+from skerry.worker.lazy import read, writable
 
 _PAGES_IN_ROW = 4  # the pages at a row's ends are shared, and cannot be freed with it
 _SLABS = 4
-_WORTH_RELEASING = 8  # in the policy's smallest buffers, for a shard
 _LEAST_ROW = 16  # elements. Each slab routes the rows again, which would dwarf moving shorter ones
 
 
@@ -59,6 +57,17 @@ class Side:
     def axes(self) -> tuple[int, ...]:
         return tuple(axis for d in self.dims for axis in self.layout.dims[d].axes)
 
+    @property
+    def count(self) -> int:
+        """The most rows that a worker has."""
+        return math.prod(self.layout.dims[d].longest for d in self.dims)
+
+    def renumbered(self, place: int, dims: Sequence[Dim]) -> "Side":
+        """An array with the same rows, numbered instead by `dims`, which come at `place`."""
+        rest = [dim for d, dim in enumerate(self.layout.dims) if d not in self.dims]
+        layout = Layout(self.layout.mesh, [*rest[:place], *dims, *rest[place:]])
+        return Side(layout, tuple(range(place, place + len(dims))))
+
 
 @dataclass(frozen=True)
 class Route:
@@ -67,10 +76,24 @@ class Route:
     here: Side
     there: Side
     pairing: Pairing
+    itemsize: int
     limit: int  # rows in a batch
     width: int  # elements of each row that travel at once
     local: bool = False  # every row is known to be paired with one on the same worker
     leading: int = 0  # so many first dimensions of both sides go a slab at a time
+
+    def costs(self, paired: Side, label: int = 8) -> dict[str, Any]:
+        """Its task's, if every row of `paired` crosses, and each piece of a row has a `label` of so
+        many bytes. The result may run one slab ahead of the release of its source."""
+        here, there, layout = self.here, self.there, paired.layout
+        row = layout.largest // max(1, paired.count)
+        pieces = 1 if row <= self.width else 3 * row // self.width
+        moved = math.prod(layout.mesh) * paired.count * (row * self.itemsize + pieces * label)
+        batch = min(self.limit, max(here.count, there.count) * layout.ways(there.axes))
+        scratch = batch * (ITEM + BUFFERS * self.width * self.itemsize)
+        slab = max(here.layout.largest, there.layout.largest) * self.itemsize // _SLABS
+        lag = slab if self.leading else None
+        return {"moved": 0 if self.local else moved, "scratch": scratch, "lag": lag}
 
     def slabs(self, source: np.ndarray, out: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
         """Matching parts of the two sides. A donated source is freed behind them.
@@ -106,8 +129,8 @@ def route_for(
     policy: Policy,
     local: bool = False,
     source: Side | None = None,
-) -> tuple[Route, int]:
-    """A route whose batches fit the memory bound, and the scratch that it needs.
+) -> Route:
+    """A route whose batches fit the memory bound.
 
     If one side is the `source` of the other, which is new, the route may go in slabs.
     """
@@ -115,52 +138,22 @@ def route_for(
     rest = {d: dim.longest for d, dim in enumerate(there.layout.dims) if d not in there.dims}
     # A row that is scattered through memory goes a little at a time, beside many others.
     together = math.prod(length for d, length in rest.items() if d > max(there.dims))
-    width = min(
-        math.prod(rest.values()), max(together, 64), nbytes // (3 * BUFFERS * dtype.itemsize)
-    )
-    leading = min(here.dims + there.dims)
+    row, leading = math.prod(rest.values()), min(here.dims + there.dims)
+    width = min(row, max(together, 64), nbytes // (3 * BUFFERS * dtype.itemsize))
     in_slabs = (
         source is not None
-        and is_worth_releasing(Spec(source.layout, dtype), policy)
+        and policy.is_worth_releasing(source.layout.largest * dtype.itemsize)
         and math.prod(dim.longest for dim in source.layout.dims[:leading]) >= _SLABS
-        and math.prod(rest.values()) >= _LEAST_ROW
+        and row >= _LEAST_ROW
     )
-    width = max(1, min(width, math.prod(rest.values()) // _SLABS) if in_slabs else width)
-    limit = batch_size(nbytes, width * dtype.itemsize, members := ways(here.layout, there.axes))
-    count = math.prod(here.layout.dims[d].longest for d in here.dims)
-    most = max(count, math.prod(there.layout.dims[d].longest for d in there.dims))
-    scratch = min(limit, most * members) * (ITEM + BUFFERS * width * dtype.itemsize)
-    route = Route(here, there, pairing, limit, width, local or not there.axes, leading * in_slabs)
-    return route, scratch
-
-
-def is_worth_releasing(source: Spec, policy: Policy) -> bool:
-    return source.shard_bytes >= _WORTH_RELEASING * policy.floor
-
-
-def slab_lag(route: Route, dtype: np.dtype) -> int | None:
-    """How far the result may run ahead of the release of its source, if that goes in slabs."""
-    largest = max(route.here.layout.largest, route.there.layout.largest)
-    return largest * dtype.itemsize // _SLABS if route.leading else None
+    width = max(1, min(width, row // _SLABS) if in_slabs else width)
+    limit = batch_size(nbytes, width * dtype.itemsize, here.layout.ways(there.axes))
+    local = local or not there.axes
+    return Route(here, there, pairing, dtype.itemsize, limit, width, local, leading * in_slabs)
 
 
 def can_free(shard: np.ndarray) -> bool:
     return memory.is_donated(shard) and shard.flags.c_contiguous and shard.size > 0
-
-
-def most_moved(route: Route, paired: Side, dtype: np.dtype, label: int = 8) -> int:
-    """If every row of `paired` crosses, and each piece of it has a `label` of so many bytes."""
-    if route.local:
-        return 0
-    layout = paired.layout
-    rows = math.prod(layout.dims[d].longest for d in paired.dims)
-    row = layout.largest // max(1, rows)
-    pieces = 1 if row <= route.width else 3 * row // route.width
-    return math.prod(layout.mesh) * rows * (row * dtype.itemsize + pieces * label)
-
-
-def ways(layout: Layout, axes: Iterable[int]) -> int:
-    return math.prod(layout.mesh[axis] for axis in axes)
 
 
 def one_split(layout: Layout, dims: Sequence[int]) -> Layout:
@@ -169,28 +162,13 @@ def one_split(layout: Layout, dims: Sequence[int]) -> Layout:
     axes = sorted(axis for dim in split for axis in dim.axes)
     if not axes:
         return layout
-    chosen = max(dims, key=lambda d: min(layout.shape[d], 8 * ways(layout, axes)))
+    chosen = max(dims, key=lambda d: min(layout.shape[d], 8 * layout.ways(axes)))
     if split == [layout.dims[chosen]] and split[0].plain:
         return layout
     return layout.with_dims(
         Dim.balanced(dim.size, axes if d == chosen else (), layout.mesh) if d in dims else dim
         for d, dim in enumerate(layout.dims)
     )
-
-
-def rows_replaced(side: Side, place: int, dims: Sequence[Dim]) -> Side:
-    """An array with the same rows, numbered instead by `dims`, which come at `place`."""
-    rest = [dim for d, dim in enumerate(side.layout.dims) if d not in side.dims]
-    layout = Layout(side.layout.mesh, [*rest[:place], *dims, *rest[place:]])
-    return Side(layout, tuple(range(place, place + len(dims))))
-
-
-def spread_over(layout: Layout, dims: Sequence[int], axes: Iterable[int]) -> Layout:
-    """`layout` with `dims` cut further, by mesh axes that it does not use."""
-    chosen = spread(layout.mesh, axes, [layout.dims[d].longest for d in dims])
-    for axis, d in sorted(chosen.items()):
-        layout = layout.with_dim(dims[d], nested(layout.dims[dims[d]], axis, layout.mesh[axis]))
-    return layout
 
 
 @dataclass(frozen=True)
@@ -208,7 +186,7 @@ class Pull:
             allocate = memory.untouched if frees or route.frees_slabs(source) else memory.empty
             out = allocate(route.here.layout.local_shape(worker.rank), source.dtype)
         else:
-            out = _writable(shards, 0)
+            out = writable(shards[0])
         for slab, into in route.slabs(source, out):
             if not frees and self._is_one_call(slab, operands):
                 self._take(worker, slab, operands[0], into)
@@ -265,28 +243,24 @@ class Push:
     """
 
     route: Route
-    fresh: bool  # the array there is new, and every row of it is paired
     combine: np.ufunc | None = None
     ordered: bool = False
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
-        here = self._rows(worker, shards[0])
-        if self.fresh:
-            out = memory.empty(self.route.there.layout.local_shape(worker.rank), here.dtype)
-        else:
-            out = _writable(shards, 1)
-        for _ in self.send(worker, here, shards[2 - self.fresh :], out):
+        side, out = self.route.here, writable(shards[1])
+        here = Rows(np.broadcast_to(shards[0], side.layout.local_shape(worker.rank)), side.dims)
+        for _ in self.send(worker, here.get, shards[2:], out):
             pass
         return [out]
 
-    def send(self, worker: Worker, here: Any, operands: Any, out: np.ndarray) -> Iterator[Batch]:
-        """Each batch, once it has gone."""
+    def send(self, worker: Worker, get: Any, operands: Any, out: np.ndarray) -> Iterator[Batch]:
+        """Each batch, once it has gone. `get(rows, box)` gives a box of some rows here."""
         route = self.route
         there = Rows(out, route.there.dims)
         turns = Turns(route.here, worker.rank, there.count) if self.ordered else None
         for batch, waves in route.rounds(worker, operands):
             for box in tiles(there.shape, route.width):
-                values = here.get(batch.here, box)
+                values = get(batch.here, box)
                 for wave in waves:
                     rows, arrived = wave.forward(batch.there), wave.forward(values)
                     if self.combine:
@@ -299,10 +273,6 @@ class Push:
                     else:
                         there.set(rows, box, arrived)
             yield batch
-
-    def _rows(self, worker: Worker, shard: np.ndarray) -> Any:
-        side = self.route.here
-        return Rows(np.broadcast_to(shard, side.layout.local_shape(worker.rank)), side.dims)
 
 
 class Turns:
@@ -331,19 +301,13 @@ class Turns:
         return wins
 
 
-def _writable(shards: list[Any], index: int) -> np.ndarray:
-    """The operand itself if nothing else can see it, or else a copy."""
-    own = memory.reused(shards[index], shards[index].shape, shards[index].dtype)
-    return memory.copy(shards[index]) if own is None else own
-
-
 class Rows:
     """The dimensions `dims` number the rows, in C order. The others are each row's `shape`."""
 
     def __init__(self, shard: np.ndarray, dims: Sequence[int]) -> None:
         array = np.moveaxis(shard, dims, range(len(dims)))
         self._lead, self.shape = array.shape[: len(dims)], array.shape[len(dims) :]
-        self.count, self.dtype = math.prod(self._lead), shard.dtype
+        self.count = math.prod(self._lead)
         try:
             self._array = array.reshape((self.count, *self.shape), copy=False)
             self._lead = (self.count,)

@@ -88,10 +88,8 @@ def _beyond(bits: np.ndarray, layer: np.ndarray, x: np.ndarray) -> np.ndarray:
         x[tail] = np.copysign(_EDGES[1] + further, x[tail])
         tail = tail[2 * exponential(_next(own)) <= further**2]
     if again.size:  # a fresh normal deviate by any method will do, and Box and Muller's ends here
-        own = bits[again]
-        x[again] = np.sqrt(2 * exponential(_next(own, 2))) * np.cos(
-            2 * np.pi * uniform(_next(own, 3))
-        )
+        radius = np.sqrt(2 * exponential(_next(bits[again], 2)))
+        x[again] = radius * np.cos(2 * np.pi * uniform(_next(bits[again], 3)))
     return x
 
 
@@ -126,9 +124,8 @@ def gamma(bits: np.ndarray, shape: np.ndarray) -> np.ndarray:
     x = normal(_next(bits))
     v = (1 + x / np.sqrt(9 * d)) ** 3
     found = d * v
-    (again,) = np.nonzero(
-        (v <= 0) | (-exponential(_next(bits, 2)) >= x * x / 2 + d * (1 - v + np.log(v)))
-    )
+    log_chance = x * x / 2 + d * (1 - v + np.log(v))
+    (again,) = np.nonzero((v <= 0) | (-exponential(_next(bits, 2)) >= log_chance))
     if again.size:
         found[again] = gamma(_next(bits[again], 3), (shape + small)[again])
     if small.any():
@@ -136,19 +133,14 @@ def gamma(bits: np.ndarray, shape: np.ndarray) -> np.ndarray:
     return found
 
 
-def _log_gamma(bits: np.ndarray, shape: np.ndarray, k: int) -> np.ndarray:
+def log_gamma(bits: np.ndarray, shape: np.ndarray, k: int = 1) -> np.ndarray:
     return np.log(gamma(_next(bits, k), shape + 1)) - exponential(_next(bits, k + 2)) / shape
-
-
-@_flat
-def log_gamma(bits: np.ndarray, shape: np.ndarray) -> np.ndarray:
-    return _log_gamma(bits, shape, 1)
 
 
 @_flat
 def beta(bits: np.ndarray, a: np.ndarray, b: np.ndarray) -> np.ndarray:
     """A ratio of gammas, by their logarithms, since those of small shapes underflow."""
-    first, second = _log_gamma(bits, a, 1), _log_gamma(bits, b, 2)
+    first, second = log_gamma(bits, a, 1), log_gamma(bits, b, 2)
     return 1 / (1 + np.exp(second - first))
 
 
@@ -161,11 +153,9 @@ def binomial(bits: np.ndarray, n: np.ndarray, p: np.ndarray) -> np.ndarray:
         rank = (n + 1) // 2
         middle = beta(_next(bits), rank, n + 1 - rank)
         below = middle < p
-        rest = (
-            np.where(below, n - rank, rank - 1),
-            np.where(below, (p - middle) / (1 - middle), p / middle),
-        )
-        found[left] = below * rank + binomial(_next(bits, 2), *rest)
+        n = np.where(below, n - rank, rank - 1)
+        p = np.where(below, (p - middle) / (1 - middle), p / middle)
+        found[left] = below * rank + binomial(_next(bits, 2), n, p)
     return found
 
 

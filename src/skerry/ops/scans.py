@@ -7,17 +7,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from skerry.layout import MONOIDS, Dim, DimMap, Spec
+from skerry.layout import MONOIDS, Dim, Spec
 from skerry.layout.tiles import tiles
+from skerry.ops.filling import Filling
 from skerry.ops.reductions import Reduce, collapsed
-from skerry.plan.drafts import Draft
-from skerry.plan.exchange import Exchange, Source
-from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction
-from skerry.plan.movement import resolved
-from skerry.plan.operation import Operands, Operation, rule
-from skerry.plan.plans import Offer, Plan
-from skerry.plan.policy import Policy
-from skerry.worker import memory
+from skerry.plan import Draft, Offer, Operands, Operation, Plan, Policy, resolved, rule
+from skerry.plan.exchange import Exchange, Source, maps_along
+from skerry.plan.kernel import Footprint, Shape, ShapeDtype
 from skerry.worker.lazy import Local, read, stored
 
 _THINNEST = 8  # with thinner shards than this, the totals are nearly as large as the array
@@ -51,23 +47,21 @@ def line_scan(
 
 def _carried(source: Spec, policy: Policy, monoid: str, axis: int, dtype: np.dtype) -> Plan:
     """One total for each part; a scan of those; then each part gets the total of those before."""
-    plan, layout = Draft("carried scan", [source], policy), resolved(source, policy)
-    if not (dim := layout.dims[axis]).plain:
-        layout = layout.with_dim(axis, dim := Dim.balanced(dim.size, dim.axes, layout.mesh))
-    x = plan.align(0, layout)
+    plan = Draft("carried scan", [source], policy)
+    layout = resolved(source, policy).made_plain([axis])
+    x, dim = plan.align(0, layout), layout.dims[axis]
     totals = Spec(layout.with_dim(axis, Dim.cut(dim.axes, range(dim.parts + 1))), dtype)
     slot = plan.compute(Reduce(monoid, (axis,), neutral=True), [x], totals)
     slot = plan.apply(line_scan, [slot], monoid, axis, dtype)
     before = Dim.cut(dim.axes, (0, *range(dim.parts)))
-    drop_last = DimMap([(range(before.size), range(before.size))])
-    maps = tuple(drop_last if d == axis else None for d in range(len(layout.dims)))
+    maps = maps_along(layout, axis, [(range(before.size), range(before.size))])  # all but the last
     carries = (Spec(layout.with_dim(axis, before), dtype),)
     carry = plan.add(Exchange((Source(plan.layout(slot), maps),), carries, policy.floor), slot)
     return plan.returning(plan.compute(Scan(monoid, axis), [x, carry], Spec(layout, dtype)))
 
 
 @dataclass(frozen=True)
-class Scan(Kernel):
+class Scan(Filling):
     """A running reduction along `axis`. A second operand is the total of all earlier shards."""
 
     monoid: str
@@ -79,24 +73,16 @@ class Scan(Kernel):
         labels = tuple(None if d == self.axis else d for d in range(len(result)))
         return Footprint((labels,) * len(operands), labels)
 
-    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
-        return lambda _, blocks, out: self._fill(blocks, out)
-
-    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
-        out = memory.reused(shards[0], *wanted[0])
-        self._fill(shards, out := memory.empty(*wanted[0]) if out is None else out)
-        return [out]
-
-    def _fill(self, shards: list[Local], out: np.ndarray) -> None:
+    def fill(self, operands: list[Local], out: np.ndarray) -> None:
         combine, axis = MONOIDS[self.monoid].combine, self.axis
         # In single precision, a long sum would stop growing.
         work = np.promote_types(out.dtype, float) if out.dtype.kind in "fc" else out.dtype
-        carry = stored(shards[1]) if len(shards) > 1 else np.empty(0)
+        carry = stored(operands[1]) if len(operands) > 1 else np.empty(0)
         running: dict[tuple[int, ...], np.ndarray] = {}  # each line's total so far
         for box in tiles(out.shape):
             place = collapsed(box, (axis,))
             key, tile = tuple(side.start for side in place), out[box]
-            tile[...] = read(shards[0], box)
+            tile[...] = read(operands[0], box)
             tile = tile.astype(work, copy=False)
             first = tile[(slice(None),) * axis + (slice(0, 1),)]
             if box[axis].start or carry.size:

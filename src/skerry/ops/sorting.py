@@ -9,6 +9,7 @@ import itertools
 import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -19,11 +20,7 @@ from skerry.net.transport import Message
 from skerry.ops import blockwise
 from skerry.ops.blockwise import lines_fit
 from skerry.ops.group import Group
-from skerry.plan.drafts import Draft
-from skerry.plan.operation import Operands, rule
-from skerry.plan.plans import Offer, Plan
-from skerry.plan.policy import Policy
-from skerry.plan.steps import Task
+from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
 
@@ -56,7 +53,7 @@ def sort(
     scratch = line // 3 + max(0, dim.longest * itemsize - result.shard_bytes)
     moved = (dim.parts > 1) * math.prod(even.mesh) * even.largest * sent
     task = SortLines(plan.layout(slot), even, axis, descending, positions, rounds)
-    yield plan.returning(plan.task(task, [slot], result, most_moved=moved, scratch=scratch))
+    yield plan.returning(plan.task(task, [slot], result, moved=moved, scratch=scratch))
 
 
 @rule
@@ -66,12 +63,12 @@ def distinct(operands: Operands, policy: Policy) -> Plan:
     x = plan.specs[slot := plan.resolve(0)]
     mesh, capacity = x.layout.mesh, x.layout.largest
     axes = tuple(sorted(axis for dim in x.layout.dims for axis in dim.axes))
-    ways = math.prod(mesh[axis] for axis in axes)
+    ways = x.layout.ways(axes)
     padded = Spec(Layout(mesh, [Dim.balanced(ways * capacity, axes, mesh)]), x.dtype)
     counts = Spec(Layout.replicated(mesh, [ways]), _INTP)
     task = Distinct(axes, capacity, _rounds(policy, x.shard_bytes, _SORT_ROUNDS))
     moved, scratch = (ways > 1) * math.prod(mesh) * x.shard_bytes, x.shard_bytes // 3
-    first = plan.task(task, [slot], padded, counts, most_moved=moved, scratch=scratch)
+    first = plan.task(task, [slot], padded, counts, moved=moved, scratch=scratch)
     return plan.returning(first, first + 1)
 
 
@@ -81,7 +78,7 @@ def front(operands: Operands, policy: Policy, lengths: tuple[int, ...]) -> Plan:
     plan, ((layout, dtype),) = Draft("front", operands, policy), operands
     cut = Dim.cut(layout.dims[0].axes, itertools.accumulate(lengths, initial=0))
     spec = Spec(layout.with_dims([cut]), dtype)
-    slot = plan.add(Task(Front(spec.layout), (spec,), overwrites=True), 0)
+    slot = plan.task(partial(_front, spec.layout), [0], spec, overwrites=True)
     if spec.nbytes <= policy.shard_above:
         slot = plan.align(slot, Layout.replicated(layout.mesh, spec.shape))
     return plan.returning(slot)
@@ -126,9 +123,7 @@ class SortLines:
                 marks = buckets.marks(run)
                 del run
                 held = range(*dim.spans[self.source.part(self.axis, worker.rank)][0])[::way]
-                _send_positions(
-                    buckets, line, _grouped(line, buckets.cuts, *marks), held, into[index]
-                )
+                _send_positions(buckets, line, marks, held, into[index])
             else:
                 _send_values(buckets, run, into[index])
                 del run
@@ -169,14 +164,9 @@ class Distinct:
         return [out, group.concatenate(np.array([len(kept)]))]
 
 
-@dataclass(frozen=True)
-class Front:
+def _front(layout: Layout, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
     """The part of each shard that `Distinct` filled."""
-
-    layout: Layout
-
-    def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
-        return [shards[0][: self.layout.local_shape(worker.rank)[0]]]
+    return [shards[0][: layout.local_shape(worker.rank)[0]]]
 
 
 class Buckets:
@@ -234,8 +224,9 @@ def _send_values(buckets: Buckets, run: np.ndarray, out: np.ndarray) -> None:
 
 
 def _send_positions(
-    buckets: Buckets, line: np.ndarray, order: np.ndarray, held: range, out: np.ndarray
+    buckets: Buckets, line: np.ndarray, marks: Sequence[np.ndarray], held: range, out: np.ndarray
 ) -> None:
+    order = _grouped(line, buckets.cuts, *marks)
     for index, place in buckets.places():
         keys, positions = (np.empty(len(out[place]), x.dtype) for x in (line, out))
         buckets.exchange(index, lambda own: line[order[own]], keys)

@@ -13,11 +13,8 @@ import numpy as np
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.tiles import TILE, tiles
-from skerry.plan.drafts import Draft
+from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
-from skerry.plan.operation import Operands, rule
-from skerry.plan.plans import Plan
-from skerry.plan.policy import Policy
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored, writable
 
@@ -123,9 +120,8 @@ def _merged(layout: Layout) -> Layout:
 def blocks(rows: int, columns: int) -> Iterator[tuple[slice, slice]]:
     """Each block's rows, and where its triangle goes among the others'."""
     count = _count(rows, columns)
-    for k, (start, stop) in enumerate(
-        itertools.pairwise(k * rows // count for k in range(count + 1))
-    ):
+    for k in range(count):
+        start, stop = k * rows // count, (k + 1) * rows // count
         if stop > start:
             yield slice(start, stop), slice(k * columns, k * columns + min(columns, stop - start))
 

@@ -14,10 +14,10 @@ from typing import Any
 
 import numpy as np
 
-from skerry.layout.tiles import Box, inside, tiles
+from skerry.layout.tiles import box_of, inside, tiles
 from skerry.ops.reductions import Reduce
+from skerry.plan import Labels
 from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, TileFunction
-from skerry.plan.operation import Labels
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, writable
 from skerry.worker.loops import products, trees
@@ -97,7 +97,9 @@ class _ThinProduct(Kernel):
             out[...], pieces = 0, []
         for piece in pieces:
             sides = dict(zip(cut, piece))
-            boxes = [_box(sides, *x) for x in ((self.left, a), (self.right, b), (self.result, out))]
+            boxes = [
+                box_of(sides, *x) for x in ((self.left, a), (self.right, b), (self.result, out))
+            ]
             reduced = [sides[x] for x in inner if self.reduces]
             bounds = [end for side in (*boxes[2], *reduced) for end in (side.start, side.stop)]
             fill(bounds, [read(a, boxes[0]), read(b, boxes[1])], inside(out, boxes[2]))
@@ -108,10 +110,6 @@ class _ThinProduct(Kernel):
 
     def _tile(self, terms: list[int]) -> int:
         return 2**15 if self.reduces else max(768, 2**15 // max(1, math.prod(terms)))
-
-
-def _box(sides: Mapping[Hashable, slice], labels: Labels, array: Local) -> Box:
-    return tuple(sides.get(x, slice(0, n)) for x, n in zip(labels, array.shape, strict=True))
 
 
 @dataclass(frozen=True)
@@ -196,10 +194,8 @@ class _Matrices:
 
     def of(self, block: np.ndarray) -> np.ndarray:
         (first, second), block = self._ends, self.arranged(block)
-        shape = block.shape
-        return block.reshape(
-            *shape[:first], math.prod(shape[first:second]), math.prod(shape[second:])
-        )
+        down, across = math.prod(block.shape[first:second]), math.prod(block.shape[second:])
+        return block.reshape(*block.shape[:first], down, across)
 
 
 @dataclass(frozen=True)

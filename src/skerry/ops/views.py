@@ -6,12 +6,9 @@ from collections.abc import Sequence
 from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.overlap import within
 from skerry.layout.reshaping import reshaping
-from skerry.plan import views
-from skerry.plan.drafts import Draft
+from skerry.plan import Draft, Operands, Operation, Plan, Policy, common_shape, rule, views
+from skerry.plan.exchange import maps_along
 from skerry.plan.kernel import ShapeDtype, broadcast_labels
-from skerry.plan.operation import Operands, Operation, common_shape, rule
-from skerry.plan.plans import Plan
-from skerry.plan.policy import Policy
 from skerry.plan.remapping import Remapping, index_map, remapped
 
 
@@ -80,10 +77,10 @@ def arrangement(
 @index_map
 def slicing(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
     """Slices and flip. A forward slice only recomputes the cuts."""
-    return _sliced(operands[0].layout, key)
+    return sliced(operands[0].layout, key)
 
 
-def _sliced(x: Layout, key: tuple[range, ...]) -> Remapping:
+def sliced(x: Layout, key: tuple[range, ...]) -> Remapping:
     maps, dims = [], []
     for dim, chosen in zip(x.dims, key, strict=True):
         same = chosen == range(dim.size)
@@ -102,8 +99,7 @@ def picking(operands: Sequence[Spec], axis: int, runs: tuple[range, ...]) -> Rem
     """take, by an index that is a few stretches of one dimension."""
     ((x, _),) = operands
     ends = list(itertools.accumulate(map(len, runs), initial=0))
-    mapping = DimMap(zip(runs, itertools.starmap(range, itertools.pairwise(ends))))
-    maps = tuple(mapping if d == axis else None for d in range(len(x.dims)))
+    maps = maps_along(x, axis, zip(runs, map(range, ends, ends[1:])))
     dim = Dim.balanced(ends[-1], (old := x.dims[axis]).axes, x.mesh)
     if old.plain and all(a[-1] <= b[0] for a, b in itertools.pairwise(runs)):
         dim = Dim.cut(old.axes, (sum(len(within(run, 0, cut)) for run in runs) for cut in old.cuts))
@@ -116,7 +112,7 @@ def assignment(operands: Operands, policy: Policy, key: tuple[range, ...]) -> li
     plan, value = Draft("assignment", operands, policy), 0
     target = plan.resolve(1)
     if operands[0].shape != tuple(map(len, key)):
-        value = plan.broadcast(value, _sliced(plan.layout(target), key).layouts[0])
+        value = plan.broadcast(value, sliced(plan.layout(target), key).layouts[0])
     return remapped(plan, [value, target], _assigned, key)
 
 
@@ -139,27 +135,17 @@ def rolling(operands: Sequence[Spec], shifts: tuple[int, ...]) -> Remapping:
         else None
         for n, shift in zip(x.shape, shifts, strict=True)
     )
-    dims = [
-        dim if dim.plain or not shift else Dim.balanced(dim.size, dim.axes, x.mesh)
-        for dim, shift in zip(x.dims, shifts, strict=True)
-    ]
-    return Remapping((maps,), (x.with_dims(dims),))
+    return Remapping((maps,), (x.made_plain([d for d, shift in enumerate(shifts) if shift]),))
 
 
 @index_map
 def concatenation(operands: Sequence[Spec], axis: int) -> Remapping:
     """concat and stack. The result follows the largest operand: cut evenly, or where that is."""
-    ndim = len(operands[0].shape)
     ends = list(itertools.accumulate((x.shape[axis] for x in operands), initial=0))
-    maps = tuple(
-        tuple(DimMap([(range(b - a), range(a, b))]) if d == axis else None for d in range(ndim))
-        for a, b in itertools.pairwise(ends)
-    )
-    lead = max(
-        range(len(operands)),
-        key=lambda i: (operands[i].layout.size, -len(operands[i].layout.replicas)),
-    )
-    x = operands[lead].layout
+    ranks = [(x.layout.size, -len(x.layout.replicas)) for x in operands]
+    x = operands[lead := ranks.index(max(ranks))].layout
+    places = map(range, ends, ends[1:])
+    maps = tuple(maps_along(x, axis, [(range(len(place)), place)]) for place in places)
     dim = x.dims[axis]
     choices = [Dim.balanced(ends[-1], dim.axes, x.mesh)]
     if dim.plain:

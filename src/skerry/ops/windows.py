@@ -13,14 +13,11 @@ from skerry.layout import Dim, DimMap, Layout, Spec
 from skerry.layout.defaults import spread
 from skerry.layout.tiles import TILE, Box, tiles
 from skerry.ops.creation import own_positions
-from skerry.ops.views import arrangement
-from skerry.plan.drafts import Draft
+from skerry.ops.filling import Filling
+from skerry.ops.views import arrangement, sliced
+from skerry.plan import Draft, Operands, Plan, Policy, resolved, rule
 from skerry.plan.exchange import Exchange, Source
-from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, Strided, TileFunction
-from skerry.plan.movement import resolved
-from skerry.plan.operation import Operands, rule
-from skerry.plan.plans import Plan
-from skerry.plan.policy import Policy
+from skerry.plan.kernel import Footprint, Shape, ShapeDtype, Strided
 from skerry.plan.steps import Generate
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored
@@ -152,7 +149,7 @@ class WindowView(Strided):
 
 
 @dataclass(frozen=True)
-class OverWindows(Kernel):
+class OverWindows(Filling):
     """One result for each window, whose bits depend on that window's elements alone."""
 
     windows: Windows
@@ -166,16 +163,9 @@ class OverWindows(Kernel):
         labels = tuple(range(len(result)))
         return Footprint((labels,), labels, tuple(enumerate(reach_of(self.windows, len(result)))))
 
-    def tiled(self, shapes: Sequence[Shape], wanted: ShapeDtype) -> TileFunction:
-        return lambda _, blocks, out: self._fill(blocks[0], out)
-
-    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
-        self._fill(shards[0], out := memory.empty(*wanted[0]))
-        return [out]
-
-    def _fill(self, x: Local, out: np.ndarray) -> None:
+    def fill(self, operands: list[Local], out: np.ndarray) -> None:
         for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim)):
-            out[box] = self._of(np.ascontiguousarray(read(x, wider), out.dtype))
+            out[box] = self._of(np.ascontiguousarray(read(operands[0], wider), out.dtype))
 
 
 @dataclass(frozen=True)
@@ -215,7 +205,7 @@ class RollingMoment(OverWindows):
 
 
 @dataclass(frozen=True)
-class Overlapped(Kernel):
+class Overlapped(Filling):
     """Calls its argument on blocks with `depths` more on each side, and keeps each one's middle."""
 
     depths: tuple[tuple[int, int], ...]
@@ -223,10 +213,9 @@ class Overlapped(Kernel):
     ends: tuple[int, ...]
     foreign = True
 
-    def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
-        out, ndim = memory.empty(*wanted[0]), len(self.depths)
-        function: Any = shards.pop()
-        arrays, positions = shards[:-ndim], [stored(x) for x in shards[-ndim:]]
+    def fill(self, operands: list[Local], out: np.ndarray) -> None:
+        function: Any = operands.pop()
+        arrays, positions = operands[: -out.ndim], [stored(x) for x in operands[-out.ndim :]]
         for box, wider in _blocks(out.shape, tuple(map(sum, self.depths)), 8 * TILE):
             given, middle = [], []
             for side, wide, (before, after), end, own in zip(
@@ -239,12 +228,9 @@ class Overlapped(Kernel):
                 middle.append(slice(before - front, before - front + side.stop - side.start))
             blocks = [read_contiguous(x, tuple(given)) for x in arrays]
             (result,) = function(*blocks)
-            if result.shape != blocks[0].shape:
-                raise ValueError(
-                    f"the function returned shape {result.shape}, not {blocks[0].shape}"
-                )
+            if result.shape != (shape := blocks[0].shape):
+                raise ValueError(f"the function returned shape {result.shape}, not {shape}")
             out[box] = result[tuple(middle)]
-        return [out]
 
 
 def _rolled(combine: np.ufunc, x: np.ndarray, windows: Windows) -> Any:
@@ -276,11 +262,7 @@ def _blocks(
     for cells in tiles(coarse, max(16 if not reach[-1] else 1, limit // math.prod(least))):
         ends = zip(cells, shape, coarse, strict=True)
         box = tuple(slice(c.start * n // count, c.stop * n // count) for c, n, count in ends)
-        yield box, tuple(itertools.starmap(_widened, zip(box, reach, strict=True)))
-
-
-def _widened(side: slice, extra: int) -> slice:
-    return slice(side.start, side.stop + extra)
+        yield box, tuple(slice(side.start, side.stop + n) for side, n in zip(box, reach))
 
 
 def trimmed(source: Spec, reach: tuple[int, ...], policy: Policy) -> Layout:
@@ -290,19 +272,11 @@ def trimmed(source: Spec, reach: tuple[int, ...], policy: Policy) -> Layout:
     """
     layout = resolved(source, policy)
     shape = [n - extra for n, extra in zip(layout.shape, reach, strict=True)]
-    dims = [
-        dim
-        if not extra
-        else Dim.cut(dim.axes, (min(cut, n) for cut in dim.cuts))
-        if dim.plain
-        else Dim.balanced(n, dim.axes, layout.mesh)
-        for dim, n, extra in zip(layout.dims, shape, reach, strict=True)
-    ]
-    staying = layout.with_dims(dims)
+    staying = sliced(layout, tuple(map(range, shape))).layouts[0]
     largest = _with_halo(staying, reach).largest
     if 2 * largest <= 3 * layout.largest or largest * source.dtype.itemsize <= policy.floor:
         return staying
-    axes = [axis for dim in dims for axis in dim.axes]
+    axes = [axis for dim in staying.dims for axis in dim.axes]
     chosen = spread(layout.mesh, axes, [n / (1 + 4 * extra) for n, extra in zip(shape, reach)])
     moving = layout.with_dims(
         Dim.balanced(n, sorted(axis for axis in chosen if chosen[axis] == d), layout.mesh)
@@ -328,12 +302,8 @@ def _with_neighbours(plan: Draft, slot: int, results: Layout) -> int:
     if not any(maps):
         return plan.align(slot, target)
     layout = resolved(source, plan.policy)
-    ready = layout.with_dims(
-        dim
-        if dim.plain or (dim is wide and not own)
-        else Dim.balanced(dim.size, dim.axes, layout.mesh)
-        for dim, wide, own in zip(layout.dims, target.dims, maps, strict=True)
-    )
+    changed = [d for d, dim in enumerate(layout.dims) if maps[d] or dim is not target.dims[d]]
+    ready = layout.made_plain(changed)
     sources, spec = (Source(ready, maps),), Spec(target, source.dtype)
     step = Exchange(sources, (spec,), plan.policy.floor, in_place=True)
     return plan.add(step, plan.align(slot, ready))

@@ -1,6 +1,6 @@
 """How a rule lays out a plan itself, when labels cannot describe its operation."""
 
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Hashable, Sequence
 from typing import Any
 
 from skerry.layout import Dim, Layout, Spec
@@ -17,9 +17,9 @@ from skerry.plan.views import Broadcast
 class Draft(Plan):
     """Each method appends some steps. It takes its operands' slots, and gives its results'."""
 
-    def __init__(self, name: str, operands: Sequence[Spec], policy: Policy) -> None:
+    def __init__(self, name: str, operands: Sequence[Spec], policy: Policy, asked: bool = False):
         super().__init__(name, operands)
-        self.policy = policy
+        self.policy, self.asked = policy, asked
 
     def layout(self, slot: int) -> Layout:
         return self.specs[slot].layout
@@ -53,24 +53,15 @@ class Draft(Plan):
         """Run a kernel on the operands as they lie. Further results follow the first's slot."""
         return self.add(Compute(kernel, results), *slots)
 
-    def task(
-        self,
-        function: Callable[..., Any],
-        slots: Sequence[int],
-        *results: Spec,
-        most_moved: int = 0,
-        scratch: int = 0,
-        lag: int | None = None,
-    ) -> int:
-        """Run an algorithm in which the data, and not the layouts, decides who sends what.
+    def task(self, function: Any, slots: Sequence[int], *results: Spec, **traits: Any) -> int:
+        """Run a `Task` with these `traits`: an algorithm in which the data, and not the layouts,
+        decides who sends what. So the bytes `moved` are only the most that it could send.
 
-        `function` depends on its fields and operands alone, so that it can be replayed. It must
-        never raise, since its peers would wait for it: have the operands checked first.
+        `function` depends on its fields and operands alone, so that it can be replayed. If it sends
+        it must never raise, since its peers would wait for it: have the operands checked first.
         """
-        step = Task(
-            function, results, most_moved, scratch, moved_is_bound=bool(most_moved), lag=lag
-        )
-        return self.add(step, *slots)
+        is_bound = bool(traits.get("moved"))
+        return self.add(Task(function, results, moved_is_bound=is_bound, **traits), *slots)
 
     def apply(self, rule: Rule, slots: Sequence[int], *params: Hashable) -> int:
         """Run another rule, of one result."""

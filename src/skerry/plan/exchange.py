@@ -1,10 +1,7 @@
-"""Rules for operations that only move elements about: where each one goes.
-
-Each returns the maps for each operand, and the result layouts worth considering, best first.
-"""
+"""The steps that move elements between workers: the one exchange, and two over a fixed tree."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import NamedTuple
@@ -25,6 +22,11 @@ Maps = tuple[DimMap | None, ...]  # one for each dimension; None leaves it as it
 _BUFFERS_PER_SHARD = 16
 _LARGEST_BUFFER = 64 * MiB
 _MOST_PATCHES = 8
+
+
+def maps_along(layout: Layout, axis: int, runs: Iterable[tuple[range, range]]) -> Maps:
+    """Maps that send the indices of one dimension as `runs` say, and leave the others alone."""
+    return tuple(DimMap(runs) if d == axis else None for d in range(len(layout.dims)))
 
 
 class Source(NamedTuple):
@@ -161,16 +163,14 @@ class AllReduce(Step):
     monoid: str
     results: tuple[Spec, ...]
     to_all: bool = True  # else only the first copy is right, which is all that a read takes
-
-    shareable = True
+    name, shareable = "all-reduce", True
 
     def __post_init__(self) -> None:
-        ((layout, dtype),) = self.results
-        ways = math.prod(layout.mesh[axis] for axis in self.axes)
-        copies = math.prod(layout.mesh[axis] for axis in layout.replicas + layout.partial) // ways
-        self.moved = (1 + self.to_all) * (ways - 1) * copies * layout.size * dtype.itemsize
-        self.most_received = self.results[0].shard_bytes * min(ways - 1, 2)
-        self.scratch = self.results[0].shard_bytes * min(ways - 1, FAN_IN)
+        (total,) = self.results
+        ways = total.layout.ways(self.axes)
+        self.moved = (1 + self.to_all) * (ways - 1) * total.all_bytes // ways
+        self.most_received = total.shard_bytes * min(ways - 1, 2)
+        self.scratch = total.shard_bytes * min(ways - 1, FAN_IN)
 
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
         dims = self.results[0].layout.dims
@@ -178,10 +178,6 @@ class AllReduce(Step):
 
     def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
         return replace(self, results=(result,))
-
-    @property
-    def name(self) -> str:
-        return "all-reduce"
 
 
 @dataclass(eq=False)
@@ -191,16 +187,13 @@ class TreeGather(Step):
     axes: tuple[int, ...]
     source: Layout
     results: tuple[Spec, ...]
-
-    shareable = True
+    name, shareable = "all-gather", True
 
     def __post_init__(self) -> None:
-        ((layout, dtype),) = self.results
-        ways = math.prod(layout.mesh[axis] for axis in self.axes)
-        copies = math.prod(layout.mesh[axis] for axis in layout.replicas + layout.partial) // ways
-        self.moved = 2 * (ways - 1) * copies * layout.size * dtype.itemsize
-        nbytes = self.results[0].shard_bytes
-        self.most_received, self.scratch = 2 * nbytes, (1 + FAN_IN) * nbytes
+        (whole,) = self.results
+        ways = whole.layout.ways(self.axes)
+        self.moved = 2 * (ways - 1) * whole.all_bytes // ways
+        self.most_received, self.scratch = 2 * whole.shard_bytes, (1 + FAN_IN) * whole.shard_bytes
 
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap:
         new = self.results[0].layout.dims
@@ -208,10 +201,6 @@ class TreeGather(Step):
 
     def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
         return replace(self, source=operands[0].layout, results=(result,))
-
-    @property
-    def name(self) -> str:
-        return "all-gather"
 
 
 def _counts(source: Source, target: Layout) -> np.ndarray:
@@ -222,7 +211,7 @@ def _counts(source: Source, target: Layout) -> np.ndarray:
         counts *= _dim_counts(mesh, old, new, mapping)
     wanted, kept, offered = counts
     counts[:2] *= parts_by_rank(mesh, source.embedded(target)) == 0
-    wanted *= math.prod(mesh[axis] for axis in source.folded(target))
+    wanted *= target.ways(source.folded(target))
     wanted -= kept
     if set(target.replicas) <= set(source.layout.replicas):
         offered -= kept
@@ -234,20 +223,14 @@ def _counts(source: Source, target: Layout) -> np.ndarray:
 def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | None) -> np.ndarray:
     """Along one dimension, for each rank: indices wanted, already held, and held for anyone."""
 
-    def shared(i: int, dim: Dim, j: int) -> int:
-        return sum(math.prod(run.shape) for run in overlap(old, i, dim, j, mapping))
+    def shared(source: Dim, i: int, target: Dim, j: int) -> int:
+        return sum(math.prod(run.shape) for run in overlap(source, i, target, j, mapping))
 
-    held_by, wanted_by = parts_by_rank(mesh, old.axes), parts_by_rank(mesh, new.axes)
-    pairs = list(zip(held_by.tolist(), wanted_by.tolist(), strict=True))
-    kept = {pair: shared(pair[0], new, pair[1]) for pair in set(pairs)}
+    pairs = list(zip(*(parts_by_rank(mesh, dim.axes).tolist() for dim in (old, new))))
+    kept = {(i, j): shared(old, i, new, j) for i, j in set(pairs)}
     wanted, offered = list(new.lengths), list(old.lengths)
     if mapping is not None:
-        everything_old, everything_new = Dim.whole(old.size), Dim.whole(new.size)
-        offered = [shared(i, everything_new, 0) for i in range(old.parts)]
-        wanted = [
-            sum(math.prod(run.shape) for run in overlap(everything_old, 0, new, j, mapping))
-            for j in range(new.parts)
-        ]
-    return np.array(
-        [np.take(wanted, wanted_by), [kept[p] for p in pairs], np.take(offered, held_by)]
-    )
+        all_old, all_new = Dim.whole(old.size), Dim.whole(new.size)
+        offered = [shared(old, i, all_new, 0) for i in range(old.parts)]
+        wanted = [shared(all_old, 0, new, j) for j in range(new.parts)]
+    return np.array([(wanted[j], kept[i, j], offered[i]) for i, j in pairs]).T

@@ -80,30 +80,12 @@ class Kernel(ABC):
     reduces: ClassVar[bool] = False  # it can take a label that its result lacks a tile at a time
     overwrites: ClassVar[bool] = False  # its result can take the place of its first operand
 
-    @property
-    def releases(self) -> bool:
-        """Whether it frees a donated first operand as fast as it fills its results."""
-        return False
-
-    @property
-    def scratch(self) -> int:
-        """Bytes that it needs while it runs, besides its results and a few tiles."""
-        return 0
-
-    @property
-    def costly(self) -> bool:
-        """Whether it takes much longer than reading its result from memory."""
-        return True
-
-    @property
-    def may_raise(self) -> bool:
-        """If so it is run just once on every element, so that no schedule can hide an error."""
-        return True
-
-    @property
-    def foreign(self) -> bool:
-        """Whether it runs the user's own code, which a replay cannot trust to do the same again."""
-        return False
+    # These may depend on a kernel's fields.
+    releases = False  # it frees a donated first operand as fast as it fills its results
+    scratch = 0  # bytes that it needs while it runs, besides its results and a few tiles
+    costly = True  # it takes much longer than reading its result from memory
+    may_raise = True  # so it runs just once on every element, and no schedule can hide an error
+    foreign = False  # it runs the user's own code, which a replay cannot trust to do the same again
 
     @abstractmethod
     def __call__(

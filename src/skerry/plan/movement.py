@@ -1,6 +1,5 @@
 """The steps from one layout of an array to another."""
 
-import math
 from functools import lru_cache
 
 from skerry.layout import Dim, Layout, Spec
@@ -55,7 +54,7 @@ def route(source: Spec, target: Layout, policy: Policy, in_place: bool = True) -
     axes = _gathered(layout, target) if small else []
     if any(layout.mesh[axis] > _LONG_AXIS for axis in axes):
         return (TreeGather(tuple(sorted(axes)), layout, (Spec(target, dtype),)),)
-    if len(axes) > 1 and math.prod(layout.mesh[axis] for axis in axes) > _FEW_PEERS:
+    if len(axes) > 1 and layout.ways(axes) > _FEW_PEERS:
         return by_way_of(_less_split(layout, axes[-1]))
     return direct()
 

@@ -6,6 +6,7 @@ from skerry.layout.tiles import TILE
 from skerry.units import KiB, MiB
 
 _SMALL_SHARE = 8
+_WORTH_RELEASING = 8  # in the smallest buffers
 _LARGE_SHARE = 4  # an array under this fraction of a shard is small beside it
 
 
@@ -22,6 +23,10 @@ class Policy(NamedTuple):
     def small(self) -> int:
         """A step on no more elements than this costs less alone than it would in a stage."""
         return self.tile // _SMALL_SHARE
+
+    def is_worth_releasing(self, shard: int) -> bool:
+        """Whether a shard of so many bytes should be freed piece by piece, as it is used."""
+        return shard >= _WORTH_RELEASING * self.floor
 
     def large_beside(self, shard: int) -> int:
         """Arrays of more bytes are never put whole on a worker unasked. The limit grows with the

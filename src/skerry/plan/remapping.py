@@ -4,7 +4,7 @@ import functools
 from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
-from skerry.layout import Dim, Layout, Spec
+from skerry.layout import Layout, Spec
 from skerry.layout.defaults import default_layout
 from skerry.layout.overlap import can_overlap
 from skerry.plan.drafts import Draft
@@ -70,9 +70,5 @@ def remapped(
 
 
 def _plain_where_needed(layout: Layout, other: Layout, maps: Maps) -> Layout:
-    return layout.with_dims(
-        dim
-        if dim.plain or can_overlap(dim, theirs, mapping)
-        else Dim.balanced(dim.size, dim.axes, layout.mesh)
-        for dim, theirs, mapping in zip(layout.dims, other.dims, maps, strict=True)
-    )
+    sides = enumerate(zip(layout.dims, other.dims, maps, strict=True))
+    return layout.made_plain([d for d, side in sides if not can_overlap(*side)])

@@ -41,7 +41,7 @@ def in_phases(old: Layout, new: Layout, itemsize: int, buffer: int) -> tuple[Rou
         return None
     dims = list(zip(old.dims, new.dims, strict=True))
     axes = tuple(sorted(axis for a, b in dims if a is not b for axis in a.axes))
-    ranks = math.prod(old.mesh[axis] for axis in axes)
+    ranks = old.ways(axes)
     piece = math.prod(min(a.longest, b.longest) for a, b in dims)
     if 8 * piece * ranks > 9 * max(old.largest, new.largest):
         return None
@@ -49,7 +49,7 @@ def in_phases(old: Layout, new: Layout, itemsize: int, buffer: int) -> tuple[Rou
     for slices in range(max(1, -(-piece // _MESSAGE)), 2 * piece * ranks // buffer):
         chunk = -(-piece // slices)
         if block := min(buffer // (2 * chunk), ranks):
-            lines = (math.prod(old.mesh[a] for a in axes[k:]) for k in range(len(axes) + 1))
+            lines = (old.ways(axes[k:]) for k in range(len(axes) + 1))
             block -= block % next(line for line in lines if line <= block)  # whole rows of the mesh
             # A page that two phases share is held twice over, but only until the slice ends.
             stretch = min(_stretch(a, b, axes, block) for a, b in ((old, new), (new, old)))
@@ -66,7 +66,7 @@ def _stretch(own: Layout, other: Layout, axes: tuple[int, ...], block: int) -> i
         if ours is not theirs and ours.parts > 1 < theirs.parts:
             return length
         for axis in () if ours is theirs else theirs.axes[::-1]:
-            within = block // math.prod(own.mesh[a] for a in axes if a > axis)
+            within = block // own.ways(a for a in axes if a > axis)
             if within < own.mesh[axis]:
                 return length * max(1, within)
             length *= own.mesh[axis]

@@ -15,8 +15,9 @@ from skerry.api.functions.subscripts import write_result
 from skerry.api.handle import View
 from skerry.driver import operations
 from skerry.driver.graph import Value
+from skerry.ops import elementwise as local
 from skerry.ops.captured import Captured
-from skerry.ops.elementwise import Bits, Bound, Unless, WithPart
+from skerry.ops.elementwise import Bound
 
 _UFUNC_METHODS = ("reduce", "accumulate", "reduceat", "outer", "at")
 _Result = TypeVar("_Result", covariant=True)
@@ -161,7 +162,8 @@ def where(condition: Any, x1: Any = None, x2: Any = None, /) -> Any:
 
 def unless(x: Array, wrong: Array, error: type[Exception], message: str) -> Array:
     """`x`, which carries `error` if any of `wrong` is true. Nothing is waited for."""
-    checked = operations.elementwise(Unless(error, message), [x._get(), wrong._get()])
+    check = Bound(local.unless, constants=(error, message))
+    checked = operations.elementwise(check, [x._get(), wrong._get()])
     return chunks.alike(Array(checked), x) if checked.shape == x.shape else Array(checked)
 
 
@@ -227,8 +229,8 @@ def reinterpreted(x: Array, dtype: Any) -> Array:
         )
     view = View(
         ("view", new),
-        lambda whole: operations.elementwise(Bits(new), [whole]),
-        lambda _, part: operations.elementwise(Bits(old), [part]),
+        lambda whole: operations.elementwise(Bound(local.view, constants=(new,)), [whole]),
+        lambda _, part: operations.elementwise(Bound(local.view, constants=(old,)), [part]),
         lambda array: array,
     )
     # Our booleans are 0 or 1, so a write to some would lose the other bits of all the rest.
@@ -239,7 +241,9 @@ def _part(name: str) -> View:
     return View(
         name,
         lambda whole: operations.elementwise(getattr(np, name), [whole]),
-        lambda whole, part: operations.elementwise(WithPart(name), [whole, part]),
+        lambda whole, part: operations.elementwise(
+            Bound(local.with_part, (), (name,)), [whole, part]
+        ),
         lambda array: as_strided(array, strides=[2 * stride for stride in array.strides]),
     )
 

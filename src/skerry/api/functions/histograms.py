@@ -185,7 +185,7 @@ def _counts(
         raise ValueError("bins must have at least one edge")
     operands = [*map(value_of, edges), *(x._get() for x in samples)]
     wanted = ShapeDtype(tuple(len(own) - 1 for own in edges), dtype)
-    (found,) = operations.apply(lookups.tally, operands, lookups.histogram, len(edges), wanted)
+    (found,) = operations.apply(lookups.tally, operands, lookups.histogram, wanted)
     return Array(operations.resolve(found))
 
 

@@ -55,9 +55,7 @@ def reduce(
     monoid, terms, final = prepared(monoid, term(Array(terms))._get() if term else terms, dtype)
     work = widened(final) if monoid in ("sum", "prod") else final
     if where is not True:
-        combine, identity, _ = MONOIDS[monoid]
-        fill = identity(terms.dtype) if combine.identity is None else combine.identity
-        terms = masked(terms, where, fill)
+        terms = masked(terms, where, MONOIDS[monoid].of_nothing(terms.dtype))
     if rolled:
         kernel = Rolling(rolled.windows, MONOIDS[monoid].combine)
         (terms,) = operations.apply(window_reduction, [terms], kernel, work)

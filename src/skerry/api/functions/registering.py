@@ -68,7 +68,8 @@ def register_rule(
             inputs, outputs, shapes = _bound(signature, name, tuple(x.shape for x in values))
             dtypes = _dtypes(dtype, [x.dtype for x in values], len(outputs), reduce)
             function = functools.partial(kernel, **options) if options else kernel
-            params = name, inputs, outputs, tuple(map(ShapeDtype, shapes, dtypes)), reduce
+            labels = blockwise.Blockwise(None, inputs, outputs, monoid=reduce, separable=True)
+            params = name, labels, tuple(map(ShapeDtype, shapes, dtypes))
             # Pieces that each fit an integer dtype could still overflow it when they are combined.
             is_strict = reduce in ("sum", "prod") and dtype is None and dtypes[0].kind in "iu"
             guarded = Guarded(

@@ -221,7 +221,7 @@ def unique(
     if firsts is not None or counts is not None:
         _note_occurrences(x, numbers, inverse, firsts, counts)
     if return_counts and few:
-        params = lookups.occurrences, 1, ShapeDtype(numbers.shape, _INTP)
+        params = lookups.occurrences, ShapeDtype(numbers.shape, _INTP)
         (tally,) = operations.apply(lookups.tally, [numbers._get(), x._get()], *params)
         rest = full(values.size - numbers.size, nans if equal_nan else 1, _INTP)
         counts = concat([Array(operations.resolve(tally)), rest])

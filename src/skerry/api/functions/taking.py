@@ -17,9 +17,10 @@ from skerry.api.functions.manipulation import concat
 from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.errors import PlanError
-from skerry.ops import blockwise, views
+from skerry.ops import blockwise, elementwise, views
 from skerry.ops.blockwise import WithOptions
-from skerry.ops.indexing import Digit, Ravel, takes_whole_lines
+from skerry.ops.elementwise import Bound
+from skerry.ops.indexing import takes_whole_lines
 
 _LONGEST_ON_DRIVER = 2**20  # of a mask
 
@@ -101,7 +102,7 @@ def unravel_index(indices: Array, /, shape: Sequence[int], order: str = "C") -> 
     if _is_fortran(order):
         return unravel_index(indices, np.atleast_1d(shape).tolist()[::-1])[::-1]
     shape, flat = tuple(np.atleast_1d(shape).tolist()), operations.resolve(value_of(indices))
-    digits = (Digit(shape, d) for d in range(len(shape)))
+    digits = (Bound(elementwise.unravel_index, constants=(shape, d)) for d in range(len(shape)))
     return tuple(Array(operations.elementwise(digit, [flat])) for digit in digits)
 
 
@@ -112,7 +113,8 @@ def ravel_multi_index(
     if _is_fortran(order):
         modes = mode if isinstance(mode, str) else mode[::-1]
         return ravel_multi_index(list(multi_index)[::-1], dims[::-1], modes)
-    function = Ravel(tuple(dims), mode if isinstance(mode, str) else tuple(mode))
+    constants = tuple(dims), mode if isinstance(mode, str) else tuple(mode)
+    function = Bound(elementwise.ravel_multi_index, constants=constants)
     return Array(operations.elementwise(function, [value_of(index) for index in multi_index]))
 
 
