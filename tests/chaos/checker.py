@@ -88,8 +88,6 @@ class History:
                     faults[event["fault"]] |= {key: event[key] for key in event.keys() & _UNKNOWN}
                 case "workers_ended":
                     faults[event["fault"]] |= {"ended": event["time"], "left": event["left"]}
-                case "survivors_ended":
-                    faults[event["fault"]]["lingering"] = event["left"]
                 case "settled":
                     faults[event["fault"]]["until"] = event["time"]
         self.faults = list(faults.values())
@@ -135,17 +133,6 @@ class History:
                 if event["time"] > time:
                     break
         return workers, lost
-
-    def mendings(self) -> Iterator[bool]:
-        """For each that began, whether a later call read a value before any other recovery."""
-        notices = [event for event in self.events if event["kind"] == "noticed"]
-        for notice in (event for event in notices if event.get("mends")):
-            driver, began = notice["driver"], notice["time"]
-            later = [x["time"] for x in notices if x["driver"] == driver and x["time"] > began]
-            later += [x.span[0] for x in self.of("open") if _by(x) == driver and x.span[0] > began]
-            until = min(later, default=math.inf)
-            reads = (call.span for call in self.calls if _by(call) == driver and "got" in call.end)
-            yield any(began < begin and end < until for begin, end in reads)
 
     def error_times(self) -> Iterator[tuple[Call, float]]:
         """For each refusal, the seconds since the fault, or since the call began if later."""
@@ -265,8 +252,7 @@ def never_hangs(history: History) -> Iterator[str]:
         if seconds > PROMISE:
             yield f"an error after {seconds:.1f} s: {call}"
     for fault in history.faults:
-        has_left = fault.get("left") or fault.get("lingering")
-        if has_left or fault.get("ended", 0) > fault["time"] + PROMISE:
+        if fault.get("left") or fault.get("ended", 0) > fault["time"] + PROMISE:
             yield f"workers outlived their mesh: {fault}"
     for event in history.events:
         if event["kind"] == "stuck":
@@ -360,15 +346,12 @@ def check(lanes: dict[str, History]) -> list[Violation]:
 
 def unreached(lanes: dict[str, History], jobs: Sequence[str]) -> Iterator[Violation]:
     """Refusing everything would keep most promises. So each of `jobs` must succeed somewhere, as
-    must every sort of them that was tried, and a mending if there is a lane for that."""
+    must every sort of them that was tried."""
     calls = [call for history in lanes.values() for call in history.of(*jobs)]
     wanted = {*jobs, *(call.kind for call in calls)}
     reached = {x for call in calls if call.succeeded for x in (call.kind, call.begin["job"])}
     for kind in sorted(wanted - reached):
         yield Violation("unreached", f"this never succeeded: {kind}")
-    was_mended = any(any(history.mendings()) for history in lanes.values())
-    if jobs and any("mending" in name for name in lanes) and not was_mended:
-        yield Violation("unreached", "no mesh was ever mended")
 
 
 def summary(histories: Sequence[History]) -> str:
@@ -399,8 +382,6 @@ def summary(histories: Sequence[History]) -> str:
     lines.append(f"raised: {dict(Counter(filter(None, (c.end.get('raised') for c in calls))))}")
     lines.append(f"refused for a transform's workspace: {sum('refusal' in c.end for c in calls)}")
     lines.append(f"recovered unasked: {sum(call.noticed and call.succeeded for call in calls)}")
-    mendings = [is_done for history in histories for is_done in history.mendings()]
-    lines.append(f"mendings begun: {len(mendings)}, and finished: {sum(mendings)}")
     return "\n".join([*lines, *_summary_of_writes(histories)])
 
 

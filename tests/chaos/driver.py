@@ -65,8 +65,8 @@ class Driver:
     def overhear(self, record: logging.LogRecord) -> bool:
         text = record.getMessage()
         kind = next((kind for kind, start in _NEWS.items() if text.startswith(start)), "logged")
-        self.write(kind, message=text[:600], mends="is repeating the lost work" in text)
-        if "is back" in text or "is repeating the lost work" in text:
+        self.write(kind, message=text[:600])
+        if "is back" in text:
             self.note_workers()
         return False
 
@@ -144,7 +144,7 @@ class Driver:
 
     def settle(self, mesh: sk.Mesh, found: jobs.Found, seed: int) -> None:
         options = self.options
-        self.residents = jobs.Residents(mesh, seed, options.name, options.files, options.mendable)
+        self.residents = jobs.Residents(mesh, seed, options.name, options.files)
         self.model = Model(self.options.name)
 
     def attempt(self, job: Callable[..., Any], **arguments: Any) -> None:
@@ -188,21 +188,15 @@ class Driver:
         moved = {"seed": seed, "shard": options.shard_mib * 2**20, "address": self.address}
         if len(self.lasting) < 4 and rng.random() < (0.02 if self.lasting else 0.5):
             return jobs.save, {"name": f"lasting/{options.name}-{len(self.lasting)}", "token": seed}
-        # A successor repeats every load since the mesh started, and gives up if one's version has
-        # been saved over. So one mendable driver keeps to names that never are.
-        if options.mendable and self.settings["memory_limit"] == _ROOMY:
-            return self.choose_steadily(seed)
         if next(self.turns) % 3 == 0:  # a lane waits for a load before it goes on
             return jobs.load, {"name": rng.choice([shared, *self.lasting]), "seed": seed}
         has_field, is_roomy = self.model.has_field, self.settings["memory_limit"] == _ROOMY
-        # After a step that failed, or a function of the user's, a mesh can only start afresh.
-        is_free = not options.mendable
-        damage = rng.choice([None, None, None, None, *["flipped", "short"] * is_free])
+        damage = rng.choice([None, None, None, None, "flipped", "short"])
         way = rng.choice(files.WAYS)
         written = {"folder": options.files, "seed": seed, "way": way, "damage": damage}
         choices = [
-            (10 * is_free, jobs.random_program, {"seed": seed}),
-            (1.5 * is_free, jobs.random_program, {"seed": seed, "big": True}),
+            (10, jobs.random_program, {"seed": seed}),
+            (1.5, jobs.random_program, {"seed": seed, "big": True}),
             (1, jobs.save, {"name": jobs.FIELD, "token": seed}),
             (2 if has_field else 10, self.model.hold, {"name": jobs.FIELD, "seed": seed}),
             (2 * has_field, self.model.update, {"name": jobs.FIELD, "token": seed}),
@@ -212,7 +206,7 @@ class Driver:
             (6, self.residents.step, {"seed": seed}),
             (6, jobs.save, {"name": shared, "token": seed}),
             (2, jobs.load, {"name": shared, "seed": seed}),
-            (0.8 * is_roomy * is_free, jobs.redistribution, moved),
+            (0.8 * is_roomy, jobs.redistribution, moved),
             (3, jobs.select, {"name": rng.choice([shared, jobs.FIELD]), "seed": seed}),
             (options.writes * bool(options.files), files.write_file, written),
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
@@ -221,23 +215,6 @@ class Driver:
             (0.05, self.close, {}),
         ]
         return rng.choices(choices, [weight for weight, _, _ in choices])[0][1:]
-
-    def choose_steadily(self, seed: int) -> tuple[Callable[..., Any], dict[str, Any]]:
-        if not self.lasting:
-            return jobs.save, {"name": f"lasting/{self.options.name}-0", "token": seed}
-        loaded = {"name": self.rng.choice(self.lasting), "seed": seed}
-        if not self.model.has_field:
-            return self.model.hold, loaded
-        way, shared = self.rng.choice(files.WAYS), self.rng.choice(SHARED_NAMES)
-        written = {"folder": self.options.files, "seed": seed, "way": way, "damage": None}
-        choices = [
-            *[(jobs.load, loaded), (self.model.advance, {"seed": seed, "reloads": False})] * 3,
-            *[(job, {"seed": seed}) for job in (jobs.partials, jobs.too_big, self.residents.step)],
-            (jobs.select, loaded),
-            (jobs.save, {"name": shared, "token": seed}),
-            (files.write_file, written),
-        ]
-        return self.rng.choice(choices)
 
     def run(self) -> None:
         faulthandler.enable()
@@ -268,7 +245,6 @@ if __name__ == "__main__":
     parser.add_argument("--mesh", required=True, help="sk.Mesh's arguments, as JSON; two axes")
     parser.add_argument("--seed", type=int, default=0, help="of the main job's inputs")
     parser.add_argument("--files", help="a folder that every worker sees, for Zarr files")
-    parser.add_argument("--mendable", action="store_true", help="no job that rules out mending")
     parser.add_argument("--writes", type=float, default=4, help="their weight; other jobs have 45")
     parser.add_argument("--near", help="any worker's address, if `cluster` is not one")
     parser.add_argument("--shard-mib", type=int, default=12, help="in a large redistribution")
@@ -276,6 +252,4 @@ if __name__ == "__main__":
         "--scale", type=int, default=1, help="of saves. Give all drivers the number of machines"
     )
     parser.add_argument("--rest", type=float, default=2.0, help="idle seconds for each busy one")
-    if (parsed := parser.parse_args()).mendable and parsed.scale != 1:
-        parser.error("--mendable needs --scale 1")
-    Driver(parsed).run()
+    Driver(parser.parse_args()).run()

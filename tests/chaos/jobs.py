@@ -205,9 +205,7 @@ class Residents:
 
     _SHAPE = 257, 190
 
-    def __init__(
-        self, mesh: sk.Mesh, seed: int, owner: str, files: str | None, mendable: bool = False
-    ) -> None:
+    def __init__(self, mesh: sk.Mesh, seed: int, owner: str, files: str | None) -> None:
         def add_rank_zero(comm: Any, shard: np.ndarray) -> np.ndarray:
             return shard + comm.all_reduce(np.array(int(comm.rank == 0)), axis=None)
 
@@ -220,12 +218,8 @@ class Residents:
             "sorted": (sk.sort(given % 1009, axis=0), np.sort(data % 1009, axis=0)),
             "masked": (given[given % 3 == 0], data[data % 3 == 0]),
         }
-        if mendable:  # A large array that no save covers makes mending quicker than starting again.
-            sums = (xp.cumsum(pattern(xp, seed, _FIELD_SHAPE), axis=0) for xp in (sk, np))
-            self._pairs["unsaved"] = tuple(sums)
-        else:
-            mapped = sk.local_map(add_rank_zero, given * 2, placements=given.placements)
-            self._pairs["mapped"] = mapped, data * 2 + 1
+        mapped = sk.local_map(add_rank_zero, given * 2, placements=given.placements)
+        self._pairs["mapped"] = mapped, data * 2 + 1
         if files:
             sk.to_zarr(given - 5, path := f"{files}/{owner}-{seed}.zarr")
             self._pairs["opened"] = sk.open_zarr(path), data - 5

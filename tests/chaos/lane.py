@@ -30,8 +30,6 @@ KINDS = {
     "slurm": (Slurm, "tcp"),
     "files": (World, "tcp"),  # most jobs write files, and each fault waits for one
     # In these, the drivers that recover keep to jobs after which one machine can be replaced alone.
-    "mending": (World, "tcp"),
-    "cluster-mending": (Cluster, "tcp"),
 }
 _PASSING = "pins", "leases", "retired"  # folders of a disk that are empty when nobody uses it
 _DRIVERS = {
@@ -69,8 +67,7 @@ class Lane:
         for name, shape in zip(_DRIVERS, self.rng.sample(world.shapes, plan.drivers)):
             mesh = _DRIVERS[name] | {"shape": shape, "transport": KINDS[plan.kind][1]}
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
-            is_mendable = "mending" in plan.kind and mesh["on_failure"] == "recover"
-            words = ["--mendable"] * is_mendable + ["--writes=100"] * (plan.kind == "files")
+            words = ["--writes=100"] * (plan.kind == "files")
             world.add_driver(name, mesh, f"--seed={plan.seed}", *words)
         going = self.await_loads(0)
         for number, harm in enumerate(self.deal()):
@@ -147,9 +144,8 @@ class Lane:
                 time.sleep(rng.choice([0, 1, self.deadline + 3]) * rng.uniform(0.7, 1))
                 blows.append(self.blow(rng.choice(harms.ON_TOP), undo))
             struck, effects = time.time(), [blow.effect for blow in blows]
-            asleep = {p for effect in effects for p in effect.asleep}
             for blow in blows:
-                self.await_ending(blow, asleep, "workers_ended")
+                self.await_ending(blow, {p for effect in effects for p in effect.asleep})
             loaded = not all(effect.loadable for effect in effects) or self.await_loads(struck)
             time.sleep(max(0.0, blows[0].began + effects[0].seconds - time.time()))
         if beyond:
@@ -162,8 +158,6 @@ class Lane:
                 return False
         loaded = loaded and self.await_loads(time.time())
         for blow in blows:
-            # If a mending has failed since, the workers that it kept must have ended too.
-            self.await_ending(blow, asleep, "survivors_ended")
             self.write("settled", fault=blow.number)
         return loaded
 
@@ -183,20 +177,13 @@ class Lane:
         self.write("struck", fault=number, **effect.for_the_record())
         return Blow(number, began, effect, {p for name in effect.doomed for p in workers[name]})
 
-    def await_ending(self, blow: Blow, asleep: set[psutil.Process], kind: str) -> None:
-        def kept() -> set[int]:
-            """Those that a mesh lists beside a lost machine's successors have not outlived it."""
-            news = [e for e in self.world.reader.events() if e["kind"] == "workers"]
-            newest = {event["driver"]: event for event in news if event["time"] > blow.began}
-            return {pid for event in newest.values() for pid, _ in event["workers"]}
-
+    def await_ending(self, blow: Blow, asleep: set[psutil.Process]) -> None:
         def left() -> list[int]:
-            alive = {p.pid for p in blow.workers - asleep if p.is_running() and is_alive(p.pid)}
-            return sorted(alive - kept()) if alive else []
+            return [p.pid for p in blow.workers - asleep if p.is_running() and is_alive(p.pid)]
 
         if blow.workers - asleep:
             _until(lambda: not left(), PROMISE + 1)
-            self.write(kind, fault=blow.number, left=left())
+            self.write("workers_ended", fault=blow.number, left=left())
 
     @property
     def deadline(self) -> float:

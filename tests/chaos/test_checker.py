@@ -44,7 +44,6 @@ def sound():
         "ended": [{"kind": "workers_ended", "time": 28, "fault": 0, "left": []}],
         "read": call("read_failed", 50, 51, raised="MeshError"),
         "recover": call("recover", 52, 53),
-        "survivors": [{"kind": "survivors_ended", "time": 59, "fault": 0, "left": []}],
         "settled": [{"kind": "settled", "time": 60, "fault": 0}],
         "later": call("step", 61, 62),
         "too large": call("random_program", 63, 64, refusal=_REFUSAL),
@@ -83,7 +82,6 @@ PLANTS = [
     ("never_hangs", "later", {"kind": "nothing"}),
     ("never_hangs", "ended", {"left": [123]}),
     ("never_hangs", "ended", {"time": 41}),
-    ("never_hangs", "survivors", {"left": [123]}),
     ("never_hangs", "unharmed", {"time": 42, "raised": "StoreError"}),
     ("never_hangs", "settled", {"kind": "stuck", "waiting_for": "a load"}),
     ("failed_is_silent", "read", {"raised": None}),
@@ -135,7 +133,7 @@ def test_a_write_from_a_damaged_source_may_not_return():
     assert broken(sound() | {"write": write("new", 70, ["right"], "flipped")}) == {"written"}
 
 
-def test_a_campaign_must_reach_every_sort_of_job_and_a_mending():
+def test_a_campaign_must_reach_every_sort_of_job():
     def unreached(lane, jobs, *more):
         events = [e for part in (*sound().values(), *more) for e in part]
         history = checker.History(sorted(events, key=lambda e: e["time"]))
@@ -146,10 +144,6 @@ def test_a_campaign_must_reach_every_sort_of_job_and_a_mending():
     assert unreached("local", ["hold"]) == ["this never succeeded: hold"]
     refused = write("xarray new", 80, None, raised="StoreError")
     assert unreached("local", jobs, refused) == ["this never succeeded: write_file xarray new"]
-    mending = {"kind": "noticed", "time": 61.1, "driver": "a", "mends": True}
-    assert not unreached("mending", jobs, [mending])
-    restart = mending | {"mends": False, "time": 63.5}
-    assert unreached("mending", jobs, [mending, restart]) == ["no mesh was ever mended"]
 
 
 def test_one_drivers_mishap_does_not_excuse_anothers_failure():

@@ -12,7 +12,6 @@ import socket
 import sys
 import time
 import traceback
-from functools import partial
 from importlib import import_module
 
 from skerry.cluster import numerics
@@ -26,7 +25,6 @@ from skerry.cluster.messages import (
     Entered,
     Failed,
     Heartbeat,
-    Replace,
     Start,
     Stop,
     link_name,
@@ -59,7 +57,7 @@ class Agent:
         self._parent: Channel | None = None
         # It is late, so that the driver blames what is cut off, and not those who then stop.
         self._parent_watchdog = Watchdog(settings.deadline, slack=3 * TICK)
-        self._transport, self._mends = "", False
+        self._transport = ""
         self._grace: Watchdog | None = None  # runs from the first failure
         self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
         can_copy, endpoints = can_read_memory(), {}
@@ -90,7 +88,7 @@ class Agent:
         listeners = [listen(settings.interface, settings.ports), listen_locally()]
         tcp, unix = listeners[0].getsockname(), listeners[1].getsockname().decode()
         ours, theirs = socket.socketpair()
-        monitor = WorkerMonitor(rank, settings.label, settings.deadline, settings.generation)
+        monitor = WorkerMonitor(rank, settings.label, settings.deadline)
         monitor.pid = os.fork()
         if not monitor.pid:
             try:
@@ -101,9 +99,7 @@ class Agent:
                 sys.stdout.flush()
             finally:
                 os._exit(0)
-        endpoint = Endpoint(
-            settings.machine, monitor.pid, tcp, unix, can_copy, settings.name, settings.generation
-        )
+        endpoint = Endpoint(settings.machine, monitor.pid, tcp, unix, can_copy, settings.name)
         for sock in (theirs, *listeners):
             sock.close()
         self._monitors[Child(monitor.name, Channel(ours), frozenset([rank]))] = monitor
@@ -156,13 +152,12 @@ class Agent:
                 return message
             if isinstance(message, Heartbeat):
                 continue
-            if isinstance(message, Start | Replace) and (failure := self._connect(message)):
+            if isinstance(message, Start) and (failure := self._connect(message)):
                 self._tell(failure)
                 return Stop(failure.reason)
             if isinstance(message, Cancel):
                 self._cancel(message)
-            if not isinstance(message, Replace):
-                self._relay.broadcast(message)
+            self._relay.broadcast(message)
         return None
 
     def _cancel(self, cancel: Cancel) -> None:
@@ -184,13 +179,10 @@ class Agent:
                 os.kill(monitor.pid, interrupts.SIGNAL)
         return _NUDGE if self._cancelled else TICK
 
-    def _connect(self, message: Start | Replace) -> Failed | None:
-        machine, secret = self._settings.machine, self._settings.secret
-        on_tick = partial(self._beat, Heartbeat(True, []))
-        if isinstance(message, Replace):
-            return self._relay.replace(machine, message, secret, on_tick)
-        self._transport, self._mends = message.transport, message.mends
-        return self._relay.connect(machine, message, secret, on_tick)
+    def _connect(self, start: Start) -> Failed | None:
+        self._transport = start.transport
+        machine, secret, alive = self._settings.machine, self._settings.secret, Heartbeat(True, [])
+        return self._relay.connect(machine, start, secret, lambda: self._beat(alive))
 
     def _from_below(self, child: Child) -> None:
         try:
@@ -220,11 +212,8 @@ class Agent:
             self._relay.send(child.channel, frame(Heartbeat(False, [])))
 
     def _tell(self, message: object) -> None:
-        if isinstance(message, Failed):
-            # The driver may mend a fault further down, and these workers must then still be here.
-            if not (message.origin and self._mends):
-                self._grace = self._grace or Watchdog(_GRACE)
-            message = message._replace(origin=message.origin or (self.info.machine, self.info.pid))
+        if isinstance(message, Failed) and not self._grace:
+            self._grace = Watchdog(_GRACE)
         if self._parent:
             self._relay.send(self._parent, frame(message))
 

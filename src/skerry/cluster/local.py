@@ -102,7 +102,7 @@ class LocalLauncher:
         self.memory_per_worker = int(0.9 * min(machine_memory(), _job_memory()) / ranks)
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
-        self._settings = [
+        settings = [
             AgentSettings(
                 *(machine, ranks, "127.0.0.1", secret, deadline, tuple(sys.path)),
                 preload=self.preload,
@@ -112,19 +112,11 @@ class LocalLauncher:
             )
             for machine, ranks in enumerate(self._shares)
         ]
-        self._processes += map(AgentProcess, self._settings)
+        self._processes += map(AgentProcess, settings)
         return [process.info(_PATIENCE) for process in self._processes]
 
     def prefer(self, homes: object) -> bool:
         return False
-
-    def replace(self, machine: int, is_suspect: bool, generation: int) -> AgentInfo | None:
-        self._processes[machine].stop(grace=0)
-        settings = self._settings[machine]._replace(generation=generation)
-        self._processes[machine] = AgentProcess(settings)
-        with contextlib.suppress(MeshError):
-            return self._processes[machine].info(_PATIENCE)
-        return None
 
     def others_are_queueing(self) -> bool:
         return False

@@ -8,8 +8,6 @@ from skerry.net.transport import Endpoint
 
 DRIVER = -1  # its place in the control tree; an agent's is its machine's number
 
-Origin = tuple[int, int]  # an agent's machine and process
-
 
 def link_name(place: int) -> str:
     """The name in the TLS certificate of the driver or an agent."""
@@ -33,7 +31,6 @@ class AgentSettings(NamedTuple):
     memory: int | None = None  # bytes for all its workers, on a machine that others may share
     cores: int = 0  # that each of its workers has to itself, or 0 if they share some
     is_alone: bool = False  # the only agent, and the driver's own child, so no link needs TLS
-    generation: int = 0  # see `Start`
 
     @property
     def label(self) -> str:
@@ -58,10 +55,7 @@ class Start(NamedTuple):
     transport: str = "tcp"
     encrypt: bool = True  # array bytes between machines
     spill: str | None = None  # a folder, or empty for the default
-    mends: bool = False  # see `mending`. The rest is for a lost machine's successor
-    generation: int = 0  # how many machines have been replaced, with this one
-    finished: int = -1  # the last batch that the driver has had every answer to
-    repeated: int = -1  # the last that the lost workers may have begun
+    awaits_links: bool = False  # see `cuts`
 
 
 class Work(NamedTuple):
@@ -70,15 +64,6 @@ class Work(NamedTuple):
     number: int
     batch: bytes  # pickled, like the payloads: a worker runs its driver's code in any case
     payloads: list[tuple[frozenset[int], bytes]]  # each for some ranks only
-    is_kept: bool = False  # the driver has every batch so far, so logs of messages are of use
-
-
-class Replace(NamedTuple):
-    """Goes down the tree to whoever was above a lost agent, who then starts its successor."""
-
-    machine: int
-    start: Start
-    works: list[Work]
 
 
 class Done(NamedTuple):
@@ -129,8 +114,6 @@ class Reading(NamedTuple):
     read: float = 0.0  # seconds of `busy` that went on loading
     wrote: float = 0.0  # and on saving
     cut: int = -1  # a rank that it has failed to reach for the whole deadline
-    unrepeatable: int = -1  # no successor can take over until this batch has been answered
-    generation: int = 0
 
 
 class Heartbeat(NamedTuple):
@@ -153,12 +136,11 @@ class Failed(NamedTuple):
     secondhand: bool = False  # a broken link, say, whose cause someone else may know
     lasting: bool = False  # see `MeshError.lasting`
     suspect: int | None = None  # a machine that the next generation should do without
-    origin: Origin | None = None  # the agent that it is about
 
 
 class Stop(NamedTuple):
     reason: str = ""  # empty for an orderly close
 
 
-FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel | Replace
+FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel
 FROM_BELOW = Done | Heartbeat | Failed | Entered

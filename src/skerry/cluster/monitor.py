@@ -42,8 +42,8 @@ class ProcessTree:
 
 
 class WorkerMonitor:
-    def __init__(self, rank: int, machine: str, deadline: float, generation: int = 0) -> None:
-        self.rank, self.pid, self._generation = rank, 0, generation
+    def __init__(self, rank: int, machine: str, deadline: float) -> None:
+        self.rank, self.pid = rank, 0
         self.name = f"rank {rank} on {machine}"
         self.board = memoryview(mmap.mmap(-1, 8 * len(Slot))).cast("q")
         self.board[Slot.SINCE] = time.monotonic_ns()
@@ -98,7 +98,7 @@ class WorkerMonitor:
             *(min(busy, 1), min(waiting, 1), self._lately, receiving),
             *(board[Slot.TURNS], board[Slot.CALLEE], board[Slot.CALL]),
             *(board[Slot.READ] / 1e9, board[Slot.WROTE] / 1e9),
-            *(board[Slot.CUT] - 1, board[Slot.UNREPEATABLE], self._generation),
+            board[Slot.CUT] - 1,
         )
 
 

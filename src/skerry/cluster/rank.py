@@ -5,7 +5,6 @@ import ctypes
 import os
 import pickle
 import re
-import shutil
 import signal
 import socket
 import sys
@@ -21,23 +20,19 @@ from skerry.errors import MeshError, misuse
 from skerry.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
 from skerry.net import values
 from skerry.net.channel import Channel
-from skerry.net.message_log import MessageLog
 from skerry.net.mpi.joining import join
 from skerry.net.mpi.messages import MpiTransport
 from skerry.net.mpi.pings import Responder
-from skerry.net.seal import Incarnation
 from skerry.net.sockets import SocketTransport
 from skerry.net.transport import LinkCut, LinkFault, Peers, Transport
 from skerry.net.wire import frame
-from skerry.units import GiB
 from skerry.worker import interrupts
 from skerry.worker.context import Slot, State, Worker, enter
 from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
-from skerry.worker.spill import default_folder, spill
+from skerry.worker.spill import spill
 
 _SPARES_KEPT = 1.0  # seconds of idleness: longer than a read keeps a large mesh waiting
-_LOG_SHARE, _LARGEST_LOG = 4, 4 * GiB
 
 
 def run_rank(
@@ -94,9 +89,6 @@ def _serve(
             if isinstance(message, Start):
                 worker = Worker(rank, message.mesh, board)
                 worker.cores = max(1, settings.cores)
-                worker.finished, worker.repeated = message.finished, message.repeated
-                if message.mends:
-                    worker.log = _message_log(message.spill, settings)
                 worker.transport = _transport(worker, message, settings, listeners, bell)
                 executor = Executor(worker)
                 interrupts.listen(worker)
@@ -111,11 +103,7 @@ def _serve(
                 batch = pickle.loads(message.batch)
                 board[Slot.LEFT] = board[Slot.LENGTH] = len(batch.instructions)
                 board[Slot.FILED], board[Slot.BATCH] = 0, message.number
-                if not message.is_kept:
-                    worker.drop_log()
                 executor.run(batch)
-                if worker.log and not worker.log.is_whole:
-                    worker.drop_log()
                 board[Slot.SITE] = 0  # a finished line is not to blame for what happens next
                 is_silent = worker.reply is None or worker.has_abandoned
                 replies = {} if is_silent else {rank: values.encode(worker.reply)}
@@ -123,15 +111,6 @@ def _serve(
                 channel.send(frame(Done(message.number, replies)))
                 worker.payloads, worker.reply, replies = [], None, {}
             message = batch = None  # its payloads may be large
-
-
-def _message_log(folder: str | None, settings: AgentSettings) -> MessageLog:
-    """It lies where spill would, and leaves most of that disk to saves and spill."""
-    with contextlib.suppress(OSError):
-        folder = os.path.expanduser(_expanded(folder) if folder else default_folder())
-        room = shutil.disk_usage(folder).free // (_LOG_SHARE * len(settings.ranks))
-        return MessageLog(folder, min(room, _LARGEST_LOG))
-    return MessageLog(None, 0)
 
 
 def _transport(
@@ -144,9 +123,8 @@ def _transport(
     found = {rank: endpoint for agent in start.agents for rank, endpoint in agent.workers.items()}
     endpoints = [found[rank] for rank in range(len(found))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
-    on_cut = worker.note_cut if start.mends else None
-    which = Incarnation(start.generation, start.repeated)
-    sockets = SocketTransport(peers, listeners, worker.note_wait, on_cut, worker.log, which)
+    on_cut = worker.note_cut if start.awaits_links else None
+    sockets = SocketTransport(peers, listeners, worker.note_wait, on_cut)
     sockets.polls = bool(settings.cores)
     if start.transport == "tcp" or len(endpoints) == 1:
         return sockets

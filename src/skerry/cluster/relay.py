@@ -13,8 +13,6 @@ from skerry.cluster.messages import (
     Entered,
     Failed,
     Heartbeat,
-    Origin,
-    Replace,
     Start,
     Work,
     link_name,
@@ -35,12 +33,9 @@ class Child:
     ranks: frozenset[int]
     machine: int | None = None  # set for an agent
     heartbeat: Heartbeat | None = None
-    origin: Origin | None = None
-    finished: int = -1  # the last batch that it has answered
-    inherited: int = -1  # and that its predecessor had
 
     def lost(self, how: str) -> Failed:
-        return Failed(f"{self.name} {how}", suspect=self.machine, origin=self.origin)
+        return Failed(f"{self.name} {how}", suspect=self.machine)
 
 
 def agents_below(parent: int, start: Start) -> Sequence[AgentInfo]:
@@ -75,39 +70,7 @@ class Relay:
         self, place: int, start: Start, secret: bytes, on_tick: Callable[[], None]
     ) -> Failed | None:
         """Adopt the agents directly below `place`, or name one that cannot be reached."""
-        return self._call(place, agents_below(place, start), start, secret, on_tick)
-
-    def replace(
-        self, place: int, order: Replace, secret: bytes, on_tick: Callable[[], None]
-    ) -> Failed | None:
-        """Pass the order on, or carry it out if the lost agent was directly below `place`."""
-        successor = order.start.agents[order.machine]
-        fd, lost = next(x for x in self.children.items() if min(successor.workers) in x[1].ranks)
-        if lost.machine != order.machine:
-            self.send(lost.channel, frame(order))
-            return None
-        if failure := self._call(place, [successor], order.start, secret, on_tick):
-            return failure
-        with contextlib.suppress(FileNotFoundError):
-            self.forget(lost)
-        del self.children[fd], self.agents[lost]
-        self._writing.discard(lost.channel)
-        lost.channel.close()
-        *_, child = self.children.values()
-        child.finished = child.inherited = lost.finished
-        self.send(child.channel, frame(order.start))
-        for work in order.works:
-            self.send(child.channel, frame(_for(child, work)))
-        return None
-
-    def _call(
-        self,
-        place: int,
-        below: Sequence[AgentInfo],
-        start: Start,
-        secret: bytes,
-        on_tick: Callable[[], None],
-    ) -> Failed | None:
+        below = agents_below(place, start)
         calls = [(own.address, _handshake(place, own, secret)) for own in below]
         for index, outcome in connect_each(calls, self._deadline, on_tick):
             agent = below[index]
@@ -115,14 +78,14 @@ class Relay:
                 reason = f"{describe(agent)} could not be reached at start-up: {outcome}"
                 return Failed(reason, suspect=agent.machine)
             ranks = frozenset(_ranks_from(agent, start))
-            origin = agent.machine, agent.pid
-            self.adopt(Child(describe(agent), outcome, ranks, agent.machine, origin=origin))
+            self.adopt(Child(describe(agent), outcome, ranks, agent.machine))
         return None
 
     def broadcast(self, message: object) -> None:
         if isinstance(message, Work) and message.payloads:
             for child in self.children.values():
-                self.send(child.channel, frame(_for(child, message)))
+                own = [(ranks & child.ranks, data) for ranks, data in message.payloads]
+                self.send(child.channel, frame(message._replace(payloads=[p for p in own if p[0]])))
         else:
             framed = frame(message)
             for child in self.children.values():
@@ -144,9 +107,6 @@ class Relay:
             self.send(child.channel)
         for message in child.channel.receive(FROM_BELOW):
             if isinstance(message, Done):
-                if 0 <= message.number <= child.inherited:
-                    continue
-                child.finished = message.number
                 count, replies = self._done.pop(message.number, (0, {}))
                 replies.update(message.replies)
                 if count + 1 == len(self.children):
@@ -182,12 +142,6 @@ class Relay:
         for child in self.children.values():
             child.channel.close()
         self.poller.close()
-
-
-def _for(child: Child, work: Work) -> Work:
-    """With only the payloads that go that way."""
-    payloads = [(ranks & child.ranks, data) for ranks, data in work.payloads]
-    return work._replace(payloads=[payload for payload in payloads if payload[0]])
 
 
 def _handshake(place: int, agent: AgentInfo, secret: bytes) -> Handshake[Channel]:

@@ -10,8 +10,8 @@ from collections.abc import Callable, Collection, Sequence
 from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
+from skerry.cluster.cuts import Cuts
 from skerry.cluster.deadlocks import Deadlocks
-from skerry.cluster.mending import Mending
 from skerry.cluster.messages import (
     DRIVER,
     AgentInfo,
@@ -20,7 +20,6 @@ from skerry.cluster.messages import (
     Entered,
     Failed,
     Reading,
-    Replace,
     Start,
     Stop,
     Work,
@@ -76,9 +75,6 @@ class Launcher(Protocol):
     def prefer(self, homes: Homes) -> bool:
         """Seat the ranks by these from the next start on. Returns whether that would gain much."""
 
-    def replace(self, machine: int, is_suspect: bool, generation: int) -> AgentInfo | None:
-        """Start one machine's agent again, on a spare if it is suspect. None if that fails."""
-
     def stop(self) -> None:
         """End every agent that is left. It must not hang, and may be called twice."""
 
@@ -104,7 +100,7 @@ class Session:
         transport: str = "tcp",
         encrypt: bool = True,
         spill: str | None = None,
-        mends: bool = False,
+        awaits_links: bool = False,
     ) -> None:
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
         self._relay, self._onlooker = Relay(deadline), onlooker
@@ -129,11 +125,11 @@ class Session:
         self._entered: list[int] = []  # the agents' answers to a `Cancel`
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
         try:
-            self._secret = secret = secrets.token_bytes(32)
-            agents = tuple(launcher.start(secret, deadline))
-            mends = mends and transport == "tcp" and len(agents) > 1
-            start = Start(mesh, agents, FAN_OUT, transport, encrypt, spill, mends)
-            self.mending = Mending(start, deadline)
+            secret = secrets.token_bytes(32)
+            self.agents = tuple(launcher.start(secret, deadline))
+            self.cuts = Cuts(self.agents, deadline)
+            awaits_links &= transport == "tcp"
+            start = Start(mesh, self.agents, FAN_OUT, transport, encrypt, spill, awaits_links)
             if failure := self._relay.connect(DRIVER, start, secret, lambda: None):
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
@@ -146,15 +142,6 @@ class Session:
         except BaseException:
             self.close()
             raise
-
-    @property
-    def agents(self) -> tuple[AgentInfo, ...]:
-        return self.mending.start.agents
-
-    @property
-    def is_catching_up(self) -> bool:
-        """Whether a lost machine's successor has yet to repeat all that was lost."""
-        return self.mending.is_catching_up(self.readings, self._finished)
 
     @property
     def busy(self) -> bool:
@@ -207,7 +194,7 @@ class Session:
             self.check()
             if self._cancelled_at is None:
                 self._sent += 1
-                self._relay.broadcast(self.mending.keep(Work(self._sent, batch, packed)))
+                self._relay.broadcast(Work(self._sent, batch, packed))
 
     def wait(self) -> dict[int, Any]:
         """Wait for everything sent, and return the ranks' replies to the last batch."""
@@ -220,9 +207,6 @@ class Session:
     def cancel(self) -> None:
         """Abandon all that has been sent. It returns at once, and may be called from any thread."""
         with self._lock:
-            self.mending.works = None  # ranks stop at different places, which no batch records
-            if self.failure is None and self.is_catching_up:
-                self.fail("work was cancelled while a lost machine's part was being repeated")
             if self.failure is None and self._cancelled_at is None:
                 self._cancelled_at, self._entered = watchdog.now(), []
                 self._relay.broadcast(Cancel(self._sent))
@@ -364,9 +348,9 @@ class Session:
         if isinstance(news, Failed):
             self._report(news)
             return
-        if self.mending.start.mends and (cut := self.mending.watch_links(news.readings, elapsed)):
+        if cut := self.cuts.watch(news.readings, elapsed):
             self._report(cut)
-        if self._progress.expired(news.progress or self.mending.is_holding or not self.busy):
+        if self._progress.expired(news.progress or self.cuts.held > 0 or not self.busy):
             waits = "".join(f"; rank {rank} waits for rank {peer}" for rank, peer, _ in news.waits)
             site = news.waits[0][2] if news.waits else 0
             self._report(
@@ -389,8 +373,6 @@ class Session:
             self._report(Failed(reason, caller.site))
 
     def _report(self, report: Failed) -> None:
-        if self.mending.is_stale(report):
-            return
         if not self._reports:
             self._first_report = watchdog.now()
         self._reports.append(report)
@@ -411,30 +393,7 @@ class Session:
             if ended := self._launcher.diagnose():
                 sign = f"\n  first noticed as: {cause.reason}" * (cause.reason != ended.reason)
                 cause = cause._replace(reason=ended.reason + sign, lasting=ended.lasting)
-            elif self.failure is None and self._replace(cause):
-                return
             where = f"\n  while running {self._describe_site(site)}" if site else ""
             if not cause.site and not self.busy and self.failure is None:
                 where, self._failed_idle = "\n  while the mesh was idle", True
             self.fail(cause.reason + where, cause.lasting, cause.suspect)
-
-    def _replace(self, cause: Failed) -> bool:
-        """Whether a successor has taken over from the machine that failed."""
-        mending = self.mending
-        # A successor repeats everything, where new workers would start from the last checkpoint.
-        if self.secured > self.worked / 3:
-            return False
-        if not (cause.origin and mending.can_replace(cause, self.readings, self._finished)):
-            return False
-        if not all(report.origin == cause.origin for report in self._reports):
-            return False
-        machine, generation = cause.origin[0], mending.start.generation + 1
-        if not (agent := self._launcher.replace(machine, cause.suspect == machine, generation)):
-            return False
-        mending.replace(cause, agent, self._finished, self._sent)
-        order = Replace(machine, mending.start, mending.works or [])
-        if self._relay.replace(DRIVER, order, self._secret, lambda: None):
-            return False
-        self._reports = []
-        self._progress.feed()
-        return True

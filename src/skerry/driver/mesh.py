@@ -211,7 +211,7 @@ class Mesh:
         transport: str,
         encrypt: bool,
         memory_limit: float | None,
-        mends: bool,
+        awaits_links: bool,
     ) -> Session:
         launcher, ledger = self._launcher, self._program.ledger
         launcher.memory_needed = ledger.peak
@@ -224,7 +224,7 @@ class Mesh:
             transport,
             encrypt,
             self._spill,
-            mends,
+            awaits_links,
         )
         _log.info("skerry: the workers are ready (%d of them)", self.size)
         if self._store and self._supervisor:  # disks go and come with their machines

@@ -19,7 +19,7 @@ from skerry.net.seal import RECORD, Opened, Seal, records
 from skerry.net.transport import Tag
 
 _HEADER = struct.Struct("<QQQQ")  # sequence, fingerprint, size, address for a direct copy
-RECORD_HEADER = struct.Struct("<QQQ")  # sequence, fingerprint, bytes left of the message
+_RECORD_HEADER = struct.Struct("<QQQ")  # sequence, fingerprint, bytes left of the message
 _DIRECT_ABOVE = 2**16
 _MOST_BUFFERS = 64  # in one system call
 _NOTHING = np.empty(0, np.uint8)
@@ -30,12 +30,10 @@ class Link(abc.ABC):
         self.peer = peer
         self.sock: socket.socket | None = None
         self.connector: Connector[Opened] | None = None
-        self.generation = 0  # the peer's
-        self.is_broken = False  # only a successor of the peer's can open it again
         self._outgoing: deque[Any] = deque()  # buffers of bytes, ready for the socket
 
     def open(self, opened: Opened) -> None:
-        self.sock, self.connector, self.is_broken = opened.sock, None, False
+        self.sock, self.connector = opened.sock, None
 
     @abc.abstractmethod
     def will_send(self, tag: Tag, data: np.ndarray) -> None: ...
@@ -95,7 +93,7 @@ class RemoteLink(Link):
         self._rank, self._encrypt = rank, encrypt
         self._unsealed: deque[tuple[bytes, np.ndarray]] = deque()  # each with its header
         self._incoming: deque[tuple[int, np.ndarray]] = deque()  # and its message's bytes left
-        self._header = memoryview(bytearray(RECORD_HEADER.size))
+        self._header = memoryview(bytearray(_RECORD_HEADER.size))
         self._rooms: list[np.ndarray] = []  # of the record that is arriving
         self._unfilled: deque[Any] = deque()  # what is left of the header and those rooms
         self._is_checked = False  # that header
@@ -113,13 +111,8 @@ class RemoteLink(Link):
             self._outgoing.append(unsent)
         for index, record in enumerate(records(data)):
             if index >= sealed:
-                self._queue(RECORD_HEADER.pack(*tag, len(data) - index * RECORD), record)
-
-    def _queue(self, header: bytes, record: np.ndarray) -> None:
-        self._unsealed.append((header, record))
-
-    def _arrived(self, record: np.ndarray) -> None:
-        """Is shown each record once it has been checked."""
+                header = _RECORD_HEADER.pack(*tag, len(data) - index * RECORD)
+                self._unsealed.append((header, record))
 
     def will_receive(self, into: np.ndarray) -> None:
         for index, record in enumerate(records(into)):
@@ -169,13 +162,12 @@ class RemoteLink(Link):
                 raise ConnectionResetError("it closed the connection")
             _consume(unfilled, count)
             if not self._is_checked and len(unfilled) <= len(self._rooms):
-                if (header := RECORD_HEADER.unpack(self._header)) != (*tag, left):
+                if (header := _RECORD_HEADER.unpack(self._header)) != (*tag, left):
                     raise self._out_of_step(header, (*tag, left))
                 self._is_checked = True
             if unfilled:
                 return
             self._in.unwrap(self._rooms, record)
-            self._arrived(record)
             self._rooms = []
             self._incoming.popleft()
 

@@ -13,10 +13,9 @@ import itertools
 import os
 import socket
 import struct
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Generator, Sequence
 from typing import Any, NamedTuple
 
-import google_crc32c
 import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -29,9 +28,8 @@ _TAG = 16
 _SHORT = 2 * KiB  # a record up to this size is always encrypted, which makes it one buffer
 
 _NONCE, _PROOF = 16, 32
-_CLAIM = struct.Struct(f"<qqq{_NONCE}s{_PROOF}s")
-_TALLY = struct.Struct("<qI")
-_REFUSAL = b"that is not the secret".ljust(_TALLY.size + _PROOF)
+_CLAIM = struct.Struct(f"<q{_NONCE}s{_PROOF}s")
+_REFUSAL = b"that is not the secret".ljust(_PROOF)
 
 
 def records(data: np.ndarray, size: int = RECORD) -> list[np.ndarray]:
@@ -79,69 +77,39 @@ class Seal:
             raise Garbled("array bytes were damaged on their way") from None
 
 
-class Tally(NamedTuple):
-    """The records that have passed one way between two ranks."""
-
-    records: int = 0
-    checksum: int = 0
-
-    def after(self, record: np.ndarray) -> "Tally":
-        return Tally(self.records + 1, google_crc32c.extend(self.checksum, record))
-
-
-class Incarnation(NamedTuple):
-    """Which of the workers that have had one rank a caller is; see `cluster.messages.Start`."""
-
-    generation: int = 0
-    repeated: int = -1
-
-
-FIRST = Incarnation()
-
-
 class Opened(NamedTuple):
     """A link between two workers, each of which has proved that it holds the mesh's secret."""
 
     peer: int
     sock: socket.socket
     key: bytes  # for this link alone
-    delivered: Tally = Tally()  # what the peer has had from this worker's predecessor
 
 
 # The handshake between workers. The secret is new at each start, so an old worker cannot join.
 #
-#     listener: nonce        caller: rank, incarnation, nonce, proof        listener: tally, proof
+#     listener: nonce        caller: rank, nonce, proof        listener: proof
 
 
-def accept(
-    secret: bytes,
-    rank: int,
-    sock: socket.socket,
-    on_call: Callable[[int, Incarnation], Tally] = lambda *_: Tally(),
-) -> Generator[int, bytes, Opened]:
+def accept(secret: bytes, rank: int, sock: socket.socket) -> Generator[int, bytes, Opened]:
     sock.sendall(nonce := os.urandom(_NONCE))
-    peer, *which, theirs, proof = _CLAIM.unpack((yield _CLAIM.size))
-    terms = peer, rank, nonce + theirs + struct.pack("<qq", *which)
+    peer, theirs, proof = _CLAIM.unpack((yield _CLAIM.size))
+    terms = peer, rank, nonce + theirs
     if not hmac.compare_digest(proof, _derive(secret, b"caller", *terms)):
         sock.sendall(_REFUSAL)
         raise PermissionError
-    tally = _TALLY.pack(*on_call(peer, Incarnation(*which)))
-    sock.sendall(tally + _derive(secret, b"listen" + tally, *terms))
+    sock.sendall(_derive(secret, b"listen", *terms))
     return Opened(peer, sock, _derive(secret, b"record", *terms))
 
 
-def call(
-    secret: bytes, rank: int, peer: int, sock: socket.socket, which: Incarnation = FIRST
-) -> Generator[int, bytes, Opened]:
+def call(secret: bytes, rank: int, peer: int, sock: socket.socket) -> Generator[int, bytes, Opened]:
     own = os.urandom(_NONCE)
-    terms = rank, peer, (yield _NONCE) + own + struct.pack("<qq", *which)
-    sock.sendall(_CLAIM.pack(rank, *which, own, _derive(secret, b"caller", *terms)))
-    if (answer := (yield len(_REFUSAL))) == _REFUSAL:
+    terms = rank, peer, (yield _NONCE) + own
+    sock.sendall(_CLAIM.pack(rank, own, _derive(secret, b"caller", *terms)))
+    if (proof := (yield _PROOF)) == _REFUSAL:
         raise PermissionError("the listener holds another secret")
-    tally, proof = answer[: _TALLY.size], answer[_TALLY.size :]
-    if not hmac.compare_digest(proof, _derive(secret, b"listen" + tally, *terms)):
+    if not hmac.compare_digest(proof, _derive(secret, b"listen", *terms)):
         raise ConnectionError("the listener did not prove that it holds the secret")
-    return Opened(peer, sock, _derive(secret, b"record", *terms), Tally(*_TALLY.unpack(tally)))
+    return Opened(peer, sock, _derive(secret, b"record", *terms))
 
 
 def _derive(secret: bytes, purpose: bytes, caller: int, listener: int, nonces: bytes) -> bytes:

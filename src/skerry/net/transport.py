@@ -26,7 +26,6 @@ class Endpoint(NamedTuple):
     unix: str
     direct: bool  # workers of its machine may read one another's memory
     name: str = ""  # its machine's, if that has more than a number
-    generation: int = 0  # above 0 if it has taken a lost worker's place
 
 
 class Peers(NamedTuple):

@@ -65,7 +65,6 @@ class Step:
     foreign = False  # it runs the user's own code
     recheck = Recheck.NONE
     alone = False  # no other rank takes part, so each may abandon it without agreement
-    repeatable = False  # it has no results, and a lost worker's successor may run it again
 
     # What the driver hears of it.
     may_fault = False  # it is local, so an error in it can be carried by its results
@@ -212,7 +211,7 @@ class Download(Step):
     source: Spec
     tile: int  # elements
     results = ()
-    replies = alone = repeatable = True
+    replies = alone = True
 
 
 @dataclass(eq=False)
@@ -251,4 +250,4 @@ class Report(Step):
     """Reply with this worker's counters."""
 
     results = ()
-    replies = alone = repeatable = True
+    replies = alone = True

@@ -1,7 +1,6 @@
 """What a running step can see of its worker."""
 
 import contextlib
-import sys
 import time
 from collections.abc import Iterator, Sequence
 from enum import IntEnum
@@ -9,9 +8,8 @@ from typing import Any
 
 import numpy as np
 
-from skerry.errors import Cancelled, MeshError
+from skerry.errors import Cancelled
 from skerry.net import values
-from skerry.net.message_log import MessageLog
 from skerry.net.transport import Message, OnWait, Tag, Transport
 from skerry.plan.instructions import Counters, Fault, Inventory
 
@@ -50,9 +48,7 @@ class Slot(IntEnum):
     ENTERED = 19  # the last that this one has
     ALONE = 20  # the batch of the running instruction, if no other rank takes part in that
     READ, WROTE = 21, 22  # nanoseconds of its work that went on loading, and on saving
-    # These are for `cluster.mending`.
-    CUT = 23  # one more than a rank that cannot be reached
-    UNREPEATABLE = 24  # the last batch that must have been answered before a successor could start
+    CUT = 23  # one more than a rank that cannot be reached; see `cluster.cuts`
 
 
 _STATE, _SINCE, _IDLED, _WAITED = map(int, (Slot.STATE, Slot.SINCE, Slot.IDLED, Slot.WAITED))
@@ -82,24 +78,6 @@ class Worker:
         self.spans: list[Any] | None = None  # see `timeline`
         self.fault: Fault | None = None  # that the running step's operands carry on this rank
         self.has_abandoned = False  # some instruction, so nothing that it has made since is right
-        self.log: MessageLog | None = None
-        self.finished = self.repeated = -1  # in a lost worker's successor; see `Start`
-
-    @property
-    def is_repeating(self) -> bool:
-        """Whether a lost worker may have run this batch already."""
-        return self.board[_BATCH] <= self.repeated
-
-    def unrepeatable(self, what: str) -> None:
-        """What comes next might go otherwise a second time, so no successor may take over."""
-        if self.is_repeating:
-            raise MeshError(f"a lost worker's part in {what} cannot be repeated on its own")
-        self.drop_log()
-
-    def drop_log(self) -> None:
-        self.board[Slot.UNREPEATABLE] = sys.maxsize
-        if self.log:
-            self.log.discard()
 
     def is_cancelled(self) -> bool:
         return 0 < self.board[_BATCH] <= self.board[_CANCELLED]

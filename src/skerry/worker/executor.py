@@ -13,11 +13,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.errors import Cancelled, DiskAwayError, MeshError, misuse
-from skerry.net.message_log import MessageLog
 from skerry.plan.exchange import Exchange
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
 from skerry.plan.stages import Stage
-from skerry.plan.steps import Reading, Step, Upload
+from skerry.plan.steps import Reading, Step
 from skerry.worker import footprints, memory
 from skerry.worker.context import Slot, Worker
 from skerry.worker.handlers import prepare
@@ -77,7 +76,7 @@ class Executor:
         # Each is let go once it has run, since a user's function may have loaded a large table.
         batch.instructions.reverse()
         while batch.instructions:
-            key, _, _, _, site, _, drops = instruction = batch.instructions.pop()
+            key, _, _, _, site, _, _ = instruction = batch.instructions.pop()
             step, _, worker.fingerprint = self._steps[key]
             worker.sequence += 1
             board[_SITE] = site
@@ -91,10 +90,7 @@ class Executor:
                 if worker.sequence > worker.last_collective():
                     worker.sequence = end
                     return
-            if worker.log and self._is_left_out(step, worker.log):
-                self._drop(drops)
-            else:
-                self._execute(batch, instruction)
+            self._execute(batch, instruction)
         self._drop(batch.drops[1])
 
     def _execute(self, batch: Batch, instruction: Instruction) -> None:
@@ -128,27 +124,10 @@ class Executor:
         if worker.has_abandoned:
             self._void += names
         if any(found):
-            worker.unrepeatable("a step that failed")
             faults.update((name, own) for name, own in zip(names, found) if own)
         for name in names if batch.digests and not worker.has_abandoned else ():
             if name in batch.digests:
                 self._check(name, batch.digests[name])
-
-    def _is_left_out(self, step: Step, log: MessageLog) -> bool:
-        """A successor makes every value again, but has no effect on the outside a second time."""
-        worker, board = self._worker, self._worker.board
-        if step.foreign or (type(step) is Stage and any(x.step.foreign for x in step.members)):
-            worker.unrepeatable("a user's function")
-        log.effect_of = 0 if step.results else board[Slot.BATCH]
-        if step.results or type(step) is Upload:
-            return False
-        if board[Slot.BATCH] <= worker.finished:
-            return True
-        if not step.repeatable:
-            board[Slot.UNREPEATABLE] = max(board[Slot.UNREPEATABLE], board[Slot.BATCH])
-            if worker.is_repeating:
-                worker.unrepeatable(f"a {step.name}")
-        return False
 
     def inventory(self) -> Inventory:
         """End a cancellation. What was spoilt by a disk's silence goes too, to be tried again."""

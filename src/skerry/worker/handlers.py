@@ -78,7 +78,6 @@ def _upload(step: steps.Upload, worker: Worker) -> Handler:
             if type(data) is not Slot:
                 shards[0][box] = data
             else:
-                worker.unrepeatable("a large upload")
                 worker.reply = data.read(inside(shards[0], box))
             spill.seal(inside(shards[0], box))
         shards[0].flags.writeable = False

@@ -37,4 +37,3 @@ def _digests(worker: Worker, shards: list[Any], *names: int) -> None:
 DIGESTS = Task(_digests, replies=True, alone=True)
 # Like any step that replies, this reports an error that its operands carry.
 CHECK = Task(_nothing, replies=True, alone=True)
-CHECK.repeatable = True

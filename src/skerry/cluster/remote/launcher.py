@@ -143,7 +143,6 @@ class RemoteLauncher:
         self._links: list[Channel] = []
         self._seats: list[Offer] = []  # the machines that should have workers, in order of rank
         self._working: list[Offer] = []  # those that last did
-        self._settings: list[AgentSettings] = []  # and what their agents were told
         self._homes: Homes = lambda machine: ()
         self._blamed: set[str] = set()
         self._sample: dict[str, str] | None = None
@@ -212,23 +211,6 @@ class RemoteLauncher:
         is_home = self._is_home()
         now, then = (sum(not is_home(*x) for x in enumerate(own)) for own in (self._seats, better))
         return 2 * then < now
-
-    def replace(self, machine: int, is_suspect: bool, generation: int) -> AgentInfo | None:
-        if not (self._allocation and isinstance(grant := self._allocation.state, Granted)):
-            return None
-        lost = self._working[machine]
-        self._blamed |= {lost.id} if is_suspect else set()
-        taken = self._blamed | {seat.id for seat in self._seats}
-        spares = [x for x in grant.offers if x.id not in taken and x.memory >= lost.memory]
-        spares.sort(key=lambda offer: -offer.speed)
-        for offer in [lost] * (not is_suspect) + spares:
-            if link := self._call([offer], _ANSWER).get(offer.id):
-                self._seats[self._seats.index(lost)] = self._working[machine] = offer
-                settings = _placed(self._settings[machine]._replace(generation=generation), offer)
-                with contextlib.suppress(MeshError):
-                    return self._launch({offer.id: link}, [offer], [settings])[0]
-                break
-        return None
 
     def stop(self) -> None:
         with self._lock:
@@ -408,30 +390,23 @@ class RemoteLauncher:
         )
 
     def _start_agents(self, seated: list[tuple[Offer, Channel]], secret: bytes) -> list[AgentInfo]:
+        links, patience = {offer.id: link for offer, link in seated}, max(_START, self._deadline)
         shares = list(_shares(self._request.workers, [offer for offer, _ in seated]))
         self._working = [offer for offer, _ in shares]
-        common = AgentSettings(
-            *(0, (), "", secret, self._deadline, tuple(map(os.path.abspath, sys.path))),
-            preload=self.preload,
-            instruction_set=self.instruction_set,
-        )
-        self._settings = [
-            _placed(common._replace(machine=number, ranks=tuple(ranks)), offer)
+        path = tuple(map(os.path.abspath, sys.path))
+        settings = {
+            offer.id: AgentSettings(
+                *(number, tuple(ranks), offer.place[0], secret, self._deadline, path),
+                preload=self.preload,
+                name=offer.name,
+                data=offer.data,
+                ports=offer.ports,
+                instruction_set=self.instruction_set,
+                memory=offer.memory,
+                cores=offer.cores // len(ranks),
+            )
             for number, (offer, ranks) in enumerate(shares)
-        ]
-        links = {offer.id: link for offer, link in seated}
-        agents = self._launch(links, self._working, self._settings)
-        self.memory_per_worker = min(offer.memory // len(ranks) for offer, ranks in shares)
-        # A recovery can ask for no more than the first machines had to give.
-        each = self.memory_per_worker * -(-self._request.workers // self._request.slots)
-        self._request = self._request._replace(memory=min(self._request.memory, each))
-        return agents
-
-    def _launch(
-        self, links: dict[str, Channel], offers: list[Offer], given: list[AgentSettings]
-    ) -> list[AgentInfo]:
-        settings = {offer.id: own for offer, own in zip(offers, given, strict=True)}
-        patience = max(_START, self._deadline)
+        }
 
         def start(offer: Offer) -> AgentInfo:
             own = settings[offer.id]
@@ -446,7 +421,7 @@ class RemoteLauncher:
             return answer
 
         agents = []
-        for offer, result in self._each(offers, start):
+        for offer, result in self._each(self._working, start):
             try:
                 agents.append(result.result())
             except OSError as error:
@@ -454,6 +429,10 @@ class RemoteLauncher:
                 raise self._false_start(f"{_name(offer)} failed to start: {error}") from None
         agents.sort(key=lambda agent: agent.machine)
         self._check_numerics(agents)
+        self.memory_per_worker = min(offer.memory // len(ranks) for offer, ranks in shares)
+        # A recovery can ask for no more than the first machines had to give.
+        each = self.memory_per_worker * -(-self._request.workers // self._request.slots)
+        self._request = self._request._replace(memory=min(self._request.memory, each))
         return agents
 
     def _each(
@@ -491,17 +470,6 @@ class RemoteLauncher:
 
     def _false_start(self, reason: str) -> FalseStart:
         return FalseStart(f"{self._what} could not start: {reason}")
-
-
-def _placed(settings: AgentSettings, offer: Offer) -> AgentSettings:
-    return settings._replace(
-        interface=offer.place[0],
-        name=offer.name,
-        data=offer.data,
-        ports=offer.ports,
-        memory=offer.memory,
-        cores=offer.cores // len(settings.ranks),
-    )
 
 
 def _shares(workers: int, offers: Sequence[Offer]) -> Iterator[tuple[Offer, range]]:

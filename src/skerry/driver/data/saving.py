@@ -47,7 +47,6 @@ _imagined: weakref.WeakKeyDictionary[Program, dict[str, dict[Label, Spec]]] = (
 
 @dataclass(eq=False)
 class Save(Task):
-    repeatable = True
     reading = Reading.BOXES
 
 

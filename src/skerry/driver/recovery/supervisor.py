@@ -58,12 +58,12 @@ class Supervisor:
 
     @property
     def recoveries(self) -> int:
-        return self._recoveries + self.current.mending.count
+        return self._recoveries + self.current.cuts.healed
 
     @property
     def last_cause(self) -> str | None:
         """Of the failure that was last recovered from."""
-        return self.current.mending.cause or self._last_cause
+        return self.current.cuts.cause or self._last_cause
 
     @property
     def failure(self) -> str | None:
@@ -301,14 +301,12 @@ class Supervisor:
         return answer
 
     def _recovered(self, lost: Session, failed: bool) -> None:
-        self._last_cause = lost.cause or lost.mending.cause or self._last_cause
+        self._last_cause = lost.cause or lost.cuts.cause or self._last_cause
         self._reported = self._given_up = False
         if self._program.closed:  # by another thread, meanwhile
             self.current.close()
             raise misuse("the mesh was closed while it was recovering")
-        # A mending that was given up halfway is part of this recovery.
-        is_halfway = lost.is_catching_up and lost.finished == lost.mending.start.finished
-        self._recoveries += failed + lost.mending.count - (failed and is_halfway)
+        self._recoveries += failed + lost.cuts.healed
 
     def _before_next(self, callback: Callable[[], None]) -> None:
         if callback not in self._program.before_next:

@@ -78,10 +78,6 @@ def write(
     """Write and sync this rank's block of each array, or the `slab` of it that the shard holds,
     and reply with what was `Written`."""
 
-    if worker.is_repeating:  # its predecessor may yet wake and write, so the draft must be left
-        worker.reply = Written({}, {}, {}, [(f"rank {worker.rank}", OSError("it was replaced"))])
-        return
-
     def put(task: tuple[Target, Codec, lazy.Local, Box, Index]) -> None:
         target, codec, shard, box, index = task
         saved = target.saved

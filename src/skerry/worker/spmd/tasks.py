@@ -40,7 +40,6 @@ def run(
     worker: Worker, shards: list[Any], call: bytes, timeout: float, replies: bool = True
 ) -> list[_Held]:
     """`call` is the pickled function, which holds its arguments that are not shards."""
-    worker.unrepeatable("local_map")
     # A rank that is behind on earlier work is not late. One that has abandoned it has no shards.
     if _ABANDONED in CollectiveCheck(worker).take(
         _ABANDONED if worker.has_abandoned else Call("began")

@@ -1,4 +1,4 @@
-"""A fault costs what it broke: survivors keep their processes and shards, and the bits stay."""
+"""A mesh that recovers by itself keeps its bits, and restarts no worker for a link that heals."""
 
 import contextlib
 import hashlib
@@ -15,7 +15,6 @@ import pytest
 
 import skerry as sk
 from skerry.cluster import session
-from skerry.cluster.mending import Mending
 from skerry.driver.recovery import policy
 from tests.support import network
 
@@ -59,26 +58,26 @@ def recovering(ranks=4, machines=4, **options):
 
 
 @pytest.mark.parametrize(("ranks", "machines"), [(4, 4), (6, 3)])
-def test_machines_are_replaced_one_after_another_and_the_rest_stay(ranks, machines):
+def test_machines_are_lost_one_after_another(ranks, machines):
     with recovering(ranks, machines) as mesh:
         x = stir(start(), 2)
         for count, machine in enumerate((1, 0, 2), 1):
             before = mesh.workers
             lose(mesh, machine)
             x = stir(x, 2)
-            assert restarted(before, mesh) == [machine] and mesh.recoveries == count
+            assert restarted(before, mesh) == list(range(machines)) and mesh.recoveries == count
         found = bits(x)
     assert found == calm(8, ranks)
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
-def test_a_machine_below_another_is_replaced_and_one_above_others_is_not(monkeypatch, number):
+def test_a_machine_below_another_is_lost_and_then_one_above_others(monkeypatch, number):
     monkeypatch.setattr(session, "FAN_OUT", 2)
     with recovering(deadline=3) as mesh:
         x, before = stir(start()), mesh.workers
         lose(mesh, 3, number)
         x = stir(x)
-        assert restarted(before, mesh) == [3]
+        assert restarted(before, mesh) == [0, 1, 2, 3]
         lose(mesh, 0)
         found = bits(stir(x))
         assert restarted(before, mesh) == [0, 1, 2, 3] and mesh.recoveries == 2
@@ -119,7 +118,7 @@ def test_a_save_that_loses_a_machine_is_written_afresh(tmp_path):
         os.kill(before[2].pid, signal.SIGSTOP)
         threading.Timer(1, lose, (mesh, 2)).start()
         sk.save(x, "x")
-        assert restarted(before, mesh) == [2] and bits(sk.load("x")) == bits(x)
+        assert restarted(before, mesh) == [0, 1, 2, 3] and bits(sk.load("x")) == bits(x)
 
 
 def test_a_finished_write_is_not_repeated(tmp_path):
@@ -129,23 +128,11 @@ def test_a_finished_write_is_not_repeated(tmp_path):
         (chunk := tmp_path / "x.zarr/c/1/0").write_bytes(b"since changed")
         lose(mesh, 1)
         sk.to_zarr(stir(x), tmp_path / "y.zarr")
-        assert restarted(before, mesh) == [1] and chunk.read_bytes() == b"since changed"
+        assert restarted(before, mesh) == [0, 1, 2, 3] and chunk.read_bytes() == b"since changed"
 
 
-def test_a_users_function_is_never_run_again_on_one_machine_alone():
-    with recovering() as mesh:
-        x = sk.apply_gufunc(np.copy, "(i)->(i)", start(), output_dtypes=float)
-        x, before = stir(x), mesh.workers
-        lose(mesh, 1)
-        found = bits(stir(x))
-        assert restarted(before, mesh) == [0, 1, 2, 3]
-    assert found == calm(2)
-
-
-def test_what_a_lost_worker_sent_in_place_of_a_failed_read_is_never_used(tmp_path, monkeypatch):
-    """Only the lost worker knew of the error, and its successor's read succeeds."""
-    # It is as if the lost worker's last report had not arrived.
-    monkeypatch.setattr(Mending, "can_replace", lambda self, *_: not self.count)
+def test_what_a_lost_worker_sent_in_place_of_a_failed_read_is_never_used(tmp_path):
+    """Only the lost worker knew of the error, and the next read succeeds."""
     data = np.arange(1.0, 1 + 240 * 500).reshape(240, 500)
     with recovering() as mesh:
         sk.to_zarr(sk.asarray(data, placements=ROWS), tmp_path / "x.zarr", chunks=(60, 500))
@@ -158,32 +145,11 @@ def test_what_a_lost_worker_sent_in_place_of_a_failed_read_is_never_used(tmp_pat
         np.testing.assert_array_equal(everywhere.to_numpy(), data)
 
 
-def logs_of(worker):
-    paths = [f"/proc/{worker.pid}/fd/{fd}" for fd in os.listdir(f"/proc/{worker.pid}/fd")]
-    return [x for x in paths if os.readlink(x).endswith("(deleted)") and "/logs/" in os.readlink(x)]
-
-
-def test_a_damaged_log_is_never_sent(tmp_path):
-    (tmp_path / "logs").mkdir()
-    with recovering(spill=tmp_path / "logs") as mesh:
-        x, before = stir(start()), mesh.workers
-        (log,) = logs_of(before[0])
-        with open(log, "r+b") as file:
-            for offset in range(100, os.path.getsize(log), 9000):
-                os.pwrite(file.fileno(), b"damage", offset)
-        lose(mesh, 1)
-        found = bits(stir(x))
-        assert restarted(before, mesh) == [0, 1, 2, 3]
-    assert found == calm(2)
-
-
-def test_a_cancellation_frees_the_logs_and_the_mesh_still_recovers(tmp_path):
-    (tmp_path / "logs").mkdir()
-    with recovering(spill=tmp_path / "logs") as mesh:
+def test_a_mesh_still_recovers_after_a_cancellation():
+    with recovering() as mesh:
         x = stir(start())
         mesh.cancel()
         x = stir(x)
-        assert [os.path.getsize(log) for w in mesh.workers for log in logs_of(w)] == [0] * 4
         lose(mesh, 1)
         found = bits(stir(x))
     assert found == calm(3)
@@ -200,7 +166,7 @@ def cut_link(heals):
             network.drop(f"ipproto tcp sport {source} dport {target}")
 
         def heal_once_noticed():
-            while not mesh._supervisor.current.mending.is_holding:
+            while not mesh._supervisor.current.cuts.held:
                 time.sleep(0.05)
             network.heal()
 
@@ -236,7 +202,7 @@ def test_a_long_job_checkpoints_by_itself_and_redoes_only_the_rest(tmp_path, mon
 @pytest.mark.long
 @pytest.mark.parametrize("seed", range(20))
 def test_a_random_program_under_random_blows_equals_numpy(tmp_path, seed):
-    """A machine that was paused past the deadline wakes again, beside its successor."""
+    """A machine that was paused past the deadline wakes again, beside the new workers."""
     steps = [
         lambda xp, x: xp.roll(x, 3, 0) + x * 3,
         lambda xp, x: x - xp.sum(x, axis=0),
