@@ -74,7 +74,7 @@ class Model:
         del big
         sk.save(self._field[0], name)
 
-    def advance(self, mesh: sk.Mesh, found: Found, seed: int, reloads: bool = True) -> None:
+    def advance(self, mesh: sk.Mesh, found: Found, seed: int) -> None:
         rng = random.Random(seed)
         steps = rng.choices(_STEPS, k=rng.randint(1, 5))
 
@@ -89,7 +89,7 @@ class Model:
         self._state = run(sk, 0), theirs
         if rng.random() < 0.25:
             sk.save(self._state[0], self._name)
-            if rng.random() < 0.7 and reloads:
+            if rng.random() < 0.7:
                 self._state = sk.load(self._name), theirs
                 if rng.random() < 0.3:
                     mesh._store.remove(self._name)
