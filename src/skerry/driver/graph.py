@@ -41,7 +41,7 @@ class Node:
     last_name = -1  # under which they were last told to drop it
     holds = 0
     seen = False  # it has been computed, and not kept
-    rereadable = False  # it comes from the store or a file, so it may be dropped to make room
+    is_loaded = False  # it comes from the store or a file
     refused = False  # the program has been told that it does not fit
     is_cut = False  # its lineage has been forgotten
     digests: bytes | None = None  # of each rank's shard, if the user's own function made it
@@ -64,9 +64,15 @@ class Node:
         """What it takes on one worker."""
         return 0 if self.step.borrows else self.spec.shard_bytes
 
+    @property
+    def rereadable(self) -> bool:
+        """Whether it may be dropped to make room. A step on its way from the file may be stored by
+        itself, and checkpointed at any time, after which the file can no longer be reached."""
+        return self.is_loaded and not any(x.is_cut for x in ancestors([self], lambda _: False))
+
     def cut(self) -> None:
         assert self.name is not None
-        self.is_cut, self.rereadable, self.operands, self.arguments = True, False, (), ()
+        self.is_cut, self.operands, self.arguments = True, (), ()
         step = self.step  # later plans go by these of its traits, so they must outlast it
         self.step = Placeholder.of(step.results, transposes=step.transposes, view=step.view)
         self.pin = self.renew = None
@@ -169,9 +175,6 @@ class Graph:
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
         self.pending.pop(node, None)
-        # A step on its way from the file may have been stored by itself, and checkpointed then.
-        if node.rereadable and any(x.is_cut for x in ancestors([node], lambda _: False)):
-            node.rereadable = False
         if node.step.borrows:
             return
         self.released += node.operands

@@ -8,6 +8,8 @@ import pytest
 import zarr
 
 import skerry as sk
+from skerry.driver.data import transfers
+from skerry.driver.graph import Value
 
 
 @pytest.mark.parametrize("kills", [False, True])
@@ -27,3 +29,21 @@ def test_a_file_whose_chunks_a_save_checkpointed_is_not_lost(tmp_path, kills):
             os.kill(mesh.workers[0].pid, signal.SIGKILL)
         assert ((y + 1).to_numpy() == data[-1:] - (data - 1) + 1).all()
         assert (x.to_numpy() == data).all()
+
+
+def test_an_array_is_not_dropped_once_the_chunks_that_it_came_from_are_checkpointed(tmp_path):
+    """A checkpoint holds the decoded chunks, so they may outlast their redistribution."""
+    data = np.random.default_rng(0).random((64, 64))
+    with sk.Mesh(2, store=f"file://{tmp_path}", on_failure="recover", shard_above=0) as mesh:
+        zarr.create_array(tmp_path / "source", data=data, chunks=(64, 16))
+        program = mesh._program
+        with program.lock:
+            x = sk.open_zarr(tmp_path / "source", placements=(sk.Shard(0),))
+            outer = x._value.deferred.base
+            inner = Value(program, outer.node.operands[0])
+            program.compute([inner, outer])
+            assert outer.node.rereadable and program.checkpoints.secure() and inner.node.is_cut
+            del inner
+        os.kill(mesh.workers[0].pid, signal.SIGKILL)
+        mesh.recover()
+        assert (transfers.download(outer) == data).all()

@@ -223,7 +223,7 @@ def _restore(
     if pin:
         value.node.pin, value.node.renew = pin, partial(_renewed, value.node.step, pin, label)
     value = operations.redistribute(value, layout)
-    value.node.rereadable = True
+    value.node.is_loaded = True
     return value
 
 

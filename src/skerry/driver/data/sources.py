@@ -256,7 +256,7 @@ def _load(opened: Opened, window: Window, layout: Layout) -> Value:
     if not _is_direct(layout, window, grain) and layout.size and layout.dims:
         first = chunks.owned(layout, window, grain)
     value = operations.redistribute(opened.read(window, first), layout)
-    value.node.rereadable = True
+    value.node.is_loaded = True
     opened.held[window] = value
     return value
 

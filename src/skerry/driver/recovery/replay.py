@@ -89,7 +89,7 @@ class Replay:
                 continue
             operands = tuple(twins[x] for x in node.operands)
             twin = twins[node] = Node(node.step, operands, node.arguments, node.site)
-            twin.digests, twin.rereadable = node.digests, node.rereadable
+            twin.digests, twin.is_loaded = node.digests, node.rereadable
             graph.fresh.append(twin)
             graph.hold(twin)
             for x in node.operands:
@@ -109,7 +109,7 @@ def fetched(source: Source, program: Program) -> Value:
         raise
     except Exception as error:
         raise SourceGone(source, f"cannot be read again: {error}") from error
-    value.node.rereadable = False
+    value.node.is_loaded = False
     return value
 
 

@@ -79,7 +79,7 @@ class Twins:
                     () if node.name is not None else tuple(self._nodes[x] for x in node.operands)
                 )
                 own = self._nodes[node] = Node(node.step, operands, node.arguments, node.site)
-                own.seen, own.rereadable = node.seen, node.rereadable and node.name is None
+                own.seen, own.is_loaded = node.seen, node.rereadable and node.name is None
                 if node.name is not None:
                     program.graph.store(own, node.name)
                     program.graph.place(own, node.on_disk)
