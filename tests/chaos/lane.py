@@ -29,7 +29,6 @@ KINDS = {
     "cluster-mpi": (Cluster, "mpi"),
     "slurm": (Slurm, "tcp"),
     "files": (World, "tcp"),  # most jobs write files, and each fault waits for one
-    # In these, the drivers that recover keep to jobs after which one machine can be replaced alone.
 }
 _PASSING = "pins", "leases", "retired"  # folders of a disk that are empty when nobody uses it
 _DRIVERS = {
