@@ -18,6 +18,11 @@ folder. Looking for the chunks afterwards was the other way, and would have left
 would not cover a driver that is killed. So xarray is given a store that holds back all writes of metadata until the
 chunks are there. That one rule covers new stores, new variables, appends and consolidated metadata.
 
+**Replacing a store.** xarray's `mode="w"` deletes first, so a failure lost the old store too. It is now told to write to an
+empty folder within the old store, and that draft is swapped in as `sk.to_zarr`'s is: old metadata out, old chunks out, new chunks in,
+new metadata in. A store that redirects keys would have kept xarray's own consolidation, but it needs ten methods and must be sent to the
+workers. Exchanging two folders by one rename would close the last gap, in which only the draft is whole, but object stores and NFS cannot.
+
 **NetCDF** is written under another name and renamed. For `mode="a"` that takes a copy of the old file. The
 alternative was a file with half of a variable in it, or one that HDF5 can no longer open.
 

@@ -55,6 +55,6 @@ Each was reproduced unless the table says otherwise.
   compiler's storage and trees were not read closely.
 - The changes to the checker were read, and that is all.
 - A failed write of a group with `mode="w"` has already deleted the old store.
-- `.values` after `unify_chunks()` can be a writable copy where NumPy would share the memory, so a write to it is lost.
+- `.values` after `unify_chunks()` was a writable copy where NumPy would share the memory, so a write to it was lost. Its results are now views.
 - By reading alone: the planner may count on reusing a donated view that is not contiguous, and a recovery may blame a
   user's function for another result when a disk is away.

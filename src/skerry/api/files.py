@@ -9,7 +9,7 @@ from skerry.api.calls import operation, publish, running
 from skerry.api.chunks import labels_of, normalized
 from skerry.api.placing import Placements, layout_for
 from skerry.api.time_array import ticks_of, time_dtype
-from skerry.driver import operations
+from skerry.driver import interrupts, operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
 from skerry.io.formats import groups, netcdf, plain, replacing, zarrs
@@ -117,10 +117,6 @@ def to_zarr(
     place = zarr.storage.StorePath(store, model.path)
     everything = tuple(map(range, value.shape))
 
-    def write_metadata() -> None:
-        zarr.create_array(store, **options)
-        groups.refresh(parents)
-
     sinks.refuse_if_saved(zarrs.location(place))
     job = sinks.Job(value, ZarrTarget(zarrs.placed_at(model, place)), everything)
     if not running().session:
@@ -128,12 +124,18 @@ def to_zarr(
     elif replacing.is_vacant(place):
         with replacing.unfinished(place):
             sinks.write(job)
-            write_metadata()
+            zarr.create_array(store, **options)
+            groups.refresh(parents)
     elif overwrite:
-        with replacing.draft_for(model, place, write_metadata) as draft:
-            if sinks.is_read_from(value, [zarrs.location(place)]):
-                sinks.confirm(value)  # so that `x` outlasts the array that it comes from
-            sinks.write(job._replace(target=ZarrTarget(draft)))
+        replacing.check_is_one_array(place)
+        if sinks.is_read_from(value, [zarrs.location(place)]):
+            sinks.confirm(value)  # so that `x` outlasts the array that it comes from
+        with replacing.draft_for(place) as draft:
+            sinks.write(job._replace(target=ZarrTarget(zarrs.placed_at(model, draft))))
+            zarrs.write_metadata(model, draft)
+        with interrupts.held_back():
+            replacing.swap_in(draft, place, parents)
+            groups.make_parents(place, model.metadata.zarr_format)
     else:
         raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
 

@@ -94,13 +94,58 @@ def test_a_failed_append_leaves_the_old_length(damaged, tmp_path, version):
     xr.testing.assert_identical(xr.open_zarr(target, consolidated=True, chunks=None), dataset())
 
 
-@pytest.mark.parametrize("version", [2, 3])
-def test_a_group_that_was_not_replaced_does_not_open(damaged, tmp_path, version):
-    target = archive(tmp_path / "out", group="g", zarr_format=version)
+@pytest.mark.parametrize("versions", [(2, 2), (3, 3), (2, 3)])
+@pytest.mark.parametrize("group", [None, "g", "g/h"])
+def test_a_store_is_replaced_whole_or_not_at_all(damaged, tmp_path, versions, group):
+    options = {"group": group, "zarr_format": versions[0 if group else 1], "mode": "w"}
+    for name in ("ours", "theirs"):
+        dataset().rename(sst="old").to_zarr(tmp_path / name, group=group, zarr_format=versions[0])
+    before = files(tmp_path / "ours")
     with pytest.raises(sk.StoreError):
-        damaged.to_zarr(target, group="g", mode="w")
+        damaged.to_zarr(tmp_path / "ours", **options)
+    assert files(tmp_path / "ours") == before
+    encoding = {"sst": {"chunks": (5, 80, 90)}}
+    written = dataset().chunk(**SKERRY).to_zarr(tmp_path / "ours", encoding=encoding, **options)
+    dataset().to_zarr(tmp_path / "theirs", encoding=encoding, **options)
+    assert files(tmp_path / "ours").keys() == files(tmp_path / "theirs").keys()
+    assert set(written.get_variables()) == {"sst", "time"}
+    for consolidated in (True, False):
+        opened = xr.open_zarr(tmp_path / "ours", group, consolidated=consolidated, chunks=None)
+        xr.testing.assert_identical(opened, dataset())
+
+
+def test_a_tree_is_replaced_but_not_what_its_links_lead_to(damaged, tmp_path):
+    target, kept = archive(tmp_path / "out"), archive(tmp_path / "kept")
+    (target / "link").symlink_to(kept)
+    before = files(kept), files(target)
+    with pytest.raises(sk.StoreError):
+        xr.DataTree.from_dict({"a/b": damaged}).to_zarr(target, mode="w")
+    assert (files(kept), files(target)) == before
+    xr.DataTree.from_dict({"a/b": dataset().chunk(**SKERRY)}).to_zarr(target, mode="w")
+    assert files(kept) == before[0]
+    assert sorted(os.listdir(target)) == ["a", "zarr.json"]
+    xr.testing.assert_identical(xr.open_zarr(target, "a/b", consolidated=True), dataset())
+
+
+def test_a_failure_while_swapping_leaves_no_blanks_to_be_read(mesh, tmp_path, monkeypatch):
+    target = archive(tmp_path / "out", -MAPS, group="g")
+    monkeypatch.setattr("skerry.io.formats.replacing._copy", None)
+    with pytest.raises(sk.StoreError, match="is whole at") as error:
+        dataset().chunk(**SKERRY).to_zarr(target, group="g", mode="w")
     with pytest.raises((KeyError, FileNotFoundError)):
         xr.open_zarr(target, group="g", chunks=None)
+    draft = xr.open_zarr(str(error.value).rpartition(" ")[2], consolidated=False, chunks=None)
+    xr.testing.assert_identical(draft, dataset())
+
+
+def test_a_write_after_unify_chunks_is_not_lost(mesh):
+    ds = dataset().chunk(time=5, **SKERRY).assign(other=dataset().sst.chunk(time=7, **SKERRY))
+    elements = ds.unify_chunks().sst.values
+    with pytest.raises(ValueError, match="read-only"):
+        elements[0] = 1
+    ds.unify_chunks().sst[0] = 1
+    assert (ds.sst[0] == 1).all()
+    assert ds.sst.chunks[0][:2] == (5, 5)
 
 
 def test_an_append_to_netcdf_discards_nobody_elses(tmp_path):
@@ -120,6 +165,11 @@ def test_object_stores_through_xarray(damaged, s3):
     xr.testing.assert_identical(xr.open_zarr(store, chunks=None, **where), dataset(MAPS[:6]))
     with pytest.raises(ValueError, match="would delete"):
         xr.open_zarr(store, **where, **SKERRY).to_zarr(store, mode="w", **where)
+    with pytest.raises(sk.StoreError):
+        damaged.to_zarr(store, mode="w", **where)
+    xr.testing.assert_identical(xr.open_zarr(store, chunks=None, **where), dataset(MAPS[:6]))
+    dataset().chunk(**SKERRY).to_zarr(store, mode="w", **where)
+    xr.testing.assert_identical(xr.open_zarr(store, chunks=None, **where), dataset())
 
 
 def test_a_template_opens_before_it_is_filled(mesh, tmp_path):

@@ -137,9 +137,10 @@ def _backend_file(backend: Any) -> File | None:
         return plain.file_of(backend.get_array())
     # A complex number is a compound type, which only xarray's own handle knows to convert.
     if kind == "NetCDF4ArrayWrapper" and backend.dtype.kind != "c" and (path := _path(backend)):
-        found = backend.get_array()
-        place = f"{found.group().path}/{found.name}".lstrip("/")
-        return NetcdfFile(path, place, found.shape, backend.dtype, found.chunking())
+        with backend.datastore.lock:  # HDF5 allows one thread at a time, and Dask may use several
+            stored = backend.get_array(needs_lock=False)
+            place = f"{stored.group().path}/{stored.name}".lstrip("/")
+            return NetcdfFile(path, place, stored.shape, backend.dtype, stored.chunking())
     return None
 
 

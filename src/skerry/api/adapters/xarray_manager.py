@@ -21,7 +21,7 @@ from skerry.api.adapters import dask_client, writing, xarray_files, xarray_ufunc
 from skerry.api.adapters.wrapping import sk
 from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
-from skerry.api.chunks import AUTO_BYTES, normalized
+from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
 from skerry.api.files import compute_together, from_file
 from skerry.api.wrappers import is_wrapper
 
@@ -77,12 +77,17 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         return _inside(data, methodcaller("rechunk", chunks))
 
     def unify_chunks(self, *args: Any, **kwargs: Any) -> Any:
+        """The results are views, as they are for NumPy's arrays, so a write to one is not lost."""
         pairs = list(zip(args[::2], args[1::2], strict=True))
         shared = shared_chunks(pairs)
-        return shared, [
-            self.rechunk(x, [None if n == shared[d] else shared[d] for d, n in zip(dims, x.chunks)])
-            for x, dims in pairs
-        ]
+
+        def unified(x: Any, dims: Any) -> Any:
+            changes = [None if n == shared[d] else shared[d] for d, n in zip(dims, x.chunks)]
+            if not isinstance(x, Array):
+                return x.rechunk(changes)
+            return set_labels(x[...], labels_of(x.rechunk(changes)))
+
+        return shared, [_inside(x, functools.partial(unified, dims=dims)) for x, dims in pairs]
 
     def compute(self, *data: Any, **kwargs: Any) -> tuple[Any, ...]:
         if len(ours := [x for x in data if isinstance(x, Array) and x.dtype.kind not in "mM"]) > 1:

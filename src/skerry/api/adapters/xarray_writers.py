@@ -14,7 +14,7 @@ import xarray
 from skerry.api.adapters.wrapping import Function, array_in, wraps
 from skerry.api.files import refuse_to_clear_a_source
 from skerry.driver import interrupts
-from skerry.io.formats import replacing, zarrs
+from skerry.io.formats import groups, replacing, zarrs
 
 _WRITERS = "xarray.backends.writers"
 
@@ -51,20 +51,41 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
     place = zarrs.sync(make_store_path(where, storage_options=call["storage_options"]))
     if not zarrs.is_shared(place.store):
         return original(**call)
+    target = place / (call["group"] or "")
     if call["mode"] == "w":
-        refuse_to_clear_a_source(arrays, place / (call["group"] or ""))
+        refuse_to_clear_a_source(arrays, target)
     if not call["compute"]:
         return original(**call)
-    store = MetadataLast(place.store)
-    through = type(place)(store, place.path) if place.path else store
+    store, call = MetadataLast(place.store), call | {"storage_options": None}
+    if call["mode"] == "w" and not replacing.is_vacant(target):
+        return _replace_zarr(original, call, store, place, target)
     try:
-        result = original(**call | {"store": through, "storage_options": None})
+        result = original(
+            **call | {"store": type(place)(store, place.path) if place.path else store}
+        )
     except BaseException:
         store.abandon()
         raise
     with interrupts.held_back():
         store.commit()
     return result
+
+
+def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: Any) -> Any:
+    """xarray would begin by deleting `target`, so it is given an empty draft in its place."""
+    import zarr
+
+    with replacing.draft_for(target) as draft:
+        elsewhere = {"store": type(draft)(store, draft.path), "group": None, "consolidated": False}
+        result = original(**call | elsewhere)
+        store.commit(draft.path)
+        version = zarr.Group.open(draft, zarr_format=None).metadata.zarr_format
+    with interrupts.held_back():
+        replacing.swap_in(draft, target, groups.above(target.store, target.path, None))
+        groups.make_parents(target, version)
+        if call["consolidated"] is not False:
+            zarr.consolidate_metadata(root, zarr_format=version)
+    return result and type(result)(zarr.Group.open(target, version), close_store_on_close=False)
 
 
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)

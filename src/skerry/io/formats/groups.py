@@ -46,6 +46,15 @@ def refresh(groups: Iterable[Any]) -> None:
                 zarr.consolidate_metadata(group.store_path, zarr_format=group.metadata.zarr_format)
 
 
+def make_parents(place: Any, zarr_format: Any) -> None:
+    """Make a group of each folder above `place` in its store that is not one yet."""
+    import zarr
+
+    for path in PurePosixPath(place.path).parents:
+        if group_at(parent := zarr.storage.StorePath(place.store, "/".join(path.parts))) is None:
+            zarr.create_group(parent, zarr_format=zarr_format)
+
+
 def group_at(place: Any) -> Any:
     """It looks first, as an exception from zarr is a cycle that keeps callers' arrays alive."""
     import zarr

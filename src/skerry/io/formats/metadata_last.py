@@ -4,7 +4,6 @@ xarray creates or lengthens every array first and fills it afterwards, so a writ
 open as if it were whole. Through this store it leaves no new array, and old ones keep their shapes.
 """
 
-import asyncio
 import contextlib
 import json
 import operator
@@ -14,7 +13,7 @@ from typing import Any
 
 from zarr.storage import StorePath, WrapperStore
 
-from skerry.io.formats import groups
+from skerry.io.formats import groups, replacing
 from skerry.io.formats.zarrs import METADATA, sync
 
 
@@ -67,13 +66,7 @@ class MetadataLast(WrapperStore[Any]):
     async def delete_dir(self, prefix: str) -> None:
         for key in self._held_under(prefix):
             del self._held[key]
-        was_empty = await self._store.is_empty(prefix)
         await self._store.delete_dir(prefix)
-        if not was_empty:  # or a failure would leave the deleted arrays listed, to read as blanks
-            await asyncio.to_thread(self._consolidate)
-
-    def _consolidate(self) -> None:
-        groups.refresh(filter(None, [groups.group_at(StorePath(self._store))]))
 
     async def list_dir(self, prefix: str) -> AsyncIterator[str]:
         depth = len(prefix.strip("/").split("/")) if prefix else 0
@@ -84,13 +77,14 @@ class MetadataLast(WrapperStore[Any]):
     def _held_under(self, prefix: str) -> list[str]:
         return [key for key in self._held if key.startswith(posixpath.join(prefix, ""))]
 
-    def commit(self) -> None:
-        """A group is written after its members, and a node's attributes before the node."""
+    def commit(self, prefix: str = "") -> None:
+        """Write what is held, or only the part of it that is in the folder `prefix`."""
         self._is_holding = False
-        order = {name: place for place, name in enumerate(METADATA)}
-        for key in sorted(self._held, key=lambda k: (-k.count("/"), order[posixpath.basename(k)])):
+        for key in replacing.metadata_in_order(self._held_under(prefix)):
             sync(self._store.set(key, self._held.pop(key)))
-        self._consolidate()  # again, since other jobs may have added arrays meanwhile
+        self._held.clear()
+        if not prefix:  # again, since other jobs may have added arrays meanwhile
+            groups.refresh(filter(None, [groups.group_at(StorePath(self._store))]))
 
     def abandon(self) -> None:
         """Remove the chunks of new arrays, unless another job has since made the same array."""

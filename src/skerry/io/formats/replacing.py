@@ -1,7 +1,7 @@
-"""Putting one file or Zarr array in another's place, so that one of the two is always whole.
+"""Putting one file or Zarr node in another's place, so that one of the two is always whole.
 
-A file is written as a *draft* beside the old one, and renamed. Zarr cannot swap two arrays. So the
-draft of an array is written in a folder within the old one, where the workers are sure to be able
+A file is written as a *draft* beside the old one, and renamed. Zarr cannot swap two nodes. So the
+draft of one is written in a folder within the old one, where the workers are sure to be able
 to write. Only then is the old one deleted, and the draft copied up a level: by hard links, or
 within the object store.
 """
@@ -9,16 +9,18 @@ within the object store.
 import asyncio
 import contextlib
 import os
+import posixpath
 import re
 import secrets
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 from skerry.errors import StoreError
+from skerry.io.formats import groups
 from skerry.io.formats.base import stamp_of_path
-from skerry.io.formats.zarrs import Stamps, placed_at, sync
+from skerry.io.formats.zarrs import METADATA, Stamps, sync
 
 _OURS = ".skerry-"  # how the names of our temporary files and folders start
 _DRAFT = f"{_OURS}draft-"
@@ -94,34 +96,42 @@ def draft_of_file(path: Any, copy: bool) -> Iterator[Any]:
 
 
 @contextlib.contextmanager
-def draft_for(model: Any, place: Any, write_metadata: Callable[[], None]) -> Iterator[Any]:
-    """An array like `model` for the block to fill, which then replaces the one at `place`."""
-    from zarr.buffer import default_buffer_prototype
-
-    _check_is_one_array(place)
+def draft_for(place: Any) -> Iterator[Any]:
+    """A folder in which the block makes a whole array or group, to `swap_in` afterwards."""
     draft = place / temporary_name("draft")
     try:
-        yield placed_at(model, draft)
-        chunks = _keys(draft)
-        for name, content in model.metadata.to_buffer_dict(default_buffer_prototype()).items():
-            sync((draft / name).set(content))
+        yield draft
     except BaseException:
         with contextlib.suppress(Exception):  # the next to succeed will clear it away
             sync(draft.delete_dir())
         raise
+
+
+def swap_in(draft: Any, place: Any, parents: Sequence[Any]) -> None:
+    """`parents` are the groups above `place`, which may have copies of its metadata."""
     try:
-        _clear(place)
+        keys = _keys(draft)
+        _clear(place, parents)
+        chunks = (key for key in keys if posixpath.basename(key) not in METADATA)
         _each(_copy, [(draft / key, place / key) for key in chunks])
-        write_metadata()
+        for key in metadata_in_order(keys):
+            sync(_copy(draft / key, place / key))
+        groups.refresh(parents)
     except Exception as error:
         raise StoreError(
-            f"{place} could not be replaced: {error!r}. The new array is whole at {draft}"
+            f"{place} could not be replaced: {error!r}. The new one is whole at {draft}"
         ) from None
     for name in {key.partition("/")[0] for key in _keys(place) if key.startswith(_DRAFT)}:
         sync((place / name).delete_dir())
 
 
-def _check_is_one_array(place: Any) -> None:
+def metadata_in_order(keys: Iterable[str]) -> list[str]:
+    """For writing: a group comes after its members, and a node after its attributes."""
+    names = {key: name for key in keys if (name := posixpath.basename(key)) in METADATA}
+    return sorted(names, key=lambda key: (-key.count("/"), METADATA.index(names[key])))
+
+
+def check_is_one_array(place: Any) -> None:
     """Anything else there is not ours to delete."""
     import zarr
 
@@ -137,16 +147,19 @@ def _check_is_one_array(place: Any) -> None:
             raise FileExistsError(f"{place} holds something other than one Zarr array") from None
 
 
-def _clear(place: Any) -> None:
-    """Delete all but drafts, metadata first."""
-    found = Stamps(place.store)
-    if found.kind == "LocalStore":  # whose folders would be in the way of files
-        old = os.listdir(os.path.join(found.store.root, place.path))
-    else:
-        old = _keys(place)
-    old = [key for key in old if not key.startswith(_DRAFT)]
-    _each(_delete, [(place / key,) for key in old if key in _METADATA])
-    _each(_delete, [(place / key,) for key in old if key not in _METADATA])
+def _clear(place: Any, parents: Sequence[Any]) -> None:
+    """Delete all but drafts. Metadata goes first, or missing chunks would read as blanks."""
+    stamps, old = Stamps(place.store), _keys(place)
+    metadata = [key for key in metadata_in_order(old) if not key.startswith(_DRAFT)]
+    if stamps.kind == "LocalStore":  # whose folders would be in the way of files
+        top = (stamps.store.root / place.path).resolve()
+        old = os.listdir(top)
+        # What a link leads to is not ours to delete.
+        metadata = [key for key in metadata if (top / key).parent.resolve() == (top / key).parent]
+    for key in reversed(metadata):
+        sync(_delete(place / key))
+    groups.refresh(parents)
+    _each(_delete, [(place / key,) for key in {*old} - {*metadata} if not key.startswith(_DRAFT)])
 
 
 def _keys(place: Any) -> list[str]:

@@ -183,6 +183,14 @@ def placed_at(array: Any, place: Any) -> Any:
     return zarr.Array(zarr.AsyncArray(array.metadata, place, array.config))
 
 
+def write_metadata(array: Any, place: Any) -> None:
+    """Only the array's own, where zarr would also make a group of every folder above it."""
+    from zarr.buffer import default_buffer_prototype
+
+    for name, content in array.metadata.to_buffer_dict(default_buffer_prototype()).items():
+        sync((place / name).set(content))
+
+
 def location(place: Any) -> str:
     """A name for a folder in a store that does not depend on how it was reached. It ends in a
     slash, so one folder is within another if its location starts with the other's."""
