@@ -22,6 +22,7 @@ from zarr.storage import LocalStore
 
 import skerry as sk
 from skerry.api.adapters import writing
+from skerry.io.formats.metadata_last import MetadataLast
 from skerry.io.formats.replacing import draft_of_file
 from tests.io.formats.test_replacing import files
 
@@ -136,6 +137,29 @@ def test_a_failure_while_swapping_leaves_no_blanks_to_be_read(mesh, tmp_path, mo
         xr.open_zarr(target, group="g", chunks=None)
     draft = xr.open_zarr(str(error.value).rpartition(" ")[2], consolidated=False, chunks=None)
     xr.testing.assert_identical(draft, dataset())
+
+
+def test_a_replaced_group_takes_its_stores_format_and_leaves_no_draft_listed(mesh, tmp_path):
+    target = archive(tmp_path / "out", -MAPS, group="g", zarr_format=2)
+    dataset().chunk(**SKERRY).to_zarr(target, group="g", mode="w", consolidated=False)
+    tree = xr.open_datatree(target, engine="zarr", consolidated=True)
+    assert tree.groups == ("/", "/g")
+    xr.testing.assert_identical(tree["g"].to_dataset(), dataset())
+
+
+def test_a_draft_that_another_writer_cleared_away_is_not_swapped_in(mesh, tmp_path, monkeypatch):
+    target, commit = archive(tmp_path / "out"), MetadataLast.commit
+
+    def overtaken(store, prefix):
+        monkeypatch.undo()
+        dataset(-MAPS).chunk(**SKERRY).to_zarr(target, mode="w")
+        commit(store, prefix)
+
+    monkeypatch.setattr(MetadataLast, "commit", overtaken)
+    with pytest.raises(sk.StoreError, match="another program"):
+        dataset(2 * MAPS).chunk(**SKERRY).to_zarr(target, mode="w")
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(-MAPS))
+    assert not list(target.rglob(".skerry*"))
 
 
 def test_a_write_after_unify_chunks_is_not_lost(mesh):

@@ -75,13 +75,15 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
     """xarray would begin by deleting `target`, so it is given an empty draft in its place."""
     import zarr
 
+    parents = groups.above(target.store, target.path, None)
+    call["zarr_format"] = groups.format_within(parents, call["zarr_format"])
     with replacing.draft_for(target) as draft:
         elsewhere = {"store": type(draft)(store, draft.path), "group": None, "consolidated": False}
-        result = original(**call | elsewhere)
+        result = original(**call | elsewhere | {"mode": "w-"})
         store.commit(draft.path)
         version = zarr.Group.open(draft, zarr_format=None).metadata.zarr_format
     with interrupts.held_back():
-        replacing.swap_in(draft, target, groups.above(target.store, target.path, None))
+        replacing.swap_in(draft, target, parents)
         groups.make_parents(target, version)
         if call["consolidated"] is not False:
             zarr.consolidate_metadata(root, zarr_format=version)

@@ -24,6 +24,7 @@ from skerry.io.formats.zarrs import METADATA, Stamps, sync
 
 _OURS = ".skerry-"  # how the names of our temporary files and folders start
 _DRAFT = f"{_OURS}draft-"
+_UNTOUCHED = f"{_OURS}untouched"  # it goes with the draft, if another writer clears that away
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
 _METADATA = ".zarray", "zarr.json"  # without which an array cannot be opened
 _AT_ONCE = 64
@@ -100,7 +101,8 @@ def draft_for(place: Any) -> Iterator[Any]:
     """A folder in which the block makes a whole array or group, to `swap_in` afterwards."""
     draft = place / temporary_name("draft")
     try:
-        yield draft
+        with marked(draft / _UNTOUCHED, stays=lambda: True):
+            yield draft
     except BaseException:
         with contextlib.suppress(Exception):  # the next to succeed will clear it away
             sync(draft.delete_dir())
@@ -109,20 +111,25 @@ def draft_for(place: Any) -> Iterator[Any]:
 
 def swap_in(draft: Any, place: Any, parents: Sequence[Any]) -> None:
     """`parents` are the groups above `place`, which may have copies of its metadata."""
+    keys = set(_keys(draft))
+    if _UNTOUCHED not in keys:
+        sync(draft.delete_dir())
+        raise StoreError(f"{place} was replaced by another program meanwhile; write it again")
+    keys.remove(_UNTOUCHED)
     try:
-        keys = _keys(draft)
         _clear(place, parents)
         chunks = (key for key in keys if posixpath.basename(key) not in METADATA)
         _each(_copy, [(draft / key, place / key) for key in chunks])
         for key in metadata_in_order(keys):
             sync(_copy(draft / key, place / key))
-        groups.refresh(parents)
     except Exception as error:
         raise StoreError(
             f"{place} could not be replaced: {error!r}. The new one is whole at {draft}"
         ) from None
     for name in {key.partition("/")[0] for key in _keys(place) if key.startswith(_DRAFT)}:
+        sync((place / name / _UNTOUCHED).delete())
         sync((place / name).delete_dir())
+    groups.refresh(parents)
 
 
 def metadata_in_order(keys: Iterable[str]) -> list[str]:
