@@ -9,7 +9,6 @@ import functools
 import itertools
 import math
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -17,7 +16,7 @@ from numpy.lib.array_utils import normalize_axis_tuple
 from numpy.typing import DTypeLike
 
 from skerry.api.array import Array
-from skerry.api.blocks import Result, per_block, shared_chunks
+from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.calls import operation, publish
 from skerry.api.chunks import bounds, labels_of
 from skerry.api.functions import applying
@@ -27,6 +26,7 @@ from skerry.api.functions.taking import take
 from skerry.api.wrappers import passing_on
 from skerry.driver import operations
 from skerry.ops.captured import Captured, Casting, Guarded
+from skerry.ops.per_block import Result, Trimmed
 from skerry.ops.windows import Overlapped, stencil
 from skerry.plan.kernel import ShapeDtype
 
@@ -120,26 +120,7 @@ def by_chunks(
     for k, (shape, dtype) in enumerate(wanted, len(arrays)):
         grid |= {(k, d): (n,) for d, n in enumerate(shape)}
         results.append(Result((*range(len(batch)), *((k, d) for d in range(len(shape)))), dtype))
-    return per_block(_Trimmed(function, {}), operands, grid, results, grid)
-
-
-@dataclass
-class _Trimmed:
-    """Calls a function on one block, and drops the halos from its results."""
-
-    function: Guarded
-    insides: Mapping[int, Sequence[slice]]  # for each axis, the part of each block that is kept
-
-    @property
-    def __name__(self) -> str:
-        return self.function.function.name
-
-    def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> Sequence[Any]:
-        results = self.function.on_copies(*blocks)
-        if self.insides and (shape := results[0].shape) != blocks[0].shape:
-            raise ValueError(f"{self.__name__} returned shape {shape}, not {blocks[0].shape}")
-        box: Any = (*(inside[position[axis]] for axis, inside in self.insides.items()), ...)
-        return [x[box] for x in results]
+    return per_block(Trimmed(function, {}), operands, grid, results, grid)
 
 
 @passing_on
@@ -220,7 +201,7 @@ def _overlapping_chunks(
             padded = [take(x, index, axis=axis) for x in padded]
     dims = tuple(range(len(depths)))
     operands, result = [(x, dims) for x in padded], Result(dims, function.dtypes[0])
-    return per_block(_Trimmed(function, insides), operands, wide, [result], grid)[0]
+    return per_block(Trimmed(function, insides), operands, wide, [result], grid)[0]
 
 
 def _each(setting: Any, ndim: int, default: Any) -> list[Any]:

@@ -2,11 +2,9 @@
 
 import contextlib
 import functools
-import inspect
 import itertools
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
@@ -23,10 +21,8 @@ from skerry.api.functions.padding import pad
 from skerry.api.functions.taking import take
 from skerry.errors import PlanError
 from skerry.layout import Shard
-from skerry.ops.captured import Casting, WithConstants, as_results, name_of
-
-Names = tuple[Hashable, ...]
-Grid = Mapping[Hashable, Lengths]
+from skerry.ops.captured import Casting, WithConstants
+from skerry.ops.per_block import Blocks, Grid, Names, Positioned, Result
 
 _SINGLE = "<the only block>"  # a dimension along which even one block can be given to one worker
 
@@ -99,7 +95,7 @@ def map_blocks(
     layouts: dict[int | None, Grid] = {
         k: {d: grid[d] for d in names} for k, (_, names) in zip(places, operands, strict=True)
     }
-    call = _Positioned(WithConstants(func, constants), kwargs, layouts | {None: sizes})
+    call = Positioned(WithConstants(func, constants), kwargs, layouts | {None: sizes})
     call.dtype, casting = _dtype_of(call, arrays, dtype, meta)
     return per_block(call, operands, grid, [Result(tuple(dims), call.dtype)], sizes, casting)[0]
 
@@ -153,61 +149,20 @@ def blockwise(
     for own, new in (adjust_chunks or {}).items():
         lengths = list(map(new, sizes[own])) if callable(new) else new
         sizes[own] = tuple(np.broadcast_to(lengths, len(sizes[own])).tolist())
-    call = _Positioned(WithConstants(func, constants), kwargs, {})
+    call = Positioned(WithConstants(func, constants), kwargs, {})
     dtype, casting = _dtype_of(call, [x for x, _ in operands], dtype, meta)
     sizes = {own: sizes[own] for own in dims}
     return per_block(call, operands, grid, [Result(dims, dtype)], sizes, casting)[0]
 
 
 def _dtype_of(
-    call: "_Positioned", arrays: Sequence[Array], dtype: Any, meta: Any
+    call: Positioned, arrays: Sequence[Array], dtype: Any, meta: Any
 ) -> tuple[np.dtype, Casting]:
     if dtype is not None or meta is not None:
         return np.dtype(meta.dtype if dtype is None else dtype), "stated"
     dtypes, shapes = [x.dtype for x in arrays], [(1,) * x.ndim for x in arrays]
     (tried,) = trial(lambda *blocks: call({}, *blocks)[0], dtypes, shapes, 1, "dtype")
     return tried.dtype, "same values"
-
-
-@dataclass
-class _Positioned:
-    """Tells a function where its block lies, in Dask's forms, if it has a parameter for that."""
-
-    func: WithConstants
-    kwargs: dict[str, Any]
-    layouts: Mapping[int | None, Grid]  # each argument's chunks, and under None the result's
-    dtype: np.dtype | None = None
-
-    def __post_init__(self) -> None:
-        self.__name__, self._parameters = name_of(self.func), set[str]()
-        with contextlib.suppress(TypeError, ValueError):
-            self._parameters = set(inspect.signature(self.func.function).parameters)
-
-    def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> tuple[Any]:
-        kwargs = dict(self.kwargs)
-        if self.layouts and self._parameters & {"block_id", "block_info"}:
-            info = {key: _block_info(grid, position) for key, grid in self.layouts.items()}
-            info[None]["dtype"] = self.dtype
-            told = {"block_id": info[None]["chunk-location"], "block_info": info}
-            kwargs |= {name: told[name] for name in told.keys() & self._parameters}
-        return (self.func(*blocks, **kwargs),)
-
-
-def _block_info(grid: Grid, position: Mapping[Hashable, int]) -> dict[str, Any]:
-    place = tuple(position.get(name, 0) for name in grid)
-    spans = [(sum(own[:k]), sum(own[: k + 1])) for own, k in zip(grid.values(), place)]
-    return {
-        "shape": tuple(map(sum, grid.values())),
-        "num-chunks": tuple(map(len, grid.values())),
-        "chunk-location": place,
-        "array-location": spans,
-        "chunk-shape": tuple(stop - start for start, stop in spans),
-    }
-
-
-class Result(NamedTuple):
-    dims: Names
-    dtype: np.dtype
 
 
 def shared_chunks(operands: Sequence[tuple[Any, Names]]) -> dict[Any, Lengths]:
@@ -242,7 +197,7 @@ def per_block(
     spans = spans or {_SINGLE: range(1)}
     grid = {_SINGLE: (1,), **grid}
     found = _over(
-        _Blocks(function, [d for _, d in operands], grid, results, result_grid, casting),
+        Blocks(function, [d for _, d in operands], grid, results, result_grid, casting),
         [x for x, _ in operands],
         spans,
     )
@@ -252,46 +207,7 @@ def per_block(
     ]
 
 
-@dataclass
-class _Blocks:
-    """A function of blocks, as a generalised ufunc of blocks that are padded to one shape."""
-
-    function: Callable[..., Sequence[Any]]
-    dims: Sequence[Names]
-    grid: Grid
-    results: Sequence[Result]
-    result_grid: Grid
-    casting: Casting
-
-    @property
-    def __name__(self) -> str:
-        return name_of(self.function)
-
-    def __call__(self, *args: Any, cut: Names, padded: Sequence[tuple[int, ...]]) -> Any:
-        position = dict.fromkeys(self.grid, 0) | dict(zip(cut, map(int, args[len(self.dims) :])))
-
-        def box(grid: Grid, dims: Names) -> tuple[int, ...]:
-            return tuple(grid[name][position.get(name, 0)] for name in dims)
-
-        blocks = [np.asarray(x)[_corner(box(self.grid, dims))] for x, dims in zip(args, self.dims)]
-        found = [as_results(block, 1)[0] for block in self.function(position, *blocks)]
-        outs = []
-        for block, (dims, _), shape in zip(found, self.results, padded, strict=True):
-            if np.shape(block) != (wanted := box(self.result_grid, dims)):
-                raise ValueError(
-                    f"the function returned a block of shape {np.shape(block)}, not {wanted}; "
-                    f"state the result's chunks"
-                )
-            margins = [(0, full - n) for full, n in zip(shape, wanted, strict=True)]
-            outs.append(block if shape == wanted else np.pad(block, margins))
-        return tuple(outs) if len(outs) > 1 else outs[0]
-
-
-def _corner(shape: Sequence[int]) -> Any:
-    return (*map(slice, shape), ...)
-
-
-def _over(call: _Blocks, arrays: Sequence[Array], spans: dict[Hashable, range]) -> list[Array]:
+def _over(call: Blocks, arrays: Sequence[Array], spans: dict[Hashable, range]) -> list[Array]:
     """The results for a box of blocks. `arrays` hold those blocks and no others."""
 
     def lengths(grid: Grid, name: Hashable) -> Lengths:
@@ -344,7 +260,7 @@ def _over(call: _Blocks, arrays: Sequence[Array], spans: dict[Hashable, range]) 
 
 
 def _in_halves(
-    call: _Blocks, arrays: Sequence[Array], spans: dict[Hashable, range], name: Hashable
+    call: Blocks, arrays: Sequence[Array], spans: dict[Hashable, range], name: Hashable
 ) -> list[Array]:
     span, halves = spans[name], []
     middle = len(span) // 2
@@ -394,4 +310,4 @@ def _rejoined(x: Array, sides: Grid, cut: Names) -> Array:
     return x
 
 
-publish(globals(), but=["Result", "blockwise", "per_block", "shared_chunks"])
+publish(globals(), but=["blockwise", "per_block", "shared_chunks"])

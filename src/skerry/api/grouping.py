@@ -7,12 +7,13 @@ import numpy as np
 from skerry.api import namespace
 from skerry.api.array import Array
 from skerry.api.calls import operation
-from skerry.api.functions.reducing import reduce_by_group, sum_and_count_by_group
+from skerry.api.functions.reducing import largest_group, reduce_by_group, sum_and_count_by_group
 
 sk: Any = namespace
 
 # Each may also begin with "nan", to skip NaNs.
 STATISTICS = ("count", "sum", "prod", "min", "max", "any", "all", "mean", "var", "std")
+_SHORT = 128  # terms, which NumPy too adds one after another in their own precision
 
 
 @operation
@@ -56,7 +57,8 @@ def _statistic(
         neutral = {"prod": 1, "min": np.inf, "max": -np.inf}.get(name, 0)
         widest = np.zeros(1, x.dtype).sum(dtype=dtype).dtype
         return total(name, x, neutral, widest if name in ("sum", "prod") else None)
-    wide = np.result_type(x.dtype, np.float64)
+    is_short = name == "mean" and x.dtype.kind in "fc" and largest_group(codes) <= _SHORT
+    wide = np.result_type(x.dtype, np.float32 if is_short else np.float64)
     if skipping:
         totals, number = sum_and_count_by_group(x, codes, count, axis, wide)
     else:

@@ -187,7 +187,8 @@ class Mesh:
         program, launcher, store = self._program, self._launcher, self._store
         launcher.lease = self._lease if store else math.inf  # or arrays might be lost
         launcher.preload += (saving.__name__,) if store else ()
-        launcher.preload += ("zarr",) if "zarr" in sys.modules else ()  # likely to be wanted
+        if "zarr" in sys.modules or "xarray" in sys.modules:  # so files are likely to be read
+            launcher.preload += ("zarr", "skerry.io.formats.blocks", "skerry.io.formats.writers")
         with ThreadPoolExecutor(1) as meanwhile:
             meanwhile.map(import_module, [saving.DRIVERS_MODULE] if store else ())
             program.session = self._supervisor = Supervisor(program, start, recovers)

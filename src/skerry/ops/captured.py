@@ -186,6 +186,30 @@ class WithConstants:
         return self.function(*args, **kwargs)
 
 
+@dataclass
+class Restored:
+    """Calls a function with keywords, and with the objects that some operands only number."""
+
+    function: Any
+    tables: dict[int, np.ndarray]
+    kwargs: dict[str, Any] = field(default_factory=dict)
+    dtypes: Any = None  # to cast the results to, as `np.vectorize` does
+
+    @property
+    def __name__(self) -> str:
+        return str(self.function.__name__)
+
+    def __call__(self, *blocks: Any) -> Any:
+        args = (self.tables[k][x] if k in self.tables else x for k, x in enumerate(blocks))
+        found = self.function(*args, **self.kwargs)
+        if self.dtypes is None:
+            return found
+        several = isinstance(found, tuple)
+        pairs = zip(found if several else [found], np.ravel(self.dtypes), strict=True)
+        cast = tuple(np.asarray(x).astype(dtype)[()] for x, dtype in pairs)
+        return cast if several else cast[0]
+
+
 def name_of(function: Callable[..., Any]) -> str:
     """For messages."""
     function = getattr(function, "func", function)

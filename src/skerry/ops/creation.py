@@ -11,6 +11,7 @@ import numpy as np
 
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import scattered
+from skerry.layout.tiles import inside
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.steps import Generate
 
@@ -68,6 +69,11 @@ def _made(operands: Operands, function: Generator, dims: Sequence[Dim], dtype: n
     plan, result = Plan("create", operands), Spec(Layout(operands[0].layout.mesh, dims), dtype)
     plan.asked = True
     return plan.returning(plan.add(Generate(function, (result,), function is constant)))
+
+
+def pick(positions: list[range], data: np.ndarray) -> np.ndarray:
+    """A part of a small array that came with the instruction."""
+    return inside(data, tuple(slice(side.start, side.stop) for side in positions))
 
 
 def grid(positions: Positions) -> tuple[np.ndarray, ...]:

@@ -5,16 +5,48 @@ import math
 from abc import abstractmethod
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
 from skerry.layout.chunks import Window, edges
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
+from skerry.plan.steps import Task
 from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.lazy import Lazy
 
 BLOCK = 2 * MiB  # small chunks are taken this many bytes at a time
+_SLAB = 16 * MiB  # of chunks, which a worker may as well hold at a time
+
+
+@dataclass(eq=False)
+class Read(Task):
+    """Its function gives a `Chunked` shard of a `window` of some stored array."""
+
+    may_fault: bool = True
+    alone: bool = True
+    window: Window = ()
+    grain: tuple[int, ...] = ()
+    locations: tuple[str, ...] = ()  # see `File`; a writer must not overwrite these unawares
+
+    produces = is_file = costly = True
+
+    def __post_init__(self) -> None:
+        (spec,) = self.results
+        self.decoded = self.decoded_for(whole(spec.shape))
+        slabs = [
+            spec.shard_bytes * min(1, side / max(1, dim.longest))
+            for side, dim in zip(self.grain, spec.layout.dims, strict=True)
+        ]
+        # Most steps go along the first dimension, but a time series' chunks may span all of it.
+        if slabs and slabs[0] > max(_SLAB, 4 * min(slabs)):
+            self.flow = slabs.index(min(slabs))
+
+    def decoded_for(self, box: Sequence[slice]) -> int:
+        sides = zip(self.window, box, self.grain, strict=True)
+        count = math.prod(len(edges(p[side], size)) - 1 for p, side, size in sides)
+        return count * math.prod(self.grain) * self.results[0].dtype.itemsize
 
 
 def blocks(window: Window, grain: Sequence[int], itemsize: int) -> Iterator[Box]:

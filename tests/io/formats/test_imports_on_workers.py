@@ -1,5 +1,6 @@
 """Everyday analyses make no worker import xarray, flox or SciPy, which no memory plan counts."""
 
+import sys
 from pathlib import Path
 
 import flox.xarray  # noqa: F401
@@ -14,6 +15,8 @@ ANALYSES = {
     "quantiles": lambda x: x.groupby("time.month").quantile([0.1, 0.5, 1]),
     "median": lambda x: x.groupby("time.season").median(),
     "median with gaps": lambda x: x.resample(time="MS").median(skipna=False),
+    "regrid": lambda x: x.interp(lat=[-99, -60, -3.3, 0, 60, np.nan], lon=np.arange(0.5, 12)),
+    "section": lambda x: x.interp(lat=xr.DataArray([20.0, -7.0], dims="station")),
 }
 
 
@@ -37,3 +40,17 @@ def test_it_is_xarrays_answer_from_numpy_alone(fresh, name, dtype):
     for worker in fresh.workers:
         libraries = Path(f"/proc/{worker.pid}/maps").read_text()
         assert "/pandas/" not in libraries and "/scipy/" not in libraries
+
+
+def test_files_and_functions_need_none_of_the_drivers_modules(tmp_path):
+    """Every worker would import them at the first call, which takes longer than a small job."""
+
+    def imported(_):
+        names = [name.split(".")[:2] for name in sys.modules]
+        return np.array([names.count(["skerry", "driver"]) + names.count(["skerry", "api"])])
+
+    xr.Dataset({"a": (("t", "y"), np.ones((40, 9)))}).to_zarr(tmp_path / "in")
+    with sk.Mesh(2, shard_above=0):
+        a = xr.open_zarr(tmp_path / "in", chunked_array_type="skerry").a * np.arange(9)
+        xr.apply_ufunc(np.sinc, a, dask="parallelized").to_zarr(tmp_path / "out")
+        assert not sk.map_blocks(imported, sk.ones(2).rechunk(1), dtype=int).any()

@@ -10,9 +10,10 @@ import xarray as xr
 
 from skerry.api.adapters.wrapping import mesh_of, sk, wraps
 from skerry.api.array import Array
-from skerry.api.blocks import Grid, Result, per_block, shared_chunks
+from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, bounds, labels_of
 from skerry.ops.captured import Casting
+from skerry.ops.per_block import Grid, Result
 
 _LABELLED = (xr.DataArray, xr.Dataset)
 _UNNAMED = "<the array>"

@@ -5,23 +5,25 @@ import functools
 import math
 import re
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
+import xarray.core.missing
 
 from skerry.api.adapters.wrapping import Function
 from skerry.api.array import Array
-from skerry.api.black_boxes import by_chunks, has_chunks, is_ufunc
+from skerry.api.black_boxes import by_chunks, has_chunks, is_ufunc, place_by_place
 from skerry.api.calls import running
 from skerry.api.functions import applying
 from skerry.api.wrappers import is_sparse
 from skerry.errors import PlanError
-from skerry.ops.captured import Guarded, WithConstants
+from skerry.ops.captured import Guarded, Restored, WithConstants
 from skerry.units import format_bytes
 
 
 def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> Any:
+    if _is_linear_interpolation(func, *args):
+        return _interpolated(*args)
     inputs, outputs = (re.findall(r"\([^)]*\)", side) for side in signature.split("->"))
     constants, tables, arrays, cores = {}, {}, list[Any](), []
     for k, (x, core) in enumerate(zip(args, inputs, strict=True)):
@@ -51,7 +53,7 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
         for name, n in zip(re.findall(r"\w+", core)[::-1], getattr(args[k], "shape", ())[::-1])
     }
     options["output_sizes"] = sizes | dict(options.get("output_sizes") or {})
-    call = _Restored(WithConstants(func, constants), tables)
+    call = Restored(WithConstants(func, constants), tables)
     signature = f"{','.join(cores)}->{','.join(outputs)}"
 
     ours = ("axes", "axis", "keepdims", "output_dtypes", "output_sizes", "vectorize")
@@ -69,26 +71,35 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
     return apply(runner=_as_dask_would)
 
 
-@dataclass
-class _Restored:
-    function: Any
-    tables: dict[int, np.ndarray]
-    kwargs: dict[str, Any] = field(default_factory=dict)
-    dtypes: Any = None  # to cast the results to, as `np.vectorize` does
+def _is_linear_interpolation(func: Any, x: Any, *coordinates: Any) -> bool:
+    """Whether this is the call that xarray's `interp` makes for one plain dimension."""
+    if getattr(func, "func", None) is not getattr(xarray.core.missing, "_interpnd", ...):
+        return False
+    options = {"bounds_error": False, **func.keywords["interp_kwargs"]}
+    is_usual = options == {"bounds_error": False, "method": "linear"}
+    are_plain = all(
+        type(c) is np.ndarray and c.ndim == 1 and c.dtype.kind in "if" for c in coordinates
+    )
+    if not (is_usual and are_plain and len(coordinates) == 2 and x.dtype.kind == "f"):
+        return False
+    known, is_own_dimension = coordinates[0], bool(func.keywords["result_coord_core_dims"][0])
+    return is_own_dimension and len(known) > 1 and bool((known[1:] > known[:-1]).all())
 
-    @property
-    def __name__(self) -> str:
-        return str(self.function.__name__)
 
-    def __call__(self, *blocks: Any) -> Any:
-        args = (self.tables[k][x] if k in self.tables else x for k, x in enumerate(blocks))
-        found = self.function(*args, **self.kwargs)
-        if self.dtypes is None:
-            return found
-        several = isinstance(found, tuple)
-        pairs = zip(found if several else [found], np.ravel(self.dtypes), strict=True)
-        cast = tuple(np.asarray(x).astype(dtype)[()] for x, dtype in pairs)
-        return cast if several else cast[0]
+def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray) -> Any:
+    """Along the last dimension, by SciPy's formula. Importing SciPy and xarray would cost each
+    worker 200 MiB, which no plan counts."""
+    known, wanted = known.astype(float), wanted.astype(float)
+    above = np.searchsorted(known, wanted).clip(1, len(known) - 1)
+    width, offset = known[above] - known[above - 1], wanted - known[above - 1]
+    offset[(wanted < known[0]) | (wanted > known[-1])] = np.nan
+
+    def interp(lines: np.ndarray) -> np.ndarray:
+        low, high = lines.take(above - 1, -1), lines.take(above, -1)
+        return (high - low) / width * offset + low
+
+    result: Any = {"output_dtypes": x.dtype, "output_sizes": {"m": len(wanted)}}
+    return applying.apply_gufunc(interp, "(n)->(m)", x, runner=place_by_place, **result)
 
 
 def _as_dask_would(

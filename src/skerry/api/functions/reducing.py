@@ -135,9 +135,9 @@ def _by_group(
             starts = tuple(np.append(places, codes.size)[firsts].tolist())
     dtype = bool if monoid in ("any", "all") else x.dtype if dtype is None else dtype
     monoid, terms, final = prepared(monoid, x._get(), dtype)
-    longest = codes.size if isinstance(codes, Array) else _largest_group(codes)
-    work = for_long_runs(monoid, final) if runs_long(longest, count) else widened(final)
-    work = for_long_runs(monoid, work) if counted else work  # which must hold the counts exactly
+    longest = largest_group(codes)
+    is_long = runs_long(longest, count) or (counted and longest > 2**24)  # counts must be exact
+    work = for_long_runs(monoid, final) if is_long else widened(final)
     params = monoid, axis, count, work, starts, counted
     if (
         isinstance(codes, np.ndarray)
@@ -158,7 +158,10 @@ def _by_group(
     return [chunks.set_labels(Array(operations.resolve(own)), labels) for own in (found, *counts)]
 
 
-def _largest_group(codes: np.ndarray) -> int:
+def largest_group(codes: Any) -> int:
+    """How many terms it has. If the codes are on the workers, the most that it could have."""
+    if isinstance(codes, Array):
+        return codes.size
     return int(np.bincount(codes[codes >= 0].astype(np.intp)).max(initial=0))
 
 

@@ -1,17 +1,19 @@
 """A small table's rows, repeated to make a large array: a climatology for every day, say.
 
 The result is deferred, so it is never stored just to be subtracted, and it can take the layout of
-whatever it meets. Only the table moves.
+whatever it meets. Only the table moves, unless a worker may not hold all that it needs of it.
 """
+
+from typing import cast
 
 import numpy as np
 
 from skerry.driver import operations
-from skerry.driver.data import transfers
 from skerry.driver.deferred import Deferred
 from skerry.driver.graph import Value
 from skerry.layout import Dim, Layout, Spec
 from skerry.layout.defaults import spread_dims
+from skerry.ops.creation import pick
 from skerry.ops.indexing import Take
 from skerry.plan.steps import Compute
 
@@ -33,7 +35,7 @@ class Repeated(Deferred):
         rows = Layout(program.mesh, [self.spec.layout.dims[self.dim]])
         operands = [
             operations.align(self.table, needs.layout),
-            operations.generate(program, Spec(rows, self.index.dtype), transfers.pick, self.index),
+            operations.generate(program, Spec(rows, self.index.dtype), pick, self.index),
         ]
         step = Compute(Take((self.dim,), self.dim), (self.spec,))
         return self.attached(program.emit(step, operands)[0])
@@ -41,7 +43,10 @@ class Repeated(Deferred):
     def placed(self, layout: Layout) -> Value | None:
         if not layout.plain or layout.partial:
             return None
-        return Repeated(self.table, self.dim, self.index, layout).if_bounded()
+        if beside := Repeated(self.table, self.dim, self.index, layout).if_bounded():
+            return beside
+        # The repeats then move. If the other operand did, a write would have to move it back.
+        return operations.align(cast(Value, self.if_bounded()), layout)
 
 
 def repeated(table: Value, dim: int, index: np.ndarray) -> Value | None:

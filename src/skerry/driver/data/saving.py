@@ -13,7 +13,6 @@ from typing import Any
 import numpy as np
 
 from skerry.driver import operations, progress
-from skerry.driver.data.sources import Read
 from skerry.driver.graph import Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
@@ -32,6 +31,7 @@ from skerry.ops import placing
 from skerry.plan.movement import resolved
 from skerry.plan.steps import Reading, Task
 from skerry.units import MiB
+from skerry.worker.chunked import Read
 from skerry.worker.shards import CHECK
 
 Choose = Callable[[Label, tuple[int, ...], np.dtype], Layout]  # where a saved array is to lie

@@ -3,7 +3,6 @@
 import contextlib
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -15,7 +14,7 @@ from skerry.io.formats import writers
 from skerry.io.formats.targets import Target
 from skerry.layout import Spec, chunks
 from skerry.plan.exchange import Exchange
-from skerry.plan.steps import Reading, Task
+from skerry.plan.steps import Reading
 from skerry.units import MiB
 from skerry.worker.chunked import BLOCK
 from skerry.worker.shards import CHECK
@@ -29,11 +28,6 @@ class Job(NamedTuple):
     value: Value
     target: Target
     region: tuple[range, ...]
-
-
-@dataclass(eq=False)
-class Write(Task):
-    reading: Reading = Reading.IN_ORDER
 
 
 def default_chunks(spec: Spec) -> tuple[int, ...]:
@@ -115,7 +109,7 @@ def _write(jobs: Sequence[Job]) -> list[Any]:
         orders.append(writers.Order(value.spec, pickled, region, *(how or (0, 0))[:2]))
     replies = bool(program.session)
     reading = Reading.IN_ORDER if all(ways) else Reading.BOXES
-    step = Write(writers.write_shards, (), 0, scratch, True, replies, reading=reading)
+    step = writers.Write(writers.write_shards, (), 0, scratch, True, replies, reading=reading)
     step.blocks = tuple(how.block for how in ways if how) if all(ways) else ()
     if not program.session:
         program.tell(step, values, tuple(orders))

@@ -8,7 +8,6 @@ depend on whether the bytes come from the file, or from a part of it that is in 
 import math
 import weakref
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import cast
 
 import cloudpickle
@@ -25,46 +24,13 @@ from skerry.io.formats.joined import Cut, Joined
 from skerry.layout import Dim, Layout, Placement, Shard, Spec, chunks
 from skerry.layout.chunks import Positions, Window
 from skerry.layout.defaults import default_layout
-from skerry.layout.tiles import whole
 from skerry.ops import views
-from skerry.plan.steps import Task
-from skerry.units import MiB
-from skerry.worker.chunked import BLOCK
+from skerry.worker.chunked import BLOCK, Read
 
 _UNEVEN = 1.5  # how much larger than its share a shard may be, for the sake of whole chunks
 _SHARED = 1.1  # how often a chunk may be decoded, on average, to save moving it
-_SLAB = 16 * MiB  # of chunks, which a worker may as well hold at a time
 _MOST = 0.9  # of a window, which a slice of it may keep and still not be laid out anew
 _PASSES = 2  # how often a file is decoded in passing before it is kept, if there is room
-
-
-@dataclass(eq=False)
-class Read(Task):
-    """Its function gives a `Chunked` shard of a `window` of some stored array."""
-
-    may_fault: bool = True
-    alone: bool = True
-    window: Window = ()
-    grain: tuple[int, ...] = ()
-    locations: tuple[str, ...] = ()  # see `File`; a writer must not overwrite these unawares
-
-    produces = is_file = costly = True
-
-    def __post_init__(self) -> None:
-        (spec,) = self.results
-        self.decoded = self.decoded_for(whole(spec.shape))
-        slabs = [
-            spec.shard_bytes * min(1, side / max(1, dim.longest))
-            for side, dim in zip(self.grain, spec.layout.dims, strict=True)
-        ]
-        # Most steps go along the first dimension, but a time series' chunks may span all of it.
-        if slabs and slabs[0] > max(_SLAB, 4 * min(slabs)):
-            self.flow = slabs.index(min(slabs))
-
-    def decoded_for(self, box: Sequence[slice]) -> int:
-        sides = zip(self.window, box, self.grain, strict=True)
-        count = math.prod(len(chunks.edges(p[side], size)) - 1 for p, side, size in sides)
-        return count * math.prod(self.grain) * self.results[0].dtype.itemsize
 
 
 class Opened:

@@ -22,6 +22,7 @@ from skerry.layout import Layout, Spec
 from skerry.layout.tiles import Box, extent, inside, tiles
 from skerry.net.mailbox import Mailbox
 from skerry.ops import indexing, placing, views
+from skerry.ops.creation import pick
 from skerry.plan.engine import plan_for
 from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Rule
@@ -251,10 +252,6 @@ def _mailboxes(spec: Spec) -> list[Mailbox | None]:
             slots, slot_bytes = math.prod(spec.layout.mesh), _tile_size(spec) * spec.dtype.itemsize
             return [Mailbox(slots, slot_bytes), Mailbox(slots, slot_bytes)]
     return [None, None]
-
-
-def pick(positions: list[range], data: np.ndarray) -> np.ndarray:
-    return inside(data, tuple(slice(side.start, side.stop) for side in positions))
 
 
 def _tile_size(spec: Spec) -> int:

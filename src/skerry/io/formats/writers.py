@@ -5,6 +5,7 @@ import pickle
 from collections import deque
 from collections.abc import Generator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from skerry.io.formats.base import span
 from skerry.io.formats.targets import Target
 from skerry.layout import Spec
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
+from skerry.plan.steps import Reading, Task
 from skerry.worker import memory
 from skerry.worker.chunked import blocks
 from skerry.worker.context import Worker
@@ -21,6 +23,11 @@ from skerry.worker.lazy import Lazy, Local, read
 from skerry.worker.tree import all_agree
 
 _MOST_BEHIND = 8  # blocks
+
+
+@dataclass(eq=False)
+class Write(Task):
+    reading: Reading = Reading.IN_ORDER
 
 
 class Order(NamedTuple):

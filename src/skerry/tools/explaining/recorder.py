@@ -4,11 +4,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from skerry.driver.data.sinks import Write, unread_files
+from skerry.driver.data.sinks import unread_files
 from skerry.driver.graph import Node, Value
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
 from skerry.driver.program import Program, Replies
+from skerry.io.formats.writers import Write
 from skerry.layout import Spec
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
