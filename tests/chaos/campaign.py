@@ -5,6 +5,7 @@ python -m tests.chaos.campaign --faults 500
 
 import argparse
 import json
+import math
 import os
 import secrets
 import subprocess
@@ -19,7 +20,7 @@ from tests.chaos.lane import KINDS, Plan
 _ROOT = Path(__file__).parents[2]
 _SHORT_DEADLINE = 4.0
 _LANES = *["local"] * 8, *["mpi", "s3", "cluster"] * 2, "cluster-mpi", "slurm"
-_LANES += "files", "local", "cluster"
+_LANES += "files", "files", "spill"
 # The shell is process 1 in there, and adopts the orphans. When it ends, the kernel ends the rest.
 ISOLATED = "unshare", "-nmpf" + "r" * bool(os.getuid()), "--mount-proc", "--kill-child"
 # A session of its own, or the kernel hangs up on a paused driver if the shell that began it all
@@ -48,6 +49,7 @@ def main() -> int:
     add = parser.add_argument
     add("--lanes", nargs="+", default=_LANES, choices=KINDS, metavar="KIND", help=" ".join(KINDS))
     add("--faults", type=int, default=500, help="that strike, at least, in all")
+    add("--minutes", type=float, default=math.inf, help="after which no more are begun")
     add("--overlap", type=float, default=0.3, help="the odds of a second fault on top of one")
     add("--drivers", type=int, default=3, choices=(2, 3), help="in a lane; the third spills")
     add("--seed", type=int, default=secrets.randbelow(10**6))
@@ -58,6 +60,7 @@ def main() -> int:
     print(f"seed {options.seed}, records in {folder}", flush=True)
     # Every cluster, and one in three of the others, has the default deadline.
     shared = options.seed, options.faults, options.only, options.overlap, options.drivers
+    shared += (options.minutes,)
     plans = [
         Plan(kind, _SHORT_DEADLINE if k % 3 and not KINDS[kind][0].is_cluster else None, *shared)
         for k, kind in enumerate(options.lanes)

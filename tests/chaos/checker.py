@@ -18,16 +18,23 @@ PROMISE = 30.0  # seconds from a fault to its error
 PATIENCE = 120.0  # seconds after which anything counts as hung, even a recovery
 _FLOOR = 4 * 2**20  # of buffers, from docs/memory.md
 _REFUSALS = "MeshError", "StoreError", "NotSavedError"
-_UNKNOWN = {"hit": (), "doomed": (), "until": math.inf}  # of a fault
+_CONSTANT = 64 * 2**20  # by which a worker may pass its memory_limit, from the README
+_CANCELLING = 10.0  # seconds within which cancelled work stops, from docs/failures.md
+_CUT_SHORT = "KeyboardInterrupt", "CancelledError"
+_UNKNOWN = {"hit": (), "doomed": (), "troubled": (), "until": math.inf}  # of a fault
 _UNKNOWN |= dict.fromkeys(("confined", "harmless", "readable"), False)
 _WORKSPACE = 24 * 2**20  # by which an operation's own buffers may pass the limit, from the same
 # Under these every disk answers, so a mesh that closes can remove all that it has put there.
 _SPARES_DISKS = "interrupt", "pause_driver", "kill_driver", "kill_worker", "pause_worker"
 _SPARES_DISKS += "kill_worker_and_its_successor", "corrupt_chunks", "swap_chunks", "lose_two_disks"
+_SPARES_DISKS += "signal_driver", "signal_workers"
+_SPOILS_SPILL = "fill_spill", "damage_spill"
 _SAVES, _LOADS = ("save", "update"), ("load", "hold", "select")
 # A long campaign proves too little unless each of these has succeeded.
 JOBS = *_SAVES, *_LOADS, "random_program", "advance", "partials", "too_big", "step", "main_job"
 JOBS += "redistribution", "settle", "release", "close", "recover", "read", "review", "write_file"
+JOBS += ("cancel",)
+SPILL_JOBS = "churn", "within_limit"  # and these, if it has a lane for them
 
 
 class Violation(NamedTuple):
@@ -41,6 +48,7 @@ class Call:
     end: Event = field(default_factory=dict)  # empty if it never ended
     noticed: bool = False  # the mesh set about recovering by itself
     replaced: bool = False  # it gave up the workers of cancelled work
+    cancelled: bool = False  # by a signal's handler
 
     @property
     def span(self) -> tuple[float, float]:
@@ -55,6 +63,7 @@ class Call:
         """Its job, and which sort of that job."""
         begin = self.begin
         words = begin["job"], begin.get("way"), begin.get("damage") and "from a damaged source"
+        words += (begin.get("change") and "from a changing source",)
         return " ".join(filter(None, (*words, begin.get("big") and "big")))
 
     def __str__(self) -> str:
@@ -82,10 +91,13 @@ class History:
                 case "replaced":
                     running[event["driver"]].replaced = True
                     replacements.append((event, running[event["driver"]], before[event["driver"]]))
+                case "handler" if event["did"] == "cancel":
+                    running[event["driver"]].cancelled = True
                 case "fault":
                     faults[event["fault"]] = _UNKNOWN | event
                 case "struck":
                     faults[event["fault"]] |= {key: event[key] for key in event.keys() & _UNKNOWN}
+                    faults[event["fault"]] |= {"time": event["since"]} if "since" in event else {}
                 case "workers_ended":
                     faults[event["fault"]] |= {"ended": event["time"], "left": event["left"]}
                 case "settled":
@@ -94,7 +106,8 @@ class History:
         # It is news of a failure only where a call has just raised, and so has cancelled its work.
         for event, *calls in replacements:
             raised = {call.end.get("raised") for call in calls if call}
-            event["is_news"] = not raised.isdisjoint(["KeyboardInterrupt", "StoreError"])
+            event["is_news"] = not raised.isdisjoint([*_CUT_SHORT, "StoreError"])
+            event["is_news"] |= any(x.cancelled or x.begin["job"] == "cancel" for x in calls if x)
 
     def during(self, call: Call) -> list[Event]:
         """The faults that were in force, or not yet repaired, at some time in a call."""
@@ -162,6 +175,9 @@ def right(history: History) -> Iterator[str]:
             yield f"a wrong value: {call}"
         if "tolerance" in end and not end["error"] <= end["tolerance"]:
             yield f"beyond the tolerance: {call}"
+    for event in history.events:
+        if event["kind"] == "handler" and event.get("got") != event.get("want"):
+            yield f"a signal's handler read a wrong value: {event}"
 
 
 def repeatable(histories: Sequence[History]) -> Iterator[str]:
@@ -188,7 +204,8 @@ def saved(history: History) -> Iterator[str]:
         if load.end.get("raised") == "NotSavedError" and returned:
             yield f"an acknowledged save is said not to exist: {load}"
         readable = [fault["readable"] for fault in history.during(load)]
-        if load.end.get("raised") == "StoreError" and readable and all(readable):
+        is_refused = load.end.get("raised") == "StoreError" and not excuse(history, load)
+        if is_refused and readable and all(readable):
             yield f"a load was refused, with only one disk harmed: {load}"
         if load.succeeded:
             source = next((x for x in own if x.begin["token"] == load.end["token"]), None)
@@ -227,13 +244,15 @@ def _may_hold(call: Call) -> list[list[str] | None]:
         return [["right"]]
     if call.begin["way"] == "xarray r+":
         return [["old"], ["old", "right"], ["right"]]
-    return [["old"] if call.begin["way"] == "overwrite" else None]
+    if call.begin["way"] == "xarray w":  # docs/data.md admits that xarray deletes the old one first
+        return [["old"], None]
+    return [None if "new" in call.begin["way"] else ["old"]]
 
 
 def _was_cut_at_its_end(call: Call, look: Event) -> bool:
     """Ctrl-C or the driver's death may come once all is written. docs/data.md says that a whole
     draft may then be all that is left of an overwrite."""
-    is_cut = not call.end or call.end["raised"] == "KeyboardInterrupt"
+    is_cut = not call.end or call.end["raised"] in _CUT_SHORT
     is_whole = look["holds"] == ["right"] or (look["holds"] is None and look["has_whole_draft"])
     return is_cut and is_whole and not call.begin["damage"]
 
@@ -270,14 +289,34 @@ def no_false_alarm(history: History) -> Iterator[str]:
     for call in history.calls:
         raised, faults = call.end.get("raised"), history.during(call)
         failed = call.noticed or call.replaced
-        if (refusal := call.end.get("refusal")) and not _is_beyond_any_schedule(refusal):
+        if "refusal" in call.end and not excuse(history, call):
             yield f"a program was refused that should fit: {call}"
-        if raised not in (None, "KeyboardInterrupt", *_REFUSALS):
+        expected = [None, "KeyboardInterrupt", *_REFUSALS, *["CancelledError"] * call.cancelled]
+        if raised not in expected and not excuse(history, call):
             yield f"not one of the library's errors: {call}\n{call.end.get('trace')}"
         elif (failed or raised in _REFUSALS[:2]) and all(f["harmless"] for f in faults):
             yield f"a failure with no cause: {call}"
         elif (failed or raised == "MeshError") and all(_spares(f, call) for f in faults):
             yield f"a mesh failed for a disk's trouble, or for another mesh's: {call}"
+
+
+def excuse(history: History, call: Call) -> str | None:
+    """Why the documents allow an error that would otherwise break a promise. Each is counted."""
+    raised, refusal = call.end.get("raised"), call.end.get("refusal")
+    message = (refusal or call.end).get("message", "")
+    faults = [f for f in history.during(call) if _by(call) in (*f["doomed"], *f["troubled"])]
+    harms = {fault["harm"] for fault in faults}
+    if refusal and not raised and _is_beyond_any_schedule(refusal):
+        return "a transform's workspace"
+    if "fill_spill" in harms and (refusal or raised == "PlanError") and "spill to a" in message:
+        return "a mesh that started while its spill disk was full"
+    if harms.intersection(_SPOILS_SPILL) and raised == "StoreError" and "spilled to" in message:
+        return "a full or damaged spill disk"
+    if raised == "MeshError" and "time_out" in harms and "would get no further" in message:
+        return "a job that ran out of time with nothing checkpointed"
+    if raised == "MeshError" and "source has gone" in message and ".changing/" in message:
+        return "a recovery that needed a source which had changed"
+    return None
 
 
 def _is_beyond_any_schedule(refusal: Event) -> bool:
@@ -286,7 +325,43 @@ def _is_beyond_any_schedule(refusal: Event) -> bool:
 
 
 def _spares(fault: Event, call: Call) -> bool:
-    return fault["harmless"] or (fault["confined"] and _by(call) not in fault["doomed"])
+    waiting = fault["troubled"] if fault["harm"] == "cut_link_for_a_while" else ()
+    is_struck = _by(call) in (*fault["doomed"], *waiting)
+    return fault["harmless"] or (fault["confined"] and not is_struck)
+
+
+def keeps_its_workers(history: History) -> Iterator[str]:
+    """A link that comes back is waited for, unless another fault strikes the mesh meanwhile."""
+    for fault in (fault for fault in history.faults if fault["harm"] == "cut_link_for_a_while"):
+        begin, end, drivers = fault["time"], fault["until"], fault["troubled"]
+        others = (x for x in history.faults if begin < x["time"] < end and x["doomed"] == drivers)
+        end = min([end, *(other["time"] for other in others)])
+        for event in (e for e in history.events if begin < e["time"] < end):
+            has_failed = event["kind"] == "noticed" or event.get("raised") == "MeshError"
+            if event.get("driver") in drivers and has_failed and not event.get("waits"):
+                yield f"a link that came back cost a mesh its workers: {event}"
+
+
+def cancels(history: History) -> Iterator[str]:
+    for call, seconds in _cancellings(history):
+        if seconds > _CANCELLING:
+            yield f"cancelled work went on for {seconds:.1f} s: {call}"
+
+
+def _cancellings(history: History) -> Iterator[tuple[Call, float]]:
+    """Those during which no fault held up the driver, its workers or a disk."""
+    for call in (call for call in history.calls if "cancelled_in" in call.end):
+        faults = history.during(call)
+        harms = {fault["harm"] for fault in faults}
+        if harms <= {*_SPARES_DISKS} - {"pause_driver"} and all(_spares(f, call) for f in faults):
+            yield call, call.end["cancelled_in"]
+
+
+def private(history: History) -> Iterator[str]:
+    """A second user can do all that is his own business, and nothing else."""
+    for event in history.events:
+        if event["kind"] == "attempt" and event["worked"] != event["is_allowed"]:
+            yield f"a second user could{' not' * event['is_allowed']} {event['what']}: {event}"
 
 
 def recovers(history: History) -> Iterator[str]:
@@ -294,7 +369,7 @@ def recovers(history: History) -> Iterator[str]:
     for call in history.calls:
         job, faults = call.begin["job"], history.during(call)
         promised = job == "recover" or (call.begin["automatic"] and job != "open")
-        excused = any(fault["beyond"] for fault in faults)
+        excused = any(fault["beyond"] for fault in faults) or excuse(history, call)
         if promised and call.end.get("raised") == "MeshError" and not excused:
             yield f"it did not recover: {call}"
 
@@ -307,6 +382,8 @@ def bounded(history: History) -> Iterator[str]:
                 yield f"a redistribution added more than 1.1 shards: {call}"
             elif not memory["kept"] and memory["source"] + added >= 1.5 * shard:
                 yield f"source, result and buffers reached 1.5 shards: {call}"
+        if (growth := call.end.get("growth")) and growth["added"] > growth["limit"] + _CONSTANT:
+            yield f"a worker passed its memory_limit by more than the constant: {call}"
 
 
 def leaves_nothing(history: History) -> Iterator[str]:
@@ -334,7 +411,7 @@ def _by(call: Call) -> str:
 
 
 _CHECKS = [right, saved, never_hangs, failed_is_silent, no_false_alarm, recovers, bounded]
-_CHECKS += [written, leaves_nothing, complete]
+_CHECKS += [written, keeps_its_workers, cancels, private, leaves_nothing, complete]
 
 
 def check(lanes: dict[str, History]) -> list[Violation]:
@@ -347,6 +424,8 @@ def check(lanes: dict[str, History]) -> list[Violation]:
 def unreached(lanes: dict[str, History], jobs: Sequence[str]) -> Iterator[Violation]:
     """Refusing everything would keep most promises. So each of `jobs` must succeed somewhere, as
     must every sort of them that was tried."""
+    if jobs and any("spill" in name for name in lanes):
+        jobs = *jobs, *SPILL_JOBS
     calls = [call for history in lanes.values() for call in history.of(*jobs)]
     wanted = {*jobs, *(call.kind for call in calls)}
     reached = {x for call in calls if call.succeeded for x in (call.kind, call.begin["job"])}
@@ -368,10 +447,13 @@ def summary(histories: Sequence[History]) -> str:
         told = f", the driver told within {heard[harm]:.1f} s" if harm in heard else ""
         lines.append(f"  {count:4} {harm}{told}")
     memories = [call.end["memory"] for call in calls if "memory" in call.end]
+    growths = [call.end["growth"] for call in calls if "growth" in call.end]
     worst = {
         "slowest error, s": [s for history in histories for _, s in history.error_times()],
         "last worker to end, s": [f["ended"] - f["time"] for f in faults if "ended" in f],
         "longest call, s": [call.span[1] - call.span[0] for call in calls if call.end],
+        "longest to cancel, s": [s for history in histories for _, s in _cancellings(history)],
+        "MiB beyond memory_limit": [(x["added"] - x["limit"]) / 2**20 for x in growths],
         "shards added, source kept": [m["added"] / m["shard"] for m in memories if m["kept"]],
         "shards in all, source given up": [
             (m["source"] + m["added"]) / m["shard"] for m in memories if not m["kept"]
@@ -380,9 +462,20 @@ def summary(histories: Sequence[History]) -> str:
     lines += [f"{what}: {max(own, default=0):.2f}, of {len(own)}" for what, own in worst.items()]
     lines.append(f"finished: {dict(Counter(c.kind for c in calls if c.succeeded))}")
     lines.append(f"raised: {dict(Counter(filter(None, (c.end.get('raised') for c in calls))))}")
-    lines.append(f"refused for a transform's workspace: {sum('refusal' in c.end for c in calls)}")
+    excuses = (excuse(history, call) for history in histories for call in history.calls)
+    lines.append(f"excused: {dict(Counter(filter(None, excuses)))}")
     lines.append(f"recovered unasked: {sum(call.noticed and call.succeeded for call in calls)}")
-    return "\n".join([*lines, *_summary_of_writes(histories)])
+    return "\n".join([*lines, *_summary_of_writes(histories), *_summary_of_events(histories)])
+
+
+def _summary_of_events(histories: Sequence[History]) -> Iterator[str]:
+    events = [event for history in histories for event in history.events]
+    yield f"handlers: {dict(Counter(e['did'] for e in events if e['kind'] == 'handler'))}"
+    attacks = (e["what"] for e in events if e["kind"] == "attempt" and not e["is_allowed"])
+    yield f"a second user's attacks: {dict(Counter(attacks))}"
+    said = [event["message"] for event in events if event["kind"] == "logged"]
+    yield f"links that came back: {sum('the link is back' in text for text in said)}"
+    yield f"time limits outlived: {sum('will carry on in another' in text for text in said)}"
 
 
 def _summary_of_writes(histories: Sequence[History]) -> Iterator[str]:
@@ -399,6 +492,12 @@ def _summary_of_writes(histories: Sequence[History]) -> Iterator[str]:
         if all(_was_cut_at_its_end(call, x) for x in looks)
     )
     yield f"writes that were cut short when already whole: {late}"
+    emptied = [looks for call, looks in writes if call.begin["way"] == "xarray w"]
+    lost = sum(any(look["holds"] is None for look in looks) for looks in emptied)
+    yield f'failed writes with mode="w" that left no old store: {lost}'
+    changed = [call for call, _ in writes if call.begin.get("change") and call.succeeded]
+    seen = sum("saw_damage" in call.end for call in changed)
+    yield f"sources that changed during a write: {len(changed)}, and were refused: {seen}"
 
 
 def read(folders: Sequence[Path]) -> dict[str, History]:

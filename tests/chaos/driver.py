@@ -19,6 +19,7 @@ import signal
 import socket
 import time
 import traceback
+import warnings
 from collections.abc import Callable, Iterator
 from operator import itemgetter
 from pathlib import Path
@@ -26,7 +27,7 @@ from typing import Any
 
 import skerry as sk
 from skerry.errors import NotSavedError
-from tests.chaos import files, jobs
+from tests.chaos import files, jobs, spilling
 from tests.chaos.checker import History
 from tests.chaos.model import Model
 from tests.chaos.record import Reader, Writer
@@ -46,7 +47,8 @@ class Driver:
         self.write = Writer(options.folder / f"{options.name}.jsonl", driver=options.name)
         self.mesh: sk.Mesh | None = None
         self.residents: jobs.Residents | None = None
-        self.model = Model(options.name)
+        self.model, self.hoard = Model(options.name), spilling.Hoard()
+        self.cancels, self.changed = 0, list[Path]()
         self.inside = self.stopping = False
         self.turns = itertools.count()
         self.workers: list[Any] = []
@@ -65,7 +67,7 @@ class Driver:
     def overhear(self, record: logging.LogRecord) -> bool:
         text = record.getMessage()
         kind = next((kind for kind, start in _NEWS.items() if text.startswith(start)), "logged")
-        self.write(kind, message=text[:600])
+        self.write(kind, message=text[:600], waits="to come back" in text)
         if "is back" in text:
             self.note_workers()
         return False
@@ -83,6 +85,22 @@ class Driver:
         self.inside = False
         raise KeyboardInterrupt
 
+    def handle(self, number: int, frame: Any) -> None:
+        """A signal's handler, which cancels the work or reads a value."""
+        if not (self.inside and (mesh := self.mesh)):
+            return
+        if self.rng.random() < 0.4:
+            self.cancels += 1
+            self.write("handler", did="cancel")
+            mesh.cancel()
+            return
+        try:
+            self.write("handler", did="read", got=int(sk.sum(sk.arange(101))), want=5050)
+        except RuntimeError as error:
+            if "a signal's handler" not in str(error):
+                raise
+            self.write("handler", did="refuse")
+
     def call(self, job: Callable[..., Any], **arguments: Any) -> BaseException | None:
         found: jobs.Found = {}
         arguments |= {"scale": self.options.scale} if job in (jobs.save, jobs.load) else {}
@@ -90,6 +108,7 @@ class Driver:
             write.prepare()
         self.write("begin", job=job.__name__, automatic=self.automatic, **arguments)
         faulthandler.dump_traceback_later(100)
+        cancels = self.cancels
         try:
             with self.mesh.as_default() if self.mesh else contextlib.nullcontext():
                 try:
@@ -102,22 +121,33 @@ class Driver:
             kind = next((x for x in _PUBLIC_ERRORS if isinstance(error, x)), type(error))
             self.write("end", raised=kind.__name__, message=str(error)[:900], trace=trace)
             if write:
-                self.write("file", **write.look())
+                self.look_at(write)
             return type(error)("")  # its traceback would keep the job's arrays alive
+        if self.cancels > cancels:  # work from before the measurement may have run during it
+            found.pop("memory", None)
         self.write("end", raised=None, **found)
         if write:
-            self.write("file", **write.look())
-            shutil.rmtree(write.target, ignore_errors=True)  # the lane looks again at the others
+            self.look_at(write)
+        if write and "saw_damage" not in found:  # the lane looks again at the others
+            shutil.rmtree(write.target, ignore_errors=True)
         if job is jobs.save and self.is_lasting(arguments):
             self.lasting.append(arguments["name"])
         self.note_workers()
         return None
+
+    def look_at(self, write: files.Write) -> None:
+        for look in write.looks():
+            self.write("file", **look)
+        self.changed += [write.source] * bool(write.change)
+        if len(self.changed) > 5:  # by when nothing that was opened from it is likely to be alive
+            shutil.rmtree(self.changed.pop(0), ignore_errors=True)
 
     def open(self, mesh: None, found: jobs.Found) -> None:
         self.opened, self.mesh = time.time(), sk.Mesh(**self.settings)
 
     def close(self, mesh: sk.Mesh, found: jobs.Found) -> None:
         self.mesh, self.residents, self.model = None, None, Model(self.options.name)
+        self.hoard = spilling.Hoard()
         mesh.close()
         found["left"] = [*self.left_behind(mesh._cleanup._prefix)]
 
@@ -182,6 +212,12 @@ class Driver:
             elif self.call(self.open):
                 time.sleep(1)
 
+    def start_afresh(self) -> None:
+        """After trouble with the spill disk: read all that it may have harmed, and let that go."""
+        for job in self.hoard.count, self.residents.read, self.model.review, self.close:
+            if self.mesh:
+                self.attempt(job)
+
     def choose(self) -> tuple[Callable[..., Any], dict[str, Any]]:
         options, rng = self.options, self.rng
         seed, shared = rng.randrange(10**9), rng.choice(SHARED_NAMES)
@@ -192,8 +228,9 @@ class Driver:
             return jobs.load, {"name": rng.choice([shared, *self.lasting]), "seed": seed}
         has_field, is_roomy = self.model.has_field, self.settings["memory_limit"] == _ROOMY
         damage = rng.choice([None, None, None, None, "flipped", "short"])
-        way = rng.choice(files.WAYS)
-        written = {"folder": options.files, "seed": seed, "way": way, "damage": damage}
+        change = rng.choice([None, None, *["rewritten", "deleted"] * (not damage)])
+        written = {"folder": options.files, "seed": seed, "way": rng.choice(files.WAYS)}
+        written |= {"damage": damage, "change": change}
         choices = [
             (10, jobs.random_program, {"seed": seed}),
             (1.5, jobs.random_program, {"seed": seed, "big": True}),
@@ -210,6 +247,9 @@ class Driver:
             (3, jobs.select, {"name": rng.choice([shared, jobs.FIELD]), "seed": seed}),
             (options.writes * bool(options.files), files.write_file, written),
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
+            (0.6, jobs.cancel, {"seed": seed}),
+            (40 * ("spill" in self.settings), self.hoard.churn, {"seed": seed}),
+            (2 * options.large, spilling.within_limit, {"seed": seed, "address": self.address}),
             (0.3, self.settle, {"seed": seed}),
             (0.3, self.release, {}),
             (0.05, self.close, {}),
@@ -218,12 +258,18 @@ class Driver:
 
     def run(self) -> None:
         faulthandler.enable()
+        warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
         logging.getLogger("skerry").addFilter(self.overhear)
         signal.signal(signal.SIGINT, self.interrupt)
         signal.signal(signal.SIGALRM, lambda *_: signal.raise_signal(signal.SIGINT))
+        signal.signal(signal.SIGUSR1, self.handle)
         signal.signal(signal.SIGTERM, lambda *_: setattr(self, "stopping", True))
         while not self.stopping:
             self.prepare()
+            if (request := self.options.folder / f"afresh-{self.options.name}").exists():
+                self.start_afresh()
+                request.unlink()
+                continue
             began, (job, arguments) = time.monotonic(), self.choose()
             self.attempt(job, **arguments)
             time.sleep(min(_LONGEST_REST, self.options.rest * (time.monotonic() - began)))
@@ -245,6 +291,7 @@ if __name__ == "__main__":
     parser.add_argument("--mesh", required=True, help="sk.Mesh's arguments, as JSON; two axes")
     parser.add_argument("--seed", type=int, default=0, help="of the main job's inputs")
     parser.add_argument("--files", help="a folder that every worker sees, for Zarr files")
+    parser.add_argument("--large", action="store_true", help="jobs that pass memory_limit too")
     parser.add_argument("--writes", type=float, default=4, help="their weight; other jobs have 45")
     parser.add_argument("--near", help="any worker's address, if `cluster` is not one")
     parser.add_argument("--shard-mib", type=int, default=12, help="in a large redistribution")

@@ -1,22 +1,30 @@
-"""Writing a Zarr file from another, and what the zarr package then finds in the target.
+"""Writing a file from a Zarr file, and what the zarr or netCDF4 package then finds in the target.
 
 A write's seed decides all about it, so its target can be looked at even if its driver has died.
 """
 
+import contextlib
 import random
 import shutil
+import threading
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import netCDF4
 import numpy as np
 import xarray
 import zarr
 
 import skerry as sk
 
-WAYS = "new", "overwrite", "xarray new", "xarray r+"
+# These keep a second copy of the metadata, and the target is looked at through both.
+_CONSOLIDATED = "new in a group", "xarray new consolidated", "xarray append", "xarray w"
+WAYS = "new", "overwrite", "xarray new", "xarray r+", *_CONSOLIDATED
+WAYS += "netcdf new", "netcdf w", "netcdf a"
 _SHAPE, _DIMS = (72, 110, 130), ("time", "y", "x")
 _CHUNKS = (3, 110, 130), (12, 40, 130), (72, 20, 30)  # maps, blocks and time series
+_BEFORE = 30  # maps that are there before an append. That ends within most chunks
 _OLD = -(2**62)  # no analysis gives this, and it is not the fill value
 _ANALYSES = (
     lambda xp, x: x * 3,
@@ -32,9 +40,14 @@ class Write(NamedTuple):
     seed: int
     way: str
     damage: str | None  # to one chunk of the source
+    change: str | None = None  # to one chunk of the source, while the write is under way
 
     @property
     def source(self) -> Path:
+        return self.target.with_suffix(".changing") if self.change else self._original
+
+    @property
+    def _original(self) -> Path:
         """Sources are shared and never change, since a recovery may have to read them again."""
         return Path(self.folder, f"source-{self.seed % len(_CHUNKS)}-{self.damage}.zarr")
 
@@ -50,7 +63,7 @@ class Write(NamedTuple):
         return _ANALYSES[self.seed % len(_ANALYSES)](xp, x) + self.seed
 
     def prepare(self) -> None:
-        if not self.source.exists():
+        if not self._original.exists():
             draft = self.target.with_suffix(".source")
             codecs = zarr.codecs.Crc32cCodec() if self.damage == "flipped" else "auto"
             _create(draft, _data(), _CHUNKS[self.seed % len(_CHUNKS)], compressors=codecs)
@@ -60,42 +73,127 @@ class Write(NamedTuple):
                 content[len(content) // 2] ^= 1
                 chunk.write_bytes(content if self.damage == "flipped" else content[:-40])
             try:
-                draft.rename(self.source)
+                draft.rename(self._original)
             except OSError:  # another driver was quicker
                 shutil.rmtree(draft)
-        if "new" not in self.way:
-            _create(self.target, np.full(_SHAPE, _OLD), self.chunks)
+        if self.change:
+            shutil.copytree(self._original, self.source)
+        self._prepare_target()
+
+    def _prepare_target(self) -> None:
+        old = np.full(_SHAPE, _OLD)
+        if self.way == "new in a group":
+            zarr.create_array(self.target, name="other", data=np.arange(3))
+        if "netcdf" in self.way:
+            self.target.mkdir()
+        if self.way in ("netcdf w", "netcdf a"):
+            with netCDF4.Dataset(self.target / "sst.nc", "w") as file:
+                for dim, length in zip(_DIMS, _SHAPE, strict=True):
+                    file.createDimension(dim, length)
+                file.createVariable("sst", "i8", _DIMS)[...] = old
+        elif "new" not in self.way:
+            _create(self.target, old[:_BEFORE] if "append" in self.way else old, self.chunks)
+        if self.way in _CONSOLIDATED and self.target.exists():
+            zarr.consolidate_metadata(self.target)
 
     def run(self) -> None:
         result = self.analysis(sk, sk.open_zarr(self.source, "sst"))
-        if "xarray" not in self.way:
-            sk.to_zarr(result, self.target / "sst", chunks=self.chunks, overwrite=self.way != "new")
+        with self._changing() if self.change else contextlib.nullcontext():
+            self._write(result)
+
+    def _write(self, result: sk.Array) -> None:
+        way, target = self.way, self.target
+        if way == "new in a group":
+            sk.to_zarr(result, target, "sst", chunks=self.chunks)
+            return
+        if way in ("new", "overwrite"):
+            sk.to_zarr(result, target / "sst", chunks=self.chunks, overwrite=way != "new")
             return
         dataset = xarray.Dataset({"sst": (_DIMS, result)})
-        if self.way == "xarray r+":
-            dataset.to_zarr(self.target, mode="r+", consolidated=False)
-        else:
-            encoding = {"sst": {"chunks": self.chunks}}
-            dataset.to_zarr(self.target, encoding=encoding, consolidated=False, safe_chunks=False)
+        if way == "xarray r+":
+            dataset.to_zarr(target, mode="r+", consolidated=False)
+        elif way == "xarray append":
+            dataset.to_zarr(target, append_dim="time", safe_chunks=False)
+        elif "xarray" in way:
+            options = {"encoding": {"sst": {"chunks": self.chunks}}, "safe_chunks": False}
+            options |= {"mode": "w"} if way == "xarray w" else {}
+            dataset.to_zarr(target, consolidated=way in _CONSOLIDATED, **options)
+        elif way == "netcdf a":
+            dataset.to_netcdf(target / "sst.nc", "a", engine="netcdf4")
+        else:  # The driver writes what is compressed, and the workers write the rest.
+            encoding = {"sst": {"zlib": self.seed % 7 < 2, "complevel": 1}}
+            dataset.to_netcdf(target / "sst.nc", engine="netcdf4", encoding=encoding)
 
-    def look(self) -> dict[str, Any]:
+    @contextlib.contextmanager
+    def _changing(self) -> Iterator[None]:
+        """A chunk goes, or becomes another sound one, so that decoding it finds nothing amiss."""
+        rng = random.Random(self.seed)
+        chunk, other = rng.sample(sorted(self.source.glob("sst/c/*/*/*")), 2)
+
+        def rewrite() -> None:
+            chunk.write_bytes(other.read_bytes())
+
+        harm = rewrite if self.change == "rewritten" else chunk.unlink
+        (timer := threading.Timer(rng.uniform(0, 0.15), harm)).start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+    def looks(self) -> Iterator[dict[str, Any]]:
         """`holds` says which kinds of element the target has, and is None if it does not open."""
         drafts = [path.parent for path in self.target.glob("sst/.skerry-draft-*/zarr.json")]
-        holds = [self._holds(path) for path in (self.target / "sst", *drafts)]
-        return {"seed": self.seed, "holds": holds[0], "has_whole_draft": ["right"] in holds[1:]}
+        has_whole_draft = any(self._holds(_open(path)) == ["right"] for path in drafts)
+        look = {"seed": self.seed, "has_whole_draft": has_whole_draft}
+        if "netcdf" in self.way:
+            yield look | {"holds": self._holds_in_netcdf(self.target / "sst.nc")}
+        else:
+            yield look | {"holds": self._holds(_open(self.target / "sst"))}
+        if self.way in _CONSOLIDATED:
+            yield look | {"holds": self._holds(_listed(self.target)), "is_consolidated": True}
 
-    def _holds(self, path: Path) -> list[str] | None:
+    def _holds_in_netcdf(self, path: Path) -> list[str] | None:
+        if not path.exists():
+            return None
         try:
-            array = zarr.open_array(path, mode="r")
-        except FileNotFoundError:
+            with netCDF4.Dataset(path) as file:
+                file.set_auto_mask(False)
+                return self._holds(file["sst"])
+        except (OSError, IndexError):
+            return ["unreadable"]
+
+    def _holds(self, array: Any) -> list[str] | None:
+        if array is None:
             return None
         try:
             written = array[...]
         except (ValueError, RuntimeError):
             return ["unreadable"]
+        if "append" in self.way:
+            before, written = written[:_BEFORE], written[_BEFORE:]
+            if len(before) < _BEFORE or (before != _OLD).any():
+                return ["wrong"]
+            if not len(written):
+                return ["old"]
+        if written.shape != _SHAPE:
+            return ["wrong"]
         is_old, is_right = written == _OLD, written == self.analysis(np, _data())
+        is_old &= "append" not in self.way
         kinds = {"old": is_old, "right": is_right, "wrong": ~(is_old | is_right)}
         return [kind for kind, where in kinds.items() if where.any()]
+
+
+def _open(path: Path) -> zarr.Array | None:
+    with contextlib.suppress(FileNotFoundError):
+        return zarr.open_array(path, mode="r")
+    return None
+
+
+def _listed(group: Path) -> zarr.Array | None:
+    """The array as its group's consolidated metadata has it."""
+    with contextlib.suppress(FileNotFoundError, KeyError, ValueError):
+        return zarr.open_consolidated(group, mode="r")["sst"]
+    return None
 
 
 def write_file(mesh: sk.Mesh, found: dict[str, Any], **arguments: Any) -> None:
@@ -103,7 +201,7 @@ def write_file(mesh: sk.Mesh, found: dict[str, Any], **arguments: Any) -> None:
     try:
         write.run()
     except sk.StoreError as error:
-        if not (write.damage and write.source.name in str(error)):
+        if not ((write.damage or write.change) and write.source.name in str(error)):
             raise
         found["saw_damage"] = True
 

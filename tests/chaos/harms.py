@@ -1,10 +1,13 @@
 """The faults. Each is a generator: it strikes, yields what must follow, and then undoes itself."""
 
 import contextlib
+import itertools
+import json
 import os
 import random
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -12,8 +15,10 @@ from typing import NamedTuple
 
 import psutil
 
+from tests.chaos import intruder
+from tests.chaos.checker import PATIENCE, PROMISE, History
 from tests.chaos.record import Event
-from tests.chaos.worlds import Bucket, Cluster, World, runs
+from tests.chaos.worlds import Bucket, Cluster, Disk, Slurm, Spilling, World, runs, until
 from tests.support.faults import paused, signal_all
 
 
@@ -27,9 +32,13 @@ class Effect(NamedTuple):
     loadable: bool = True  # while it lasts, every driver must manage a load
     repair: bool = False  # the store must be repaired before the next
     seconds: float = 0.0  # the least that it lasts
+    troubled: Sequence[str] = ()  # drivers that may wait for its link, or lose what they spill
+    afresh: bool = False  # and they then read all that they hold, and open another mesh
+    since: float | None = None  # when it struck, if that was long after it was set going
 
     def for_the_record(self) -> Event:
         told = {key: getattr(self, key) for key in ("doomed", "confined", "harmless", "readable")}
+        told |= {"troubled": self.troubled} | ({"since": self.since} if self.since else {})
         return told | {"hit": [x.pid if hasattr(x, "pid") else str(x) for x in self.hit[:8]]}
 
 
@@ -185,25 +194,123 @@ def cut_bucket(at: Target) -> Iterator[Effect]:
     at.world.heal()
 
 
-def fill_disk(at: Target) -> Iterator[Effect]:
-    ballast = at.world.disks[at.machine].mount / "ballast"
-    with open(ballast, "wb", buffering=0) as file:
+def _fill(disk: Disk) -> Path:
+    with open(ballast := disk.mount / "ballast", "ab", buffering=0) as file:
         for size in (2**24, 2**20, 2**16, 2**12, 2**10):
             with contextlib.suppress(OSError):
                 while True:
                     os.posix_fallocate(file.fileno(), ballast.stat().st_size, size)
-    yield _one_disk([ballast], 3)
+    return ballast
+
+
+def fill_disk(at: Target) -> Iterator[Effect]:
+    yield _one_disk([ballast := _fill(at.world.disks[at.machine])], 3)
     ballast.unlink()
 
 
-def stick_disk(at: Target) -> Iterator[Effect]:
-    """Every write to it blocks in the kernel, for longer than anyone may wait."""
-    mount = at.world.disks[at.machine].mount
-    subprocess.run(["fsfreeze", "--freeze", mount], check=True)
+@contextlib.contextmanager
+def _frozen(disk: Disk) -> Iterator[None]:
+    """Every write to it blocks in the kernel."""
+    subprocess.run(["fsfreeze", "--freeze", disk.mount], check=True)
     try:
-        yield _one_disk([mount], 35)
+        yield
     finally:
-        subprocess.run(["fsfreeze", "--unfreeze", mount], check=True)
+        subprocess.run(["fsfreeze", "--unfreeze", disk.mount], check=True)
+
+
+def _stutter(at: Target, disk: Disk) -> Effect:
+    for _ in range(6):
+        with _frozen(disk):
+            time.sleep(at.rng.uniform(0.2, min(1.5, at.deadline / 4)))
+        time.sleep(0.05)
+    return Effect([disk.mount], harmless=True)
+
+
+def slow_disk(at: Target) -> Iterator[Effect]:
+    yield _stutter(at, at.world.disks[at.machine])
+
+
+def stick_disk(at: Target) -> Iterator[Effect]:
+    """For longer than anyone may wait."""
+    with _frozen(disk := at.world.disks[at.machine]):
+        yield _one_disk([disk.mount], 35)
+
+
+def slow_spill(at: Target) -> Iterator[Effect]:
+    assert isinstance(at.world, Spilling)
+    yield _stutter(at, at.world.spill)
+
+
+def _spoilt_spill(hit: Sequence[object], seconds: float) -> Effect:
+    effect = Effect(hit, confined=True, readable=True, loadable=False, seconds=seconds)
+    return effect._replace(troubled=["spill"], afresh=True)
+
+
+def fill_spill(at: Target) -> Iterator[Effect]:
+    assert isinstance(at.world, Spilling)
+    for _ in range(30):  # Whatever room the workers give back is taken too.
+        ballast = _fill(at.world.spill)
+        time.sleep(0.1)
+    yield _spoilt_spill([ballast], 6)
+    ballast.unlink()
+
+
+def damage_spill(at: Target) -> Iterator[Effect]:
+    """Between two jobs. While an operation reads a mapped file, this would damage its memory."""
+    world, hit = at.world, []
+    assert isinstance(world, Spilling)
+
+    def is_idle(workers: list[psutil.Process]) -> bool:
+        used = [worker.cpu_times()[:2] for worker in workers]
+        for _ in range(10):
+            time.sleep(0.05)
+            if any(worker.status() != psutil.STATUS_SLEEPING for worker in workers):
+                return False
+        return used == [worker.cpu_times()[:2] for worker in workers]
+
+    def attempt() -> bool:
+        with paused([psutil.Process(world.drivers["spill"].pid)]):
+            last = world.last("spill")
+            with contextlib.suppress(psutil.Error, OSError):
+                workers = world.workers("spill")
+                if last["kind"] == "end" and "got" in last and is_idle(workers):
+                    for path in Path(f"/proc/{at.rng.choice(workers).pid}/fd").iterdir():
+                        if path.readlink().is_relative_to(world.spill.mount):
+                            hit.extend([path] * _flip(path, at.rng))
+        return bool(hit)
+
+    until(attempt, 10)
+    yield _spoilt_spill(hit, 0)
+
+
+def _flip(path: Path, rng: random.Random) -> bool:
+    with path.open("r+b") as file:
+        if size := path.stat().st_size:
+            byte = os.pread(file.fileno(), 1, place := rng.randrange(size))
+            os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << rng.randrange(8)]), place)
+    return bool(size)
+
+
+def hang_spill(at: Target) -> Iterator[Effect]:
+    """Until its driver has been told. It misses unless some worker soon waits for the disk."""
+    world = at.world
+    assert isinstance(world, Spilling)
+    began, workers = time.time(), world.workers("spill")
+
+    def blocked() -> list[psutil.Process]:
+        with contextlib.suppress(OSError):
+            return [p for p in workers if "rwsem" in Path(f"/proc/{p.pid}/wchan").read_text()]
+        return []
+
+    def is_told() -> bool:
+        return History(world.reader.events()).mesh_at("spill", began)[1] < time.time()
+
+    with _frozen(world.spill):
+        if until(blocked, 3) and (hit := blocked()):
+            yield Effect(hit, ["spill"], True, workers, readable=True, loadable=False)
+            until(is_told, began + PROMISE + 1 - time.time(), pause=0.5)
+            return
+    yield Effect([], harmless=True)
 
 
 def _damage(at: Target, machine: int, pattern: str) -> list[Path]:
@@ -259,6 +366,79 @@ def interrupt(at: Target) -> Iterator[Effect]:
     yield Effect([at.driver], harmless=True)
 
 
+def signal_driver(at: Target) -> Iterator[Effect]:
+    """Its handler cancels the work, or reads a value."""
+    for _ in range(12):
+        at.world.drivers[at.driver].send_signal(signal.SIGUSR1)
+        time.sleep(at.rng.uniform(0.01, 0.3))
+    yield Effect([at.driver], harmless=True)
+
+
+def signal_workers(at: Target) -> Iterator[Effect]:
+    """A batch system's warning that time is running out."""
+    victims = at.world.workers(at.driver)
+    for number in (signal.SIGUSR1, signal.SIGUSR2) * 3:
+        signal_all(victims, number)
+        time.sleep(0.1)
+    yield Effect(victims, harmless=True)
+
+
+def cut_link_for_a_while(at: Target) -> Iterator[Effect]:
+    """For longer than the deadline, but less than a mesh that recovers by itself will wait."""
+    world, hit = at.world, []
+    for pair in at.rng.sample([*itertools.permutations(range(world.machines), 2)], 6):
+        if hit := world.cut_workers("recover", *pair):
+            break
+    effect = Effect(hit, confined=True, readable=True, loadable=False, troubled=["recover"])
+    yield effect._replace(seconds=bool(hit) * (at.deadline + 5))
+    world.heal()
+
+
+def damage_link(at: Target) -> Iterator[Effect]:
+    """Three large packets are altered, in a way that TCP's checksum cannot tell."""
+    world = at.world
+    assert isinstance(world, Cluster)
+    other = at.rng.choice([k for k in range(world.machines) if k != at.machine])
+    words = "-m", "tests.chaos.real.links", "damage", world.address(other), "--seconds=4"
+    command = *world.inside(at.machine), sys.executable, *words, "--count=3"
+    hit = [json.loads(line)["bytes"] for line in subprocess.check_output(command).splitlines()]
+    yield Effect(hit, readable=True, seconds=3)
+
+
+def time_out(at: Target) -> Iterator[Effect]:
+    """A job's time limit is brought forward to now. Slurm looks at those twice a minute."""
+    workers, job, since = at.world.workers(at.driver), "", time.time()
+    with contextlib.suppress(psutil.Error, LookupError):
+        job = workers[0].environ()["SLURM_JOB_ID"]
+
+    def has_ended() -> bool:
+        nonlocal since
+        asked, words = time.time(), ("squeue", "-h", "--states=all", f"--jobs={job}", "-o%T")
+        if is_running := subprocess.run(words, capture_output=True).stdout == b"RUNNING\n":
+            since = asked
+        return not is_running
+
+    if job:
+        subprocess.run(["scontrol", "update", f"job={job}", "endtime=now+1"])
+        until(has_ended, PATIENCE, pause=0.3)
+    said = job and subprocess.run(["scontrol", "show", "job", job], capture_output=True).stdout
+    is_hit = bool(said) and b"Reason=TimeLimit" in said
+    yield Effect([job] * is_hit, [at.driver] * is_hit, True, readable=True, since=since)
+
+
+def intrude(at: Target) -> Iterator[Effect]:
+    """Another user of the cluster and its store does their worst."""
+    world = at.world
+    assert isinstance(world, Slurm)
+    pids = [worker.pid for name in world.drivers for worker in world.workers(name)]
+    pids += (driver.pid for driver in world.drivers.values())
+    private = [world.folder / "secret", world.folder / "credentials"]
+    private += (disk.link / "records" for disk in world.disks)
+    inside = world.inside(at.machine), world.address(at.machine)
+    intruder.send(world.folder, world.store_words[0], pids, private, *inside)
+    yield Effect(pids, harmless=True)
+
+
 def lose_two_disks(at: Target) -> Iterator[Effect]:
     """More than is promised to be survived. A lane ends with it."""
     first, second = at.rng.sample(range(at.world.machines), 2)
@@ -272,13 +452,16 @@ def lose_two_disks(at: Target) -> Iterator[Effect]:
 ANYWHERE: list[Harm] = [
     *(kill_worker, kill_worker, kill_worker_and_its_successor, pause_worker, kill_driver),
     *(kill_machine, pause_machine, slow_machine, pause_driver, cut_off, cut_one_way),
-    *(interrupt, interrupt),
+    *(interrupt, interrupt, signal_driver, signal_workers),
 ]
 ON_OWN_DISKS: list[Harm] = [
     *(empty_disk, old_disk, old_disk, fill_disk, pause_disk_server),
     *(corrupt_chunks, corrupt_records, swap_chunks),
 ]
 ON_A_BUCKET: list[Harm] = [pause_bucket, cut_bucket]
-ON_A_CLUSTER: list[Harm] = [cut_pair, cut_drivers, kill_daemon, kill_daemon]
+ON_A_CLUSTER: list[Harm] = [cut_pair, cut_drivers, kill_daemon, kill_daemon, damage_link]
+ON_SLURM: list[Harm] = [time_out, intrude]
+ON_SPILL: list[Harm] = [fill_spill, damage_spill] * 3
+ON_A_SPILL_THAT_FREEZES: list[Harm] = [slow_spill, hang_spill] * 3
 # These harm no disk, so one may fall while another fault is in force, or is being recovered from.
 ON_TOP: list[Harm] = [kill_worker, kill_worker, pause_worker, kill_driver, pause_driver, interrupt]

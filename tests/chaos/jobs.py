@@ -7,6 +7,9 @@ import math
 import random
 import re
 import socket
+import threading
+import time
+from concurrent.futures import CancelledError
 from typing import Any
 
 import numpy as np
@@ -58,6 +61,7 @@ def random_program(mesh: sk.Mesh, found: Found, seed: int, big: bool | None = No
             raise
         limit = mesh.memory_limit
         found["refusal"] = {"needed": int(needed[1]), "limit": limit, "program": str(program)}
+        found["refusal"]["message"] = str(error)
 
 
 def partials(mesh: sk.Mesh, found: Found, seed: int) -> None:
@@ -92,11 +96,11 @@ def redistribution(mesh: sk.Mesh, found: Found, seed: int, shard: int, address: 
     x = x.redistribute(new).redistribute(old)  # a link's first use touches pages of code
     source, recoveries = _largest_shard(mesh, shape, old), mesh.recoveries
     mesh.wait()
-    before = _memory(mesh, "VmRSS", address)
+    before = memory(mesh, "VmRSS", address)
     kept = [x] * keep
     x = x.redistribute(new)
     mesh.wait()
-    added = float(np.fmax.reduce(_memory(mesh, "VmHWM", address) - before))
+    added = float(np.fmax.reduce(memory(mesh, "VmHWM", address) - before))
     if mesh.recoveries == recoveries and not math.isnan(added):  # the same processes, and heard
         larger = max(source, _largest_shard(mesh, shape, new))
         found["memory"] = {"added": added, "source": source, "shard": larger, "kept": bool(kept)}
@@ -109,7 +113,7 @@ def _largest_shard(mesh: sk.Mesh, shape: tuple[int, int], placements: tuple[Any,
     return 8 * math.prod(-(-length // n) for length, n in zip(shape, ways))
 
 
-def _memory(mesh: sk.Mesh, field: str, address: str) -> np.ndarray:
+def memory(mesh: sk.Mesh, field: str, address: str) -> np.ndarray:
     """One of the kernel's figures for each worker, whose high-water mark then starts again.
 
     They come by datagram, and any that is lost is NaN. As a result, they could not be replayed.
@@ -148,6 +152,43 @@ def too_big(mesh: sk.Mesh, found: Found, seed: int) -> None:
     except sk.PlanError:
         wide = None
     found["got"] = digest({"": x + 1})
+
+
+def cancel(mesh: sk.Mesh, found: Found, seed: int) -> None:
+    """Work of about a minute is abandoned from another thread, and the mesh is used again."""
+
+    def slowly(row: np.ndarray) -> np.ndarray:
+        for _ in range(1200):
+            time.sleep(0.05)
+            sum(range(100_000))
+        return row
+
+    def keep_cancelling() -> None:
+        while not has_left.wait(0.3 + seed % 7 / 10):  # the first may come before the wait
+            cancels.append(time.monotonic())
+            mesh.cancel()
+
+    x, has_left, cancels = pattern(sk, seed, (200, 150)) * 3, threading.Event(), []
+    split = (sk.Shard(0),) * mesh.ndim
+    if seed % 2:
+        rows = sk.ones((mesh.size, 4), placements=split)
+        work = sk.apply_gufunc(slowly, "(i)->(i)", rows, output_dtypes=float)
+    else:
+        work = sk.sum(sk.sin(sk.arange(4e9 * mesh.size, placements=split)))
+    canceller = threading.Thread(target=keep_cancelling)
+    try:
+        canceller.start()
+        with contextlib.suppress(CancelledError):
+            work.to_numpy()
+    finally:
+        has_left.set()
+        del work
+        if canceller.is_alive():
+            canceller.join()
+    found["got"] = digest({"": x + 1})
+    found["want"] = digest({"": pattern(np, seed, (200, 150)) * 3 + 1})
+    if cancels:
+        found["cancelled_in"] = time.monotonic() - cancels[0]
 
 
 def contents(xp: Any, name: str, token: int, scale: int) -> dict[str, Any]:

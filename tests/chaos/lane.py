@@ -4,10 +4,11 @@ import contextlib
 import io
 import itertools
 import json
+import math
 import random
 import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,7 +19,7 @@ from skerry.tools import cli
 from tests.chaos import files, harms
 from tests.chaos.checker import PATIENCE, PROMISE, History
 from tests.chaos.record import Event, Writer
-from tests.chaos.worlds import Bucket, Cluster, Slurm, World
+from tests.chaos.worlds import Bucket, Cluster, Slurm, Spilling, World, until
 from tests.support.processes import is_alive
 
 KINDS = {
@@ -29,6 +30,7 @@ KINDS = {
     "cluster-mpi": (Cluster, "mpi"),
     "slurm": (Slurm, "tcp"),
     "files": (World, "tcp"),  # most jobs write files, and each fault waits for one
+    "spill": (Spilling, "tcp"),  # arrays pass the memory limit, and the spill disk is harmed
 }
 _PASSING = "pins", "leases", "retired"  # folders of a disk that are empty when nobody uses it
 _DRIVERS = {
@@ -46,6 +48,7 @@ class Plan(NamedTuple):
     only: tuple[str, ...] = ()  # these harms in this order, instead of the deck
     overlap: float = 0.0  # the odds that a second fault falls on top of one
     drivers: int = 2
+    minutes: float = math.inf  # after which it stops short of `faults`
 
 
 class Blow(NamedTuple):
@@ -68,22 +71,22 @@ class Lane:
             mesh |= {"deadline": plan.deadline} if plan.deadline else {}
             words = ["--writes=100"] * (plan.kind == "files")
             world.add_driver(name, mesh, f"--seed={plan.seed}", *words)
-        going = self.await_loads(0)
+        going, end = self.await_loads(0), time.monotonic() + 60 * plan.minutes
         for number, harm in enumerate(self.deal()):
-            if not going or self.faults_so_far() >= plan.faults:
+            if not going or self.faults_so_far() >= plan.faults or time.monotonic() > end:
                 break
             if number % 6 == 0:
                 for disk in world.disks:
                     disk.remember()
             going = self.strike(harm)
         if going:
-            self.verify()
+            self.write("verified", **verify(world.store_words))
         if going and world.disks and not plan.only:
             self.strike(harms.lose_two_disks, beyond=True)
         for driver in world.drivers.values():
             driver.terminate()
-        _until(lambda: all(x.poll() is not None for x in world.drivers.values()), PATIENCE)
-        _until(lambda: not self.leftovers(), PATIENCE, pause=1)  # for killed drivers' clean-ups
+        until(lambda: all(x.poll() is not None for x in world.drivers.values()), PATIENCE)
+        until(lambda: not self.leftovers(), PATIENCE, pause=1)  # for killed drivers' clean-ups
         self.write("swept", left=self.leftovers())
         self.look_at_targets()
         exits = {name: x.poll() for name, x in world.drivers.items()}
@@ -95,16 +98,10 @@ class Lane:
         history = History(self.world.reader.events())
         seen = {event["seed"] for event in history.events if event["kind"] == "file"}
         for call in history.of("write_file"):
-            if not call.succeeded or call.begin["seed"] not in seen:
-                write = files.Write(*(call.begin[key] for key in files.Write._fields))
-                self.write("file", **write.look())
-
-    def verify(self) -> None:
-        """Drivers load only some names. Every one must be whole, before two disks are lost."""
-        began = time.time()
-        repair(self.world.store_words)
-        rows = [row for row in _rows("verify", self.world.store_words) if row[3] == "ok"]
-        self.write("verified", began=began, whole=[row[0] for row in rows if not _is_old(row)])
+            has_failed = not call.succeeded or call.end.get("saw_damage")
+            if has_failed or call.begin["seed"] not in seen:
+                for look in files.Write(*map(call.begin.get, files.Write._fields)).looks():
+                    self.write("file", **look)
 
     def leftovers(self) -> list[str]:
         """With no driver left, a repaired store holds one version of each name, and no more."""
@@ -125,10 +122,15 @@ class Lane:
     def deal(self) -> Iterator[harms.Harm]:
         while self.plan.only:
             yield from (getattr(harms, name) for name in self.plan.only)
-        disks = self.world.disks
-        usual = harms.ANYWHERE + (harms.ON_OWN_DISKS if disks else harms.ON_A_BUCKET)
-        usual += harms.ON_A_CLUSTER * self.world.is_cluster
-        deck = usual + [harms.stick_disk] * any(disk.can_freeze for disk in disks)  # once: slow
+        world, can_freeze = self.world, any(disk.can_freeze for disk in self.world.disks)
+        usual = harms.ANYWHERE + (harms.ON_OWN_DISKS if world.disks else harms.ON_A_BUCKET)
+        usual += harms.ON_A_CLUSTER * world.is_cluster + [harms.slow_disk] * can_freeze
+        usual += [harms.cut_link_for_a_while] * (KINDS[self.plan.kind][1] == "tcp")
+        if isinstance(world, Slurm) and world.has_users:
+            usual += harms.ON_SLURM
+        if isinstance(world, Spilling):
+            usual = harms.ANYWHERE + harms.ON_SPILL + harms.ON_A_SPILL_THAT_FREEZES * can_freeze
+        deck = usual + [harms.stick_disk] * can_freeze  # once: slow
         while True:
             yield from self.rng.sample(deck, len(deck))
             deck = usual
@@ -144,12 +146,14 @@ class Lane:
                 blows.append(self.blow(rng.choice(harms.ON_TOP), undo))
             struck, effects = time.time(), [blow.effect for blow in blows]
             for blow in blows:
-                self.await_ending(blow, {p for effect in effects for p in effect.asleep})
+                self.await_ending(blow, asleep)
             loaded = not all(effect.loadable for effect in effects) or self.await_loads(struck)
             time.sleep(max(0.0, blows[0].began + effects[0].seconds - time.time()))
         if beyond:
             return False
         self.write("undone")
+        if effects[0].afresh and not self.start_afresh(*effects[0].troubled):
+            return False
         if effects[0].repair:
             world.wait_until_whole()
             if not repair(world.store_words):
@@ -160,13 +164,19 @@ class Lane:
             self.write("settled", fault=blow.number)
         return loaded
 
+    def start_afresh(self, driver: str) -> bool:
+        (request := self.world.folder / f"afresh-{driver}").touch()
+        if not (done := until(lambda: not request.exists(), PATIENCE)):
+            self.write("stuck", waiting_for=f"{driver} to read its arrays and close its mesh")
+        return done
+
     def blow(self, harm: harms.Harm, undo: contextlib.ExitStack, beyond: bool = False) -> Blow:
         world, rng, number = self.world, self.rng, next(self.numbers)
         machine, driver = rng.randrange(world.machines), rng.choice(list(world.drivers))
         time.sleep(rng.uniform(0, 0.3))
-        _until(lambda: self.last(driver)["kind"] == "begin", 2)  # so that it lands in a job
+        until(lambda: world.last(driver)["kind"] == "begin", 2)  # so that it lands in a job
         if self.plan.kind == "files":
-            _until(lambda: self.last(driver).get("job") == "write_file", 5, pause=0.02)
+            until(lambda: world.last(driver).get("job") == "write_file", 5, pause=0.02)
             time.sleep(rng.uniform(0, 0.1))
         workers = {name: world.workers(name) for name in world.drivers}
         began, target = time.time(), harms.Target(world, machine, driver, self.deadline, rng)
@@ -174,22 +184,22 @@ class Lane:
         self.write("fault", fault=number, **facts)
         effect = undo.enter_context(contextlib.contextmanager(harm)(target))
         self.write("struck", fault=number, **effect.for_the_record())
+        began = effect.since or began
         return Blow(number, began, effect, {p for name in effect.doomed for p in workers[name]})
 
     def await_ending(self, blow: Blow, asleep: set[psutil.Process]) -> None:
         def left() -> list[int]:
-            return [p.pid for p in blow.workers - asleep if p.is_running() and is_alive(p.pid)]
+            return sorted(
+                p.pid for p in blow.workers - asleep if p.is_running() and is_alive(p.pid)
+            )
 
         if blow.workers - asleep:
-            _until(lambda: not left(), PROMISE + 1)
+            until(lambda: not left(), PROMISE + 1)
             self.write("workers_ended", fault=blow.number, left=left())
 
     @property
     def deadline(self) -> float:
         return self.plan.deadline or 15.0
-
-    def last(self, driver: str) -> Event:
-        return next(e for e in reversed(self.world.reader.events()) if e.get("driver") == driver)
 
     def await_loads(self, since: float) -> bool:
         """Until every driver has begun and finished a load."""
@@ -203,7 +213,7 @@ class Lane:
                     done |= set() if event.get("is_partial") else {event["driver"]}
             return len(done) == len(self.world.drivers)
 
-        if not (done := _until(loaded, PATIENCE)):
+        if not (done := until(loaded, PATIENCE)):
             self.write("stuck", waiting_for="every driver to load a saved array")
         return done
 
@@ -218,7 +228,15 @@ def repair(store: Sequence[str]) -> bool:
             print(said.getvalue(), flush=True)
         return not status
 
-    return _until(attempt, PATIENCE, pause=1)
+    return until(attempt, PATIENCE, pause=1)
+
+
+def verify(store: Sequence[str]) -> Event:
+    """Drivers load only some names. Every one must be whole, before two disks are lost."""
+    began = time.time()
+    repair(store)
+    rows = [row for row in _rows("verify", store) if row[3] == "ok"]
+    return {"began": began, "whole": [row[0] for row in rows if not _is_old(row)]}
 
 
 def _rows(action: str, store: Sequence[str]) -> list[list[str]]:
@@ -231,13 +249,6 @@ def _rows(action: str, store: Sequence[str]) -> list[list[str]]:
 
 def _is_old(row: list[str]) -> bool:
     return row[-1].startswith("old version")
-
-
-def _until(condition: Callable[[], bool], seconds: float, pause: float = 0.1) -> bool:
-    give_up = time.monotonic() + seconds
-    while not (met := condition()) and time.monotonic() < give_up:
-        time.sleep(pause)
-    return met
 
 
 if __name__ == "__main__":

@@ -8,6 +8,10 @@ MiB = 2**20
 _BITS = {"same_as": "the job", "got": "aa", "error": 1e-15, "tolerance": 1e-10}
 _MEMORY = {"added": 10 * MiB, "source": 100 * MiB, "shard": 100 * MiB, "kept": False}
 _REFUSAL = {"needed": 29 * MiB, "limit": 4 * MiB, "program": "b = xp.fft.fft(a)"}
+_FOILED = {"worked": False, "is_allowed": False}
+_UNSPILLED = {"raised": "StoreError", "message": "1 MiB could not be spilled to /scratch"}
+_NO_ROOM = {"raised": "PlanError", "message": "spill to a disk with more than 0 B for each"}
+_FUTILE = {"raised": "MeshError", "message": "so the next would get no further"}
 
 
 def call(job, began, ended, arguments=(), driver="a", **found):
@@ -22,6 +26,20 @@ def write(way, time, holds, damage=None, **found):
     )
     look = {"kind": "file", "time": time + 0.2, "seed": time, "has_whole_draft": False}
     return [*begun, look | {"holds": holds}]
+
+
+def blow(number, harm, time, **effect):
+    """A fault that lasts 20 s, and may fail no mesh but those that it dooms."""
+    stamp = {"time": time, "fault": number}
+    return [
+        stamp | {"kind": "fault", "harm": harm, "target": "b", "beyond": False},
+        stamp | {"kind": "settled", "time": time + 20},
+        stamp | {"kind": "struck", "confined": True, "readable": True} | effect,
+    ]
+
+
+def told(kind, time, **facts):
+    return {"kind": kind, "time": time, "driver": "b"} | facts
 
 
 def sound():
@@ -54,6 +72,22 @@ def sound():
         "overwrite, damaged": write("overwrite", 73, ["old"], "short", saw_damage=True),
         "new, failed": write("new", 53.5, None, raised="MeshError"),
         "new, interrupted": write("new", 74, ["right"], raised="KeyboardInterrupt"),
+        "append, damaged": write("xarray append", 75, ["old"], "short", saw_damage=True),
+        "netcdf, damaged": write("netcdf w", 76, ["old"], "short", saw_damage=True),
+        "w, damaged": write("xarray w", 77, None, "short", saw_damage=True),
+        "spilling": call("within_limit", 78, 79, growth={"added": 68 * MiB, "limit": 4 * MiB}),
+        "cancel": call("cancel", 82, 93, cancelled_in=9.9),
+        "cancelled": call("step", 94, 95, driver="b", raised="CancelledError"),
+        "handler": [told("handler", 94.5, did="cancel")],
+        "handler reads": [told("handler", 94.2, did="read", got=1, want=1)],
+        "attack": [{"kind": "attempt", "time": 96, "what": "load"} | _FOILED],
+        "link": blow(5, "cut_link_for_a_while", 100, troubled=["b"]),
+        "waiting": [*call("step", 101, 119, driver="b"), told("noticed", 117, waits=True)],
+        "full spill": blow(6, "fill_spill", 130, troubled=["b"]),
+        "spoilt": call("load", 131, 132, name, driver="b", **_UNSPILLED),
+        "no room": call("step", 133, 134, driver="b", **_NO_ROOM),
+        "time limit": blow(7, "time_out", 160, doomed=["b"], since=175),
+        "out of time": call("step", 174, 176, driver="b", **_FUTILE),
         "verified": [{"kind": "verified", "time": 66, "began": 65, "whole": ["x"]}],
         "close": call("close", 67, 68, left=[]),
         "swept": [{"kind": "swept", "time": 499, "left": []}],
@@ -111,6 +145,23 @@ PLANTS = [
     ("written", "overwrite, damaged", {"holds": ["old", "right"]}),
     ("written", "new, failed", {"holds": ["right"]}),
     ("written", "new, interrupted", {"holds": ["right", "wrong"]}),
+    ("written", "append, damaged", {"holds": None}),
+    ("written", "append, damaged", {"holds": ["right", "wrong"]}),
+    ("written", "netcdf, damaged", {"holds": None}),
+    ("written", "netcdf, damaged", {"holds": ["old", "right"]}),
+    ("written", "w, damaged", {"holds": ["right", "wrong"]}),
+    ("bounded", "spilling", {"growth": {"added": 69 * MiB, "limit": 4 * MiB}}),
+    ("cancels", "cancel", {"cancelled_in": 10.1}),
+    ("no_false_alarm", "handler", {"did": "refuse"}),
+    ("right", "handler reads", {"got": 2}),
+    ("private", "attack", {"worked": True}),
+    ("private", "attack", {"is_allowed": True}),
+    ("keeps_its_workers", "waiting", {"waits": False}),
+    ("no_false_alarm", "link", {"troubled": ["a"]}),
+    ("saved", "spoilt", {"message": "no sound copy"}),
+    ("no_false_alarm", "no room", {"message": "use more workers"}),
+    ("no_false_alarm", "no room", {"time": 134, "raised": "KeyError"}),
+    ("recovers", "out of time", {"message": "it ran out of time"}),
     ("leaves_nothing", "close", {"left": ["a pin"]}),
     ("leaves_nothing", "swept", {"left": ["a checkpoint"]}),
     ("complete", "swept", {"kind": "nothing"}),
@@ -129,6 +180,15 @@ def test_a_planted_violation_is_caught(promise, part, change):
     assert broken(parts) == {promise}
 
 
+def test_a_spill_disk_excuses_only_its_own_drivers_errors():
+    parts = sound()
+    parts["full spill"][-1]["troubled"] = ["a"]
+    assert broken(parts) == {"saved", "no_false_alarm"}
+    parts = sound()
+    parts["no room"].append(told("noticed", 133.5))
+    assert broken(parts) == {"no_false_alarm"}, "it costs a result, and not the mesh"
+
+
 def test_a_write_from_a_damaged_source_may_not_return():
     assert broken(sound() | {"write": write("new", 70, ["right"], "flipped")}) == {"written"}
 
@@ -144,6 +204,7 @@ def test_a_campaign_must_reach_every_sort_of_job():
     assert unreached("local", ["hold"]) == ["this never succeeded: hold"]
     refused = write("xarray new", 80, None, raised="StoreError")
     assert unreached("local", jobs, refused) == ["this never succeeded: write_file xarray new"]
+    assert unreached("spill", jobs) == ["this never succeeded: churn"]
 
 
 def test_one_drivers_mishap_does_not_excuse_anothers_failure():

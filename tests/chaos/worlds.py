@@ -9,18 +9,19 @@ import shutil
 import socket
 import subprocess
 import sys
+import time
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
 import psutil
 
 from skerry.io.store.standalone import PORT
-from tests.chaos.record import Reader
-from tests.support import network, slurm
+from tests.chaos.record import Event, Reader
+from tests.support import lab, network, slurm
 from tests.support.clusters import family, has, wait_for
 from tests.support.processes import is_alive
 
-_DISK_SIZE = "160M"
 _CLI = sys.executable, "-m", "skerry"
 _ROOM = "--cores=6", "--memory=12GiB"  # so that three machines can hold every mesh
 _S3_PORT = 5000
@@ -43,18 +44,18 @@ server.serve_forever()
 class Disk:
     """A small file system of its own. The machine reaches it by a link, which can be moved."""
 
-    def __init__(self, mount: Path, link: Path) -> None:
+    def __init__(self, mount: Path, link: Path, size: str) -> None:
         self.mount, self.link, self._numbers = mount, link, itertools.count()
         mount.mkdir(parents=True)
         image = mount.with_suffix(".image")
-        make = f"truncate -s {_DISK_SIZE} {image} && mkfs.ext4 -qm0 -i 8192 {image}"
+        make = f"truncate -s {size} {image} && mkfs.ext4 -qm0 -i 8192 {image}"
         done = subprocess.run(
             f"{make} && mount -o loop,discard {image} {mount}", shell=True, capture_output=True
         )
         image.unlink(missing_ok=True)
         self.can_freeze = not done.returncode  # only root may mount an image
         if done.returncode:
-            subprocess.run(["mount", "-t", "tmpfs", f"-osize={_DISK_SIZE}", "x", mount], check=True)
+            subprocess.run(["mount", "-t", "tmpfs", f"-osize={size}", "x", mount], check=True)
         self.old: Path | None = None
         self.become(self.blank())
 
@@ -82,12 +83,14 @@ class World:
     machines = 3
     shapes = (2, 2), (2, 3), (3, 1)
     is_cluster = False
+    disk_size = "160M"
 
     def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
         self.folder, self.reader = folder, Reader(folder)
         (store := folder / "store").mkdir()
         self.disks = [
-            Disk(folder / "disks" / str(k), store / f"machine-{k}") for k in range(self.machines)
+            Disk(folder / "disks" / str(k), store / f"machine-{k}", self.disk_size)
+            for k in range(self.machines)
         ]
         self.mesh: dict[str, Any] = {"machines": self.machines, "store": str(store)}
         self.store_words = [str(store)]
@@ -117,6 +120,9 @@ class World:
                     found.append(psutil.Process(pid))
         return found
 
+    def last(self, driver: str) -> Event:
+        return next(e for e in reversed(self.reader.events()) if e.get("driver") == driver)
+
     def processes(self, machine: int) -> list[psutil.Process]:
         found = {worker for name in self.drivers for worker in self.workers(name, machine)}
         for worker in list(found):
@@ -141,6 +147,25 @@ class World:
         network.ip("".join(rules))
         return list(ports)
 
+    def inside(self, machine: int) -> Sequence[str]:
+        """The words that run a command in a machine's network."""
+        return ()
+
+    def cut_workers(self, driver: str, first: int, second: int) -> list[Any]:
+        """Drop what one mesh's workers send from one machine to another, and nothing else."""
+
+        def links(machine: int) -> set[tuple[str, ...]]:
+            words = *self.inside(machine), "ss", "-Htnp", "state", "established"
+            lines = subprocess.check_output(words, text=True).splitlines()
+            marks = [f"pid={worker.pid}," for worker in self.workers(driver, machine)]
+            return {tuple(x.split()[2:4]) for x in lines if any(mark in x for mark in marks)}
+
+        shared = links(first) & {link[::-1] for link in links(second)}
+        ports = [[end.rpartition(":")[2] for end in link] for link in shared]
+        for near, far in ports:
+            network.drop(f"sport {near} dport {far}", self.inside(first))
+        return ports
+
     def heal(self) -> None:
         network.heal()
 
@@ -153,6 +178,20 @@ class World:
 
     def wait_until_whole(self) -> None:
         pass
+
+
+class Spilling(World):
+    """The same, with large arrays. The driver with least memory has a disk of its own for them."""
+
+    disk_size = "2G"
+
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+        super().__init__(folder, stack)
+        self.spill = Disk(folder / "disks" / "spill", folder / "scratch", "6G")
+
+    def add_driver(self, name: str, mesh: dict[str, Any], *words: str) -> None:
+        more = {"spill": str(self.spill.link)} if name == "spill" else {"memory_limit": 48 * 2**20}
+        super().add_driver(name, mesh | more, "--large", *words)
 
 
 class Bucket(World):
@@ -198,6 +237,12 @@ class Cluster(World):
     def start(self, machine: int) -> None:
         words = f"--head={self._heads}", f"--data={self.disks[machine].link}", f"--name={machine}"
         self._nodes[machine] = self._on(machine, *_CLI, "node", *words, *_ROOM)
+
+    def inside(self, machine: int) -> Sequence[str]:
+        return self._hosts[machine][1]
+
+    def address(self, machine: int) -> str:
+        return self._hosts[machine][0]
 
     def _on(self, machine: int, *command: str) -> subprocess.Popen[bytes]:
         named = "unshare", "-u", "sh", "-c", f'hostname machine-{machine}; exec "$@"', "sh"
@@ -247,6 +292,12 @@ class Slurm(Cluster):
     daemons = "slurmd -D", "slurmstepd", "store serve"
     _AGAIN = "sh", "-c", 'while :; do eval "$COMMAND"; sleep 1; done'
 
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+        self.has_users = Path("/proc/self/uid_map").read_text().split()[2] != "1"
+        if self.has_users:
+            lab.share_python(folder.parent)
+        super().__init__(folder, stack)
+
     def _configure(self) -> None:
         (folder := self.folder / "slurm").mkdir()
         os.environ["SLURM_CONF"] = str(folder / "slurm.conf")
@@ -274,6 +325,7 @@ class Slurm(Cluster):
 
     def start_driver(self, name: str) -> None:
         guest = os.environ | {"SKERRY_STORE_CREDENTIALS": str(self._guest)}
+        guest |= {"SBATCH_TIMELIMIT": "1"} if name == "recover" else {}  # so it moves on often
         self.drivers[name] = subprocess.Popen([*self._commands[name], "--near=10.9.0.1"], env=guest)
 
     def start(self, machine: int) -> None:
@@ -306,6 +358,13 @@ class Slurm(Cluster):
             return False
 
         slurm.until(is_whole, 120)
+
+
+def until(condition: Callable[[], object], seconds: float, pause: float = 0.1) -> bool:
+    give_up = time.monotonic() + seconds
+    while not (met := condition()) and time.monotonic() < give_up:
+        time.sleep(pause)
+    return bool(met)
 
 
 def runs(process: psutil.Process, text: str) -> bool:

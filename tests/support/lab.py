@@ -61,12 +61,14 @@ def prepare():
     os.umask(0o022)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     subprocess.run(["mount", "-t", "tmpfs", "none", "/dev/shm"], check=True)
-    _share_python()
+    share_python()
 
 
-def _share_python():
+def share_python(*more):
     """Python and the library may lie in a private home. Here, it appears to hold only those."""
-    needed = {Path(x).resolve() for x in (sys.base_prefix, sys.prefix, _ROOT, sk.__path__[0])}
+    needed = {
+        Path(x).resolve() for x in (sys.base_prefix, sys.prefix, _ROOT, sk.__path__[0], *more)
+    }
     handles = {path: os.open(path, os.O_PATH) for path in sorted(needed)}
     for path, handle in handles.items():
         closed = [x for x in reversed(path.parents) if x.exists() and not x.stat().st_mode & 0o1]

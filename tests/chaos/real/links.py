@@ -41,7 +41,7 @@ def cut(ports: str, seconds: float) -> None:
     time.sleep(seconds)
 
 
-def damage(address: str, seconds: float) -> None:
+def damage(address: str, seconds: float, count: int) -> None:
     # A link that is made meanwhile must not take the address of some other interface.
     (source,) = addresses_facing([address])
     wire, give_up = divert(f"to {address}", source=f"src {source}"), time.monotonic() + seconds
@@ -55,8 +55,10 @@ def damage(address: str, seconds: float) -> None:
         if len(p) > _LARGE and p[i : i + 2] != p[i + 2 : i + 4]:
             onward.sendto(p[:i] + p[i + 2 : i + 4] + p[i : i + 2] + p[i + 4 :], (address, 0))
             print(json.dumps({"time": time.time(), "event": "damaged", "bytes": len(p)}))
-            return
-        onward.sendto(p, (address, 0))
+            if not (count := count - 1):
+                return
+        else:
+            onward.sendto(p, (address, 0))
 
 
 if __name__ == "__main__":
@@ -64,8 +66,12 @@ if __name__ == "__main__":
     parser.add_argument("harm", choices=("cut", "damage"))
     parser.add_argument("target", help="FIRST-LAST of the ports to cut, or an address")
     parser.add_argument("--seconds", type=float, default=30)
+    parser.add_argument("--count", type=int, default=1, help="of the packets to damage")
     options = parser.parse_args()
     try:
-        (cut if options.harm == "cut" else damage)(options.target, options.seconds)
+        if options.harm == "cut":
+            cut(options.target, options.seconds)
+        else:
+            damage(options.target, options.seconds, options.count)
     finally:
         ip("rule flush table 11")

@@ -33,7 +33,7 @@ class Evidence:
         return [e for e in self.events if e["kind"] == kind and facts.items() <= e.items()]
 
     def record(self) -> list[Event]:
-        events = [*self.history.events, *self.of("stuck")]
+        events = [*self.history.events, *self.of("stuck"), *self.of("verified")]
         for fault in self.of("fault"):
             events += self.account_of(fault)
         exits = {name: int(not self.of("finished", driver=name)) for name in self.drivers}
