@@ -244,8 +244,6 @@ def _may_hold(call: Call) -> list[list[str] | None]:
         return [["right"]]
     if call.begin["way"] == "xarray r+":
         return [["old"], ["old", "right"], ["right"]]
-    if call.begin["way"] == "xarray w":  # docs/data.md admits that xarray deletes the old one first
-        return [["old"], None]
     return [None if "new" in call.begin["way"] else ["old"]]
 
 
@@ -314,9 +312,17 @@ def excuse(history: History, call: Call) -> str | None:
         return "a full or damaged spill disk"
     if raised == "MeshError" and "time_out" in harms and "would get no further" in message:
         return "a job that ran out of time with nothing checkpointed"
-    if raised == "MeshError" and "source has gone" in message and ".changing/" in message:
-        return "a recovery that needed a source which had changed"
+    if raised == "MeshError" and "source has gone" in message:
+        struck = _struck_before(history, call) if call.begin["job"] == "recover" else call
+        if f"target-{struck.begin.get('seed')}.changing/" in message:
+            return "a recovery in the middle of a write whose source had changed"
     return None
+
+
+def _struck_before(history: History, recovery: Call) -> Call:
+    """The call whose failure a `recover` follows."""
+    own = (x for x in history.calls if _by(x) == _by(recovery) and x.span[0] < recovery.span[0])
+    return [x for x in own if x.begin["job"] != "read_failed"][-1]
 
 
 def _is_beyond_any_schedule(refusal: Event) -> bool:
@@ -492,9 +498,6 @@ def _summary_of_writes(histories: Sequence[History]) -> Iterator[str]:
         if all(_was_cut_at_its_end(call, x) for x in looks)
     )
     yield f"writes that were cut short when already whole: {late}"
-    emptied = [looks for call, looks in writes if call.begin["way"] == "xarray w"]
-    lost = sum(any(look["holds"] is None for look in looks) for looks in emptied)
-    yield f'failed writes with mode="w" that left no old store: {lost}'
     changed = [call for call, _ in writes if call.begin.get("change") and call.succeeded]
     seen = sum("saw_damage" in call.end for call in changed)
     yield f"sources that changed during a write: {len(changed)}, and were refused: {seen}"

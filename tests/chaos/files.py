@@ -25,6 +25,7 @@ WAYS += "netcdf new", "netcdf w", "netcdf a"
 _SHAPE, _DIMS = (72, 110, 130), ("time", "y", "x")
 _CHUNKS = (3, 110, 130), (12, 40, 130), (72, 20, 30)  # maps, blocks and time series
 _BEFORE = 30  # maps that are there before an append. That ends within most chunks
+_MARK = "changed"  # a file in a source that has been changed
 _OLD = -(2**62)  # no analysis gives this, and it is not the fill value
 _ANALYSES = (
     lambda xp, x: x * 3,
@@ -130,10 +131,13 @@ class Write(NamedTuple):
         rng = random.Random(self.seed)
         chunk, other = rng.sample(sorted(self.source.glob("sst/c/*/*/*")), 2)
 
-        def rewrite() -> None:
-            chunk.write_bytes(other.read_bytes())
+        def harm() -> None:
+            (self.source / _MARK).touch()
+            if self.change == "rewritten":
+                chunk.write_bytes(other.read_bytes())
+            else:
+                chunk.unlink()
 
-        harm = rewrite if self.change == "rewritten" else chunk.unlink
         (timer := threading.Timer(rng.uniform(0, 0.15), harm)).start()
         try:
             yield
@@ -143,6 +147,7 @@ class Write(NamedTuple):
     def looks(self) -> Iterator[dict[str, Any]]:
         """`holds` says which kinds of element the target has, and is None if it does not open."""
         drafts = [path.parent for path in self.target.glob("sst/.skerry-draft-*/zarr.json")]
+        drafts += self.target.glob(".skerry-draft-*/sst")
         has_whole_draft = any(self._holds(_open(path)) == ["right"] for path in drafts)
         look = {"seed": self.seed, "has_whole_draft": has_whole_draft}
         if "netcdf" in self.way:
@@ -201,7 +206,8 @@ def write_file(mesh: sk.Mesh, found: dict[str, Any], **arguments: Any) -> None:
     try:
         write.run()
     except sk.StoreError as error:
-        if not ((write.damage or write.change) and write.source.name in str(error)):
+        is_harmed = write.damage or (write.source / _MARK).exists()
+        if not (is_harmed and write.source.name in str(error)):
             raise
         found["saw_damage"] = True
 

@@ -145,6 +145,7 @@ class Lane:
                 time.sleep(rng.choice([0, 1, self.deadline + 3]) * rng.uniform(0.7, 1))
                 blows.append(self.blow(rng.choice(harms.ON_TOP), undo))
             struck, effects = time.time(), [blow.effect for blow in blows]
+            asleep = {p for effect in effects for p in effect.asleep}
             for blow in blows:
                 self.await_ending(blow, asleep)
             loaded = not all(effect.loadable for effect in effects) or self.await_loads(struck)

@@ -74,7 +74,7 @@ def sound():
         "new, interrupted": write("new", 74, ["right"], raised="KeyboardInterrupt"),
         "append, damaged": write("xarray append", 75, ["old"], "short", saw_damage=True),
         "netcdf, damaged": write("netcdf w", 76, ["old"], "short", saw_damage=True),
-        "w, damaged": write("xarray w", 77, None, "short", saw_damage=True),
+        "w, damaged": write("xarray w", 77, ["old"], "short", saw_damage=True),
         "spilling": call("within_limit", 78, 79, growth={"added": 68 * MiB, "limit": 4 * MiB}),
         "cancel": call("cancel", 82, 93, cancelled_in=9.9),
         "cancelled": call("step", 94, 95, driver="b", raised="CancelledError"),
@@ -149,7 +149,7 @@ PLANTS = [
     ("written", "append, damaged", {"holds": ["right", "wrong"]}),
     ("written", "netcdf, damaged", {"holds": None}),
     ("written", "netcdf, damaged", {"holds": ["old", "right"]}),
-    ("written", "w, damaged", {"holds": ["right", "wrong"]}),
+    ("written", "w, damaged", {"holds": None}),
     ("bounded", "spilling", {"growth": {"added": 69 * MiB, "limit": 4 * MiB}}),
     ("cancels", "cancel", {"cancelled_in": 10.1}),
     ("no_false_alarm", "handler", {"did": "refuse"}),
@@ -187,6 +187,16 @@ def test_a_spill_disk_excuses_only_its_own_drivers_errors():
     parts = sound()
     parts["no room"].append(told("noticed", 133.5))
     assert broken(parts) == {"no_false_alarm"}, "it costs a result, and not the mesh"
+
+
+def test_a_source_that_changed_excuses_only_the_recovery_of_its_own_write():
+    parts, message = sound(), "a source has gone: files/target-7.changing/sst"
+    parts["recover"][1] |= {"raised": "MeshError", "message": message}
+    assert broken(parts) == {"recovers"}
+    parts["failure"][0] |= {"seed": 7}
+    assert not broken(parts)
+    parts["unharmed"][1] |= {"raised": "MeshError", "message": message}
+    assert broken(parts) == {"recovers"}
 
 
 def test_a_write_from_a_damaged_source_may_not_return():
