@@ -7,7 +7,7 @@ import operator
 import re
 import sys
 import warnings
-from collections.abc import ItemsView, Iterator, KeysView, ValuesView
+from collections.abc import Hashable, ItemsView, Iterator, KeysView, Sequence, ValuesView
 from types import FrameType, ModuleType
 from typing import TYPE_CHECKING, Any, NoReturn
 
@@ -15,14 +15,16 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api import copies, forms
-from skerry.api.calls import operation, value_of
+from skerry.api.calls import operands_of, operation, value_of
 from skerry.api.chunks import chunks_of
 from skerry.api.handle import Handle
 from skerry.api.wrappers import PLAIN
+from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
 from skerry.layout import Placement
+from skerry.plan.operation import Rule
 from skerry.units import MiB, format_bytes
 
 if TYPE_CHECKING:
@@ -293,6 +295,22 @@ else:
 def as_array(x: Any) -> Array:
     """An operand as one of our arrays. Only inside an @operation."""
     return x if isinstance(x, Array) else Array(value_of(x))
+
+
+def by_rule(rule: Rule, operands: Sequence[Any], *params: Hashable, arguments: Any = ()) -> Array:
+    """The only result of a rule; see `operations.apply`. Only inside an @operation."""
+    values = [value_of(x) for x in operands]
+    return Array(operations.apply(rule, values, *params, arguments=arguments)[0])
+
+
+def by_element(function: Any, *operands: Any) -> Array:
+    """An elementwise function of arrays and scalars. Only inside an @operation."""
+    return Array(operations.elementwise(function, operands_of(operands)))
+
+
+def read_number(x: Any) -> Any:
+    """An argument that the driver must know, which is waited for if it is on the mesh."""
+    return x.to_numpy()[()] if isinstance(x, Array) else x
 
 
 def caller() -> FrameType:

@@ -13,9 +13,9 @@ from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
-from numpy.typing import DTypeLike
 
-from skerry.api.array import Array
+from skerry.api.arguments import DType
+from skerry.api.array import Array, by_rule
 from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.calls import operation, publish
 from skerry.api.chunks import bounds, labels_of
@@ -25,10 +25,10 @@ from skerry.api.functions.padding import pad
 from skerry.api.functions.taking import take
 from skerry.api.wrappers import passing_on
 from skerry.driver import operations
+from skerry.ops.blockwise import Results
 from skerry.ops.captured import Captured, Casting, Guarded
 from skerry.ops.per_block import Result, Trimmed
 from skerry.ops.windows import Overlapped, stencil
-from skerry.plan.kernel import ShapeDtype
 
 Function = Callable[..., Any]
 # Dask's and SciPy's names, and `pad`'s. Their "reflect" repeats the edge, and `pad`'s does not.
@@ -94,17 +94,14 @@ def has_chunks(arrays: Sequence[Array], cores: Sequence[int]) -> bool:
 
 
 def _as_asked(
-    function: Guarded, arrays: Sequence[Array], cores: tuple[int, ...], wanted: Any
+    function: Guarded, arrays: Sequence[Array], cores: tuple[int, ...], wanted: Results
 ) -> list[Array]:
     run = by_chunks if has_chunks(arrays, cores) else applying.batched
     return run(function, arrays, cores, wanted)
 
 
 def by_chunks(
-    function: Guarded,
-    arrays: Sequence[Array],
-    cores: tuple[int, ...],
-    wanted: tuple[ShapeDtype, ...],
+    function: Guarded, arrays: Sequence[Array], cores: tuple[int, ...], wanted: Results
 ) -> list[Array]:
     """Call the function once for each chunk of the batch, with the core dimensions whole."""
     batch = np.broadcast_shapes(*(x.shape[: x.ndim - core] for x, core in zip(arrays, cores)))
@@ -131,7 +128,7 @@ def map_overlap(
     *arrays: Array,
     depth: Any,
     boundary: Any = None,
-    dtype: DTypeLike | None = None,
+    dtype: DType = None,
     **kwargs: Any,
 ) -> Array:
     """Apply a stencil or a filter: a function that keeps its operands' shape, and whose result at
@@ -177,8 +174,7 @@ def map_overlap(
     guarded = Guarded(captured, (dtype,), casting)
     if is_chunked:
         return _overlapping_chunks(guarded, operands, grid, depths, ends)
-    values, params = [x._get() for x in operands], (Overlapped(depths, ends), dtype)
-    return Array(operations.apply(stencil, values, *params, arguments=(guarded,))[0])
+    return by_rule(stencil, operands, Overlapped(depths, ends), dtype, arguments=(guarded,))
 
 
 def _overlapping_chunks(

@@ -101,10 +101,15 @@ def variant(
     def call(*args: _P.args, **kwargs: _P.kwargs) -> _R:
         return function(first, *args, **kwargs)
 
-    call.__name__ = call.__qualname__ = name
     call.__module__, call.__doc__ = function.__module__, function.__doc__
     vars(call)["__signature__"] = inspect.signature(functools.partial(function, first))
-    return operation(call, **traits)
+    return operation(named(call, name), **traits)
+
+
+def named(function: Callable[_P, _R], name: str) -> Callable[_P, _R]:
+    """A function that a factory has made, with the name that users know it by."""
+    function.__name__ = function.__qualname__ = name
+    return function
 
 
 def program_for(args: Iterable[Any], kwargs: dict[str, Any]) -> Program:

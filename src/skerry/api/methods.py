@@ -28,7 +28,7 @@ from skerry.api.functions.elementwise import compared_with_object, power_operato
 from skerry.api.functions.sharing import Flags, base_of
 from skerry.api.functions.subscripts import get_item, set_item, write_result
 from skerry.api.placing import redistribute
-from skerry.api.protocols import array_function
+from skerry.api.protocols import counterpart
 from skerry.api.ufuncs import array_ufunc
 from skerry.api.wrappers import PLAIN, is_sparse, is_wrapper
 from skerry.driver.mesh import Mesh
@@ -140,7 +140,7 @@ class Methods:
     ) -> Any:
         if any(map(is_wrapper, types)):
             return NotImplemented
-        return array_function(func, args, kwargs)
+        return counterpart(func)(*args, **kwargs)
 
     def to_device(self: Array, device: Mesh, /, *, stream: None = None) -> Array:
         """For the Array API. It accepts only this array's own mesh."""
@@ -187,13 +187,11 @@ class Methods:
         copy: bool = True,
     ) -> Array:
         """The same as `sk.astype(self, dtype)`, and `order` is as for `copy`."""
-        found: Array = sk.astype(self, np.dtype(dtype), copy=copy, casting=casting)
-        return in_order(found, order)
+        return in_order(sk.astype(self, np.dtype(dtype), copy=copy, casting=casting), order)
 
     def conj(self: Array) -> Array:
         """The complex conjugate. As in NumPy, that of a real array is the array itself."""
-        result: Array = sk.conj(self) if self.dtype.kind == "c" else self
-        return result
+        return sk.conj(self) if self.dtype.kind == "c" else self
 
     def compress(self: Array, condition: Any, axis: int | None = None) -> Array:
         """The same as `sk.compress(condition, self, axis)`."""

@@ -27,7 +27,6 @@ from skerry.api.functions.elementwise import *
 from skerry.api.functions.histograms import *
 from skerry.api.functions.making import *
 from skerry.api.functions.manipulation import *
-from skerry.api.functions.nans import *
 from skerry.api.functions.padding import *
 from skerry.api.functions.polynomials import *
 from skerry.api.functions.products import *

@@ -1,6 +1,5 @@
 """NumPy's own functions, called on our arrays: each is ours of the same name. None gathers."""
 
-import contextlib
 import functools
 import inspect
 from collections.abc import Callable, Sequence
@@ -31,10 +30,6 @@ _HARMLESS: dict[str, tuple[Any, ...]] = {
 UNLIKE = ("save", "load")  # NumPy has these names for something else
 
 
-def array_function(func: Function, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-    return counterpart(func)(*args, **kwargs)
-
-
 @functools.cache
 def counterpart(func: Function) -> Function:
     """Our function for one of NumPy's, taking its arguments."""
@@ -45,11 +40,7 @@ def counterpart(func: Function) -> Function:
             f"{func.__module__}.{name} is not available for arrays on a mesh. Run it on the "
             f"workers with sk.apply_gufunc or sk.map_overlap, or read the array with to_numpy()"
         )
-    function: Function = ours[name]
-    function = getattr(function, "_strict", function)
-    with contextlib.suppress(ValueError):  # older NumPy has no signatures for its C functions
-        return _adapted(func, inspect.signature(func), function)
-    return function
+    return _adapted(func, inspect.signature(func), getattr(ours[name], "_strict", ours[name]))
 
 
 def stand_in_for(theirs: Any, ours: dict[str, Any]) -> None:

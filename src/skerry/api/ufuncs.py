@@ -5,17 +5,16 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
-from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks
-from skerry.api.array import Array, as_array
+from skerry.api.array import Array, as_array, by_element
 from skerry.api.calls import operands_of, operation_with
 from skerry.api.functions import elementwise, products, statistics, subscripts
 from skerry.api.functions.applying import apply_gufunc
 from skerry.api.functions.creation import arange, full_like
 from skerry.api.functions.manipulation import expand_dims
-from skerry.api.functions.nans import nanmax, nanmin
-from skerry.api.functions.reducing import for_long_runs, prepared, reduce
+from skerry.api.functions.reducing import axes_of, for_long_runs, prepared, reduce
 from skerry.api.functions.sorting import searchsorted
 from skerry.api.functions.subscripts import write_result
 from skerry.api.memory_order import set_order
@@ -31,11 +30,10 @@ _PRODUCTS: dict[np.ufunc, Callable[..., Array]] = {
     np.matvec: lambda a, v: products.matmul(a, as_array(v)[..., None])[..., 0],
     np.vecmat: lambda v, a: products.matmul(as_array(v).conj()[..., None, :], a)[..., 0, :],
 }
+_SKIPPING_NAN: dict[np.ufunc, Any] = {np.fmax: statistics.nanmax, np.fmin: statistics.nanmin}
 
 
-def _chunks(
-    shape: tuple[int, ...], ufunc: np.ufunc, method: str, inputs: Any, options: Any
-) -> chunks.Found:
+def _chunks(shape: Any, ufunc: np.ufunc, method: str, inputs: Any, options: Any) -> chunks.Found:
     if method == "reduce":
         return chunks.reduced(shape, inputs[0], options.get("axis", 0))
     if method in ("accumulate", "reduceat"):
@@ -50,7 +48,7 @@ def array_ufunc(
     if method == "at":
         return _at(ufunc, *inputs)
     if method == "__call__" and not options and not ufunc.signature and ufunc.nout == 1:
-        return Array(operations.elementwise(_portable(ufunc), operands_of(inputs)))
+        return by_element(_portable(ufunc), *inputs)
     order = options.get("order")
     options = {key: x for key, x in options.items() if key not in ("order", "subok")}
     targets = options.pop("out", (None,) * ufunc.nout)
@@ -103,10 +101,9 @@ def _call(ufunc: np.ufunc, *inputs: Any, **options: Any) -> Any:
     function = _portable(ufunc)
     if options:
         function = Captured.of(functools.partial(ufunc, **options), ufunc.__name__)
-    values = operands_of(inputs)
     if ufunc.nout == 1:
-        return Array(operations.elementwise(function, values))
-    values = [x if np.isscalar(x) else operations.resolve(x) for x in values]
+        return by_element(function, *inputs)
+    values = [x if np.isscalar(x) else operations.resolve(x) for x in operands_of(inputs)]
     return [Array(operations.elementwise(Output(function, k), values)) for k in range(ufunc.nout)]
 
 
@@ -124,11 +121,11 @@ def _reduce(
         return reduce(MONOID_OF[ufunc], x, axis, keepdims, dtype, **more)
     if more:
         raise TypeError(f"{ufunc.__name__}.reduce does not take {', '.join(more)} on a mesh")
-    if ufunc in (np.fmax, np.fmin):
+    if skipping := _SKIPPING_NAN.get(ufunc):
         x = x if dtype is None else x.astype(dtype, copy=False)
-        return (nanmax if ufunc is np.fmax else nanmin)(x, axis, keepdims=keepdims)
-    axes = sorted(range(x.ndim) if axis is None else normalize_axis_tuple(axis, x.ndim))
-    ufunc.reduce(np.ones((1,) * x.ndim, x.dtype), tuple(axes))  # raises if the order would matter
+        return skipping(x, axis, keepdims=keepdims)
+    axes = axes_of(x, axis)
+    ufunc.reduce(np.ones((1,) * x.ndim, x.dtype), axes)  # raises if the order would matter
     if not axes:
         return x.astype(ufunc.reduce(np.ones(1, x.dtype), dtype=dtype).dtype)
     for d in reversed(axes):
@@ -169,8 +166,7 @@ def _lines(method: Callable[..., Any], signature: str, x: Array, axis: int, dtyp
     """With no monoid to split the work by, each line is brought whole to one worker."""
     function = functools.partial(method, axis=-1, dtype=dtype)
     result = function(np.ones(1, x.dtype)).dtype
-    found: Array = apply_gufunc(function, signature, x, axis=axis, output_dtypes=result)
-    return found
+    return apply_gufunc(function, signature, x, axis=axis, output_dtypes=result)
 
 
 _METHODS: dict[str, Callable[..., Any]] = {

@@ -2,9 +2,9 @@
 
 import math
 import platform
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -21,33 +21,37 @@ _SAME_IN_LANES = platform.machine() == "x86_64"
 _COMPLEX = 16  # bytes of the widest element
 
 
+class Kind(NamedTuple):
+    """One of NumPy's transforms. A real signal's spectrum is given by its first half."""
+
+    function: Callable[..., np.ndarray]
+    is_inverse: bool
+    takes_half: bool = False
+    gives_half: bool = False
+
+
 @rule
 def transform(
     operands: Operands,
     policy: Policy,
-    name: str,
+    kind: Kind,
     n: int,
     norm: str | None,
     dtype: np.dtype,
-    others: tuple[int, ...] = (),
+    others: tuple[int, ...],
 ) -> Iterator[Offer]:
-    """`numpy.fft`'s function of that name, on whole lines along the last axis.
+    """One of `numpy.fft`'s functions, on whole lines along the last axis.
 
     The same call transforms the `others` too. If they fit, all are made whole by one move.
     """
+    (x,), options = operands, (("n", n), ("norm", norm))
     function = WithOptions(
-        getattr(np.fft, name),
-        (("n", n), ("norm", norm)),
-        _workspace(n),
-        may_raise=False,
-        separable=_SAME_IN_LANES,
+        kind.function, options, _workspace(n), may_raise=False, separable=_SAME_IN_LANES
     )
-    result = ShapeDtype((n // 2 + 1 if name in ("rfft", "ihfft") else n,), dtype)
-    lines = batched(operands, policy, name, function, (1,), (result,))
-    if 0 < len(others) < len(operands[0].shape) - 1 and lines_fit(
-        operands[0], policy, (*others, -1)
-    ):
-        labels = (tuple(None if d in others else own for d, own in enumerate(lines.inputs[0])),)
+    result = ShapeDtype((n // 2 + 1 if kind.gives_half else n,), dtype)
+    lines = batched(operands, policy, kind.function.__name__, function, (1,), (result,))
+    if 0 < len(others) < len(x.shape) - 1 and lines_fit(x, policy, (*others, -1)):
+        labels = (tuple(None if d in others else label for d, label in enumerate(lines.inputs[0])),)
         yield replace(lines, inputs=labels, outputs=labels)
     yield lines
 

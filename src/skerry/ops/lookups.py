@@ -12,6 +12,7 @@ from skerry.layout.tiles import TILE, tiles
 from skerry.ops.blockwise import batched
 from skerry.ops.group import Group
 from skerry.ops.routing import Batch, batch_size, budget, room, rounds
+from skerry.ops.sorting import sorted_copy
 from skerry.plan import Draft, Offer, Operands, Operation, Policy, resolved, rule
 from skerry.plan.kernel import Kernel, ShapeDtype
 from skerry.worker import memory
@@ -118,7 +119,9 @@ class Member(Lookup):
         )
         if len(table) <= 32 or dense:
             # Given two integers that round to one float, NumPy takes one for the table's.
-            return np.isin(values.astype(np.result_type(values, table), copy=False), table)
+            common = np.result_type(values, table)
+            common = np.dtype(np.float32) if common == np.float16 else common  # see `sort_kind`
+            return np.isin(values.astype(common, copy=False), table.astype(common, copy=False))
         return np.asarray(table.take(Position("left")(table, values), mode="clip") == values)
 
 
@@ -165,14 +168,14 @@ class Tally(Kernel):
 
 def occurrences(out: np.ndarray, tables: list[np.ndarray], samples: list[np.ndarray]) -> None:
     """How often each entry of a short table occurs."""
-    values = np.sort(samples[0], stable=samples[0].itemsize == 1)
+    values = sorted_copy(samples[0])
     out += values.searchsorted(tables[0], "right") - values.searchsorted(tables[0], "left")
 
 
 def histogram(out: np.ndarray, edges: list[np.ndarray], samples: list[np.ndarray]) -> None:
     """One sample for each set of edges, and then perhaps the weights."""
     if len(samples) == 1 and len(out) <= _FEW:
-        values = np.sort(samples[0], stable=samples[0].itemsize == 1)
+        values = sorted_copy(samples[0])
         ends = values.searchsorted(edges[0])
         ends[-1] = values.searchsorted(edges[0][-1], "right")
         out += np.diff(ends)

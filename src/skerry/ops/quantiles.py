@@ -13,7 +13,7 @@ from skerry.layout.tiles import TILE, tiles
 from skerry.ops import blockwise
 from skerry.ops.blockwise import lines_fit
 from skerry.ops.group import Group
-from skerry.ops.sorting import select
+from skerry.ops.sorting import distinct_numbers, select, sort_kind, sorted_copy
 from skerry.plan import Draft, Offer, Operands, Policy, rule
 from skerry.worker import memory
 from skerry.worker.context import Worker
@@ -65,7 +65,7 @@ class Quantiles:
         lines = np.moveaxis(tile, self.axes, range(-len(self.axes), 0)).copy()
         batch = lines.shape[: lines.ndim - len(self.axes)]
         lines = lines.reshape(int(np.prod(batch)), -1)
-        lines.sort(stable=lines.itemsize == 1)
+        lines.sort(kind=sort_kind(lines))
         (count, length), gaps = lines.shape, np.isnan(lines[:, -1:])
         valid = np.array([[length]])
         if gaps.any():
@@ -152,11 +152,10 @@ class LongQuantiles:
         own = self.quantiles
         size = min(line.size, -(-max(4096, 32 * group.size) * line.size // length))
         drawn = np.random.default_rng(group.own).integers(max(1, line.size), size=size)
-        sample = group.concatenate(line.flat[drawn])
-        marks = np.unique(sample[~np.isnan(sample)])
+        marks = distinct_numbers(group.concatenate(line.flat[drawn]))
         # Elements before each mark and up to it, and last of all, those that are not NaN.
         counts = np.zeros(2 * len(marks) + 1, np.int64)
-        for tile in map(_sorted, _tiles(line)):
+        for tile in map(sorted_copy, _tiles(line)):
             counts[:-1:2] += tile.searchsorted(marks)
             counts[1::2] += tile.searchsorted(marks, "right")
             counts[-1] += len(tile) - (np.isnan(tile).sum() if np.isnan(tile[-1]) else 0)
@@ -176,9 +175,9 @@ class LongQuantiles:
             kept = memory.usage.count(np.concatenate([np.empty(0, line.dtype), *pieces]))
             places = targets[~on_mark] + (np.cumsum(sizes) - counts[slots])[which]
             if sizes.sum() <= _FEW_ELEMENTS:
-                found[~on_mark] = np.sort(group.concatenate(kept))[places]
+                found[~on_mark] = sorted_copy(group.concatenate(kept))[places]
             else:
-                kept.sort()
+                kept.sort(kind=sort_kind(kept))
                 found[~on_mark] = select(group, kept, places)[0]
         return own.between(found[: len(own.q)], found[len(own.q) :], weight)
 
@@ -188,16 +187,12 @@ def _tiles(line: np.ndarray) -> Iterator[np.ndarray]:
     return (line[box].reshape(-1) for box in tiles(line.shape, 2 * TILE))
 
 
-def _sorted(tile: np.ndarray) -> np.ndarray:
-    return np.sort(tile, stable=tile.itemsize == 1)
-
-
 def _between(tile: np.ndarray, marks: np.ndarray, ranges: np.ndarray) -> list[np.ndarray]:
     """The elements strictly between marks k - 1 and k, for each k of `ranges`."""
     if len(ranges) <= _FEW_RANGES and ranges[0] > 0 and ranges[-1] < len(marks):
         valid = tile[~np.isnan(tile)] if tile.dtype.kind == "c" else tile
         return [valid[(marks[k - 1] < valid) & (valid < marks[k])] for k in ranges]
-    tile = _sorted(tile)
+    tile = sorted_copy(tile)
     starts = np.append(0, tile.searchsorted(marks, "right"))[ranges]
     stops = np.append(tile.searchsorted(marks), len(tile) - np.isnan(tile).sum())[ranges]
     return [np.concatenate([tile[start:stop] for start, stop in zip(starts, stops)])]

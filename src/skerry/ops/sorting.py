@@ -10,7 +10,7 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
@@ -145,11 +145,10 @@ class Distinct:
         (x,), group, count = shards, Group(worker, self.axes), 0
         run = memory.untouched((x.size,), x.dtype)
         for box in tiles(x.shape, 2 * TILE):  # few distinct values then cost little memory
-            tile = np.sort(x[box], None, stable=x.itemsize == 1)
-            tile = _drop_repeats(tile[~np.isnan(tile)] if np.isnan(tile[-1]) else tile)
+            tile = distinct_numbers(x[box])
             run[count : (count := count + len(tile))] = tile
             memory.usage.adjust(run, tile.nbytes)
-        run[:count].sort()
+        run[:count].sort(kind=sort_kind(run))
         run = _drop_repeats(run[:count])
 
         total = group.all_reduce(np.array([len(run)]), np.add)[0]
@@ -337,9 +336,26 @@ class Sort:
         return np.moveaxis(lines[..., way], -1, self.axis)
 
 
+def sort_kind(x: np.ndarray) -> Literal["stable"] | None:
+    """How NumPy should sort it. Bytes are quickest by radix. Its sort of half precision in AVX-512
+    is wrong: in 2.4.6 it leaves some infinities out of order, if there are NaNs too."""
+    return "stable" if x.itemsize == 1 or x.dtype == np.float16 else None
+
+
+def sorted_copy(x: np.ndarray) -> np.ndarray:
+    """All the elements, in one dimension. Zeros of both signs may come in any order."""
+    return np.sort(x, None, sort_kind(x))
+
+
+def distinct_numbers(x: np.ndarray) -> np.ndarray:
+    """Like `np.unique`, but without NaN."""
+    ordered = sorted_copy(x)
+    return _drop_repeats(ordered[~np.isnan(ordered)] if np.isnan(ordered[-1:]).any() else ordered)
+
+
 def sort_in_place(lines: np.ndarray) -> None:
     """Sort a contiguous array's last dimension. The only equal reals that differ are zeros."""
-    if lines.dtype.kind == "c" or lines.itemsize == 1:
+    if lines.dtype.kind == "c" or sort_kind(lines):
         lines.sort(stable=True)
         return
     boxes = list(tiles(lines.shape)) if lines.dtype.kind == "f" else []

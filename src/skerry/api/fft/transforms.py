@@ -9,11 +9,11 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
-from numpy.typing import DTypeLike
 
 from skerry.api import chunks
-from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, publish
+from skerry.api.arguments import DType, axes_in
+from skerry.api.array import Array, as_array, by_rule
+from skerry.api.calls import named, operation, publish
 from skerry.api.functions.creation import arange, generated_like
 from skerry.api.functions.elementwise import where
 from skerry.api.functions.manipulation import Axes, concat, moveaxis, roll
@@ -21,22 +21,26 @@ from skerry.api.functions.padding import pad
 from skerry.driver import operations
 from skerry.driver.mesh import Mesh
 from skerry.ops import fourier
+from skerry.ops.fourier import Kind
 
 _Ints = Sequence[int] | None
+_FFT, _IFFT = Kind(np.fft.fft, False), Kind(np.fft.ifft, True)
+_RFFT, _IRFFT = Kind(np.fft.rfft, False, gives_half=True), Kind(np.fft.irfft, True, takes_half=True)
+_HFFT, _IHFFT = Kind(np.fft.hfft, False, takes_half=True), Kind(np.fft.ihfft, True, gives_half=True)
 
 
-def _one_axis(name: str) -> Callable[..., Array]:
+def _one_axis(kind: Kind) -> Callable[..., Array]:
     def function(
         x: Array, /, n: int | None = None, axis: int = -1, norm: str | None = None
     ) -> Array:
-        return _along(name, as_array(x), n, axis, norm)
+        return _along(kind, as_array(x), n, axis, norm)
 
-    return _named(function, name)
+    return operation(named(function, kind.function.__name__), chunks=chunks.like_first)
 
 
-def _several_axes(name: str, last: str, default: _Ints = None) -> Callable[..., Array]:
+def _several_axes(name: str, last: Kind, default: _Ints = None) -> Callable[..., Array]:
     """`last` is the transform for the last of the axes, and the rest get the complex one."""
-    rest = "ifft" if last[0] == "i" else "fft"
+    rest = _IFFT if last.is_inverse else _FFT
 
     def function(
         x: Array, /, s: _Ints = None, axes: _Ints = default, norm: str | None = None
@@ -44,7 +48,7 @@ def _several_axes(name: str, last: str, default: _Ints = None) -> Callable[..., 
         x = as_array(x)
         axes = range(-(x.ndim if s is None else len(s)), 0) if axes is None else axes
         sizes: list[int | None] = [-1] * len(axes) if s is None else [*s]
-        if s is None and last == "irfft" and sizes:
+        if s is None and last.takes_half and sizes:
             sizes[-1] = 2 * (x.shape[axes[-1]] - 1)
         if len(sizes) != len(axes):
             raise ValueError("Shape and axes have different lengths.")
@@ -52,55 +56,44 @@ def _several_axes(name: str, last: str, default: _Ints = None) -> Callable[..., 
             (last if k == len(axes) - 1 else rest, x.shape[axis] if n == -1 else n, axis)
             for k, (n, axis) in enumerate(zip(sizes, axes, strict=True))
         ]
-        for own, n, axis in steps if last == "irfft" else steps[::-1]:
-            x = _along(own, x, n, axis, norm, axes)
+        for kind, n, axis in steps if last.takes_half else steps[::-1]:
+            x = _along(kind, x, n, axis, norm, axes)
         return x
 
-    return _named(function, name)
-
-
-def _named(function: Callable[..., Array], name: str) -> Callable[..., Array]:
-    function.__name__ = function.__qualname__ = name
-    return operation(function, chunks=chunks.like_first)
+    return operation(named(function, name), chunks=chunks.like_first)
 
 
 def _along(
-    name: str, x: Array, n: int | None, axis: int, norm: str | None, among: Sequence[int] = ()
+    kind: Kind, x: Array, n: int | None, axis: int, norm: str | None, among: Sequence[int] = ()
 ) -> Array:
     """`among` has all the axes that the user's call transforms."""
     axis = normalize_axis_index(axis, x.ndim)
     every = normalize_axis_tuple(among, x.ndim, allow_duplicate=True)
     others = tuple(sorted({d - (d > axis) for d in every if d != axis}))
     if n is None:
-        n = 2 * (x.shape[axis] - 1) if name in ("irfft", "hfft") else x.shape[axis]
+        n = 2 * (x.shape[axis] - 1) if kind.takes_half else x.shape[axis]
     if n < 1:
         raise ValueError(f"Invalid number of FFT data points ({n}) specified.")
-    found = transform(
-        name, x if axis == x.ndim - 1 else moveaxis(x, axis, -1), int(n), norm, others
-    )
-    return Array(moveaxis(found, -1, axis)._get())
+    lines = x if axis == x.ndim - 1 else moveaxis(x, axis, -1)
+    return Array(moveaxis(_of_lines(kind, lines, int(n), norm, others), -1, axis)._get())
 
 
-fft, ifft, rfft, irfft, hfft, ihfft = map(
-    _one_axis, ("fft", "ifft", "rfft", "irfft", "hfft", "ihfft")
-)
-fftn, fft2 = _several_axes("fftn", "fft"), _several_axes("fft2", "fft", (-2, -1))
-ifftn, ifft2 = _several_axes("ifftn", "ifft"), _several_axes("ifft2", "ifft", (-2, -1))
-rfftn, rfft2 = _several_axes("rfftn", "rfft"), _several_axes("rfft2", "rfft", (-2, -1))
-irfftn, irfft2 = _several_axes("irfftn", "irfft"), _several_axes("irfft2", "irfft", (-2, -1))
+fft, ifft, rfft, irfft, hfft, ihfft = map(_one_axis, (_FFT, _IFFT, _RFFT, _IRFFT, _HFFT, _IHFFT))
+fftn, fft2 = _several_axes("fftn", _FFT), _several_axes("fft2", _FFT, (-2, -1))
+ifftn, ifft2 = _several_axes("ifftn", _IFFT), _several_axes("ifft2", _IFFT, (-2, -1))
+rfftn, rfft2 = _several_axes("rfftn", _RFFT), _several_axes("rfft2", _RFFT, (-2, -1))
+irfftn, irfft2 = _several_axes("irfftn", _IRFFT), _several_axes("irfft2", _IRFFT, (-2, -1))
 
 
 @operation
-def fftfreq(
-    n: int, /, d: float = 1.0, *, dtype: DTypeLike | None = None, device: Mesh | None = None
-) -> Array:
+def fftfreq(n: int, /, d: float = 1.0, *, dtype: DType = None, device: Mesh | None = None) -> Array:
     steps = arange(operator.index(n), device=device)
     return (where(2 * steps < n, steps, steps - n) * (1.0 / (n * d))).astype(dtype, copy=False)
 
 
 @operation
 def rfftfreq(
-    n: int, /, d: float = 1.0, *, dtype: DTypeLike | None = None, device: Mesh | None = None
+    n: int, /, d: float = 1.0, *, dtype: DType = None, device: Mesh | None = None
 ) -> Array:
     steps = arange(operator.index(n) // 2 + 1, device=device)
     return (steps * (1.0 / (n * d))).astype(dtype, copy=False)
@@ -116,31 +109,21 @@ def ifftshift(x: Array, /, axes: Axes | None = None) -> Array:
 
 def _shifted(x: Array, axes: Axes | None, sign: int) -> Array:
     shape = np.shape(x)
-    chosen = normalize_axis_tuple(range(len(shape)) if axes is None else axes, len(shape))
+    chosen = axes_in(len(shape), axes)
     return roll(x, [sign * (shape[d] // 2) for d in chosen], chosen)
 
 
-def transform(name: str, x: Array, n: int, norm: str | None, others: tuple[int, ...]) -> Array:
-    """`numpy.fft`'s function of that name."""
-    dtype = getattr(np.fft, name)(np.ones(2, x.dtype), norm=norm).dtype
+def _of_lines(kind: Kind, x: Array, n: int, norm: str | None, others: tuple[int, ...]) -> Array:
+    dtype = kind.function(np.ones(2, x.dtype), norm=norm).dtype
     if not fourier.is_long(x._spec, x._program.policy, n):
-        return _whole(name, x, n, norm, dtype, others)
-    x = _fitted(x, n // 2 + 1 if name in ("irfft", "hfft") else n)
-    if name in ("irfft", "hfft"):
-        x = _hermitian(x, n)
-    inverse, half = name[0] == "i", name in ("rfft", "ihfft")
-    found = _long(x, 1 if inverse else -1, np.result_type(dtype, 1j), half)
-    if half:
+        return by_rule(fourier.transform, [x], kind, n, norm, dtype, others)
+    x = _hermitian(_fitted(x, n // 2 + 1), n) if kind.takes_half else _fitted(x, n)
+    found = _long(x, 1 if kind.is_inverse else -1, np.result_type(dtype, 1j), kind.gives_half)
+    if kind.gives_half:
         found = found[..., : n // 2 + 1]
-    scale = math.sqrt(n) if norm == "ortho" else n if inverse != (norm == "forward") else 1
+    scale = math.sqrt(n) if norm == "ortho" else n if kind.is_inverse != (norm == "forward") else 1
     found = found.real if dtype.kind == "f" else found
     return found / scale if scale != 1 else found.copy("K")
-
-
-def _whole(
-    name: str, x: Array, n: int, norm: str | None, dtype: np.dtype, others: tuple[int, ...] = ()
-) -> Array:
-    return Array(operations.apply(fourier.transform, [x._get()], name, n, norm, dtype, others)[0])
 
 
 def _long(x: Array, sign: int, dtype: np.dtype, half: bool = False) -> Array:
@@ -153,14 +136,15 @@ def _long(x: Array, sign: int, dtype: np.dtype, half: bool = False) -> Array:
     if not (sides := fourier.as_matrix(n, x._program.policy)):
         return _by_convolution(x, sign, dtype)
     rows, columns = sides
-    first, second, norm = ("ihfft", "ifft", "forward") if sign > 0 else ("rfft", "fft", None)
+    first, second, norm = (_IHFFT, _IFFT, "forward") if sign > 0 else (_RFFT, _FFT, None)
     if x.dtype.kind not in "fc" or x.dtype == np.float16:
         x = x.astype(np.finfo(dtype).dtype)
-    x = _whole(first if half else second, x.reshape(*batch, rows, columns).mT, rows, norm, dtype).mT
+    x = x.reshape(*batch, rows, columns).mT
+    x = by_rule(fourier.transform, [x], first if half else second, rows, norm, dtype, ()).mT
     # Each array is made from the last alone, and only once the one before that has gone.
     x = x * generated_like(x, dtype, fourier.twiddles, n, sign)
-    x = Array(operations.apply(fourier.whole_rows, [x._get()])[0])
-    x = Array(_whole(second, x, columns, norm, dtype).mT._get())
+    x = by_rule(fourier.whole_rows, [x])
+    x = Array(by_rule(fourier.transform, [x], second, columns, norm, dtype, ()).mT._get())
     if half:  # the missing half of each column mirrors the half that another has
         count = columns // 2 + 1
         mirrored = x[..., : -count - 1 : -1, (rows - 1) // 2 : 0 : -1]
@@ -193,4 +177,4 @@ def _fitted(x: Array, n: int) -> Array:
     return x[..., :n] if n <= x.shape[-1] else pad(x, {-1: (0, n - x.shape[-1])})
 
 
-publish(globals(), but=["transform"])
+publish(globals())

@@ -4,15 +4,14 @@ from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
-from numpy.typing import DTypeLike
 
 from skerry.api import memory_order
+from skerry.api.arguments import Axis, DType
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, operation_with, publish
-from skerry.api.functions.elementwise import clip, conj, sqrt, unless
+from skerry.api.functions.elementwise import clip, sqrt, unless
 from skerry.api.functions.manipulation import atleast_2d, broadcast_to, concat
 from skerry.api.functions.products import diagonal
-from skerry.api.functions.reducing import Axis
 from skerry.driver import operations
 from skerry.ops.products import centred_product
 
@@ -58,7 +57,7 @@ def cov(
     fweights: Any = None,
     aweights: Any = None,
     *,
-    dtype: DTypeLike | None = None,
+    dtype: DType = None,
 ) -> Array:
     given = [as_array(x) for x in (m, y) if x is not None]
     if max(x.ndim for x in given) > 2:
@@ -86,7 +85,7 @@ def cov(
 
 @operation_with(order=memory_order.c_order)
 def corrcoef(
-    x: Array, /, y: Array | None = None, rowvar: bool = True, *, dtype: DTypeLike | None = None
+    x: Array, /, y: Array | None = None, rowvar: bool = True, *, dtype: DType = None
 ) -> Array:
     found = cov(x, y, rowvar, dtype=dtype)
     if not found.ndim:
@@ -115,13 +114,8 @@ def _centred_products(rows: list[Array], weights: Any, dtype: np.dtype) -> Array
     if len(rows) == 1:
         return products(0, 0)
     across = products(0, 1)
-    halves = [products(0, 0), across], [_adjoint(across), products(1, 1)]
+    halves = [products(0, 0), across], [across.conj().T, products(1, 1)]
     return concat([concat(half, axis=1) for half in halves])
-
-
-def _adjoint(x: Array) -> Array:
-    found: Array = (conj(x) if x.dtype.kind == "c" else x).T
-    return found
 
 
 def aligned_weights(weights: Array, x: Array, axis: Axis) -> Array:

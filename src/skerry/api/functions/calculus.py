@@ -5,16 +5,23 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
+from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks
+from skerry.api.arguments import Axis, axes_in
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.creation import index_along
 from skerry.api.functions.elementwise import isfinite, unless, where
-from skerry.api.functions.manipulation import atleast_1d, broadcast_to, concat, roll, stretch
+from skerry.api.functions.manipulation import (
+    atleast_1d,
+    broadcast_to,
+    concat,
+    one_or_all,
+    roll,
+    stretch,
+)
 from skerry.api.functions.padding import pad
-from skerry.api.functions.reducing import Axis
 from skerry.api.lib.stride_tricks import sliding_window_view
 from skerry.driver import operations
 
@@ -50,7 +57,7 @@ def ediff1d(ary: Array, /, to_end: Any = None, to_begin: Any = None) -> Array:
 @operation_with(chunks=chunks.like_first)
 def gradient(f: Array, /, *varargs: Any, axis: Axis = None, edge_order: int = 1) -> Array | Any:
     f = as_array(f)
-    axes = tuple(range(f.ndim)) if axis is None else normalize_axis_tuple(axis, f.ndim)
+    axes = axes_in(f.ndim, axis)
     spacings = list(varargs) or [1.0]
     if len(spacings) == 1 and not np.ndim(spacings[0]):
         spacings *= len(axes)
@@ -63,8 +70,7 @@ def gradient(f: Array, /, *varargs: Any, axis: Axis = None, edge_order: int = 1)
             "Shape of array too small to calculate a numerical gradient, "
             "at least (edge_order + 1) elements are required."
         )
-    found = [_derivative(f, d, h, edge_order) for d, h in zip(axes, spacings, strict=True)]
-    return found[0] if len(found) == 1 else tuple(found)
+    return one_or_all(_derivative(f, d, h, edge_order) for d, h in zip(axes, spacings, strict=True))
 
 
 @operation
@@ -90,9 +96,8 @@ def convolve(a: Array, v: Array, /, mode: str = "full") -> Array:
     if mode not in margins:
         raise ValueError("mode must be one of 'valid', 'same', or 'full'")
     if mode != "valid":  # it would spoil the zeros beyond the ends
-        v = unless(
-            v, ~isfinite(v), ValueError, f"the shorter array must be finite in mode {mode!r}"
-        )
+        message = f"the shorter array must be finite in mode {mode!r}"
+        v = unless(v, ~isfinite(v), ValueError, message)
     return sliding_window_view(pad(a, margins[mode]), len(v)) @ v[::-1]
 
 

@@ -6,11 +6,10 @@ from typing import Any
 import numpy as np
 
 from skerry.api import chunks
-from skerry.api.array import Array, as_array
-from skerry.api.calls import operands_of, operation, operation_with, publish
+from skerry.api.array import Array, as_array, by_element
+from skerry.api.calls import operation, publish, variant
 from skerry.api.functions.creation import asarray
 from skerry.api.functions.elementwise import isnan, round, trunc, where
-from skerry.driver import operations
 from skerry.ops.elementwise import Bound
 
 around = round
@@ -89,34 +88,16 @@ def angle(z: Array, /, deg: bool = False) -> Array:
     return _call(Bound(np.angle, ("deg",)), z, deg)
 
 
-@operation
-def sinc(x: Array, /) -> Array:
-    return _call(np.sinc, x)
+def _of_one(function: Any, x: Array, /) -> Array:
+    return _call(function, x)
 
 
-@operation
-def i0(x: Array, /) -> Array:
-    return _call(np.i0, x)
-
-
-@operation
-def isposinf(x: Array, /) -> Array:
-    return _call(np.isposinf, x)
-
-
-@operation
-def isneginf(x: Array, /) -> Array:
-    return _call(np.isneginf, x)
-
-
-@operation
-def isreal(x: Array, /) -> Array:
-    return _call(np.isreal, x)
-
-
-@operation
-def iscomplex(x: Array, /) -> Array:
-    return _call(np.iscomplex, x)
+sinc = variant("sinc", _of_one, np.sinc)
+i0 = variant("i0", _of_one, np.i0)
+isposinf = variant("isposinf", _of_one, np.isposinf)
+isneginf = variant("isneginf", _of_one, np.isneginf)
+isreal = variant("isreal", _of_one, np.isreal)
+iscomplex = variant("iscomplex", _of_one, np.iscomplex)
 
 
 def iscomplexobj(x: Any, /) -> bool:
@@ -127,9 +108,7 @@ def isrealobj(x: Any, /) -> bool:
     return not iscomplexobj(x)
 
 
-@operation_with(chunks=chunks.broadcast)
-def _call(function: Any, *operands: Any) -> Array:
-    return Array(operations.elementwise(function, operands_of(operands)))
+_call = operation(by_element, chunks=chunks.broadcast)
 
 
 publish(globals(), also=["around"])

@@ -9,10 +9,11 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from skerry.api import chunks, memory_order
-from skerry.api.array import Array
-from skerry.api.calls import operation, operation_with, publish, running, unmasked, value_of
+from skerry.api.arguments import DType, integers
+from skerry.api.array import Array, by_rule, read_number
+from skerry.api.calls import named, operation, operation_with, publish, running, unmasked, value_of
 from skerry.api.functions.elementwise import floor, where
-from skerry.api.functions.manipulation import broadcast_to, perhaps_copied, stack
+from skerry.api.functions.manipulation import broadcast_to, perhaps_copied, stack, standing
 from skerry.api.memory_order import checked_order, set_order
 from skerry.api.placing import Placements, layout_for
 from skerry.driver import operations
@@ -21,10 +22,10 @@ from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh
 from skerry.ops import creation, placing
 from skerry.ops.captured import Captured
+from skerry.ops.creation import Generator
 from skerry.worker.functions import Cast
 
 Shape = int | Sequence[int]
-_DType = DTypeLike | None
 _Device = Mesh | None
 
 
@@ -32,7 +33,7 @@ _Device = Mesh | None
 def asarray(
     obj: Any,
     /,
-    dtype: _DType = None,
+    dtype: DType = None,
     order: str | None = None,
     *,
     device: _Device = None,
@@ -117,7 +118,7 @@ def copy(x: Array, /, order: str = "K") -> Array:
 def full(
     shape: Shape,
     fill_value: Any,
-    dtype: _DType = None,
+    dtype: DType = None,
     order: str = "C",
     *,
     device: _Device = None,
@@ -136,7 +137,7 @@ def full_like(
     x: Array,
     /,
     fill_value: Any,
-    dtype: _DType = None,
+    dtype: DType = None,
     order: str = "K",
     *,
     shape: Shape | None = None,
@@ -153,15 +154,14 @@ def full_like(
     _check_device(device)
     fill = np.full((), fill_value, dtype)
     if x._windows:  # like the windows, it takes no memory
-        element = value_of(fill.reshape((1,) * x.ndim))
-        return Array(operations.apply(placing.spreading, [element, x._get()])[0])
+        return by_rule(placing.spreading, [fill.reshape((1,) * x.ndim), x])
     return generated_like(x, fill.dtype, creation.constant, fill)._as_scalar(False)
 
 
 def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[..., Array]]:
     def new(
         shape: Shape,
-        dtype: _DType = None,
+        dtype: DType = None,
         order: str = "C",
         *,
         device: _Device = None,
@@ -172,7 +172,7 @@ def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[.
     def like(
         x: Array,
         /,
-        dtype: _DType = None,
+        dtype: DType = None,
         order: str = "K",
         *,
         shape: Shape | None = None,
@@ -181,9 +181,7 @@ def _filled_with(name: str, fill: int) -> tuple[Callable[..., Array], Callable[.
     ) -> Array:
         return full_like(x, fill, dtype, order, shape=shape, device=device, placements=placements)
 
-    new.__name__ = new.__qualname__ = name
-    like.__name__ = like.__qualname__ = f"{name}_like"
-    return new, like
+    return named(new, name), named(like, f"{name}_like")
 
 
 zeros, zeros_like = _filled_with("zeros", 0)
@@ -197,7 +195,7 @@ def eye(
     n_cols: int | None = None,
     /,
     k: int = 0,
-    dtype: _DType = None,
+    dtype: DType = None,
     order: str = "C",
     *,
     device: _Device = None,
@@ -230,29 +228,24 @@ def generated(
     dtype: np.dtype,
     device: _Device,
     placements: Placements,
-    function: Callable[..., Any],
+    function: Generator,
     *arguments: Any,
 ) -> Array:
     _check_device(device)
     dtype = operations.checked_dtype(dtype)
     params = function, layout_for(shape, dtype, placements), dtype
-    (value,) = operations.apply(
-        creation.creation, (), *params, arguments=arguments, program=running()
-    )
-    return Array(value)._as_scalar(False)
+    made = operations.apply(creation.creation, (), *params, arguments=arguments, program=running())
+    return Array(made[0])._as_scalar(False)
 
 
-def generated_like(
-    x: Array, dtype: np.dtype, function: Callable[..., Any], *arguments: Any
-) -> Array:
-    params = function, operations.checked_dtype(dtype)
-    (value,) = operations.apply(creation.creation_like, [x._get()], *params, arguments=arguments)
-    return Array(value)
+def generated_like(x: Array, dtype: np.dtype, function: Generator, *arguments: Any) -> Array:
+    dtype = operations.checked_dtype(dtype)
+    return by_rule(creation.creation_like, [x], function, dtype, arguments=arguments)
 
 
 def index_along(x: Array, axis: int) -> Array:
     """0, 1, 2, ... for one dimension of `x`, and cut as that is."""
-    return Array(operations.apply(creation.index_along, [x._get()], axis, arguments=((1,),))[0])
+    return by_rule(creation.index_along, [x], axis, arguments=((1,),))
 
 
 def _like(x: Any, value: Value) -> Array:
@@ -260,7 +253,7 @@ def _like(x: Any, value: Value) -> Array:
 
 
 def checked_shape(shape: Shape) -> tuple[int, ...]:
-    found = tuple(map(operator.index, shape if np.iterable(shape) else (shape,)))
+    found = integers(shape)
     if min(found, default=0) < 0:
         raise ValueError(f"negative dimensions are not allowed; got {found}")
     return found
@@ -286,18 +279,16 @@ def arange(
     /,
     stop: float | None = None,
     step: float = 1,
-    dtype: _DType = None,
+    dtype: DType = None,
     *,
     device: _Device = None,
     placements: Placements = None,
 ) -> Array:
     start, stop = (0, start) if stop is None else (start, stop)
-    start, stop, step = map(_read, (start, stop, step))
-    if any(map(np.iscomplexobj, (start, stop, step))):
+    start, stop, step = numbers = [read_number(x) for x in (start, stop, step)]
+    if any(map(np.iscomplexobj, numbers)):
         raise TypeError("on a mesh, arange takes only real numbers; use linspace")
-    dtype = (
-        np.result_type(np.intp, *map(np.asarray, (start, stop, step))) if dtype is None else dtype
-    )
+    dtype = np.result_type(np.intp, *map(np.asarray, numbers)) if dtype is None else dtype
     steps = (stop - start) / step
     underflowed = steps == 0 and stop != start and math.copysign(1, steps) > 0
     length = 1 if underflowed else max(0, math.ceil(steps))
@@ -316,7 +307,7 @@ def linspace(
     /,
     num: int = 50,
     *,
-    dtype: _DType = None,
+    dtype: DType = None,
     device: _Device = None,
     endpoint: bool = True,
     placements: Placements = None,
@@ -325,7 +316,7 @@ def linspace(
         found = _between(start, stop, num, endpoint)
         found = floor(found) if np.dtype(dtype).kind in "iu" else found
         return asarray(found, dtype, device=device, placements=placements)
-    start, stop = _read(start), _read(stop)
+    start, stop = read_number(start), read_number(stop)
     ends = np.array([start, stop], np.linspace(start, stop, 0).dtype)
     dtype, shape = np.dtype(ends.dtype if dtype is None else dtype), checked_shape(num)
     arguments = ends, shape[0], endpoint, dtype.kind in "iu"
@@ -341,7 +332,7 @@ def logspace(
     endpoint: bool = True,
     base: Any = 10.0,
     *,
-    dtype: _DType = None,
+    dtype: DType = None,
     device: _Device = None,
     placements: Placements = None,
 ) -> Array:
@@ -360,16 +351,9 @@ def meshgrid(
     if indexing == "xy":
         places[:2] = places[1::-1]
     shape = tuple(lines[d].size for d in places)
-    grids = (
-        line.reshape([line.size if d == own else 1 for d in range(len(shape))])
-        for line, own in zip(lines, places, strict=True)
-    )
+    grids = (standing(line, d, len(lines)) for line, d in zip(lines, places, strict=True))
     grids = (x if sparse else broadcast_to(x, shape) for x in grids)
     return tuple(x.copy() if copy else x for x in grids)
-
-
-def _read(number: Any) -> Any:
-    return number.to_numpy()[()] if isinstance(number, Array) else number
 
 
 def _between(start: Any, stop: Any, num: int, endpoint: bool) -> Array:

@@ -54,7 +54,6 @@ from numpy import (
 )
 
 from skerry.api.array import Array
-from skerry.api.calls import publish
 from skerry.driver.mesh import Mesh, default_mesh
 
 _NUMPY = np.__array_namespace_info__()
@@ -105,18 +104,5 @@ def __array_namespace_info__() -> NamespaceInfo:
     return NamespaceInfo()
 
 
-publish(
-    globals(),
-    also=[
-        *("bool", "int8", "int16", "int32", "int64", "uint8", "uint16", "uint32", "uint64"),
-        *("float16", "float32", "float64", "complex64", "complex128"),
-        *("e", "inf", "nan", "newaxis", "pi", "isdtype"),
-        *("bool_", "int_", "intp", "uintp", "intc"),
-        *("double", "single", "half", "longdouble", "csingle", "cdouble"),
-        *("number", "integer", "signedinteger", "unsignedinteger"),
-        *("inexact", "floating", "complexfloating", "euler_gamma"),
-        *("dtype", "issubdtype", "promote_types", "broadcast_shapes"),
-        *("errstate", "ndindex", "s_"),
-    ],
-    but=["NamespaceInfo"],
-)
+# All that has one of NumPy's names. Assigning `__all__` by name would hide them from type checkers.
+globals()["__all__"] = [name for name in np.__all__ if name[0] != "_" and name in globals()]

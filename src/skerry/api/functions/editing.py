@@ -13,7 +13,7 @@ from skerry.api.calls import operation, publish
 from skerry.api.functions.comparing import select
 from skerry.api.functions.creation import arange, asarray, eye, full, zeros_like
 from skerry.api.functions.elementwise import unless, where
-from skerry.api.functions.manipulation import broadcast_to, concat, moveaxis, stretch
+from skerry.api.functions.manipulation import broadcast_to, concat, moveaxis, stretch, with_ndim
 from skerry.api.functions.taking import along, take, unravel_index
 from skerry.driver.data import transfers
 
@@ -108,13 +108,10 @@ def insert(arr: Array, /, obj: Any, values: Any, axis: int | None = None) -> Arr
     places = np.arange(*obj.indices(length)) if isinstance(obj, slice) else np.asarray(obj)
     if places.dtype.kind not in "iu" or places.ndim > 1 or (abs(places) > length).any():
         raise IndexError(f"the places must be integers from {-length} to {length}")
-    new = new[(*(None,) * (x.ndim - new.ndim), ...)]
+    new = with_ndim(new, x.ndim)
     new = new if places.ndim else moveaxis(new, 0, axis)
-    places = (
-        np.broadcast_to(places + length * (places < 0), new.shape[axis])
-        if places.size == 1
-        else places + length * (places < 0)
-    )
+    places = places + length * (places < 0)
+    places = np.broadcast_to(places, new.shape[axis]) if places.size == 1 else places
     new = broadcast_to(new, (*x.shape[:axis], len(places), *x.shape[axis + 1 :]))
     parts, start = [], 0
     for k in np.argsort(places, stable=True).tolist():

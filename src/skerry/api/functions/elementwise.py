@@ -8,7 +8,7 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from skerry.api import chunks
-from skerry.api.array import Array, as_array
+from skerry.api.array import Array, as_array, by_element
 from skerry.api.calls import operands_of, operation, operation_with, publish, value_of
 from skerry.api.functions import subscripts
 from skerry.api.functions.subscripts import write_result
@@ -156,36 +156,31 @@ def where(condition: Any, x1: Any = None, x2: Any = None, /) -> Any:
         return subscripts.nonzero(condition)
     if x1 is None or x2 is None:
         raise ValueError("either both or neither of x and y should be given")
-    found = operations.elementwise(np.where, operands_of((condition, x1, x2)))
-    return Array(found)._as_scalar(False)
+    return by_element(np.where, condition, x1, x2)._as_scalar(False)
 
 
 def unless(x: Array, wrong: Array, error: type[Exception], message: str) -> Array:
     """`x`, which carries `error` if any of `wrong` is true. Nothing is waited for."""
-    check = Bound(local.unless, constants=(error, message))
-    checked = operations.elementwise(check, [x._get(), wrong._get()])
-    return chunks.alike(Array(checked), x) if checked.shape == x.shape else Array(checked)
+    checked = by_element(Bound(local.unless, constants=(error, message)), x, wrong)
+    return chunks.alike(checked, x) if checked.shape == x.shape else checked
 
 
 @operation_with(chunks=chunks.like_first)
 def compared_with_object(compare: np.ufunc, x: Array, other: np.ndarray) -> Array:
     """`other` holds one Python object, such as a `Fraction`, that has its own idea of equality."""
-    function = Captured.of(lambda block: compare(block, other), compare.__name__)
-    return Array(operations.elementwise(function, [x._get()]))
+    return by_element(Captured.of(lambda block: compare(block, other), compare.__name__), x)
 
 
 @operation_with(chunks=chunks.broadcast, elementwise=True)
 def clip(x: Array, /, min: Any = None, max: Any = None, out: Array | None = None) -> Array:
     given = {name: bound for name, bound in (("min", min), ("max", max)) if bound is not None}
-    operands = operands_of([Array(value_of(x)), *given.values()])
-    result = Array(operations.elementwise(Bound(np.clip, tuple(given)), operands))
+    result = by_element(Bound(np.clip, tuple(given)), as_array(x), *given.values())
     return result if out is None else write_result(out, result)
 
 
 @operation_with(chunks=chunks.like_first)
 def round(x: Array, /, decimals: int = 0) -> Array:
-    operands = [value_of(x), operator.index(decimals)]
-    return Array(operations.elementwise(Bound(np.round, ("decimals",)), operands))
+    return by_element(Bound(np.round, ("decimals",)), as_array(x), operator.index(decimals))
 
 
 @operation_with(chunks=chunks.like_first)
@@ -193,11 +188,8 @@ def nan_to_num(
     x: Array, /, copy: bool = True, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None
 ) -> Array:
     function = Bound(np.nan_to_num, ("nan", "posinf", "neginf"))
-    operands = [
-        value_of(x),
-        *(y if y is None or np.isscalar(y) else value_of(y) for y in (nan, posinf, neginf)),
-    ]
-    found = Array(operations.elementwise(function, operands))
+    fills = (y if y is None or np.isscalar(y) else value_of(y) for y in (nan, posinf, neginf))
+    found = Array(operations.elementwise(function, [value_of(x), *fills]))
     if copy or not isinstance(x, Array) or x._is_scalar:
         return found
     x[...] = found
@@ -257,7 +249,4 @@ def power_operator(x1: Any, x2: Any) -> Any:
     return pow(x1, x2)
 
 
-publish(
-    globals(),
-    but=["compared_with_object", "power_operator", "reinterpreted", "unless"],
-)
+publish(globals(), but=["compared_with_object", "power_operator", "reinterpreted", "unless"])

@@ -10,13 +10,13 @@ from typing import Any
 import numpy as np
 
 from skerry.api import memory_order
-from skerry.api.array import Array
+from skerry.api.array import Array, by_rule, read_number
 from skerry.api.calls import operation, operation_with, publish, value_of
 from skerry.api.functions.creation import asarray, zeros
 from skerry.api.functions.manipulation import stack, unstack
 from skerry.api.functions.quantiles import percentile
+from skerry.api.functions.reducing import reduced_once
 from skerry.api.functions.subscripts import ufunc_at
-from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.errors import PlanError
 from skerry.ops import lookups
@@ -68,9 +68,8 @@ def histogramdd(
         raise TypeError(f"Cannot cast weights from {weights.dtype} to float64 to add them up")
     counts = _counts(samples, edges, weights, _INTP if weights is None else _FLOAT).astype(float)
     if density:
-        counts = functools.reduce(operator.truediv, np.ix_(*map(np.diff, edges)), counts) / (
-            counts.sum()
-        )
+        widths = np.ix_(*map(np.diff, edges))
+        counts = functools.reduce(operator.truediv, widths, counts) / counts.sum()
     return counts, [asarray(own) for own in edges]
 
 
@@ -160,8 +159,7 @@ def _width(x: Array, rule: str, span: Any) -> Any:
 
 def _known(given: Any) -> Any:
     """Bins or a range, with any of our arrays read."""
-    if isinstance(given, Array):
-        given = given.to_numpy()[()]
+    given = read_number(given)
     return [_known(x) for x in given] if np.iterable(given) and len(list(given)) == 2 else given
 
 
@@ -183,10 +181,8 @@ def _counts(
         raise ValueError(f"samples and weights differ in shape: {[x.shape for x in samples]}")
     if not all(map(len, edges)):
         raise ValueError("bins must have at least one edge")
-    operands = [*map(value_of, edges), *(x._get() for x in samples)]
     wanted = ShapeDtype(tuple(len(own) - 1 for own in edges), dtype)
-    (found,) = operations.apply(lookups.tally, operands, lookups.histogram, wanted)
-    return Array(operations.resolve(found))
+    return reduced_once(by_rule(lookups.tally, [*edges, *samples], lookups.histogram, wanted))
 
 
 publish(globals())

@@ -34,11 +34,8 @@ class Selection(NamedTuple):
 
     def put(self, whole: Value, part: Value) -> Value:
         """`part` has as many dimensions as the selection, and broadcasts to it."""
-        ndim, ranges = len(self.ranges), self.ranges
-        part = rearranged(
-            part, tuple(self.kept.index(d) if d in self.kept else None for d in range(ndim))
-        )
-        return operations.apply(views.assignment, [part, whole], ranges)[0]
+        part = put_back(part, self.kept, len(self.ranges))
+        return operations.apply(views.assignment, [part, whole], self.ranges)[0]
 
     def mimic(self, array: np.ndarray) -> np.ndarray:
         ends = (
@@ -47,13 +44,9 @@ class Selection(NamedTuple):
         )
         return array[(*ends, ...)].reshape(self.shape)
 
+    @lru_cache(maxsize=4096)  # noqa: B019  A selection is a small value, and holds nothing alive.
     def view(self) -> View:
-        return _view_of(self)
-
-
-@lru_cache(maxsize=4096)
-def _view_of(selection: Selection) -> View:
-    return View(selection, selection.take, selection.put, selection.mimic, arranges=selection)
+        return View(self, self.take, self.put, self.mimic, arranges=self)
 
 
 def select(key: Any, shape: tuple[int, ...]) -> Selection:
@@ -107,9 +100,7 @@ def fitted(new: Any, x: Array, shape: tuple[int, ...], dtype: np.dtype | None = 
     if isinstance(new, np.generic):
         np.empty(1, dtype)[:] = new  # for NumPy's error, if it is out of range
     if not isinstance(unmasked(new), Array):
-        new = (
-            np.asarray(new).astype(dtype) if isinstance(new, np.ndarray) else np.asarray(new, dtype)
-        )
+        new = np.asarray(new, dtype)
     value = value_of(new)
     if value.shape == shape:
         return operations.cast(value, dtype)
@@ -129,6 +120,11 @@ def rearranged(x: Value, kept: tuple[int | None, ...]) -> Value:
         return x
     unread = x.deferred and x.deferred.arranged(kept)
     return unread or operations.apply(views.rearrange, [x], kept)[0]
+
+
+def put_back(x: Value, dims: tuple[int | None, ...], ndim: int) -> Value:
+    """`x`, whose dimensions are these `dims` of an array, with a 1 for each of the others."""
+    return rearranged(x, tuple(dims.index(d) if d in dims else None for d in range(ndim)))
 
 
 def _position(item: Any, axis: int, size: int) -> int:

@@ -7,25 +7,23 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
-from numpy.typing import DTypeLike
 
 from skerry.api import memory_order
-from skerry.api.array import Array, as_array
+from skerry.api.arguments import DType
+from skerry.api.array import Array, as_array, read_number
 from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.creation import arange, asarray, generated, linspace, meshgrid
-from skerry.api.functions.manipulation import atleast_1d, concat, stack
+from skerry.api.functions.manipulation import atleast_1d, concat, stack, with_ndim
 from skerry.api.placing import Placements
 from skerry.driver.mesh import Mesh
 from skerry.ops import creation
-
-_DType = DTypeLike | None
 
 
 @operation
 def array(
     obj: Any,
     /,
-    dtype: _DType = None,
+    dtype: DType = None,
     *,
     copy: Any = True,
     order: str = "K",
@@ -33,31 +31,29 @@ def array(
     **place: Any,
 ) -> Array:
     found = asarray(obj, dtype, order, copy=copy, **place)
-    return found[(*[None] * (ndmin - found.ndim), ...)] if ndmin > found.ndim else found
+    return with_ndim(found, ndmin) if ndmin > found.ndim else found
 
 
 asanyarray = asarray
 
 
 @operation_with(order=memory_order.c_order)
-def ascontiguousarray(a: Any, /, dtype: _DType = None) -> Array:
+def ascontiguousarray(a: Any, /, dtype: DType = None) -> Array:
     return array(a, dtype, copy=None, order="C", ndmin=1)
 
 
 @operation
-def asfortranarray(a: Any, /, dtype: _DType = None) -> Array:
+def asfortranarray(a: Any, /, dtype: DType = None) -> Array:
     return array(a, dtype, copy=None, order="F", ndmin=1)
 
 
 @operation
-def indices(dimensions: Sequence[int], dtype: _DType = int, sparse: bool = False) -> Array | Any:
-    lines = [arange(size).astype(dtype, copy=False) for size in dimensions]
-    grids = meshgrid(*lines, indexing="ij", sparse=sparse)
-    return grids if sparse else stack(grids)
+def indices(dimensions: Sequence[int], dtype: DType = int, sparse: bool = False) -> Array | Any:
+    return _crossed([arange(size).astype(dtype, copy=False) for size in dimensions], sparse)
 
 
 def fromfunction(
-    function: Callable[..., Any], shape: Sequence[int], *, dtype: _DType = float, **kwargs: Any
+    function: Callable[..., Any], shape: Sequence[int], *, dtype: DType = float, **kwargs: Any
 ) -> Array | Any:
     return function(*meshgrid(*(arange(n).astype(dtype) for n in shape), indexing="ij"), **kwargs)
 
@@ -67,7 +63,7 @@ def tri(
     N: int,
     M: int | None = None,
     k: int = 0,
-    dtype: _DType = float,
+    dtype: DType = float,
     *,
     device: Mesh | None = None,
     placements: Placements = None,
@@ -127,7 +123,7 @@ def _small(function: Callable[..., Any]) -> Callable[..., Array]:
 def _number(x: Any) -> Any:
     if isinstance(x, Array) and x.ndim:
         raise TypeError(f"on a mesh, this takes numbers; got an array of shape {x.shape}")
-    return x.to_numpy()[()] if isinstance(x, Array) else x
+    return read_number(x)
 
 
 bartlett, blackman, kaiser = _small(np.bartlett), _small(np.blackman), _small(np.kaiser)
@@ -137,21 +133,24 @@ hamming, hanning, geomspace = _small(np.hamming), _small(np.hanning), _small(np.
 class _Indexer:
     """As with NumPy's `r_` and `mgrid`, a slice is a range, and an imaginary step is a count."""
 
-    def __init__(self, make: Callable[[Any], Any]) -> None:
-        self._make = make
+    def __init__(self, make: Callable[..., Any], **options: bool) -> None:
+        self._make = functools.partial(make, **options)
 
     def __getitem__(self, key: Any) -> Any:
         return self._make(key)
 
 
 @operation
-def _indexed(key: Any, combine: Callable[[list[Array]], Any]) -> Any:
+def _joined(key: Any, as_columns: bool) -> Array:
     items = key if isinstance(key, tuple) else (key,)
     if any(isinstance(x, str) for x in items):
         raise TypeError("on a mesh there are no string directives; use concatenate")
     items = tuple(_range(x) if isinstance(x, slice) else x for x in items)
     dtype = np.result_type(*(x if np.isscalar(x) else as_array(x).dtype for x in items))
-    return combine([asarray(x, dtype) for x in items])
+    parts = [asarray(x, dtype) for x in items]
+    if as_columns:
+        return concat([x if x.ndim > 1 else x.reshape(-1, 1) for x in parts], -1)
+    return concat([atleast_1d(x) for x in parts])
 
 
 def _range(ends: slice) -> Array:
@@ -177,19 +176,15 @@ def _grid(key: slice | tuple[slice, ...], sparse: bool) -> Any:
         else:
             count = math.ceil((stop - start) / step)
         lines.append(arange(count).astype(dtype) * step + start)
+    return _crossed(lines, sparse)
+
+
+def _crossed(lines: list[Array], sparse: bool) -> Any:
     grids = meshgrid(*lines, indexing="ij", sparse=sparse)
     return grids if sparse else stack(grids)
 
 
-def _rows(parts: list[Array]) -> Array:
-    return concat([atleast_1d(x) for x in parts])
-
-
-def _columns(parts: list[Array]) -> Array:
-    return concat([x if x.ndim > 1 else x.reshape(-1, 1) for x in parts], -1)
-
-
-r_, c_ = (_Indexer(functools.partial(_indexed, combine=join)) for join in (_rows, _columns))
-mgrid, ogrid = (_Indexer(functools.partial(_grid, sparse=sparse)) for sparse in (False, True))
+r_, c_ = _Indexer(_joined, as_columns=False), _Indexer(_joined, as_columns=True)
+mgrid, ogrid = _Indexer(_grid, sparse=False), _Indexer(_grid, sparse=True)
 
 publish(globals(), also=["asanyarray"])

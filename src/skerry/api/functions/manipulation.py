@@ -3,16 +3,16 @@
 import itertools
 import math
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
 from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
-from numpy.typing import DTypeLike
 
 from skerry.api import chunks, memory_order
-from skerry.api.array import Array, as_array
+from skerry.api.arguments import DType, axes_in, integers
+from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import is_weak, operation, operation_with, publish, value_of
 from skerry.api.handle import View
 from skerry.api.memory_order import checked_order
@@ -141,7 +141,7 @@ def squeeze(x: Array, /, axis: Axes | None = None) -> Array:
 @operation
 def flip(x: Array, /, axis: Axes | None = None) -> Array:
     x = as_array(x)
-    axes = range(x.ndim) if axis is None else normalize_axis_tuple(axis, x.ndim)
+    axes = axes_in(x.ndim, axis)
     return x[tuple(slice(None, None, -1 if d in axes else 1) for d in range(x.ndim))]
 
 
@@ -176,9 +176,7 @@ def roll(x: Array, /, shift: Axes, axis: Axes | None = None) -> Array:
     axes = normalize_axis_tuple(axis, len(shifts), allow_duplicate=True)
     for amount, d in np.broadcast(shift, axes) if axes else ():
         shifts[d] = (shifts[d] + operator.index(amount)) % max(1, value.shape[d])
-    return Array(
-        operations.apply(views.rolling, [value], tuple(shifts))[0] if any(shifts) else value
-    )
+    return by_rule(views.rolling, [Array(value)], tuple(shifts)) if any(shifts) else Array(value)
 
 
 @operation_with(chunks=chunks.joined)
@@ -187,7 +185,7 @@ def concat(
     /,
     axis: int | None = 0,
     *,
-    dtype: DTypeLike | None = None,
+    dtype: DType = None,
     casting: Any = "same_kind",
 ) -> Array:
     if axis is None and dtype is None and any(map(is_weak, arrays)):
@@ -221,12 +219,7 @@ concatenate = concat
 
 @operation
 def stack(
-    arrays: Sequence[Array],
-    /,
-    axis: int = 0,
-    *,
-    dtype: DTypeLike | None = None,
-    casting: Any = "same_kind",
+    arrays: Sequence[Array], /, axis: int = 0, *, dtype: DType = None, casting: Any = "same_kind"
 ) -> Array:
     arrays = list(arrays)
     found = list(map(chunks.alike, map(Array, _all_as(arrays, dtype, casting)), arrays))
@@ -260,7 +253,7 @@ def _strides(x: Array) -> tuple[int, ...]:
     return strides
 
 
-def _all_as(arrays: Sequence[Array], dtype: DTypeLike | None, casting: Any) -> list[Value]:
+def _all_as(arrays: Sequence[Array], dtype: DType, casting: Any) -> list[Value]:
     values = [value_of(x) for x in arrays]
     if dtype is None and casting == "same_kind":
         return values
@@ -284,7 +277,7 @@ def _is_viewable(x: Array, shape: tuple[int, ...]) -> bool:
 
 
 def _full_shape(shape: Axes, size: int) -> tuple[int, ...]:
-    asked = tuple(map(operator.index, shape if np.iterable(shape) else (shape,)))
+    asked = integers(shape)
     if sum(n < 0 for n in asked) > 1:
         raise ValueError("can only specify one unknown dimension")
     known = math.prod(n for n in asked if n >= 0)
@@ -303,10 +296,8 @@ def ndim(x: Any, /) -> int:
 
 
 def size(x: Any, /, axis: int | Sequence[int] | None = None) -> int:
-    own = shape(x)
-    return math.prod(
-        own if axis is None else (own[d] for d in normalize_axis_tuple(axis, len(own)))
-    )
+    lengths = shape(x)
+    return math.prod(lengths[d] for d in axes_in(len(lengths), axis))
 
 
 @operation
@@ -328,7 +319,7 @@ def block(arrays: Any, /) -> Array:
 
     def joined(part: Any, level: int) -> Array:
         if not level:
-            return as_array(part)[(*[None] * (rank - ndim(part)), ...)]
+            return with_ndim(as_array(part), rank)
         return concat([joined(x, level - 1) for x in part], axis=-level)
 
     return joined(arrays, depth) if depth else as_array(arrays).copy()
@@ -339,34 +330,38 @@ def stretch(x: Array, axis: int, start: int | None, stop: int | None, step: int 
     return x[(slice(None),) * axis + (slice(start, stop, step),)]
 
 
+def standing(line: Array, axis: int, ndim: int) -> Array:
+    """The elements along one axis of `ndim`, ready to broadcast."""
+    return line.reshape([line.size if d == axis else 1 for d in range(ndim)])
+
+
+def with_ndim(x: Array, ndim: int) -> Array:
+    """A view with enough new dimensions in front to have at least so many."""
+    return x[(*[None] * (ndim - x.ndim), ...)]
+
+
 @operation
 def atleast_1d(*arrays: Any) -> Array | Any:
-    return _one_or_all([x if x.ndim else x[None] for x in map(as_array, arrays)])
+    return one_or_all(x if x.ndim else x[None] for x in map(as_array, arrays))
 
 
 @operation
 def atleast_2d(*arrays: Any) -> Array | Any:
-    return _one_or_all([x if x.ndim > 1 else atleast_1d(x)[None] for x in map(as_array, arrays)])
+    return one_or_all(x if x.ndim > 1 else atleast_1d(x)[None] for x in map(as_array, arrays))
 
 
 @operation
 def atleast_3d(*arrays: Any) -> Array | Any:
-    return _one_or_all(
-        [x if x.ndim > 2 else atleast_2d(x)[..., None] for x in map(as_array, arrays)]
-    )
+    return one_or_all(x if x.ndim > 2 else atleast_2d(x)[..., None] for x in map(as_array, arrays))
 
 
 @operation
-def vstack(
-    arrays: Sequence[Any], /, *, dtype: DTypeLike | None = None, casting: Any = "same_kind"
-) -> Array:
+def vstack(arrays: Sequence[Any], /, *, dtype: DType = None, casting: Any = "same_kind") -> Array:
     return concat([atleast_2d(x) for x in arrays], axis=0, dtype=dtype, casting=casting)
 
 
 @operation
-def hstack(
-    arrays: Sequence[Any], /, *, dtype: DTypeLike | None = None, casting: Any = "same_kind"
-) -> Array:
+def hstack(arrays: Sequence[Any], /, *, dtype: DType = None, casting: Any = "same_kind") -> Array:
     found = [atleast_1d(x) for x in arrays]
     return concat(found, axis=int(bool(found) and found[0].ndim > 1), dtype=dtype, casting=casting)
 
@@ -442,8 +437,10 @@ def apply_over_axes(func: Callable[[Array, int], Array], a: Array, /, axes: Any)
     return a
 
 
-def _one_or_all(arrays: list[Array]) -> Any:
-    return arrays[0] if len(arrays) == 1 else tuple(arrays)
+def one_or_all(arrays: Iterable[Array]) -> Any:
+    """NumPy's functions return a tuple only if they have several results."""
+    results = tuple(arrays)
+    return results[0] if len(results) == 1 else results
 
 
 def _needing(least: int, x: Array) -> Array:
@@ -452,4 +449,4 @@ def _needing(least: int, x: Array) -> Array:
     return x
 
 
-publish(globals(), but=["perhaps_copied", "stretch"])
+publish(globals(), but=["one_or_all", "perhaps_copied", "standing", "stretch", "with_ndim"])

@@ -1,26 +1,25 @@
 """`pad`: one concatenation for each axis, of the array and two thin margins."""
 
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks
-from skerry.api.array import Array, as_array
+from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import operation_with, publish
 from skerry.api.functions.creation import linspace
 from skerry.api.functions.elementwise import rint
 from skerry.api.functions.manipulation import broadcast_to, concat, flip, stretch
-from skerry.driver import operations
 from skerry.ops import creation
 
-_OPTIONS = {
+_STATISTICS = {"maximum": np.max, "minimum": np.min, "mean": np.mean, "median": np.median}
+_OPTIONS: dict[str, dict[str, Any]] = {
     "constant": {"constant_values": 0},
     "linear_ramp": {"end_values": 0},
     **{mode: {} for mode in ("edge", "wrap", "empty")},
     **{mode: {"reflect_type": "even"} for mode in ("reflect", "symmetric")},
-    **{mode: {"stat_length": None} for mode in ("maximum", "minimum", "mean", "median")},
+    **{mode: {"stat_length": None} for mode in _STATISTICS},
 }
 
 
@@ -29,10 +28,9 @@ def pad(x: Array, /, pad_width: Any, mode: str = "constant", **options: Any) -> 
     x = original = as_array(x)
     if mode not in _OPTIONS:
         raise ValueError(f"mode {mode!r} is not supported")
-    known: Any = _OPTIONS[mode]
-    if unknown := set(options) - set(known):
+    if unknown := options.keys() - _OPTIONS[mode].keys():
         raise ValueError(f"unsupported keyword arguments for mode {mode!r}: {unknown}")
-    (option,) = {**known, **options}.values() or [0]
+    (option,) = (_OPTIONS[mode] | options).values() or [0]
     for axis, (widths, own) in enumerate(zip(_widths(pad_width, x.ndim), _pairs(option, x.ndim))):
         if not any(widths):
             continue
@@ -65,10 +63,10 @@ def _margin(x: Array, axis: int, mode: str, width: int, option: Any, end: int) -
     if mode == "linear_ramp":
         ramp = linspace(option, edge, width, endpoint=False, dtype=x.dtype).swapaxes(0, axis + 1)[0]
         return [flip(ramp, axis) if end else ramp]
-    if "stat_length" in _OPTIONS[mode]:  # type: ignore[operator]
+    if mode in _STATISTICS:
         if option is not None and option < 1:
             raise ValueError("stat_length must be positive")
-        statistic: Callable[..., Any] = getattr(np, mode.removesuffix("imum"))
+        statistic: Any = _STATISTICS[mode]
         edge = statistic(x if option is None else nearest(option), axis, keepdims=True)
         rounded = x.dtype.kind in "iu" and edge.dtype.kind == "f"
         edge = (rint(edge) if rounded else edge).astype(x.dtype, copy=False)
@@ -78,9 +76,7 @@ def _margin(x: Array, axis: int, mode: str, width: int, option: Any, end: int) -
 def _constant(x: Array, axis: int, width: int, fill: Any) -> Array:
     element = np.empty((), x.dtype)
     element[()] = fill
-    return Array(
-        operations.apply(creation.margin, [x._get()], axis, width, arguments=(element,))[0]
-    )
+    return by_rule(creation.margin, [x], axis, width, arguments=(element,))
 
 
 def _mirrored(x: Array, axis: int, widths: list[int], skip_edge: bool, odd: bool) -> Array:

@@ -4,14 +4,13 @@ from typing import Any
 
 import numpy as np
 
-from skerry.api.array import Array, as_array
+from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import operation, publish
 from skerry.api.functions.creation import zeros_like
 from skerry.api.functions.reducing import squared
 from skerry.api.linalg.factorisations import svdvals
 from skerry.api.linalg.norms import vector_norm
 from skerry.api.linalg.solving import inv, pinv, shortened
-from skerry.driver import operations
 from skerry.ops.placing import spreading
 
 
@@ -58,9 +57,8 @@ def polyfit(
     def weighted(rows: Array) -> Array:
         return rows if w is None else rows.astype(np.result_type(rows.dtype, float), copy=False) * w
 
-    terms, right = shortened(
-        weighted(x[:, None] ** np.arange(int(deg), -1.0, -1)), weighted(columns)
-    )
+    powers = np.arange(int(deg), -1.0, -1)
+    terms, right = shortened(weighted(x[:, None] ** powers), weighted(columns))
     scale = vector_norm(terms, axis=0)
     eps = np.finfo(np.result_type(x.dtype, 0.0)).eps
     rcond = float(len(x) * eps) if rcond is None else rcond
@@ -71,7 +69,7 @@ def polyfit(
     if not (full or cov):
         return found
     curve = zeros_like(columns, found.dtype)  # a formula, where a product would be stored
-    beside = Array(operations.apply(spreading, [x[:, None]._get(), curve._get()])[0])
+    beside = by_rule(spreading, [x[:, None], curve])
     for coefficient in found:
         curve = curve * beside + coefficient
     residuals, scaled = squared(weighted(curve - columns)).sum(0), terms / scale

@@ -10,14 +10,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
-from numpy.typing import DTypeLike
 
 from skerry.api import chunks, memory_order
+from skerry.api.arguments import DType
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.creation import eye, index_along
-from skerry.api.functions.elementwise import conj, where
-from skerry.api.functions.manipulation import moveaxis, permute_dims, stack
+from skerry.api.functions.elementwise import where
+from skerry.api.functions.manipulation import moveaxis, permute_dims, stack, with_ndim
 from skerry.api.functions.padding import pad
 from skerry.api.handle import View
 from skerry.driver import operations
@@ -34,8 +34,8 @@ def matmul(x1: Array, x2: Array, /) -> Array:
     a, b = as_array(x1), as_array(x2)
     if not a.shape or not b.shape:
         raise ValueError("matmul needs operands of at least one dimension; use * for a scalar")
-    left, right = ("i", "k")[-len(a.shape) :], ("k", "j")[: len(b.shape)]
-    batches = [_batch(len(x.shape) - 2) for x in (a, b)]
+    left, right = ("i", "k")[-a.ndim :], ("k", "j")[: b.ndim]
+    batches = [_batch(x.ndim - 2) for x in (a, b)]
     output = (*max(batches, key=len), *left[:-1], *right[1:])
     return labelled_product(a, b, batches[0] + left, batches[1] + right, output)
 
@@ -44,26 +44,20 @@ def matmul(x1: Array, x2: Array, /) -> Array:
 def tensordot(x1: Array, x2: Array, /, axes: int | Sequence[Any] = 2) -> Array:
     a, b = as_array(x1), as_array(x2)
     pairs = axes if isinstance(axes, Sequence) else (range(-axes, 0), range(axes))
-    own, theirs = (
-        normalize_axis_tuple(p, len(x.shape)) for p, x in zip(pairs, (a, b), strict=True)
-    )
+    own, theirs = (normalize_axis_tuple(p, x.ndim) for p, x in zip(pairs, (a, b), strict=True))
     if len(own) != len(theirs):
         raise ValueError(f"tensordot needs as many axes of each operand; got {own} and {theirs}")
-    left = tuple(f"a{d}" for d in range(len(a.shape)))
-    right = tuple(
-        left[own[theirs.index(d)]] if d in theirs else f"b{d}" for d in range(len(b.shape))
-    )
+    left = tuple(f"a{d}" for d in range(a.ndim))
+    right = tuple(left[own[theirs.index(d)]] if d in theirs else f"b{d}" for d in range(b.ndim))
     kept = tuple(x for x in left + right if (x in left) != (x in right))
     return labelled_product(a, b, left, right, kept)._as_scalar(False)  # unlike dot's, in NumPy
 
 
 @operation
 def vecdot(x1: Array, x2: Array, /, *, axis: int = -1) -> Array:
-    a, b = as_array(x1), as_array(x2)
-    if a.dtype.kind == "c":
-        a = conj(a)
-    batches = [_batch(len(x.shape) - 1) for x in (a, b)]
-    places = [normalize_axis_index(axis, len(x.shape)) for x in (a, b)]
+    a, b = as_array(x1).conj(), as_array(x2)
+    batches = [_batch(x.ndim - 1) for x in (a, b)]
+    places = [normalize_axis_index(axis, x.ndim) for x in (a, b)]
     left, right = ((*own[:d], "k", *own[d:]) for own, d in zip(batches, places, strict=True))
     return labelled_product(a, b, left, right, max(batches, key=len))
 
@@ -78,9 +72,8 @@ def labelled_product(x1: Array, x2: Array, left: Labels, right: Labels, output: 
     dtype = np.result_type(a.dtype, b.dtype)
     if dtype == np.float16:  # half-precision terms would lose too much between blocks
         a = operations.cast(a, np.dtype(np.float32))
-    (result,) = operations.apply(
-        products.product, [a, b], left, right, output, (a.is_transposed, b.is_transposed)
-    )
+    turned = a.is_transposed, b.is_transposed
+    (result,) = operations.apply(products.product, [a, b], left, right, output, turned)
     labels = chunks.labelled(result.shape, (x1, x2), (left, right), output) if chunks.in_use else ()
     return chunks.set_labels(Array(operations.cast(result, dtype)), labels)
 
@@ -92,7 +85,7 @@ class _Factor(NamedTuple):
 
 @operation_with(order=lambda result, *_, **__: result.ndim > 1)
 def einsum(
-    *operands: Any, dtype: DTypeLike | None = None, optimize: Any = False, casting: Any = "safe"
+    *operands: Any, dtype: DType = None, optimize: Any = False, casting: Any = "safe"
 ) -> Array:
     """Contracts two operands at a time, smallest result first, whatever `optimize` says."""
     subscripts, arrays = _subscripts(operands)
@@ -145,7 +138,7 @@ def vdot(a: Any, b: Any, /) -> Array:
     a, b = as_array(a), as_array(b)
     if a.shape != b.shape:
         a, b = a.reshape(-1), b.reshape(-1)
-    return _dotted(conj(a) if a.dtype.kind == "c" else a, b, a.ndim)
+    return _dotted(a.conj(), b, a.ndim)
 
 
 @operation
@@ -157,7 +150,7 @@ def outer(a: Any, b: Any, /) -> Array:
 def kron(a: Any, b: Any, /) -> Array:
     a, b = as_array(a), as_array(b)
     ndim = max(a.ndim, b.ndim)
-    a, b = (x[(*(None,) * (ndim - x.ndim), ...)] for x in (a, b))
+    a, b = with_ndim(a, ndim), with_ndim(b, ndim)
     found = a[(slice(None), None) * ndim] * b[(None, slice(None)) * ndim]
     return found.reshape([m * n for m, n in zip(a.shape, b.shape, strict=True)])
 
@@ -274,7 +267,7 @@ def diagonal(x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1) -> Ar
 
 @operation
 def trace(
-    x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1, dtype: DTypeLike | None = None
+    x: Array, /, offset: int = 0, axis1: int = 0, axis2: int = 1, dtype: DType = None
 ) -> Array:
     return diagonal(x, offset, axis1, axis2).sum(-1, dtype)
 
@@ -295,7 +288,7 @@ def diagflat(v: Array, /, k: int = 0) -> Array:
     return diag(as_array(v).reshape(-1), k)
 
 
-def identity(n: int, dtype: DTypeLike | None = None, **place: Any) -> Array:
+def identity(n: int, dtype: DType = None, **place: Any) -> Array:
     return eye(n, dtype=dtype, **place)
 
 

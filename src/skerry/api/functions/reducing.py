@@ -1,18 +1,18 @@
 """The one way in to a reduction, for the standard's functions and NumPy's alike."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import lru_cache
 from numbers import Integral
 from typing import Any
 
 import numpy as np
-from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
-from numpy.typing import DTypeLike
+from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks
-from skerry.api.array import Array, as_array
-from skerry.api.calls import operation, value_of
+from skerry.api.arguments import Axis, DType, axes_in
+from skerry.api.array import Array, as_array, by_rule
+from skerry.api.calls import operation
 from skerry.api.functions import elementwise
 from skerry.api.functions.keys import Selection
 from skerry.api.functions.manipulation import expand_dims
@@ -22,11 +22,8 @@ from skerry.layout import MONOIDS
 from skerry.ops import reductions, views
 from skerry.ops.grouping import group_reduction, runs_long
 from skerry.ops.windows import Rolled, Rolling, window_reduction
-from skerry.plan.kernel import Kernel
 
-Axis = int | Sequence[int] | None
 Term = Callable[[Array], Array]
-_DType = DTypeLike | None
 _MOST_STARTS = 2**16  # of groups, that a cached plan may keep
 
 
@@ -35,7 +32,7 @@ def reduce(
     x: Array,
     axis: Axis,
     keepdims: bool,
-    dtype: _DType = None,
+    dtype: DType = None,
     term: Term | None = None,
     *,
     initial: Any = None,
@@ -44,7 +41,7 @@ def reduce(
     """Combine the elements of `x`, or `term(x)` for an elementwise `term`."""
     axes = axes_of(x, lenient(x, axis))
     needs_one = monoid in ("max", "min") and initial is None
-    if needs_one and (where is not True or not _count(x, axes)):
+    if needs_one and (where is not True or not count_along(x, axes)):
         raise ValueError(
             f"zero-size array to reduction operation {monoid}imum which has no identity"
             if where is True
@@ -61,9 +58,8 @@ def reduce(
         (terms,) = operations.apply(window_reduction, [terms], kernel, work)
         result = _finished(monoid, terms, rolled, axes, keepdims)
     else:
-        (result,) = operations.apply(
-            reductions.reduction, [terms], monoid, axes, bool(keepdims), work
-        )
+        params = monoid, axes, bool(keepdims), work
+        (result,) = operations.apply(reductions.reduction, [terms], *params)
     if initial is not None:
         first = initial.astype(final)._get() if isinstance(initial, Array) else final.type(initial)
         result = operations.elementwise(MONOIDS[monoid].combine, [result, first])
@@ -71,14 +67,9 @@ def reduce(
 
 
 def over_windows(
-    x: Array,
-    axis: Axis,
-    keepdims: bool,
-    dtype: np.dtype,
-    kernel: Callable[..., Kernel],
-    *options: Any,
+    x: Array, axis: Axis, keepdims: bool, dtype: np.dtype, kernel: type, *options: Any
 ) -> Array | None:
-    """The result of a rolling kernel, if `x` is real sliding windows and `axis` just theirs."""
+    """What a rolling `kernel` gives, if `x` is real sliding windows and `axis` just theirs."""
     rolled = _rolled(x, axes := axes_of(x, axis))
     if not rolled or axes != rolled.axes or x.dtype.kind == "c" or dtype.kind != "f":
         return None
@@ -95,7 +86,7 @@ def reduced_once(x: Any) -> Array:
 
 @operation
 def reduce_by_group(
-    monoid: str, x: Array, codes: Any, count: int, axis: int | None = None, dtype: _DType = None
+    monoid: str, x: Array, codes: Any, count: int, axis: int | None = None, dtype: DType = None
 ) -> Array:
     """Combine the elements of each of `count` groups, in `dtype` or else in that of `x`.
 
@@ -108,54 +99,37 @@ def reduce_by_group(
 
 @operation
 def sum_and_count_by_group(
-    x: Array, codes: Any, count: int, axis: int | None = None, dtype: _DType = None
+    x: Array, codes: Any, count: int, axis: int | None = None, dtype: DType = None
 ) -> list[Array]:
     """Each group's sum without its NaNs, and how many terms that has, in one pass over `x`."""
-    return _by_group(
-        "sum", x, codes, count, axis, dtype or np.sum(np.zeros(1, x.dtype)).dtype, True
-    )
+    dtype = dtype or np.sum(np.zeros(1, x.dtype)).dtype
+    return _by_group("sum", x, codes, count, axis, dtype, counted=True)
 
 
 def _by_group(
-    monoid: str, x: Array, codes: Any, count: int, axis: int | None, dtype: _DType, counted: bool
+    monoid: str, x: Array, codes: Any, count: int, axis: int | None, dtype: DType, counted: bool
 ) -> list[Array]:
-    x, starts = as_array(x), None
-    codes = codes if isinstance(codes, Array) else np.asarray(codes)
+    x, codes = as_array(x), codes if isinstance(codes, Array) else np.asarray(codes)
     axis = x.ndim - codes.ndim if axis is None else normalize_axis_index(axis, x.ndim)
-    if (
-        not codes.ndim
-        or codes.dtype.kind not in "iu"
-        or x.shape[axis:][: codes.ndim] != codes.shape
-    ):
+    spanned, starts = x.shape[axis:][: codes.ndim], None
+    if not codes.ndim or codes.dtype.kind not in "iu" or codes.shape != spanned:
         raise ValueError(f"the groups must be integers for dimensions {axis} on, of {x.shape}")
-    if isinstance(codes, np.ndarray) and codes.ndim == 1 and count <= _MOST_STARTS:
-        (places,) = np.nonzero(codes >= 0)
-        if places.size and (codes[places[1:]] >= codes[places[:-1]]).all():
-            firsts = codes[places].searchsorted(np.arange(count))
-            starts = tuple(np.append(places, codes.size)[firsts].tolist())
+    if isinstance(codes, np.ndarray) and codes.size:
+        starts = _starts(codes, count) if codes.ndim == 1 and count <= _MOST_STARTS else None
+        if -(2**15) <= codes.min() <= codes.max() < 2**15:
+            codes = codes.astype(np.int16)  # few enough bytes to go inside an instruction, mostly
     dtype = bool if monoid in ("any", "all") else x.dtype if dtype is None else dtype
     monoid, terms, final = prepared(monoid, x._get(), dtype)
     longest = largest_group(codes)
     is_long = runs_long(longest, count) or (counted and longest > 2**24)  # counts must be exact
     work = for_long_runs(monoid, final) if is_long else widened(final)
     params = monoid, axis, count, work, starts, counted
-    if (
-        isinstance(codes, np.ndarray)
-        and codes.size
-        and -(2**15) <= codes.min() <= codes.max() < 2**15
-    ):
-        codes = codes.astype(np.int16)  # few enough bytes to go inside an instruction, mostly
-    both = operations.resolve(
-        operations.apply(group_reduction, [terms, value_of(codes)], *params)[0]
-    )
-    found, *counts = (Array(both)[k]._get() for k in (0, 1)) if counted else [both]
-    found, counts = (
-        operations.cast(found, final),
-        [Array(x).real.astype(np.intp)._get() for x in counts],
-    )
+    both = reduced_once(by_rule(group_reduction, [Array(terms), codes], *params))
+    totals, *counts = both if counted else [both]
+    results = totals.astype(final, copy=False), *(n.real.astype(np.intp) for n in counts)
     before = chunks.labels_of(x)
     labels = (*before[:axis], None, *before[axis + codes.ndim :])
-    return [chunks.set_labels(Array(operations.resolve(own)), labels) for own in (found, *counts)]
+    return [chunks.set_labels(reduced_once(result), labels) for result in results]
 
 
 def largest_group(codes: Any) -> int:
@@ -163,6 +137,15 @@ def largest_group(codes: Any) -> int:
     if isinstance(codes, Array):
         return codes.size
     return int(np.bincount(codes[codes >= 0].astype(np.intp)).max(initial=0))
+
+
+def _starts(codes: np.ndarray, count: int) -> tuple[int, ...] | None:
+    """Where each group starts, if they are consecutive stretches."""
+    (places,) = np.nonzero(codes >= 0)
+    if not places.size or (codes[places[1:]] < codes[places[:-1]]).any():
+        return None
+    firsts = codes[places].searchsorted(np.arange(count))
+    return tuple(np.append(places, codes.size)[firsts].tolist())
 
 
 def for_long_runs(monoid: str, dtype: np.dtype) -> np.dtype:
@@ -206,8 +189,7 @@ def masked(x: Value, mask: Any, fill: Any) -> Value:
 
 
 def axes_of(x: Array, axis: Axis) -> tuple[int, ...]:
-    ndim = len(x.shape)
-    return tuple(range(ndim) if axis is None else sorted(normalize_axis_tuple(axis, ndim)))
+    return tuple(sorted(axes_in(x.ndim, axis)))
 
 
 def lenient(x: Array, axis: Any) -> Any:
@@ -215,8 +197,8 @@ def lenient(x: Array, axis: Any) -> Any:
     return None if not x.shape and isinstance(axis, Integral) and axis in (0, -1) else axis
 
 
-def _count(x: Array, axis: Axis) -> int:
-    return math.prod(x.shape[d] for d in axes_of(x, axis))
+def count_along(x: Array, axis: Axis) -> int:
+    return math.prod(x.shape[d] for d in axes_in(x.ndim, axis))
 
 
 def widened(dtype: np.dtype) -> np.dtype:
@@ -229,7 +211,7 @@ def _result_dtype(monoid: str, given: np.dtype, asked: np.dtype | None) -> np.dt
     return np.dtype(MONOIDS[monoid].combine.reduce(np.ones(1, given), dtype=asked).dtype)
 
 
-def prepared(monoid: str, x: Value, dtype: _DType) -> tuple[str, Value, np.dtype]:
+def prepared(monoid: str, x: Value, dtype: DType) -> tuple[str, Value, np.dtype]:
     final = _result_dtype(monoid, x.dtype, None if dtype is None else np.dtype(dtype))
     if final.kind == "b":  # `+` on booleans is `or`, and `*` is `and`
         monoid = {"sum": "any", "prod": "all"}.get(monoid, monoid)

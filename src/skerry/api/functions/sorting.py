@@ -12,17 +12,17 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks, memory_order
-from skerry.api.array import Array
+from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import is_weak, operation, operation_with, publish, running, value_of, variant
 from skerry.api.functions import elementwise
 from skerry.api.functions.creation import arange, asarray, full, generated_like, ones, zeros
-from skerry.api.functions.manipulation import concat, moveaxis
+from skerry.api.functions.manipulation import concat, moveaxis, one_or_all
+from skerry.api.functions.reducing import reduced_once
 from skerry.api.functions.statistics import count_nonzero, cumsum
 from skerry.api.functions.subscripts import ufunc_at
 from skerry.api.functions.taking import along, take, take_along_axis
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.driver.graph import Value
 from skerry.layout.tiles import TILE
 from skerry.ops import blockwise, creation, lookups, sorting
 from skerry.ops.blockwise import WithOptions
@@ -43,9 +43,7 @@ def _sorted(
     stable: bool | None = True,
 ) -> Array:
     x, axis = along(x, axis)
-    return Array(
-        operations.apply(sorting.sort, [x._get()], axis, bool(descending), gives_indices)[0]
-    )
+    return by_rule(sorting.sort, [x], axis, bool(descending), gives_indices)
 
 
 sort = variant("sort", _sorted, False, chunks=chunks.like_first)
@@ -75,41 +73,38 @@ def argpartition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
 def searchsorted(x1: Array, x2: Any, /, side: Side = "left", sorter: Any = None) -> Array:
     if side not in ("left", "right"):
         raise ValueError(f"search side must be 'left' or 'right' (got {side!r})")
-    table, values = _line(x1, "the sorted array"), value_of(x2)
+    table, values = _line(x1, "the sorted array"), as_array(x2)
     if sorter is not None:
         if np.shape(sorter) != table.shape:
             raise ValueError("sorter.size must equal a.size")
-        table = take(Array(table), sorter)._get()
-    table = operations.cast(table, np.promote_types(table.dtype, values.dtype))
-    return _look_up(Position(side), [table], values, _INTP)
+        table = take(table, sorter)
+    return _look_up(Position(side), table, values, _INTP)
 
 
 @operation_with(chunks=chunks.like_first)
 def digitize(x: Array, /, bins: Any, right: bool = False) -> Array:
-    values, table = value_of(x), _line(bins, "bins")
+    values, table = Array(value_of(x)), _line(bins, "bins")
     known = np.zeros(1, table.dtype) if isinstance(bins, Array) else bins
     np.digitize(np.zeros(1, values.dtype), known)  # for NumPy's errors
     function = WithOptions(digitize_by, (("right", bool(right)),))
     params = "digitize", function, (1, 0), (ShapeDtype((), _INTP),)
-    return Array(operations.apply(blockwise.batched, [table, values], *params)[0])
+    return by_rule(blockwise.batched, [table, values], *params)
 
 
 @operation_with(chunks=chunks.like_first)
 def isin(
     element: Any, test_elements: Any, /, assume_unique: bool = False, invert: bool = False
 ) -> Array:
-    values = value_of(element)
+    values = Array(value_of(element))
     if isinstance(test_elements, Array):
-        table = distinct(test_elements._get())
+        table = _distinct(test_elements)
     else:
-        known = np.unique(np.asarray(test_elements))
-        table = value_of(known[~np.isnan(known)])
+        table = as_array(sorting.distinct_numbers(np.asarray(test_elements)))
     if {values.dtype.kind, table.dtype.kind} == {"i", "u"}:
         # These may have no common integer type, and a float would round them.
-        own, limits = Array(table), np.iinfo(values.dtype)
-        table = own[(own >= limits.min) & (own <= limits.max)].astype(values.dtype)._get()
-    table = operations.cast(table, np.promote_types(table.dtype, values.dtype))
-    found = _look_up(Member(), [table], values, np.dtype(bool))
+        limits = np.iinfo(values.dtype)
+        table = table[(table >= limits.min) & (table <= limits.max)].astype(values.dtype)
+    found = _look_up(Member(), table, values, np.dtype(bool))
     return (~found if invert else found)._as_scalar(False)
 
 
@@ -117,7 +112,7 @@ def isin(
 def interp(
     x: Any, /, xp: Any, fp: Any, left: Any = None, right: Any = None, period: float | None = None
 ) -> Array:
-    values, knots, heights = Array(value_of(x)), Array(_line(xp, "xp")), Array(_line(fp, "fp"))
+    values, knots, heights = Array(value_of(x)), _line(xp, "xp"), _line(fp, "fp")
     samples = (np.zeros(min(own.size, 1), own.dtype) for own in (values, knots, heights))
     left, right = (end.item() if isinstance(end, Array) else end for end in (left, right))
     dtype = np.interp(*samples, left, right, period).dtype  # type: ignore[call-overload]
@@ -131,26 +126,26 @@ def interp(
         knots, heights = knots[turn], heights[turn]
         knots = concat([knots[-1:] - period, knots, knots[:1] + period])
         heights = concat([heights[-1:], heights, heights[:1]])
-    tables = [knots._get(), heights._get()]
     ends = tuple(None if end is None else dtype.type(end).tobytes() for end in (left, right))
-    return _look_up(Interpolated(ends), tables, values._get(), dtype)
+    return by_rule(look_up, [knots, heights, values], Interpolated(ends), dtype)
 
 
-def distinct(x: Value) -> Value:
+def _distinct(x: Array) -> Array:
     """The distinct values that are not NaN, in order. This waits to learn how many there are."""
-    padded, counts = operations.apply(sorting.distinct, [x])
-    lengths = transfers.read_size(counts, sorting.most_distinct(x.spec, counts.shape[0]))
-    return operations.apply(sorting.front, [padded], tuple(lengths.tolist()))[0]
+    padded, counts = operations.apply(sorting.distinct, [x._get()])
+    lengths = transfers.read_size(counts, sorting.most_distinct(x._spec, counts.shape[0]))
+    return by_rule(sorting.front, [Array(padded)], tuple(lengths.tolist()))
 
 
-def _look_up(lookup: Lookup, tables: list[Value], x: Value, dtype: np.dtype) -> Array:
-    return Array(operations.apply(look_up, [*tables, x], lookup, dtype)[0])
+def _line(x: Any, name: str) -> Array:
+    if (line := Array(value_of(x))).ndim != 1:
+        raise ValueError(f"{name} must have one dimension; got shape {line.shape}")
+    return line
 
 
-def _line(x: Any, name: str) -> Value:
-    if len((found := value_of(x)).shape) != 1:
-        raise ValueError(f"{name} must have one dimension; got shape {found.shape}")
-    return found
+def _look_up(lookup: Lookup, table: Array, x: Array, dtype: np.dtype) -> Array:
+    table = table.astype(np.promote_types(table.dtype, x.dtype), copy=False)
+    return by_rule(look_up, [table, x], lookup, dtype)
 
 
 class _All(NamedTuple):
@@ -171,8 +166,7 @@ class _Inverse(NamedTuple):
 
 
 def unique_values(x: Array, /) -> Array:
-    found: Array = unique(x, equal_nan=False)
-    return found
+    return unique(x, equal_nan=False)
 
 
 def unique_counts(x: Array, /) -> _Counts:
@@ -203,9 +197,8 @@ def unique(
     if axis is not None and (normalize_axis_index(axis, x.ndim), x.ndim) != (0, 1):
         wanted = (True, return_index, return_inverse, return_counts)
         slices = _distinct_slices(x, normalize_axis_index(axis, x.ndim))
-        found = list(itertools.compress(slices, wanted))
-        return tuple(found) if len(found) > 1 else found[0]
-    numbers = values = Array(distinct(x._get()))
+        return one_or_all(itertools.compress(slices, wanted))
+    numbers = values = _distinct(x)
     nans = _count_nans(x)
     if nans:
         tail = full(1, np.nan, x.dtype) if equal_nan else x[elementwise.isnan(x)]
@@ -222,12 +215,11 @@ def unique(
         _note_occurrences(x, numbers, inverse, firsts, counts)
     if return_counts and few:
         params = lookups.occurrences, ShapeDtype(numbers.shape, _INTP)
-        (tally,) = operations.apply(lookups.tally, [numbers._get(), x._get()], *params)
+        tally = by_rule(lookups.tally, [numbers, x], *params)
         rest = full(values.size - numbers.size, nans if equal_nan else 1, _INTP)
-        counts = concat([Array(operations.resolve(tally)), rest])
+        counts = concat([reduced_once(tally), rest])
     results = (values, firsts, inverse if return_inverse else None, counts)
-    found = [result for result in results if result is not None]
-    return tuple(found) if len(found) > 1 else values
+    return one_or_all(result for result in results if result is not None)
 
 
 def _note_occurrences(
@@ -236,8 +228,7 @@ def _note_occurrences(
     """Write where each distinct value first occurs in `x`, and how often it does."""
     for turn in _turns(x):
         if inverse is None:  # fused, the turns would all be looked up at once
-            search = Position("left", separable=False)
-            places = _look_up(search, [numbers._get()], x[turn]._get(), _INTP)
+            places = _look_up(Position("left", separable=False), numbers, x[turn], _INTP)
         else:
             places = inverse[turn]
         if firsts is not None:
@@ -250,8 +241,7 @@ def _note_occurrences(
 @operation
 def union1d(x1: Array, x2: Array, /) -> Array:
     parts = [x if is_weak(x) else unique(x) for x in (x1, x2)]
-    found: Array = unique(concat(parts, axis=None))
-    return found
+    return unique(concat(parts, axis=None))
 
 
 @operation
@@ -314,4 +304,4 @@ def _flat_index(x: Array, turn: tuple[Any, ...], like: Array) -> Array:
     return generated_like(like, _INTP, creation.flat_index, tuple(strides)) + start
 
 
-publish(globals(), but=["distinct"])
+publish(globals())

@@ -1,59 +1,57 @@
-"""Reductions and cumulative sums."""
+"""Reductions and cumulative sums, and their forms that skip NaN."""
 
 import builtins
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
-from numpy.typing import DTypeLike
 
 from skerry.api import chunks
-from skerry.api.array import Array, as_array
+from skerry.api.arguments import Axis, DType
+from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import operation_with, publish, value_of, variant
-from skerry.api.functions import elementwise
+from skerry.api.functions import elementwise, reducing
 from skerry.api.functions.creation import full_like
-from skerry.api.functions.manipulation import broadcast_to, concat
-from skerry.api.functions.reducing import (
-    Axis,
-    axes_of,
-    lenient,
-    over_windows,
-    prepared,
-    reduce,
-    reduced_once,
-    squared,
-    widened,
-)
+from skerry.api.functions.elementwise import fmax, fmin, isnan, sqrt, unless
+from skerry.api.functions.manipulation import broadcast_to, concat, expand_dims
+from skerry.api.functions.reducing import axes_of, reduce, reduced_once, squared, widened
 from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.layout import MONOIDS
 from skerry.ops import creation, scans
-from skerry.ops.windows import RollingMoment
+from skerry.ops.windows import Rolling, RollingMoment
 
-_DType = DTypeLike | None
+
+class _Kind(NamedTuple):
+    monoid: str
+    skips_nan: bool = False
 
 
 def _total(
-    monoid: str,
+    kind: _Kind,
     x: Array,
     /,
     axis: Axis = None,
-    dtype: _DType = None,
+    dtype: DType = None,
     *,
     keepdims: bool = False,
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return reduce(monoid, as_array(x), axis, keepdims, dtype, initial=initial, where=where)
+    term = _filled(MONOIDS[kind.monoid].combine.identity) if kind.skips_nan else None
+    x = reduced_once(x) if kind.skips_nan else as_array(x)
+    return reduce(kind.monoid, x, axis, keepdims, dtype, term, initial=initial, where=where)
 
 
-sum = variant("sum", _total, "sum", chunks=chunks.reduced)
-prod = variant("prod", _total, "prod", chunks=chunks.reduced)
+sum = variant("sum", _total, _Kind("sum"), chunks=chunks.reduced)
+prod = variant("prod", _total, _Kind("prod"), chunks=chunks.reduced)
+nansum = variant("nansum", _total, _Kind("sum", skips_nan=True), chunks=chunks.reduced)
+nanprod = variant("nanprod", _total, _Kind("prod", skips_nan=True), chunks=chunks.reduced)
 
 
 def _extreme(
-    monoid: str,
+    kind: _Kind,
     x: Array,
     /,
     axis: Axis = None,
@@ -62,12 +60,35 @@ def _extreme(
     initial: Any = None,
     where: Any = True,
 ) -> Array:
-    return reduce(monoid, as_array(x), axis, keepdims, initial=initial, where=where)
+    if kind.skips_nan:
+        return _nan_extreme(kind.monoid, reduced_once(x), axis, keepdims, initial, where)
+    return reduce(kind.monoid, as_array(x), axis, keepdims, initial=initial, where=where)
 
 
-max = variant("max", _extreme, "max", chunks=chunks.reduced)
-min = variant("min", _extreme, "min", chunks=chunks.reduced)
+max = variant("max", _extreme, _Kind("max"), chunks=chunks.reduced)
+min = variant("min", _extreme, _Kind("min"), chunks=chunks.reduced)
+nanmax = variant("nanmax", _extreme, _Kind("max", skips_nan=True), chunks=chunks.reduced)
+nanmin = variant("nanmin", _extreme, _Kind("min", skips_nan=True), chunks=chunks.reduced)
 amax, amin = max, min
+
+
+def _nan_extreme(
+    monoid: str, x: Array, axis: Axis, keepdims: bool, initial: Any = None, where: Any = True
+) -> Array:
+    fill: Any = -np.inf if monoid == "max" else np.inf
+    if initial is not None and x.size and x.dtype.kind in "fc":  # it may be NaN, to be skipped too
+        best = _nan_extreme(monoid, _with_nans(x, where), axis, keepdims)
+        return Array((fmax if monoid == "max" else fmin)(best, x.dtype.type(initial))._get())
+    if initial is not None or where is not True:
+        return reduce(monoid, x, axis, keepdims, initial=initial, where=where)
+    skipping = np.fmax if monoid == "max" else np.fmin
+    if (found := reducing.over_windows(x, axis, keepdims, x.dtype, Rolling, skipping)) is not None:
+        return found
+    fill = complex(fill, fill) if x.dtype.kind == "c" else fill
+    found = reduce(monoid, x, axis, keepdims, None, _filled(fill))
+    if x.dtype.kind not in "fc":
+        return found
+    return _nan_where(reduce("all", x, axis, keepdims, None, isnan), found)
 
 
 @operation_with(chunks=chunks.reduced)
@@ -85,22 +106,33 @@ def count_nonzero(x: Array, /, axis: Axis = None, *, keepdims: bool = False) -> 
     return reduce("sum", as_array(x), axis, keepdims, term=lambda x: x.astype(bool, copy=False))
 
 
-@operation_with(chunks=chunks.reduced)
-def mean(
+def _average(
+    skips_nan: bool,
     x: Array,
     /,
     axis: Axis = None,
-    dtype: _DType = None,
+    dtype: DType = None,
     *,
     keepdims: bool = False,
     where: Any = True,
 ) -> Array:
-    value = as_array(x)
-    final = np.dtype(dtype or (value.dtype if value.dtype.kind in "fc" else np.float64))
-    total = reduce("sum", value, axis, keepdims, widened(final), where=where)
-    return (total / _number_of(value, axis, keepdims, where)).astype(final, copy=False)
+    x = _with_nans(x, where) if skips_nan else as_array(x)
+    if skips_nan and x.dtype.kind in "fc":
+        final = _inexact(x, dtype)
+        if (
+            found := reducing.over_windows(x, axis, keepdims, final, RollingMoment, True)
+        ) is not None:
+            return found
+        total, count = nansum(x, axis, widened(final), keepdims=keepdims), _count(x, axis, keepdims)
+    else:
+        final = np.dtype(dtype or (x.dtype if x.dtype.kind in "fc" else np.float64))
+        total = reduce("sum", x, axis, keepdims, widened(final), where=where)
+        count = _number_of(x, axis, keepdims, where)
+    return (total / count).astype(final, copy=False)
 
 
+mean = variant("mean", _average, False, chunks=chunks.reduced)
+nanmean = variant("nanmean", _average, True, chunks=chunks.reduced)
 _mean = mean  # `var` has an argument of that name
 
 
@@ -109,7 +141,7 @@ def _spread(
     x: Array,
     /,
     axis: Axis = None,
-    dtype: _DType = None,
+    dtype: DType = None,
     *,
     correction: float = 0,
     keepdims: bool = False,
@@ -133,8 +165,11 @@ def _spread(
         work = np.finfo(work).dtype  # NumPy too warns, and measures from the real part's mean
     moment = RollingMoment, False, ddof
     plain = where is True and mean is None
-    if plain and (found := over_windows(value, axis, keepdims, final, *moment)) is not None:
-        return elementwise.sqrt(found) if is_root else found
+    if (
+        plain
+        and (found := reducing.over_windows(value, axis, keepdims, final, *moment)) is not None
+    ):
+        return sqrt(found) if is_root else found
     if mean is None:
         mean = _mean(value, axis, work, keepdims=True, where=where)
     gap = value - mean
@@ -142,88 +177,173 @@ def _spread(
     freedom = _number_of(value, axis, keepdims, where) - ddof
     freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
     found = (total / freedom).astype(final, copy=False)
-    return elementwise.sqrt(found) if is_root else found
+    return sqrt(found) if is_root else found
 
 
 var = variant("var", _spread, False, chunks=chunks.reduced)
 std = variant("std", _spread, True, chunks=chunks.reduced)
 
 
-@operation_with(chunks=chunks.reduced)
-def argmax(x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
-    return _position_of("max", as_array(x), axis, keepdims)
+def _nan_spread(
+    is_root: bool,
+    x: Array,
+    /,
+    axis: Axis = None,
+    dtype: DType = None,
+    *,
+    ddof: float = 0,
+    keepdims: bool = False,
+    correction: float = 0,
+    where: Any = True,
+) -> Array:
+    x = _with_nans(x, where)
+    if x.dtype.kind not in "fc":
+        return (std if is_root else var)(
+            x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction, where=where
+        )
+    if correction and ddof:
+        raise ValueError("ddof and correction can't be provided simultaneously.")
+    final = np.finfo(x.dtype).dtype if dtype is None else _inexact(x, dtype)
+    moment = RollingMoment, True, correction or ddof
+    if (found := reducing.over_windows(x, axis, keepdims, final, *moment)) is not None:
+        return sqrt(found) if is_root else found
+    work, count = widened(np.result_type(final, x.dtype)), reduced_once(_count(x, axis, keepdims))
+    mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
+    gap = x - (mean if keepdims else expand_dims(mean, axes_of(x, axis)))
+    total = elementwise.where(isnan(x), 0, squared(gap)).sum(axis, keepdims=keepdims)
+    freedom = count - (correction or ddof)
+    found = _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
+    return sqrt(found) if is_root else found
 
 
-@operation_with(chunks=chunks.reduced)
-def argmin(x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
-    return _position_of("min", as_array(x), axis, keepdims)
+nanvar = variant("nanvar", _nan_spread, False, chunks=chunks.reduced)
+nanstd = variant("nanstd", _nan_spread, True, chunks=chunks.reduced)
+
+
+def _index(monoid: str, x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
+    # The lowest index at which the extreme is found. A NaN counts as the extreme, as in NumPy.
+    x = reduced_once(x)
+    axis = reducing.lenient(x, axis)
+    axes = axes_of(x, None if axis is None else (axis,))
+    found = x == reduce(monoid, x, axes, keepdims=True)
+    if x.dtype.kind in "fc":
+        found = found | isnan(x)
+    strides = tuple(
+        math.prod(x.shape[e] for e in axes if e > d) if d in axes else 0 for d in range(x.ndim)
+    )
+    index = by_rule(creation.index_among, [found], axes, arguments=(strides,))
+    return min(elementwise.where(found, index, x.size), axes, keepdims=keepdims)
+
+
+argmax = variant("argmax", _index, "max", chunks=chunks.reduced)
+argmin = variant("argmin", _index, "min", chunks=chunks.reduced)
+
+
+def _nan_index(
+    is_max: bool, x: Array, /, axis: int | None = None, *, keepdims: bool = False
+) -> Array:
+    """As in NumPy, a slice of nothing but NaN is an error. It is raised when the result is read."""
+    x, (find, fill) = reduced_once(x), (argmax, -np.inf) if is_max else (argmin, np.inf)
+    index = find(_filled(fill)(x), axis, keepdims=keepdims)
+    if x.dtype.kind not in "fc":
+        return index
+    nothing = reduce("all", x, axis, keepdims, None, isnan)
+    return unless(index, nothing, ValueError, "All-NaN slice encountered")
+
+
+nanargmax = variant("nanargmax", _nan_index, True)
+nanargmin = variant("nanargmin", _nan_index, False)
 
 
 @operation_with(chunks=chunks.like_first)
 def cumulative_sum(
-    x: Array, /, *, axis: int | None = None, dtype: _DType = None, include_initial: bool = False
+    x: Array, /, *, axis: int | None = None, dtype: DType = None, include_initial: bool = False
 ) -> Array:
     return scan("sum", value_of(x), axis, dtype, include_initial)
 
 
 @operation_with(chunks=chunks.like_first)
 def cumulative_prod(
-    x: Array, /, *, axis: int | None = None, dtype: _DType = None, include_initial: bool = False
+    x: Array, /, *, axis: int | None = None, dtype: DType = None, include_initial: bool = False
 ) -> Array:
     return scan("prod", value_of(x), axis, dtype, include_initial)
 
 
-@operation_with(chunks=chunks.like_first)
-def cumsum(x: Array, /, axis: int | None = None, dtype: _DType = None) -> Array:
+def _running(monoid: str, x: Array, /, axis: int | None = None, dtype: DType = None) -> Array:
     x = Array(value_of(x))
-    return cumulative_sum(x.reshape(-1) if axis is None else x, axis=axis, dtype=dtype)
+    return scan(monoid, (x.reshape(-1) if axis is None else x)._get(), axis, dtype, False)
 
 
-@operation_with(chunks=chunks.like_first)
-def cumprod(x: Array, /, axis: int | None = None, dtype: _DType = None) -> Array:
-    x = Array(value_of(x))
-    return cumulative_prod(x.reshape(-1) if axis is None else x, axis=axis, dtype=dtype)
+cumsum = variant("cumsum", _running, "sum", chunks=chunks.like_first)
+cumprod = variant("cumprod", _running, "prod", chunks=chunks.like_first)
+
+
+def _nan_running(is_sum: bool, x: Array, /, axis: int | None = None, dtype: DType = None) -> Array:
+    x, (plain, fill) = reduced_once(x), (cumsum, 0) if is_sum else (cumprod, 1)
+    return plain(_filled(fill)(x.reshape(-1) if axis is None else x), axis, dtype)
+
+
+nancumsum = variant("nancumsum", _nan_running, True)
+nancumprod = variant("nancumprod", _nan_running, False)
 
 
 def _number_of(x: Array, axis: Axis, keepdims: bool, where: Any) -> Any:
     if where is True:
-        return math.prod(x.shape[d] for d in axes_of(x, axis))
+        return reducing.count_along(x, axis)
     return sum(broadcast_to(where, x.shape), axis, keepdims=keepdims)
 
 
-def _position_of(monoid: str, x: Array, axis: int | None, keepdims: bool) -> Array:
-    """The lowest index at which the extreme is found. A NaN counts as the extreme, as in NumPy."""
-    x, axis = reduced_once(x), lenient(x, axis)
-    axes = axes_of(x, None if axis is None else (axis,))
-    found = x == reduce(monoid, x, axes, keepdims=True)
-    if x.dtype.kind in "fc":
-        found = found | elementwise.isnan(x)
-    strides = tuple(
-        math.prod(x.shape[e] for e in axes if e > d) if d in axes else 0 for d in range(x.ndim)
-    )
-    (index,) = operations.apply(creation.index_among, [found._get()], axes, arguments=(strides,))
-    return min(elementwise.where(found, Array(index), x.size), axes, keepdims=keepdims)
+def _count(x: Array, axis: Axis, keepdims: bool) -> Array:
+    """Narrow counts are quicker to add up and to send."""
+    few = reducing.count_along(x, axis) < 2**31
+    return reduce("sum", x, axis, keepdims, np.int32 if few else None, lambda terms: terms == terms)
 
 
-def scan(monoid: str, x: Value, axis: int | None, dtype: _DType, include_initial: bool) -> Array:
+def _with_nans(x: Any, where: Any) -> Array:
+    """`x` is read more than once here, and a partial should be reduced only once.
+
+    Of floats, those that `where` leaves out become NaN.
+    """
+    found = reduced_once(x)
+    if where is True or found.dtype.kind not in "fc":
+        return found
+    return Array(reducing.masked(found._get(), where, np.nan))
+
+
+def _filled(fill: float) -> reducing.Term:
+    return lambda x: elementwise.where(isnan(x), fill, x) if x.dtype.kind in "fc" else x
+
+
+def _nan_where(condition: Array, x: Array) -> Array:
+    """Unlike `where` itself, this gives a scalar if there are no dimensions, as reductions do."""
+    return Array(elementwise.where(condition, np.nan, x)._get())
+
+
+def _inexact(x: Array, dtype: DType) -> np.dtype:
+    if dtype is not None and np.dtype(dtype).kind not in "fc":
+        raise TypeError("If a is inexact, then dtype must be inexact")
+    return x.dtype if dtype is None else np.dtype(dtype)
+
+
+def scan(monoid: str, x: Value, axis: int | None, dtype: DType, include_initial: bool) -> Array:
     x = operations.reshape(x, x.shape or (1,))
     if axis is None and len(x.shape) > 1:
         raise ValueError(
             "For arrays which have more than one dimension ``axis`` argument is required."
         )
     axis = normalize_axis_index(axis or 0, len(x.shape))
-    monoid, x, final = prepared(monoid, x, dtype)
+    monoid, x, final = reducing.prepared(monoid, x, dtype)
     lines, first = Array(x), (slice(None),) * axis + (slice(1),)
     if not include_initial:
-        found = Array(operations.apply(scans.scan, [x], monoid, axis, final)[0])
+        found = by_rule(scans.scan, [lines], monoid, axis, final)
         if monoid == "prod" and final.kind == "c":  # an empty shard's 1, times inf + 1j, has a NaN
             found[first] = lines[first]
         return found
     edge = lines[first] if x.shape[axis] else lines.sum(axis, keepdims=True)
     signed = monoid == "sum" and x.dtype.kind in "fc"  # 0.0 would take the sign from a -0.0
     start = MONOIDS[monoid].identity(x.dtype) if signed else MONOIDS[monoid].combine.identity
-    x = concat([full_like(edge, x.dtype.type(start), x.dtype), lines], axis=axis)._get()
-    found = Array(operations.apply(scans.scan, [x], monoid, axis, final)[0])
+    lines = concat([full_like(edge, x.dtype.type(start), x.dtype), lines], axis=axis)
+    found = by_rule(scans.scan, [lines], monoid, axis, final)
     if signed:
         found[first] = 0
     return found

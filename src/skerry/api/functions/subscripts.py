@@ -7,9 +7,9 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.api import chunks, memory_order
-from skerry.api.array import Array
+from skerry.api.array import Array, as_array, by_element
 from skerry.api.calls import operation, operation_with, value_of
-from skerry.api.functions.keys import Selection, fitted, rearranged, select
+from skerry.api.functions.keys import Selection, fitted, put_back, rearranged, select
 from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.data.repeated import repeated
@@ -71,14 +71,12 @@ def write_result(out: Any, result: Array) -> Any:
             f"cannot cast the result from {result.dtype} to {out.dtype} with casting rule "
             f"'same_kind'; assign it to a name instead, or use astype"
         )
-    if result.shape != out.shape:
-        if np.broadcast_shapes(result.shape, out.shape) != out.shape:
-            raise ValueError(
-                f"a result of shape {result.shape} does not fit into shape {out.shape}"
-            )
+    if result.shape == out.shape:
+        out._write(fitted(result, out, out.shape))
+    elif np.broadcast_shapes(result.shape, out.shape) == out.shape:
         set_item(out, ..., result)
     else:
-        out._write(fitted(result, out, out.shape))
+        raise ValueError(f"a result of shape {result.shape} does not fit into shape {out.shape}")
     return out
 
 
@@ -184,10 +182,8 @@ class Key:
         A write must `wait` for the check. Raised at a later read, it would have cost the array.
         """
         found: list[tuple[Index, int | None]] = []
-        for item, axis in self.arrays:
-            found += (
-                [(x, None) for x in _indices_of(item)] if item.dtype == bool else [(item, axis)]
-            )
+        for x, axis in self.arrays:
+            found += [(index, None) for index in _indices_of(x)] if x.dtype == bool else [(x, axis)]
         try:
             shape = np.broadcast_shapes(*(index.shape for index, _ in found))
         except ValueError:
@@ -265,7 +261,7 @@ def ufunc_at(ufunc: np.ufunc, x: Array, items: Any, new: Any = None, *, wait: bo
     given = np.result_type(x.dtype, new if weak else new.dtype)
     ufunc(np.empty(0, x.dtype), np.empty(0, given), out=np.empty(0, x.dtype))  # for its errors
     if not is_advanced(items):
-        x[items] = Array(operations.elementwise(ufunc, [x[items]._get(), value_of(new)]))
+        x[items] = by_element(ufunc, x[items], as_array(new))
         return
     key = Key(items, x.shape)
     found, shape = key.integers(wait)
@@ -292,9 +288,7 @@ def in_bounds(index: Index, axis: int, size: int) -> Index:
     return index
 
 
-def _put(
-    x: Value, key: Key, indices: list[Index], values: Value, combine: np.ufunc | None = None
-) -> Value:
+def _put(x: Value, key: Key, indices: list[Index], values: Value, combine: Any = None) -> Value:
     operands = [x, values, *indices]
     return transfers.apply_to_data(indexing.scatter, operands, key.dims, key.place, combine)
 
@@ -365,7 +359,7 @@ def _where(key: Key, mask: Index, new: Value, part: Value) -> Value:
     new = rearranged(new, tuple(None if d in dims else next(rest) for d in range(ndim)))
     chosen = _at_least_1d(mask if isinstance(mask, Value) else value_of(mask))
     (chosen,) = operations.apply(placing.beside, [chosen, part], dims)
-    chosen = rearranged(chosen, tuple(dims.index(d) if d in dims else None for d in range(ndim)))
+    chosen = put_back(chosen, dims, ndim)
     return operations.align(operations.elementwise(np.where, [chosen, new, part]), part.layout)
 
 

@@ -8,12 +8,13 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks, memory_order
-from skerry.api.array import Array
+from skerry.api.arguments import integers
+from skerry.api.array import Array, as_array, by_element, by_rule
 from skerry.api.calls import operation, operation_with, publish, value_of
 from skerry.api.functions import subscripts
 from skerry.api.functions.creation import arange, asarray, ones
 from skerry.api.functions.keys import rearranged
-from skerry.api.functions.manipulation import concat
+from skerry.api.functions.manipulation import concat, standing
 from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.errors import PlanError
@@ -45,12 +46,11 @@ def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "rai
 def take_along_axis(x: Array, indices: Array, /, axis: int | None = -1) -> Array:
     (x, axis), indices = along(x, axis), asarray(indices)
     _check_match(x, indices, axis)
-    operands = [x._get(), indices._get()]
-    if not takes_whole_lines(operands[0].spec, operands[1].spec, x._program.policy, axis):
+    if not takes_whole_lines(x._get().spec, indices._get().spec, x._program.policy, axis):
         return subscripts.get_by_arrays(x, _key_along(x, indices, axis))
     function = WithOptions(np.take_along_axis, (("axis", axis),))
     params = "take_along_axis", function, (axis,), axis, indices.shape[axis], x.dtype
-    return Array(operations.apply(blockwise.lines, operands, *params)[0])
+    return by_rule(blockwise.lines, [x, indices], *params)
 
 
 @operation
@@ -115,7 +115,7 @@ def ravel_multi_index(
         return ravel_multi_index(list(multi_index)[::-1], dims[::-1], modes)
     constants = tuple(dims), mode if isinstance(mode, str) else tuple(mode)
     function = Bound(elementwise.ravel_multi_index, constants=constants)
-    return Array(operations.elementwise(function, [value_of(index) for index in multi_index]))
+    return by_element(function, *map(as_array, multi_index))
 
 
 def _is_fortran(order: str) -> bool:
@@ -125,18 +125,11 @@ def _is_fortran(order: str) -> bool:
 
 
 def ix_(*indices: Any) -> tuple[Array, ...]:
-    lines = [
-        asarray(x, None if isinstance(x, (Array, np.ndarray)) or len(x) else np.intp)
-        for x in indices
-    ]
+    lines = [asarray(x, None if hasattr(x, "dtype") or len(x) else np.intp) for x in indices]
     if any(line.ndim != 1 for line in lines):
         raise ValueError("Cross index must be 1 dimensional")
-    return tuple(
-        (line.nonzero()[0] if line.dtype == bool else line).reshape(
-            [-1 if d == own else 1 for d in range(len(lines))]
-        )
-        for own, line in enumerate(lines)
-    )
+    lines = [line.nonzero()[0] if line.dtype == bool else line for line in lines]
+    return tuple(standing(line, d, len(lines)) for d, line in enumerate(lines))
 
 
 def along(x: Any, axis: int | None) -> tuple[Array, int]:
@@ -194,7 +187,7 @@ def _order_of_tiles(result: Array, x: Any, _: Any) -> bool | None:
 
 @operation_with(chunks=chunks.like_first, order=_order_of_tiles)
 def tile(x: Array, repetitions: int | Sequence[int], /) -> Array:
-    value, times = value_of(x), list(repetitions) if np.iterable(repetitions) else [repetitions]
+    value, times = value_of(x), list(integers(repetitions))
     ndim = len(value.shape)
     value = rearranged(value, (*[None] * (len(times) - ndim), *range(ndim)))
     return Array(_stretched(value, [1] * (ndim - len(times)) + times, inner=False))

@@ -1,11 +1,9 @@
 """Sliding windows."""
 
-import operator
-
 import numpy as np
-from numpy.lib.array_utils import normalize_axis_tuple
 
 from skerry.api import chunks
+from skerry.api.arguments import axes_in, integers
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation_with, publish
 from skerry.api.functions.manipulation import Axes, broadcast_to
@@ -17,12 +15,7 @@ from skerry.ops.windows import Windowed, reach_of
 def sliding_window_view(x: Array, /, window_shape: Axes, axis: Axes | None = None) -> Array:
     """A read-only view of every window. Only halos move, and no window is ever copied out."""
     x = as_array(x)
-    lengths = tuple(
-        map(operator.index, window_shape if np.iterable(window_shape) else [window_shape])
-    )
-    axes = normalize_axis_tuple(
-        range(x.ndim) if axis is None else axis, x.ndim, allow_duplicate=True
-    )
+    lengths, axes = integers(window_shape), axes_in(x.ndim, axis, allow_duplicate=True)
     if len(lengths) != len(axes):
         raise ValueError(f"got {len(lengths)} window lengths for {len(axes)} axes")
     if min(lengths, default=1) < 1:

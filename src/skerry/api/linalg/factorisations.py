@@ -119,9 +119,8 @@ def svd(x: Array, /, full_matrices: bool = True, compute_uv: bool = True) -> Any
 @operation
 def svdvals(x: Array, /) -> Array:
     x, (m, n) = as_array(x), sides(x)
-    return each(
-        np.linalg.svdvals, [qr(x if m > n else x.mT, "r") if is_long(x) else x], [(min(m, n),)]
-    )[0]
+    short = qr(x if m > n else x.mT, "r") if is_long(x) else x
+    return each(np.linalg.svdvals, [short], [(min(m, n),)])[0]
 
 
 def is_long(x: Array) -> bool:

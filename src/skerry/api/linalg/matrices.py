@@ -43,12 +43,8 @@ def inexact(x: Array) -> Array:
     return x.astype(np.linalg.inv(np.ones((1, 1), x.dtype)).dtype, copy=False)
 
 
-def conjugated(x: Array) -> Array:
-    return x.conj() if x.dtype.kind == "c" else x
-
-
 def adjoint(x: Array) -> Array:
-    return conjugated(x.mT)
+    return x.mT.conj()
 
 
 def each(

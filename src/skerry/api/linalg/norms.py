@@ -3,13 +3,12 @@
 import math
 from typing import Any
 
-from numpy.lib.array_utils import normalize_axis_tuple
-
+from skerry.api.arguments import Axis, axes_in
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, publish
 from skerry.api.functions.elementwise import nan_to_num, sqrt
 from skerry.api.functions.manipulation import expand_dims, moveaxis
-from skerry.api.functions.reducing import Axis, squared
+from skerry.api.functions.reducing import squared
 from skerry.api.linalg.factorisations import svdvals
 from skerry.api.linalg.solving import inv
 
@@ -20,8 +19,7 @@ def vector_norm(x: Array, /, *, axis: Axis = None, keepdims: bool = False, ord: 
     if isinstance(ord, str):
         raise ValueError(f"Invalid norm order {ord!r} for vectors")
     if ord == 2:
-        found: Array = sqrt(squared(x).sum(axis, keepdims=keepdims))
-        return found
+        return sqrt(squared(x).sum(axis, keepdims=keepdims))
     size = abs(x)
     if ord == math.inf:
         return size.max(axis, keepdims=keepdims, initial=0)
@@ -42,7 +40,7 @@ def matrix_norm(x: Array, /, *, keepdims: bool = False, ord: Any = "fro") -> Arr
 @operation
 def norm(x: Array, /, ord: Any = None, axis: Axis = None, keepdims: bool = False) -> Array:
     x = _floating(x)
-    axes = normalize_axis_tuple(range(x.ndim) if axis is None else axis, x.ndim)
+    axes = axes_in(x.ndim, axis)
     if len(axes) not in (1, 2) and (ord is not None or axis is not None):
         raise ValueError("Improper number of dimensions to norm.")
     if ord is None or (len(axes) == 2 and ord in ("fro", "f")):
@@ -68,9 +66,8 @@ def cond(x: Array, /, p: Any = None) -> Array:
     if p not in (None, 2, -2):
         return matrix_norm(x, ord=p) * matrix_norm(inv(x), ord=p)
     s = svdvals(x)
-    return nan_to_num(
-        s[..., -1] / s[..., 0] if p == -2 else s[..., 0] / s[..., -1], nan=math.inf, posinf=math.inf
-    )
+    ratio = s[..., -1] / s[..., 0] if p == -2 else s[..., 0] / s[..., -1]
+    return nan_to_num(ratio, nan=math.inf, posinf=math.inf)
 
 
 def _floating(x: Any) -> Array:

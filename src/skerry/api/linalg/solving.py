@@ -118,16 +118,11 @@ def _inverted(s: Array, rtol: Any) -> Array:
 def _each_column(a: Array, b: Array) -> Array:
     """Many right-hand sides for one matrix: they are the batch."""
     dtype = np.result_type(inexact(as_array(a)), inexact(b))
-    signature, axes = "(n,n),(n)->(n)", [(0, 1), -2, -2]
-    found: Array = apply_gufunc(
-        lambda matrix, rows: np.linalg.solve(matrix, rows.mT).mT,
-        signature,
-        a,
-        b,
-        axes=axes,
-        output_dtypes=dtype,
-    )
-    return found
+
+    def solved(matrix: np.ndarray, rows: np.ndarray) -> np.ndarray:
+        return np.linalg.solve(matrix, rows.mT).mT
+
+    return apply_gufunc(solved, "(n,n),(n)->(n)", a, b, axes=[(0, 1), -2, -2], output_dtypes=dtype)
 
 
 publish(globals(), but=["shortened"])

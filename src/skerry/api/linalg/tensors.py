@@ -4,6 +4,7 @@ import functools
 import math
 import operator
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -54,9 +55,7 @@ def multi_dot(arrays: Sequence[Array], /) -> Array:
     return _chained(factors, 0, len(factors), cheapest)
 
 
-def _chained(
-    factors: Sequence[Array], start: int, stop: int, cheapest: Callable[..., tuple[int, int]]
-) -> Array:
+def _chained(factors: Sequence[Array], start: int, stop: int, cheapest: Any) -> Array:
     if stop - start == 1:
         return factors[start]
     split = cheapest(start, stop)[1]

@@ -6,49 +6,47 @@ import inspect
 import math
 import operator
 from collections.abc import Callable
-from typing import Any, ParamSpec, cast
+from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 from numpy.typing import DTypeLike
 
-from skerry.api.array import Array, as_array
-from skerry.api.calls import operands_of, operation, publish
+from skerry.api.array import Array, as_array, by_element
+from skerry.api.calls import named, operation, publish
 from skerry.api.functions.creation import Shape, asarray, generated
 from skerry.api.functions.elementwise import exp, expm1, log, sqrt, tan, unless, where
 from skerry.api.functions.manipulation import broadcast_to, concat, stack
 from skerry.api.functions.sorting import argsort, searchsorted
 from skerry.api.functions.taking import take, take_along_axis
 from skerry.api.placing import Placements
-from skerry.driver import operations
 from skerry.layout import Partial, Replicate
 from skerry.ops import sampling
 
 Size = Shape | None
-_P = ParamSpec("_P")
 
 
-def _distribution(method: Callable[_P, Array]) -> Callable[_P, Array]:
-    """The bits are made where the result is wanted, so this seldom has anything to move."""
+def _distribution(method: Callable[..., Array]) -> Callable[..., Array]:
+    """What each method that takes `**place` becomes: one operation, with `placements` and `out`.
+
+    The bits are made where the result is wanted, so this seldom has anything to move.
+    """
+    signature = inspect.signature(method)
 
     @functools.wraps(method)
     def placed(*args: Any, placements: Placements = None, out: Any = None, **kwargs: Any) -> Array:
-        if (
-            out is not None
-            and inspect.signature(method).bind(*args, **kwargs).arguments.get("size") is None
-        ):
+        if out is not None and signature.bind(*args, **kwargs).arguments.get("size") is None:
             kwargs["size"] = out.shape
-        own = placements and [Replicate() if isinstance(x, Partial) else x for x in placements]
-        kwargs["placements"] = own
-        found = method(*args, **kwargs)
-        if out is not None and (out.shape, out.dtype) != (found.shape, found.dtype):
-            raise ValueError(f"out must have shape {found.shape} and dtype {found.dtype}")
+        whole = placements and [Replicate() if isinstance(x, Partial) else x for x in placements]
+        found = method(*args, placements=whole, **kwargs)
         if out is not None:
+            if (out.shape, out.dtype) != (found.shape, found.dtype):
+                raise ValueError(f"out must have shape {found.shape} and dtype {found.dtype}")
             out[...] = found
             return out
         return found if placements is None else asarray(found, placements=placements)
 
-    return operation(cast(Callable[_P, Array], placed))
+    return operation(placed)
 
 
 class Generator:
@@ -69,96 +67,77 @@ class Generator:
         seeds: Any = self._keys.bit_generator.seed_seq
         return [Generator(seed) for seed in seeds.spawn(n_children)]
 
-    @_distribution
     def random(self, size: Size = None, dtype: DTypeLike = np.float64, **place: Any) -> Array:
         single = _real(dtype) == np.float32
         return self._draw(sampling.uniform_single if single else sampling.uniform, size, place)
 
-    @_distribution
     def uniform(self, low: Any = 0.0, high: Any = 1.0, size: Size = None, **place: Any) -> Array:
         low, high = _floats(low), _floats(high)  # the span of two small integers could wrap
         span = _checked(high - low, np.isfinite, "Range exceeds valid bounds", OverflowError)
         span = _checked(span, lambda span: span >= 0, "high - low < 0")
         return self.random(_shape(size, low, high), **place) * span + low
 
-    @_distribution
     def standard_normal(
         self, size: Size = None, dtype: DTypeLike = np.float64, **place: Any
     ) -> Array:
         return self._draw(sampling.normal, size, place).astype(_real(dtype), copy=False)
 
-    @_distribution
     def normal(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
         return self.standard_normal(_shape(size, loc, scale), **place) * _at_least(0, scale) + loc
 
-    @_distribution
     def lognormal(
         self, mean: Any = 0.0, sigma: Any = 1.0, size: Size = None, **place: Any
     ) -> Array:
         return exp(self.normal(mean, sigma, size, **place))
 
-    @_distribution
     def standard_exponential(
         self, size: Size = None, dtype: DTypeLike = np.float64, method: str = "zig", **place: Any
     ) -> Array:
         return self._draw(sampling.exponential, size, place).astype(_real(dtype), copy=False)
 
-    @_distribution
     def exponential(self, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
         return self.standard_exponential(_shape(size, scale), **place) * _at_least(0, scale)
 
-    @_distribution
     def standard_gamma(
         self, shape: Any, size: Size = None, dtype: DTypeLike = np.float64, **place: Any
     ) -> Array:
         found = self._draw(sampling.gamma, size, place, _at_least(0, shape))
         return found.astype(_real(dtype), copy=False)
 
-    @_distribution
     def gamma(self, shape: Any, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
         return self.standard_gamma(shape, _shape(size, shape, scale), **place) * _at_least(0, scale)
 
-    @_distribution
     def chisquare(self, df: Any, size: Size = None, **place: Any) -> Array:
         return self.gamma(_positive(df) / 2, 2.0, size, **place)
 
-    @_distribution
     def standard_t(self, df: Any, size: Size = None, **place: Any) -> Array:
         size = _shape(size, df)
         return self.standard_normal(size, **place) / sqrt(self.chisquare(df, size, **place) / df)
 
-    @_distribution
     def beta(self, a: Any, b: Any, size: Size = None, **place: Any) -> Array:
         return self._draw(sampling.beta, size, place, _positive(a), _positive(b))
 
-    @_distribution
     def weibull(self, a: Any, size: Size = None, **place: Any) -> Array:
         return self.standard_exponential(_shape(size, a), **place) ** (1 / _positive(a))
 
-    @_distribution
     def rayleigh(self, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
         return self.weibull(2.0, _shape(size, scale), **place) * (2**0.5 * _at_least(0, scale))
 
-    @_distribution
     def pareto(self, a: Any, size: Size = None, **place: Any) -> Array:
         return expm1(self.standard_exponential(_shape(size, a), **place) / _positive(a))
 
-    @_distribution
     def gumbel(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
         waits = self.standard_exponential(_shape(size, loc, scale), **place)
         return -log(waits + np.finfo(float).tiny) * _at_least(0, scale) + loc
 
-    @_distribution
     def laplace(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
         size = _shape(size, loc, scale)
         return self.exponential(scale, size, **place) - self.exponential(scale, size, **place) + loc
 
-    @_distribution
     def logistic(self, loc: Any = 0.0, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
         size = _shape(size, loc, scale)
         return self.gumbel(loc, scale, size, **place) - self.gumbel(0, scale, size, **place)
 
-    @_distribution
     def multivariate_normal(
         self,
         mean: Any,
@@ -184,32 +163,24 @@ class Generator:
         root = (axes * np.sqrt(variances.clip(0))) @ axes.T  # unlike the axes, it has no free signs
         return self.standard_normal((*_shape(size), n), **place) @ (root * scales) + mean
 
-    @_distribution
     def binomial(self, n: Any, p: Any, size: Size = None, **place: Any) -> Array:
         p = _checked(p, lambda p: (p >= 0) & (p <= 1), "p < 0, p > 1 or p is NaN")
         return self._draw(sampling.binomial, size, place, _count(n), p)
 
-    @_distribution
     def poisson(self, lam: Any = 1.0, size: Size = None, **place: Any) -> Array:
-        lam = _checked(
-            lam, lambda lam: (lam >= 0) & (lam < 2**62), "lam is negative, NaN or too large"
-        )
+        lam = _checked(lam, _is_countable, "lam is negative, NaN or too large")
         return self._draw(sampling.poisson, size, place, lam)
 
-    @_distribution
     def standard_cauchy(self, size: Size = None, **place: Any) -> Array:
         return tan((self.random(size, **place) - 0.5) * np.pi)
 
-    @_distribution
     def f(self, dfnum: Any, dfden: Any, size: Size = None, **place: Any) -> Array:
         return self.noncentral_f(dfnum, dfden, 0.0, size, **place)
 
-    @_distribution
     def noncentral_chisquare(self, df: Any, nonc: Any, size: Size = None, **place: Any) -> Array:
         extra = self.poisson(_floats(nonc) / 2, _shape(size, df, nonc), **place)
         return self.chisquare(2 * extra + _positive(df), **place)
 
-    @_distribution
     def noncentral_f(
         self, dfnum: Any, dfden: Any, nonc: Any, size: Size = None, **place: Any
     ) -> Array:
@@ -217,11 +188,9 @@ class Generator:
         above = self.noncentral_chisquare(dfnum, nonc, size, **place) / _floats(dfnum)
         return above / (self.chisquare(dfden, size, **place) / _floats(dfden))
 
-    @_distribution
     def power(self, a: Any, size: Size = None, **place: Any) -> Array:
         return self.random(_shape(size, a), **place) ** (1 / _positive(a))
 
-    @_distribution
     def triangular(
         self, left: Any, mode: Any, right: Any, size: Size = None, **place: Any
     ) -> Array:
@@ -230,36 +199,29 @@ class Generator:
         span = _checked(right - left, lambda span: span != 0, "left == right")
         return self._draw(sampling.triangular, size, place, rise, fall, span) + left
 
-    @_distribution
     def vonmises(self, mu: Any, kappa: Any, size: Size = None, **place: Any) -> Array:
         found = self._draw(sampling.von_mises, _shape(size, mu, kappa), place, _at_least(0, kappa))
         return (found + _floats(mu) + np.pi) % (2 * np.pi) - np.pi
 
-    @_distribution
     def wald(self, mean: Any, scale: Any, size: Size = None, **place: Any) -> Array:
         return self._draw(sampling.wald, size, place, _positive(mean), _positive(scale))
 
-    @_distribution
     def geometric(self, p: Any, size: Size = None, **place: Any) -> Array:
         p = _checked(p, lambda p: (p > 0) & (p <= 1), "p <= 0, p > 1 or p contains NaNs")
         return self._draw(sampling.geometric, size, place, p)
 
-    @_distribution
     def logseries(self, p: Any, size: Size = None, **place: Any) -> Array:
         p = _checked(p, lambda p: (p >= 0) & (p < 1), "p < 0, p >= 1 or p is NaN")
         return self._draw(sampling.log_series, size, place, p)
 
-    @_distribution
     def zipf(self, a: Any, size: Size = None, **place: Any) -> Array:
         a = _checked(a, lambda a: a > 1, "a <= 1 or a is NaN")
         return self._draw(sampling.zipf, size, place, a)
 
-    @_distribution
     def negative_binomial(self, n: Any, p: Any, size: Size = None, **place: Any) -> Array:
         p = _checked(p, lambda p: (p > 0) & (p <= 1), "p <= 0, p > 1 or p contains NaNs")
         return self.poisson(self.gamma(_positive(n), (1 - p) / p, size, **place), **place)
 
-    @_distribution
     def hypergeometric(
         self, ngood: Any, nbad: Any, nsample: Any, size: Size = None, **place: Any
     ) -> Array:
@@ -267,7 +229,6 @@ class Generator:
         left = _count(good + bad - _count(nsample), "ngood + nbad < nsample")
         return self._draw(sampling.hypergeometric, size, place, good, bad, good + bad - left)
 
-    @_distribution
     def dirichlet(self, alpha: Any, size: Size = None, **place: Any) -> Array:
         if np.ndim(alpha) != 1:
             raise ValueError("alpha must have one dimension")
@@ -276,7 +237,6 @@ class Generator:
         weights = exp(logs - logs.max(-1, keepdims=True))
         return weights / weights.sum(-1, keepdims=True)
 
-    @_distribution
     def multinomial(self, n: Any, pvals: Any, size: Size = None, **place: Any) -> Array:
         if not np.ndim(pvals) or not np.shape(pvals)[-1]:
             raise ValueError("pvals must have at least 1 dimension and 1 element in its last")
@@ -291,7 +251,6 @@ class Generator:
         counts = broadcast_to(_count(n), _shape(size, n, rest[..., 0]))
         return _shared_out(counts, concat([p[..., :-1], rest], axis=-1), share)
 
-    @_distribution
     def multivariate_hypergeometric(
         self, colors: Any, nsample: int, size: Size = None, method: str = "marginals", **place: Any
     ) -> Array:
@@ -305,7 +264,6 @@ class Generator:
 
         return _shared_out(broadcast_to(count, _shape(size)), as_array(_count(colors)), share)
 
-    @_distribution
     def integers(
         self,
         low: Any,
@@ -405,11 +363,13 @@ class Generator:
             shape, np.dtype(np.uint64), device, placements, sampling.bits_at, strides, key
         )
 
-    def _draw(
-        self, sampler: Callable[..., Any], size: Size, place: dict[str, Any], *parameters: Any
-    ) -> Array:
-        bits = self._bits(_shape(size, *parameters), **place)
-        return Array(operations.elementwise(sampler, operands_of([bits, *parameters])))
+    def _draw(self, sampler: Any, size: Size, place: dict[str, Any], *parameters: Any) -> Array:
+        return by_element(sampler, self._bits(_shape(size, *parameters), **place), *parameters)
+
+
+for _name, _method in list(vars(Generator).items()):
+    if "place" in getattr(_method, "__annotations__", ()) and _name[0] != "_":
+        setattr(Generator, _name, _distribution(_method))
 
 
 def default_rng(seed: Any = None) -> Generator:
@@ -441,7 +401,11 @@ def _shared_out(counts: Array, weights: Array, share: Callable[..., Array]) -> A
 
 
 def _count(n: Any, message: str = "a count is negative, NaN or too large") -> Any:
-    return _checked(n, lambda n: (n >= 0) & (n < 2**62), message).astype(np.int64)
+    return _checked(n, _is_countable, message).astype(np.int64)
+
+
+def _is_countable(n: Any) -> Any:
+    return (n >= 0) & (n < 2**62)
 
 
 def _real(dtype: DTypeLike) -> np.dtype:
@@ -483,12 +447,10 @@ def seed(seed: Any = None) -> None:
 
 def _function(name: str) -> Callable[..., Array]:
     def function(*args: Any, **kwargs: Any) -> Array:
-        found: Array = getattr(_shared[0], name)(*args, **kwargs)
-        return found
+        return getattr(_shared[0], name)(*args, **kwargs)
 
-    function.__name__ = function.__qualname__ = name
     function.__doc__ = f"`Generator.{name}`, of the shared generator."
-    return function
+    return named(function, name)
 
 
 random = random_sample = _function("random")
