@@ -72,6 +72,14 @@ r = xp.random.default_rng(0).uniform(-np.inf, 0)
 r = np.array(xp.zeros(3)); r[0] = 5
 r = np.asarray(xp.zeros(3), "f4"); r[0] = 5
 r = np.asarray(xp.ones(3).sum()); r[...] = 5
+r = A([-np.inf, 1.0])[0] ** 0.5
+r = A([-0.0, 1.0], "f4")[0] ** 0.5
+r = A([-np.inf, -0.0, 4.0]) ** 0.5
+r = xp.arange(7).any() ** 2
+r = np.fft.fft(xp.ones(7), 2.5)
+r = np.partition(xp.arange(7), [2, 7])
+r = np.argpartition(xp.arange(7), 1.5)
+r = np.choose(xp.arange(2), [10, 20], mode="nearest")
 """.strip().splitlines(),
 )
 def test_it_does_what_numpy_does(code):
@@ -208,3 +216,21 @@ def test_a_sum_of_diagonals_is_not_taken_to_be_in_c_order(mesh):
     x = np.diagonal(sk.arange(24.0).reshape(2, 3, 4))
     with pytest.raises(TypeError, match="order in memory"):
         (x + x).ravel("K")
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("shape", [(90_000,), (6, 30_000)])
+def test_half_precision_is_sorted_though_numpys_vector_sort_is_wrong(shape, seed):
+    """With AVX-512, NumPy 2.4.6 leaves such lines out of order. In singles it is right."""
+    rng = np.random.default_rng(seed)
+    singles = np.where(rng.random(shape) < 0.5, -np.inf, rng.normal(size=shape)).astype("f2")
+    x, singles = sk.asarray(singles), singles.astype("f4")
+    shares, bins = np.linspace(0, 1, 1001), np.linspace(-4, 4, 9)
+    for function in (
+        np.sort,
+        lambda a: np.concatenate(np.unique(a, return_counts=True)),
+        lambda a: np.quantile(a, shares, -1, method="lower"),
+        lambda a: np.histogram(a, bins)[0],
+        lambda a: np.isin(a, np.asarray(a[..., ::2])),
+    ):
+        np.testing.assert_array_equal(function(x).to_numpy(), function(singles))

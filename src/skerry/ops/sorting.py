@@ -338,7 +338,7 @@ class Sort:
 
 def sort_kind(x: np.ndarray) -> Literal["stable"] | None:
     """How NumPy should sort it. Bytes are quickest by radix. Its sort of half precision in AVX-512
-    is wrong: in 2.4.6 it leaves some infinities out of order, if there are NaNs too."""
+    is wrong: in 2.4.6 it may leave elements out of order if many are -inf."""
     return "stable" if x.itemsize == 1 or x.dtype == np.float16 else None
 
 

@@ -72,10 +72,10 @@ def _along(
     others = tuple(sorted({d - (d > axis) for d in every if d != axis}))
     if n is None:
         n = 2 * (x.shape[axis] - 1) if kind.takes_half else x.shape[axis]
-    if n < 1:
+    if (n := operator.index(n)) < 1:
         raise ValueError(f"Invalid number of FFT data points ({n}) specified.")
     lines = x if axis == x.ndim - 1 else moveaxis(x, axis, -1)
-    return Array(moveaxis(_of_lines(kind, lines, int(n), norm, others), -1, axis)._get())
+    return Array(moveaxis(_of_lines(kind, lines, n, norm, others), -1, axis)._get())
 
 
 fft, ifft, rfft, irfft, hfft, ihfft = map(_one_axis, (_FFT, _IFFT, _RFFT, _IRFFT, _HFFT, _IHFFT))

@@ -14,12 +14,13 @@ from skerry.api.functions.comparing import select
 from skerry.api.functions.creation import arange, asarray, eye, full, zeros_like
 from skerry.api.functions.elementwise import unless, where
 from skerry.api.functions.manipulation import broadcast_to, concat, moveaxis, stretch, with_ndim
-from skerry.api.functions.taking import along, take, unravel_index
+from skerry.api.functions.taking import along, check_mode, take, unravel_index
 from skerry.driver.data import transfers
 
 
 @operation
 def choose(a: Array, /, choices: Sequence[Any], *, mode: str = "raise") -> Array:
+    check_mode(mode)
     options = list(choices)
     index = _within(as_array(a), len(options), mode)
     found = select([index == k for k in range(len(options))], options, options[0])
@@ -79,8 +80,7 @@ def place(arr: Array, /, mask: Any, vals: Any) -> None:
 @operation
 def put(a: Array, /, ind: Any, v: Any, mode: str = "raise") -> None:
     index, values = as_array(ind).reshape(-1), asarray(v, a.dtype).reshape(-1)
-    if mode not in ("raise", "wrap", "clip"):
-        raise ValueError(f"mode must be one of 'raise', 'wrap' or 'clip'; got {mode!r}")
+    check_mode(mode)
     if not index.size or not values.size:
         return
     if not a.size:

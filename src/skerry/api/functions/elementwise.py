@@ -241,8 +241,10 @@ def _part(name: str) -> View:
 
 
 def power_operator(x1: Any, x2: Any) -> Any:
-    """`**`, which in NumPy has shortcuts that `power` lacks."""
-    if type(x2) is int and x2 == 2:
+    """`**`. NumPy's arrays have shortcuts that `power` lacks, and that its scalars lack too."""
+    if type(x2) is float and x2 == 0.5 and x1._is_scalar and x1.dtype.kind == "f":
+        return sqrt(where(x1 == -np.inf, np.inf, x1 + 0.0))
+    if type(x2) is int and x2 == 2 and not (x1._is_scalar and x1.dtype.kind == "b"):
         return square(x1)
     if type(x2) in (int, float) and x2 in (0.5, -1) and x1.dtype.kind in "fc":
         return sqrt(x1) if x2 == 0.5 else reciprocal(x1)

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks, memory_order
+from skerry.api.arguments import integers
 from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import is_weak, operation, operation_with, publish, running, value_of, variant
 from skerry.api.functions import elementwise
@@ -62,11 +63,18 @@ def lexsort(keys: Any, /, axis: int = -1) -> Array:
 
 def partition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
     """A sorted array is partitioned at every `kth`."""
-    return sort(x, axis)
+    return sort(x, _checked_axis(x, kth, axis))
 
 
 def argpartition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
-    return argsort(x, axis)
+    return argsort(x, _checked_axis(x, kth, axis))
+
+
+def _checked_axis(x: Array, kth: Any, axis: int | None) -> int | None:
+    length = np.size(x, axis)
+    if np.size(x) and not all(-length <= k < length for k in integers(kth)):
+        raise ValueError(f"kth={kth} is out of bounds for length {length}")
+    return axis
 
 
 @operation_with(chunks=lambda shape, table, x, *_, **__: chunks.like_first(shape, x))

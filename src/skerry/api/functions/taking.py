@@ -33,8 +33,7 @@ def take(x: Array, indices: Any, /, axis: int | None = None, *, mode: str = "rai
         indices = np.asarray(indices, None if np.size(indices) else np.intp)
     if indices.dtype.kind not in "biu":
         raise TypeError(f"Cannot cast array data from {indices.dtype} to integers for indexing")
-    if mode not in ("raise", "wrap", "clip"):
-        raise ValueError(f"mode must be one of 'raise', 'wrap' or 'clip'; got {mode!r}")
+    check_mode(mode)
     if mode != "raise" or indices.dtype == bool:
         indices, last = indices.astype(np.intp), max(0, x.shape[axis] - 1)
         if mode != "raise":
@@ -140,6 +139,11 @@ def along(x: Any, axis: int | None) -> tuple[Array, int]:
     return chunks.alike(Array(value), x), normalize_axis_index(axis, len(value.shape))
 
 
+def check_mode(mode: str) -> None:
+    if mode not in ("raise", "wrap", "clip"):
+        raise ValueError(f"mode must be one of 'raise', 'wrap' or 'clip'; got {mode!r}")
+
+
 def _check_match(x: Array, indices: Array, axis: int) -> None:
     if indices.dtype.kind not in "iu":
         raise IndexError("`indices` must be an integer array")
@@ -205,4 +209,4 @@ def _stretched(x: Value, times: Sequence[Any], inner: bool) -> Value:
     return operations.reshape(wide, tuple(a * b for a, b in zip(x.shape, times, strict=True)))
 
 
-publish(globals(), but=["along"])
+publish(globals(), but=["along", "check_mode"])
