@@ -1,137 +1,199 @@
 """Many random programs on several mesh shapes: `python -m tests.programs.campaign --count N`.
 
-Each is checked against NumPy, then run again for the same bits on a twin mesh, with no reads on
-the way or with all that there can be, and with ample memory or a tenth of it.
-With `--staged` they are those of `staged.py`, and the twin also has short batches and is harmed.
-With `--archived` they are those of `archived.py`: from files, and under a sweep of memory limits.
+Each is checked against NumPy, and then run again for the same bits: compiled and not, on one thread
+and on several, with a tenth of the memory, and with a worker killed. Those over files are also set
+beside dry runs under a sweep of memory limits. The seed decides the kind, unless an option does.
+
+A failure is printed as a short program. Save that in a file to run it again with `--replay`.
 """
 
 import argparse
-import contextlib
+import collections
+import json
 import logging
 import multiprocessing
 import os
+import re
 import resource
+import signal
 import sys
-import tempfile
 import time
 import traceback
-from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
-from contextlib import nullcontext
+from collections.abc import Callable, Iterable
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from dataclasses import asdict, dataclass, field
 from functools import partial
+from pathlib import Path
+from typing import Any
 
 import skerry as sk
+from skerry.driver import hooks
 from skerry.driver.passes import schedule, verifier
+from skerry.plan.operation import RULES
 from skerry.units import GiB
-from tests.support.programs import (
-    Program,
-    assert_same_bits,
-    check,
-    generate,
-    run,
-    short_of_memory,
-    shrink,
-)
-from tests.support.programs.archived import examine_archived, generate_archived
-from tests.support.programs.staged import examine_staged, generate_staged
+from tests.support.programs import Program, shrink
+from tests.support.programs.checks import KINDS, Check, twins
 
 SHAPES = [(2, 3), (3,), (2, 2), (1, 4), (2, 2, 2), (5,), (1,)]
-_CHUNK = 125
+_MIX = ["archived", "general", "staged", "archived", "general"]
+_CHUNK = 25  # programs that share a pair of meshes
+_HUNG = 600  # seconds for one check of one program
 
 if verifier.verify not in schedule.observers:
     schedule.observers.append(verifier.verify)
 
 
-@contextlib.contextmanager
-def twins(shape: tuple[int, ...], recovers: bool) -> Iterator[tuple[sk.Mesh, sk.Mesh]]:
-    """Two meshes that differ in all that must not change a bit."""
-    options = {"machines": min(2, max(shape)), "on_failure": "recover" if recovers else "raise"}
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        sk.Mesh(shape, fuse=False, store=f"file://{folder}/first") as first,
-        sk.Mesh(shape, store=f"file://{folder}/second", **options) as second,
-    ):
-        yield first, second
+@dataclass
+class Report:
+    """Reports add up, whether they come from processes or from machines."""
+
+    programs: dict[str, int] = field(default_factory=dict)  # by kind
+    rules: dict[str, int] = field(default_factory=dict)  # how many programs reached each
+    failed: dict[str, int] = field(default_factory=dict)  # by kind, check and type of error
+    failures: list[str] = field(default_factory=list)
+
+    def add(self, other: "Report") -> None:
+        self.failures += other.failures
+        for name in ("programs", "rules", "failed"):
+            counts = collections.Counter(getattr(self, name))
+            setattr(self, name, dict(counts + collections.Counter(getattr(other, name))))
+
+    def __str__(self) -> str:
+        def listed(counts: dict[str, int]) -> str:
+            return ", ".join(f"{name} {n}" for name, n in sorted(counts.items())) or "none"
+
+        missed = sorted(RULES.keys() - self.rules.keys())
+        return (
+            f"{sum(self.programs.values())} programs: {listed(self.programs)}\n"
+            f"They reached {len(RULES) - len(missed)} of {len(RULES)} rules: {listed(self.rules)}\n"
+            f"Not reached: {', '.join(missed) or 'none'}\n"
+            f"{len(self.failures)} failed checks: {listed(self.failed)}"
+        )
 
 
-def examine_general(first: sk.Mesh, second: sk.Mesh, program: Program) -> None:
-    reads = _read_all if program.seed % 8 == 1 else None
-    expected = check(program, first)
-    with short_of_memory(second, expected) if program.seed % 3 == 0 else nullcontext():
-        assert_same_bits(expected, run(program, second, reads))
+def run_chunk(kind: str | None, seeds: range, shrinks: bool, ends: float) -> Report:
+    kind = kind or _MIX[seeds.start // _CHUNK % len(_MIX)]
+    shape = SHAPES[seeds.start // (_CHUNK * len(_MIX)) % len(SHAPES)]
+    programs = (KINDS[kind].generate(seed) for seed in seeds if time.time() < ends)
+    return examine(kind, shape, programs, shrinks) if time.time() < ends else Report()
 
 
-KINDS = {
-    "general": (generate, examine_general),
-    "staged": (generate_staged, examine_staged),
-    "archived": (generate_archived, examine_archived),
-}
+def examine(
+    kind: str, shape: tuple[int, ...], programs: Iterable[Program], shrinks: bool
+) -> Report:
+    logging.getLogger("skerry").setLevel(logging.ERROR)
+    report, rules = Report(), set[str]()
+
+    def note_rules(plan: Any, _: Any) -> None:
+        rules.update(decision.rule for decision in plan.decisions)
+
+    with twins(shape) as meshes, hooks.setting(hooks.on_plan, note_rules):
+        for program in programs:
+            rules.clear()
+            for name, check in KINDS[kind].checks.items():
+                test = partial(_attempt, check, meshes)
+                if failure := _failure(test, program):
+                    (error, story), short = failure, program
+                    sort = f"{kind}/{name}/{error}"
+                    if shrinks and sort not in report.failed:  # the rest are most likely the same
+                        short = _shrunk(test, program, error)
+                        story = (_failure(test, short) or failure)[1]
+                    text = f"# {kind} on {shape}\n{short}\n\nIt fails {sort}:\n{story}\n"
+                    print(text, flush=True)
+                    report.add(Report(failed={sort: 1}, failures=[text]))
+            report.add(Report({kind: 1}, dict.fromkeys(rules, 1)))
+    return report
 
 
-def examine(meshes: tuple[sk.Mesh, sk.Mesh], kind: str, program: Program) -> None:
+def _attempt(check: Check, meshes: tuple[sk.Mesh, sk.Mesh], program: Program) -> None:
+    def give_up(*_: object) -> None:
+        raise TimeoutError(f"this has taken {_HUNG} s")
+
+    signal.signal(signal.SIGALRM, give_up)
+    signal.alarm(_HUNG)
     try:
-        KINDS[kind][1](*meshes, program)
-    except sk.MeshError:
         for mesh in meshes:
             mesh.recover()
-        raise
+        check(*meshes, program)
+    finally:
+        signal.alarm(0)
 
 
-def _read_all(arrays: dict[str, sk.Array]) -> None:
-    for x in arrays.values():
-        x.to_numpy()
-
-
-def failures_among(kind: str, seeds: range) -> list[str]:
-    logging.getLogger("skerry").setLevel(logging.ERROR)
-    shape, found = SHAPES[seeds.start // _CHUNK % len(SHAPES)], []
-    with twins(shape, kind != "general") as meshes:
-        test = partial(examine, meshes, kind)
-        for seed in seeds:
-            try:
-                program = KINDS[kind][0](seed)
-            except MemoryError as error:
-                found.append(f"The generator needs fixing for seed {seed}: {error}")
-                continue
-            if story := _failure(test, program):
-                found.append(f"On {shape}:\n{shrink(program, test)}\n{story}")
-    return found
-
-
-def _failure(test: Callable[[Program], None], program: Program) -> str | None:
+def _failure(test: Callable[[Program], None], program: Program) -> tuple[str, str] | None:
+    """The type of the error, and its story."""
     try:
         test(program)
     except Exception as error:
         error.__notes__ = [note.partition("\n")[0] for note in getattr(error, "__notes__", [])]
-        return "".join(traceback.format_exception(error, limit=-2))[-1200:]
+        story = "".join(traceback.format_exception(error, limit=-2, chain=False))
+        story = story if len(story) < 1600 else f"{story[:1100]}\n...\n{story[-400:]}"
+        return getattr(error, "sort", type(error).__name__), story
     return None
 
 
-def main() -> None:
+def _shrunk(test: Callable[[Program], None], program: Program, error: str) -> Program:
+    def fails_otherwise(shorter: Program) -> None:
+        assert (_failure(test, shorter) or [None])[0] != error
+
+    return program if error == "TimeoutError" else shrink(program, fails_otherwise)
+
+
+def replay(path: Path, shrinks: bool) -> Report:
+    head, text = path.read_text().partition("\n\n")[0].split("\n", 1)
+    kind, *shape = re.findall(r"\w+", head.replace(" on ", " "))
+    return examine(kind, tuple(map(int, shape)), [Program.parse(text)], shrinks)
+
+
+def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--count", type=int, default=100_000)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
-    for kind in ("staged", "archived"):
-        parser.add_argument(
-            f"--{kind}", action="store_const", const=kind, dest="kind", default="general"
-        )
+    for kind in KINDS:
+        parser.add_argument(f"--{kind}", action="store_const", const=kind, dest="kind")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
-    options = parser.parse_args()
-    seeds, start, failed = range(options.first, options.first + options.count), time.time(), 0
-    chunks = [seeds[k : k + _CHUNK] for k in range(0, len(seeds), _CHUNK)]
+    parser.add_argument("--part", default="0/1", help="K/N takes every Nth chunk, from the Kth")
+    parser.add_argument("--minutes", type=float, default=1e9, help="start no program after that")
+    parser.add_argument("--no-shrink", action="store_false", dest="shrinks")
+    parser.add_argument("--report", type=Path, help="a JSON file to keep up to date")
+    parser.add_argument("--merge", type=Path, nargs="+", default=[], help="only add up reports")
+    parser.add_argument("--replay", type=Path, nargs="+", default=[], help="only run failures")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options, total, start = _options(), Report(), time.time()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     # A line with an absurd result must raise, and not take the whole machine's memory.
     resource.setrlimit(resource.RLIMIT_DATA, (2 * GiB, 2 * GiB))
+    for path in options.merge:
+        total.add(report := Report(**json.loads(path.read_text())))
+        print(*report.failures, sep="\n", end="")
+    seeds = range(options.first, options.first + options.count)
+    chunks = [seeds[k : k + _CHUNK] for k in range(0, len(seeds), _CHUNK)]
+    part, parts = map(int, options.part.split("/"))
+    chunks = [] if options.merge or options.replay else chunks[part::parts]
+    ends = start + 60 * options.minutes
     with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
-        for done, failures in enumerate(pool.map(partial(failures_among, options.kind), chunks), 1):
-            failed += len(failures)
-            for failure in failures:
-                print(failure, flush=True)
-            if not done % 8:
-                print(f"{done * _CHUNK} done, {failed} failed", flush=True)
-    print(f"{len(seeds)} programs in {time.time() - start:.0f} s, {failed} failed")
-    sys.exit(failed > 0)
+        tasks = [pool.submit(replay, path, options.shrinks) for path in options.replay]
+        tasks += [pool.submit(run_chunk, options.kind, x, options.shrinks, ends) for x in chunks]
+        for done, task in enumerate(as_completed(tasks), 1):
+            total.add(_outcome(task))
+            if options.report:
+                options.report.write_text(json.dumps(asdict(total)))
+            if not done % 40 and time.time() < ends:
+                print(
+                    f"{sum(total.programs.values())} done, {len(total.failures)} failed", flush=True
+                )
+    print(f"{total}\nThat took {time.time() - start:.0f} s")
+    sys.exit(bool(total.failures))
+
+
+def _outcome(task: Any) -> Report:
+    """A generator or a mesh that fails to start costs its chunk, and not the campaign."""
+    if (error := task.exception()) is None:
+        return task.result()
+    print(text := "".join(traceback.format_exception(error)), flush=True)
+    return Report(failed={f"campaign/{type(error).__name__}": 1}, failures=[text])
 
 
 if __name__ == "__main__":

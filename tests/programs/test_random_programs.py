@@ -10,9 +10,9 @@ from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
 import skerry as sk
-from tests.programs.campaign import twins
 from tests.support.programs import assert_same_bits, check, generate, run, short_of_memory
-from tests.support.programs.archived import examine_archived, generate_archived
+from tests.support.programs.archived import generate_archived
+from tests.support.programs.checks import KINDS, twins
 from tests.support.programs.staged import examine_staged, generate_staged
 
 
@@ -69,7 +69,7 @@ def test_delays_reads_machines_and_fusion_change_no_bit(meshes, thorough):
 
 @pytest.mark.parametrize("shape", [(3,), (2, 2)], ids=str)
 def test_stages_batches_memory_cancels_and_kills_change_no_bit(shape, thorough):
-    with twins(shape, recovers=True) as meshes:
+    with twins(shape) as meshes:
         fitted = [
             examine_staged(*meshes, generate_staged(seed))
             for seed in range(len(shape), 600 if thorough else 16, 2)
@@ -79,6 +79,7 @@ def test_stages_batches_memory_cancels_and_kills_change_no_bit(shape, thorough):
 
 @pytest.mark.parametrize("big", [False, True], ids=["small", "several tiles"])
 def test_files_thin_slices_and_memory_limits_change_no_bit(big, thorough):
-    with twins((2, 2), recovers=True) as meshes:
+    with twins((2, 2)) as meshes:
         for seed in range((2 if big else 6) * (50 if thorough else 1)):
-            examine_archived(*meshes, generate_archived(seed, big=big))
+            for examine in KINDS["archived"].checks.values():
+                examine(*meshes, generate_archived(seed, big=big))

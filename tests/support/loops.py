@@ -10,28 +10,44 @@ from skerry.plan.steps import Task
 from skerry.worker.loops import cache
 from skerry.worker.stages import forms, sweeps
 
-_find = cache.find
+_find, _WORTH_A_THREAD = cache.find, forms.WORTH_A_THREAD
 _SIZES = forms.WORTH_COMPILING, forms.WORTH_SWEEPING, sweeps.WINDOW_BYTES, sweeps.LEAST_STRIP
 
 
 @contextlib.contextmanager
-def compiled_loops(mesh: sk.Mesh, always: bool) -> Iterator[None]:
+def compiled_loops(mesh: sk.Mesh, always: bool, small: bool = True) -> Iterator[None]:
     """Have the workers wait for each compiled loop, or else never use one."""
     with mesh._program.lock:
-        mesh._program.ask(_CHOOSE, (), (always,))
+        mesh._program.ask(_CHOOSE, (), (always, small))
         try:
             yield
         finally:
             with contextlib.suppress(sk.MeshError):
-                mesh._program.ask(_CHOOSE, (), (None,))
+                mesh._program.ask(_CHOOSE, (), (None, False))
 
 
-def _choose(worker: Any, _: object, always: bool | None) -> None:
+def _choose(worker: Any, _: object, always: bool | None, small: bool) -> None:
     cache.find = {True: _wait_for, False: lambda _: None, None: _find}[always]
     # Arrays are small in tests, so they would not be worth compiling for, or fill a window.
-    sizes = (0, 0, 64, 2) if always else _SIZES
+    sizes = _SIZES if not always else (0, 0, 64, 2) if small else (0, 0, *_SIZES[2:])
     forms.WORTH_COMPILING, forms.WORTH_SWEEPING, sweeps.WINDOW_BYTES, sweeps.LEAST_STRIP = sizes
     forms.form.cache_clear()  # a form remembers the loops that it has found
+
+
+@contextlib.contextmanager
+def threads(mesh: sk.Mesh, count: int) -> Iterator[None]:
+    """Have each worker share a stage's tiles among so many threads, however few the tiles are."""
+    mesh._program.ask(_SHARE, (), (count,))
+    try:
+        yield
+    finally:
+        with contextlib.suppress(sk.MeshError):
+            mesh._program.ask(_SHARE, (), (1,))
+
+
+def _share(worker: Any, _: object, count: int) -> None:
+    worker.cores, forms.WORTH_A_THREAD = count, 1 if count > 1 else _WORTH_A_THREAD
+    forms.form.cache_clear()
 
 
 def _wait_for(wanted: cache.Request) -> cache.Loop | None:
@@ -42,4 +58,4 @@ def _wait_for(wanted: cache.Request) -> cache.Loop | None:
     return loop
 
 
-_CHOOSE = Task(_choose, replies=True)
+_CHOOSE, _SHARE = Task(_choose, replies=True), Task(_share, replies=True)

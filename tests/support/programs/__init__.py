@@ -6,6 +6,7 @@
 
 To cover a new operation, add one function to `entries.py`. `staged.py` writes programs of
 another kind, for the passes, and `archived.py` those over files and under memory limits.
+`conditions.py` runs any of them again for the same bits, and `predictions.py` beside a dry run.
 """
 
 from tests.support.programs import data_dependent, entries, numpy_entries

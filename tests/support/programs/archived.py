@@ -1,46 +1,26 @@
-"""Programs over arrays from files, at the default thresholds and under a sweep of memory limits.
+"""Programs over arrays from files, at the default thresholds. `archives.py` runs them.
 
 Their arrays hold small whole numbers, so sums are exact in any order. NumPy can then run a whole
 program alone, and the mesh is read only where the program says, which leaves its work pending.
 """
 
-import contextlib
-import itertools
 import math
-import os
-import random
-import signal
-import tempfile
-from collections.abc import Iterator
-from typing import Any
-from unittest import mock
 
 import numpy as np
-import zarr
 
-import skerry as sk
 from skerry.layout.tiles import TILE
 from skerry.plan.policy import Policy
-from tests.support.programs.running import assert_same_bits
-from tests.support.programs.writing import (
-    NUMPY_ERRORS,
-    Draw,
-    Line,
-    NoFit,
-    Program,
-    execute,
-    numpy_scope,
-)
+from tests.support.programs.accidents import ACCIDENTS
+from tests.support.programs.archives import numpy_helpers, runnable
+from tests.support.programs.writing import NUMPY_ERRORS, Draw, Line, NoFit, Program
 
 _EXACT = 2**24  # the product of two such numbers is exact, and so is the sum of any array of them
-_LARGEST_CHUNK = 300_000  # decoding a larger one could pass a limit by more than is allowed
-_LIMITS = (0.1, 0.6, 1.2, 1.7, 2.2, 2.7, 3.3, 4.5)  # in shards of the first array
 
 
 class Archive(Draw):
     def __init__(self, seed: int, big: bool) -> None:
         super().__init__(seed, big)
-        self.scope |= _numpy_helpers([])
+        self.scope |= numpy_helpers([])
         least, most = (10 * TILE, 50 * TILE) if big else (100, 20_000)
         lengths = [1, 1, 2, 2, 3, 5, 12, 24, 37, 50, 128, *[180, 360, 1000, 9000] * big]
         self.grid: tuple[int, ...] = ()
@@ -49,11 +29,15 @@ class Archive(Draw):
         self.most = 3 * most
 
     def source(self, values: str) -> str:
-        origin = self.choice(["sent", "sent", "from_zarr", "from_zarr", "from_store"])
+        origins = ["sent", "from_zarr", "from_store", "from_netcdf", "from_files"]
+        origin = self.choices(origins, [4, 4, 2, 1, 1])[0]
         return f"{origin}({values}, {self.randrange(10**6)})"
 
     def field(self, shape: tuple[int, ...]) -> str:
-        return self.source(f"whole({self.randrange(10**6)}, {shape})")
+        values = f"whole({self.randrange(10**6)}, {shape})"
+        if self.random() < 0.15:  # packed, as many archives are
+            return self.source(f"{values}.astype({self.choice(['i2', 'f4'])!r})") + ".astype('f8')"
+        return self.source(values)
 
     def shape_of(self, text: str) -> tuple[int, ...]:
         return eval(text, self.scope).shape
@@ -115,6 +99,54 @@ class Archive(Draw):
             ]
         )
 
+    def cyclic(self) -> str:
+        """A plane with its last row or column joined to its front, as a map's cyclic point is."""
+        x = self.array("f", ndim=2)
+        picked = self.choice([0, self.randrange(self[x].ndim)])
+        axis = self.choice([d for d in range(self[x].ndim) if d != picked])
+        place = self.choice([0, -1, self.randrange(self[x].shape[picked])])
+
+        def part(side: str) -> str:
+            sides = {picked: str(place), axis: side}
+            key = ", ".join(sides.get(d, ":") for d in range(self[x].ndim))
+            return f"{self.choice(['', '2 * '])}{x}[{key}]"
+
+        parts = f"{part('-1:')}, {part(self.choice([':', ':-1']))}"
+        return f"xp.concat([{parts}], axis={axis - (axis > picked)})"
+
+    def rare_term(self, x: str) -> str:
+        """An exact use of one of the rules that `term` does not reach."""
+        shape = self.shape_of(x)
+        axis, seed, size = self.randrange(len(shape)), self.randrange(10**6), math.prod(shape)
+        at, n, groups = ":, " * axis, shape[axis], self.choice([2, 12])
+        runs = [*range(n // 2, min(n, n // 2 + 3)), *range(min(n, 2))]
+        codes = f"shuffled({seed}, {n}, {(n,)}) % {groups}"
+        codes = self.choice([codes, f"np.sort({codes})", self.source(codes)])
+        along = f"whole({seed}, {shape}).astype(int) % {n}"
+        view = f"windows({x}, {min(n, 2)}, axis={axis})"
+        texts = [
+            f"({x} - xp.full_like({x}, 3))",
+            f"(xp.full_like({view}, 2) * {view})[..., 0]",
+            f"xp.argmax({x}, axis={axis}, keepdims=True)",
+            f"{x}[{at}{runs}]",
+            f"overlapped({x}, {axis})",
+            f"xp.take_along_axis({x}, {self.source(along)}, axis={axis})",
+            f"registered({x}, {axis})",
+            f"xp.unique({x})",
+            f"xp.searchsorted(xp.asarray([-5.0, 0.0, 2.0]), {x})",
+            f"xp.histogram({x}, 8, (-8, 8))[0]",
+            f"xp.flatnonzero({x} > 5)",
+            f"grouped({x}, {codes}, {groups}, {axis})",
+            f"xp.median({x}, axis={axis}, keepdims=True) * 2",
+            f"xp.gradient({x}, axis={axis}) * 2",
+            f"xp.diagonal({x}.reshape({shape[0]}, -1))",
+            f"xp.einsum('ii->i', {x}.reshape(-1)[:{math.isqrt(size) ** 2}]"
+            f".reshape({math.isqrt(size)}, -1))",
+            f"xp.repeat({x}, 2, axis={axis})",
+            f"({x}.reshape({shape[0]}, -1)[:40] @ xp.sign({x}.reshape({shape[0]}, -1)[:40].T))",
+        ]
+        return f"({self.choice(texts)}).astype('f8')"
+
     def indexing(self) -> list[str]:
         """A gather or a scatter through a view of an index, which may be written to afterwards."""
         x, index, table = self.array("f", ndim=1), f"{self.new}_index", f"{self.new}_table"
@@ -146,23 +178,40 @@ class Archive(Draw):
     def reading(self, x: str) -> Line:
         """Nothing is computed from a reading, so it is free to round."""
         axis, shape = self.randrange(len(self.shape_of(x))), self.shape_of(x)
+        size = math.prod(shape)
+        tall = f"{x}.reshape(-1)[:{size // 3 * 3}].reshape(-1, 3)"
+        line = f"{x}.reshape(-1)[:{self.choice([60, 4096, 60_000])}]"
+        reshaped = [
+            f"xp.fft.fft({line}).real",
+            f"xp.matmul(*xp.linalg.qr({tall}))",
+            f"xp.linalg.lstsq({self.field((size, 2))}, {x}.reshape(-1))[0]",
+            f"xp.cov({tall}.T)",
+            f"xp.gradient({x}, np.arange({shape[axis]}) ** 1.5, axis={axis})",
+        ]
         rough = [
+            f"noisy({x}, {self.randrange(99)})",
+            f"xp.fft.fft({x}, axis={axis}).imag" if shape[axis] <= 9000 else f"xp.sin({x})",
             f"xp.fmax({x} * 0, -0.0)",
             f"({x} * np.inf - xp.max({x} * np.inf, axis={axis}, keepdims=True))",
             f"({x} - xp.mean({x} * 0.1, axis={axis}, keepdims=True))",
             f"({x} / (1 + xp.std({x}, axis={axis}, keepdims=True)))",
             f"xp.cumulative_sum({x} / 3, axis={axis})",
         ]
-        text, error = (self.choice(rough), "result") if self.random() < 0.4 else (x, None)
+        options = [self.choice(rough), self.choice(reshaped), x]
+        kind = self.choices(range(3), [4, 1, 6])[0]
+        text, error = options[kind], "result" if kind < 2 else None
+        shape = self.shape_of(text) if kind == 1 else shape
         sink = self.choice(["read", "read", "read", "to_zarr", "to_store"])
         return Line(f"{sink}({text}, np.s_[{self.thin(shape)}])", error)
 
     def lines(self) -> list[Line | str]:
         x, old = self.subject(), self.array("f", ndim=1)
         at, key = ":, " * self.randrange(self[old].ndim), self.thin(self[old].shape)
-        kind = self.choices(range(6), [10, 2, 3, 3, 3, 1])[0]
+        kind = self.choices(range(7), [14, 3, 3, 3, 3, 1, 2])[0]
         if kind == 0:  # the copy is free, and spares us writes that may or may not reach a base
-            return [f"{self.choice([old, self.new, self.new])} = ({self.term(x)}).copy()"]
+            terms = [self.term, self.rare_term, lambda _: self.cyclic()]
+            term = self.choices(terms, [10, 3, 1 * (self[old].ndim > 1)])[0](x)
+            return [f"{self.choice([old, self.new, self.new])} = ({term}).copy()"]
         if kind == 1:
             return [*self.indexing()]
         if kind == 2:
@@ -173,10 +222,18 @@ class Archive(Draw):
             f"{old}[{at}1:] = {old}[{at}:-1] + 1",
             f"{old}[...] = {old}[{at}::-1]",
             f"{old} -= xp.roll({old}, 1, {self.axis(old)})",
+            self.choice(
+                [
+                    f"{old}[{old} > 3] = 1",
+                    f"{old}[{old} > 3] = -{old}[{old} > 3]",
+                    f"{old}[{self.field(self[old].shape[:1])} > 0] = 2",
+                ]
+            ),
         ]
         others = [f"del {old}", f"del {old}", "wait()", f"{self.new} = {old}[{key}]"]
         fields = [f"{self.new} = {self.field(self.grid)}"]
-        return [self.choice([writes, others, fields][kind - 3])]
+        accidents = [f"{name}({old}, {self.randrange(10**6)})" for name in ACCIDENTS]
+        return [self.choice([writes, others, fields, accidents][kind - 3])]
 
 
 def generate_archived(seed: int, *, big: bool | None = None) -> Program:
@@ -188,15 +245,19 @@ def generate_archived(seed: int, *, big: bool | None = None) -> Program:
             drawn = draw.lines()
         except (NoFit, *NUMPY_ERRORS):
             drawn = [f"{draw.new} = {draw.field(draw.grid)}"]
-        lines += _runnable([Line(x) if isinstance(x, str) else x for x in drawn], draw.scope)
+        lines += runnable([Line(x) if isinstance(x, str) else x for x in drawn], draw.scope)
         for name in [name for name in draw.scope if name[0] == "v"]:
             x = draw[name]
             if not (x.ndim and 0 < x.size <= draw.most and np.abs(x).max() < _EXACT):
-                lines += _runnable([Line(f"del {name}")], draw.scope)
+                lines += runnable([Line(f"del {name}")], draw.scope)
         draw.arrays = [name for name in draw.scope if name[0] == "v"]
     for name in draw.sample(draw.arrays, len(draw.arrays)):
         whole = Line(f"read({name}, ...)")
-        lines += [whole if draw.random() < 0.6 else draw.reading(name), Line(f"del {name}")]
+        try:
+            lines.append(whole if draw.random() < 0.6 else draw.reading(name))
+        except NUMPY_ERRORS:
+            lines.append(whole)
+        lines.append(Line(f"del {name}"))
     lowered = Policy(
         shard_above=0,
         tiny=draw.choice([0, Policy().tiny]),
@@ -204,141 +265,3 @@ def generate_archived(seed: int, *, big: bool | None = None) -> Program:
         tile=draw.choice([16, 64, 512]),
     )
     return Program(seed, Policy() if draw.big else lowered, tuple(lines))
-
-
-def examine_archived(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> None:
-    """NumPy's answers on `plain`, which computes all of an array before it takes a slice. Then the
-    same bits on `fused`, with ample memory and under three limits. It must recover by itself.
-
-    Spill is on and no operation's buffers are large, so a refusal is a failure.
-    """
-    wanted, rng = list[np.ndarray](), random.Random(program.seed)
-    scope = numpy_scope() | _numpy_helpers(wanted)
-    program = program._replace(lines=tuple(_runnable(list(program.lines), scope)))
-    readings = [x for x in program.lines if x.text.startswith(("read(", "to_zarr(", "to_store("))]
-    with tempfile.TemporaryDirectory() as folder:
-        first = _run(program, plain, folder, slices_late=True)
-        for line, got, want in zip(readings, first, wanted, strict=True):
-            slack = 1e-6 * np.abs(want[np.isfinite(want)]).max(initial=1) if line.error else 0
-            np.testing.assert_allclose(got, want, 0, slack, err_msg=line.text, strict=True)
-        shard = 8 * math.prod(Archive(program.seed, program.policy == Policy()).grid) // fused.size
-        for shards in [None, *rng.sample(_LIMITS, 3)]:
-            ledger = fused._program.ledger
-            limit = int(shards * shard) + 1 if shards else ledger.limit
-            kill_at = rng.choice(program.lines or [None]) if rng.random() < 0.02 else None
-            with mock.patch.object(ledger, "limit", limit):
-                try:
-                    again = _run(program, fused, folder, kill_at=kill_at)
-                    for line, a, b in zip(readings, first, again, strict=True):
-                        assert_same_bits({line.text: a}, {line.text: b}, nan_payloads=True)
-                except Exception as error:
-                    error.add_note(f"with a limit of {limit} bytes, and a kill at {kill_at}")
-                    raise
-
-
-def _runnable(lines: list[Line], scope: dict[str, Any]) -> list[Line]:
-    """Runs the lines on NumPy, and returns those that it accepts."""
-    accepted = []
-    for line in lines:
-        with contextlib.suppress(NameError, *NUMPY_ERRORS):
-            execute(line, scope)
-            accepted.append(line)
-    return accepted
-
-
-def _run(
-    program: Program,
-    mesh: sk.Mesh,
-    folder: str,
-    *,
-    slices_late: bool = False,
-    kill_at: Line | None = None,
-) -> list[np.ndarray]:
-    readings: list[np.ndarray] = []
-    scope = numpy_scope() | _numpy_helpers(readings) | _sources(mesh, folder)
-    if slices_late:
-        scope |= dict.fromkeys(_SINKS, lambda x, key: readings.append(x.to_numpy()[key]))
-    else:
-        scope |= _sinks(folder, readings)
-    with mesh.as_default(), mock.patch.object(mesh._program, "policy", program.policy):
-        try:
-            for line in program.lines:
-                if line is kill_at and mesh.workers:
-                    os.kill(mesh.workers[program.seed % mesh.size].pid, signal.SIGKILL)
-                execute(line, scope)
-            mesh.wait()  # which finishes a recovery while the files are still there
-        finally:
-            scope.clear()  # a line's lambda has it for globals, and a plan keeps that
-    return [np.asarray(x) for x in readings]
-
-
-_SINKS = ("read", "to_zarr", "to_store")
-
-
-def _numpy_helpers(readings: list[np.ndarray]) -> dict[str, Any]:
-    def whole(seed: int, shape: tuple[int, ...]) -> np.ndarray:
-        return np.random.default_rng(seed).integers(-9, 10, shape).astype(float)
-
-    def shuffled(seed: int, n: int, shape: tuple[int, ...]) -> np.ndarray:
-        return np.random.default_rng(seed).permutation(n)[: math.prod(shape)].reshape(shape).copy()
-
-    return (
-        {"whole": whole, "shuffled": shuffled, "wait": lambda: None}
-        | dict.fromkeys(("sent", "from_zarr", "from_store"), lambda x, _: x)
-        | dict.fromkeys(_SINKS, lambda x, key: readings.append(np.array(x[key])))
-    )
-
-
-def _sources(mesh: sk.Mesh, folder: str) -> dict[str, Any]:
-    names: Iterator[str] = (f"source{k}" for k in itertools.count())
-
-    def placements(seed: int, x: Any) -> list[Any] | None:
-        options = [sk.Replicate(), *[*map(sk.Shard, range(x.ndim))] * 4]
-        return random.Random(seed).choices(options, k=mesh.ndim) if seed % 2 else None
-
-    def from_zarr(x: np.ndarray, seed: int) -> sk.Array:
-        if not os.path.exists(path := f"{folder}/{next(names)}"):
-            zarr.create_array(path, data=x, chunks=_chunks(seed, x.shape), compressors=None)
-        return sk.open_zarr(path, placements=placements(seed, x))
-
-    def from_store(x: np.ndarray, seed: int) -> sk.Array:
-        sk.save(sk.asarray(x, placements=placements(seed // 2, x)), name := next(names))
-        return sk.load(name, placements=placements(seed, x))
-
-    return {
-        "xp": sk,
-        "wait": mesh.wait,
-        "sent": lambda x, seed: sk.asarray(x, placements=placements(seed, x)),
-        "moved": lambda x, seed: x.redistribute(placements(seed | 1, x)),
-        "mapped": lambda f, x: sk.apply_gufunc(f, "()->()", x, output_dtypes=x.dtype),
-        "from_zarr": from_zarr,
-        "from_store": from_store,
-    }
-
-
-def _sinks(folder: str, readings: list[np.ndarray]) -> dict[str, Any]:
-    def to_zarr(x: sk.Array, key: Any) -> None:
-        with tempfile.TemporaryDirectory(dir=folder) as path:
-            sk.to_zarr(x[key], f"{path}/x", chunks=_chunks(len(readings), x[key].shape))
-            readings.append(zarr.open_array(f"{path}/x", mode="r")[...])
-
-    def to_store(x: sk.Array, key: Any) -> None:
-        sk.save(x[key], "result")
-        readings.append(sk.load("result").to_numpy())
-
-    def read(x: sk.Array, key: Any) -> None:
-        x = x[key].copy()  # which drops the whole, unless the program has a name for it
-        readings.append(x.to_numpy())
-
-    return {"read": read, "to_zarr": to_zarr, "to_store": to_store}
-
-
-def _chunks(seed: int, shape: tuple[int, ...]) -> tuple[int, ...]:
-    rng = random.Random(seed)
-    cuts = [rng.choice([1, 1, 2, 3]) for _ in shape]
-    if shape:
-        cuts[rng.randrange(len(shape))] = rng.choice([1, 4, 7])
-    chunks = [max(1, -(-n // k)) for n, k in zip(shape, cuts, strict=True)]
-    while math.prod(chunks) > _LARGEST_CHUNK:
-        chunks[chunks.index(max(chunks))] //= 2
-    return tuple(chunks)

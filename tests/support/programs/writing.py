@@ -35,7 +35,15 @@ class Program(NamedTuple):
     lines: tuple[Line, ...]
 
     def __str__(self) -> str:
-        return "\n".join([f"# seed {self.seed}, {self.policy}", *(x.text for x in self.lines)])
+        texts = (x.text + f"  # {x.error}" * bool(x.error) for x in self.lines)
+        return "\n".join([f"# seed {self.seed}, {self.policy}", *texts])
+
+    @classmethod
+    def parse(cls, text: str) -> "Program":
+        """The inverse of `str`, so that a failure outlasts changes to the generators."""
+        head, *rest = text.strip().splitlines()
+        seed, policy = eval(head.removeprefix("# seed"), {"Policy": Policy})
+        return cls(seed, policy, tuple(Line(*line.split("  # ")) for line in rest))
 
 
 class NoFit(Exception):

@@ -1,0 +1,124 @@
+"""Lines in which something goes wrong, or may. Each checks its own outcome, and changes no array."""
+
+import contextlib
+import os
+import random
+import signal
+import sys
+import tempfile
+import threading
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+import zarr
+
+import skerry as sk
+from skerry.api.files import write_into
+
+_OLD = 0.5  # which no array of whole numbers holds
+
+
+def failed_write(folder: str, x: sk.Array, seed: int) -> None:
+    """Each element of the target keeps its old value or gets the right one."""
+
+    def broken(block: np.ndarray) -> np.ndarray:
+        if block.any():
+            raise ValueError("a mistake in the user's function")
+        return block
+
+    everything = (slice(None),) * x.ndim
+    chunks = (-(-len(x) // 4), *x.shape[1:])
+    with tempfile.TemporaryDirectory(dir=folder) as path:
+        source, target = (
+            zarr.create_array(f"{path}/{k}", data=np.full(x.shape, _OLD), chunks=chunks)
+            for k in range(2)
+        )
+        halves = sk.open_zarr(f"{path}/0")
+        if seed % 2:
+            halves = sk.apply_gufunc(broken, "()->()", halves, output_dtypes=float)
+        else:
+            os.remove(f"{path}/0/c" + "/0" * source.ndim)
+        with contextlib.suppress(ValueError, sk.StoreError):
+            write_into([np.roll(halves, len(x) // 2, 0) + x + 0.25], [target], [everything])
+            raise AssertionError("a write of what could not be computed has returned")
+        written = target[...]
+        is_sound = (written == _OLD) | (written == x.to_numpy() + _OLD + 0.25)
+        assert is_sound.all(), "a failed write has invented values"
+
+
+def swapped_file(folder: str, x: sk.Array, seed: int) -> None:
+    """An open array gives its own values or raises, though the other's sizes and times match."""
+    with tempfile.TemporaryDirectory(dir=folder) as path:
+        for k in range(2):
+            data = np.full(x.shape, float(k + 1))
+            zarr.create_array(f"{path}/{k}", data=data, compressors=None)
+        for inner, _, names in os.walk(path):
+            for name in names:
+                os.utime(os.path.join(inner, name), (seed, seed))
+        opened = sk.open_zarr(f"{path}/0")
+        os.rename(f"{path}/0", f"{path}/gone")
+        os.rename(f"{path}/1", f"{path}/0")
+        with contextlib.suppress(sk.StoreError):
+            assert (opened.to_numpy() == 1).all(), "the values are those of another file"
+
+
+def interrupted_write(folder: str, x: sk.Array, seed: int) -> None:
+    """After Ctrl-C at a random call within a write, an array and its views agree."""
+    if threading.current_thread() is not threading.main_thread():
+        return
+    base = x[(slice(4),) * x.ndim] * 0
+    views = [base[...] for _ in range(8)]
+
+    def write(signal_at: int) -> int:
+        calls = 0
+
+        def count(_: Any, event: str, __: Any) -> None:
+            nonlocal calls
+            calls += event == "call"
+            if event == "call" and calls == signal_at:
+                signal.raise_signal(signal.SIGINT)
+
+        with contextlib.suppress(KeyboardInterrupt):
+            sys.setprofile(count)
+            try:
+                base.__iadd__(1)
+            finally:
+                sys.setprofile(None)
+        return calls
+
+    write(0)
+    write(random.Random(seed).randint(1, write(0)))
+    seen = {float(y.max()) for y in (*views, base)}
+    assert len(seen) == 1, f"views of one array hold {seen}"
+
+
+def odd_times(folder: str, x: sk.Array, seed: int) -> None:
+    """Durations and dates in rare uses give NumPy's answer, or are refused."""
+
+    def result(xp: Any, x: Any) -> Any:
+        hours = xp.abs(x).astype("i8").astype("m8[h]")
+        days = xp.where(x > 7, np.iinfo(np.int64).min, x.astype("i8")).astype("M8[D]")  # some NaT
+        dates = np.arange(9).astype("M8[D]")
+        uses = [
+            lambda: hours.mean(axis=0, where=x >= x.max(axis=0)),
+            lambda: hours.max(axis=-1, initial=8),
+            lambda: hours.sum(initial=1),
+            lambda: np.searchsorted(xp.asarray(dates - dates[0]), x.astype("i8")),
+            lambda: np.searchsorted(xp.asarray(dates), [dates[2], dates[5]]),
+            lambda: np.pad(days.reshape(-1), 1, "maximum"),
+            lambda: np.sort(days, axis=0) + hours,
+        ]
+        return uses[seed % len(uses)]()
+
+    try:
+        got = result(sk, x).to_numpy()
+    except TypeError:
+        return
+    np.testing.assert_array_equal(got, result(np, x.to_numpy()))
+
+
+ACCIDENTS: dict[str, Callable[[str, sk.Array, int], None]] = {
+    accident.__name__: accident
+    for accident in (failed_write, swapped_file, interrupted_write, odd_times)
+}
