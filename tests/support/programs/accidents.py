@@ -1,4 +1,4 @@
-"""Lines in which something goes wrong, or may. Each checks its own outcome, and changes no array."""
+"""Lines in which something may go wrong. Each checks its own outcome, and changes no array."""
 
 import contextlib
 import os
@@ -7,6 +7,7 @@ import signal
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -53,9 +54,10 @@ def swapped_file(folder: str, x: sk.Array, seed: int) -> None:
         for k in range(2):
             data = np.full(x.shape, float(k + 1))
             zarr.create_array(f"{path}/{k}", data=data, compressors=None)
-        for inner, _, names in os.walk(path):
-            for name in names:
-                os.utime(os.path.join(inner, name), (seed, seed))
+            for inner, _, names in os.walk(f"{path}/{k}"):
+                for name in names:
+                    os.utime(os.path.join(inner, name), (seed, seed))
+            time.sleep(0.02)  # files that change within one tick of the kernel cannot be told apart
         opened = sk.open_zarr(f"{path}/0")
         os.rename(f"{path}/0", f"{path}/gone")
         os.rename(f"{path}/1", f"{path}/0")
