@@ -85,7 +85,7 @@ def repeat(d: Draw):
 def distinct(d: Draw):
     name = d.choice(["index", "inverse", "counts"])
     x = d.array(REAL, ndim=1)
-    return f"{d.new} = xp.unique({x}, return_{name}=True)[1].copy()"
+    return f"{d.new} = xp.unique(sortable({x}), return_{name}=True)[1].copy()"
 
 
 @entry()
@@ -99,7 +99,7 @@ def sets(d: Draw):
 def look_up(d: Draw):
     x, y = d.array(REAL), d.array(REAL, ndim=1)
     side = d.choice(["left", "right"])
-    texts = [f"xp.searchsorted(xp.sort({y}, axis=None), {x}, side={side!r})", f"isin({x}, {y})"]
+    texts = [f"xp.searchsorted(xp.sort(sortable({y}), axis=None), {x}, side={side!r})", f"isin({x}, {y})"]
     return f"{d.new} = {d.choice(texts)}.copy()"
 
 

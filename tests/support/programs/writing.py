@@ -209,9 +209,15 @@ def _isin(x: np.ndarray, y: np.ndarray) -> np.ndarray:
     return np.isin(x.astype(np.result_type(x, y)) if y.dtype.kind == "f" else x, y)
 
 
+def _sortable(x: Any) -> Any:
+    """With AVX-512, NumPy can leave half-precision numbers unsorted. A mesh must not."""
+    return x.astype("f4") if isinstance(x, np.ndarray) and x.dtype == np.float16 else x
+
+
 def numpy_scope() -> dict[str, Any]:
     helpers = {"data": data, "new": data, "moved": lambda x, _: x.copy(), "added": lambda x: x}
     helpers |= dict.fromkeys(("loaded", "opened"), helpers["moved"])
+    helpers["sortable"] = _sortable
     helpers |= {"windows": np.lib.stride_tricks.sliding_window_view, "mapped": lambda f, x: f(x)}
     return {"np": np, "xp": np, "intersect1d": _intersect1d, "isin": _isin} | helpers
 
