@@ -15,6 +15,9 @@ from tests.support.programs.archives import numpy_helpers, runnable
 from tests.support.programs.writing import NUMPY_ERRORS, Draw, Line, NoFit, Program
 
 _EXACT = 2**24  # the product of two such numbers is exact, and so is the sum of any array of them
+_LONGEST_LINE = (
+    60_000  # a library's workspace for a longer one may be refused, as the documents say
+)
 
 
 class Archive(Draw):
@@ -131,7 +134,7 @@ class Archive(Draw):
             f"{x}[{at}{runs}]",
             f"overlapped({x}, {axis})",
             f"xp.take_along_axis({x}, {self.source(along)}, axis={axis})",
-            f"registered({x}, {axis})",
+            f"registered({x}, {axis})" if n <= _LONGEST_LINE else f"-{x}",
             f"xp.unique({x})",
             f"xp.searchsorted(xp.asarray([-5.0, 0.0, 2.0]), {x})",
             f"xp.histogram({x}, 8, (-8, 8))[0]",
@@ -178,13 +181,13 @@ class Archive(Draw):
     def reading(self, x: str) -> Line:
         """Nothing is computed from a reading, so it is free to round."""
         axis, shape = self.randrange(len(self.shape_of(x))), self.shape_of(x)
-        size = math.prod(shape)
+        size = min(math.prod(shape), _LONGEST_LINE)
         tall = f"{x}.reshape(-1)[:{size // 3 * 3}].reshape(-1, 3)"
-        line = f"{x}.reshape(-1)[:{self.choice([60, 4096, 60_000])}]"
+        line = f"{x}.reshape(-1)[:{self.choice([60, 4096, _LONGEST_LINE])}]"
         reshaped = [
             f"xp.fft.fft({line}).real",
             f"xp.matmul(*xp.linalg.qr({tall}))",
-            f"xp.linalg.lstsq({self.field((size, 2))}, {x}.reshape(-1))[0]",
+            f"xp.linalg.lstsq({self.field((size, 2))}, {x}.reshape(-1)[:{size}])[0]",
             f"xp.cov({tall}.T)",
             f"xp.gradient({x}, np.arange({shape[axis]}) ** 1.5, axis={axis})",
         ]

@@ -99,7 +99,10 @@ def sets(d: Draw):
 def look_up(d: Draw):
     x, y = d.array(REAL), d.array(REAL, ndim=1)
     side = d.choice(["left", "right"])
-    texts = [f"xp.searchsorted(xp.sort(sortable({y}), axis=None), {x}, side={side!r})", f"isin({x}, {y})"]
+    texts = [
+        f"xp.searchsorted(xp.sort(sortable({y}), axis=None), {x}, side={side!r})",
+        f"isin({x}, {y})",
+    ]
     return f"{d.new} = {d.choice(texts)}.copy()"
 
 

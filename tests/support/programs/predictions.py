@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import math
+import operator
 import random
 import re
 from collections.abc import Iterator
@@ -19,7 +20,7 @@ from skerry.worker.stages.running import _Run
 from tests.support.programs.accidents import ACCIDENTS
 from tests.support.programs.archives import Trial
 from tests.support.programs.conditions import limited
-from tests.support.programs.writing import Program
+from tests.support.programs.writing import Line, Program
 
 LIMITS = (0.1, 0.6, 1.2, 1.7, 2.2, 2.7, 3.3, 4.5, 6, 9, 14)  # in shards of the first array
 # A dry run has no values, so it only bounds these lines' shapes, or cannot run them at all.
@@ -43,7 +44,13 @@ class Mispredicted(AssertionError):
 
 
 def foreseeable(program: Program) -> Program:
-    lines = (line for line in program.lines if not _UNFORESEEABLE.search(line.text))
+    """A name that loses its line is deleted, or later lines would take an older array for it."""
+    lines = []
+    for line in program.lines:
+        if not _UNFORESEEABLE.search(line.text):
+            lines.append(line)
+        elif made := re.match(r"(v\d+) = ", line.text):
+            lines.append(Line(f"del {made[1]}"))
     return program._replace(lines=tuple(lines))
 
 
@@ -88,11 +95,12 @@ def assert_as_predicted(trial: Trial, mesh: sk.Mesh) -> None:
     if dry is None or real is None:
         holds = {"refused": dry is real}
     else:
+        agree = operator.le if dry.is_bound else operator.eq
         holds = {
             "computed": real.computed <= 2 * dry.computed + MiB,
             "peak": real.peak <= dry.peak + 4 * memory.PAGE,
-            "moved": real.moved <= dry.moved if dry.is_bound else real.moved == dry.moved,
-            "spilled": real.spilled == dry.spilled,
+            "moved": agree(real.moved, dry.moved),
+            "spilled": agree(real.spilled, dry.spilled),
             "read": real.read <= 1.25 * dry.read,
         }
     for sort in (sort for sort in holds if not holds[sort]):
