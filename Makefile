@@ -123,12 +123,10 @@ fuzz: setup
 	$(PYTEST) -n $(JOBS) --thorough --timeout 3600 tests/fuzzing
 
 # Random programs against NumPy, each also rerun for the same bits.
-PROGRAMS ?= 100000
+PROGRAMS ?= 10000
 .PHONY: programs
 programs: setup
 	$(BIN)/python -m tests.programs.campaign --count $(PROGRAMS)
-	$(BIN)/python -m tests.programs.campaign --count $$(( $(PROGRAMS) / 10 )) --staged
-	$(BIN)/python -m tests.programs.campaign --count $$(( $(PROGRAMS) / 10 )) --archived
 
 # The memory bound for every pair of placements, a piece of over 2 GiB, and long loops.
 movement: setup

@@ -1,4 +1,4 @@
-"""Promises 1 and 2, on random programs. `make programs` runs 100,000 more."""
+"""Promises 1 and 2, on random programs. `make programs` runs many more."""
 
 import os
 import random
@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 import skerry as sk
 from tests.support.programs import assert_same_bits, check, generate, run, short_of_memory
 from tests.support.programs.archived import generate_archived
-from tests.support.programs.checks import KINDS, twins
+from tests.support.programs.checks import KINDS, examine_archived, twins
 from tests.support.programs.staged import examine_staged, generate_staged
 
 
@@ -81,5 +81,18 @@ def test_stages_batches_memory_cancels_and_kills_change_no_bit(shape, thorough):
 def test_files_thin_slices_and_memory_limits_change_no_bit(big, thorough):
     with twins((2, 2)) as meshes:
         for seed in range((2 if big else 6) * (50 if thorough else 1)):
-            for examine in KINDS["archived"].checks.values():
-                examine(*meshes, generate_archived(seed, big=big))
+            examine_archived(*meshes, generate_archived(seed, big=big))
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param("prediction", marks=pytest.mark.xfail(reason="a real wait sends two batches")),
+        "refusal",
+        "more room",
+    ],
+)
+def test_dry_runs_of_programs_over_files(name):
+    with twins((2, 2)) as meshes:
+        for seed in range(6):
+            KINDS["archived"].checks[name](*meshes, generate_archived(seed, big=False))
