@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections.abc import Iterable
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -44,6 +44,7 @@ class Dim(Interned):
         return cls._intern(factors=tuple(joined) or (Factor(1, (), (0, 1)),))
 
     @classmethod
+    @lru_cache(maxsize=1024)
     def whole(cls, size: int) -> Self:
         return cls.cut((), (0, size))
 
@@ -69,7 +70,7 @@ class Dim(Interned):
     def axes(self) -> tuple[int, ...]:
         return tuple(axis for factor in self.factors for axis in factor.axes)
 
-    @property
+    @cached_property
     def plain(self) -> bool:
         return len(self.factors) == 1
 

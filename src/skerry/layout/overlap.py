@@ -42,6 +42,8 @@ class DimMap(Interned):
 
     def near(self, source: tuple[int, int], target: tuple[int, int]) -> Sequence[Segment]:
         """The segments that may join the two intervals, found without visiting the rest."""
+        if len(self.segments) <= 2:
+            return self.segments
         found = _between(self.segments, 1, *target)
         return _between(found, 0, *source) if self._ascending else found
 

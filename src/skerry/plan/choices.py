@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 from skerry.layout import Dim, Layout, Shard, Spec
@@ -12,6 +13,7 @@ from skerry.plan.partials import may_stay_partial
 from skerry.plan.policy import Policy
 
 _MOST_ASSIGNMENTS = 1024  # beyond this, as on a mesh of many axes, only the likely ones are tried
+_balanced = lru_cache(maxsize=1024)(Dim.balanced)
 
 
 class Through(NamedTuple):
@@ -52,7 +54,7 @@ def choices(operation: Operation, operands: Sequence[Spec], policy: Policy) -> I
         for label in dict.fromkeys(j for j in jobs if j is not None and type(j) is not Through):
             axes = [axis for axis, job in enumerate(jobs) if job == label]
             existing = [dim for own, dim in held if own == label and sorted(dim.axes) == axes]
-            even = Dim.balanced(sizes[label], axes, mesh)
+            even = _balanced(sizes[label], tuple(axes), mesh)
             options[label] = list(dict.fromkeys([*existing, even]))
         for dims in itertools.product(*options.values()):
             if choice := _choice(operation, operands, jobs, dict(zip(options, dims, strict=True))):

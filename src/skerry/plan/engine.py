@@ -52,7 +52,15 @@ class Candidate:
     ) -> None:
         self.operation, self.operands, self.policy = operation, operands, policy
         self.needs, self.gives = self.choice = choice
-        self.routes = [route(x, need.layout, policy) for x, need in zip(operands, self.needs)]
+
+    @cached_property
+    def routes(self) -> list[Route]:
+        return [route(x, need.layout, self.policy) for x, need in zip(self.operands, self.needs)]
+
+    @property
+    def least_cost(self) -> Cost:
+        """A bound that needs no routes, which are most of the time that planning takes."""
+        return Cost(False, False, sum(map(_least_moved, self.operands, self.needs)))
 
     @cached_property
     def cost(self) -> Cost:
@@ -209,7 +217,7 @@ class Prepared:
 
     def __init__(self, plan: Plan, policy: Policy) -> None:
         self._plan, self._policy, self.way = plan, policy, plan.name
-        self.cost = Cost(False, False, plan.moved + plan.charge)
+        self.least_cost = self.cost = Cost(False, False, plan.moved + plan.charge)
 
     @cached_property
     def objection(self) -> str | None:
@@ -277,7 +285,7 @@ def _cheapest(
     """Of those that tie, the first wins."""
     best = None
     for candidate in group:
-        if best is not None and candidate.cost >= best.cost:
+        if best is not None and (candidate.least_cost >= best.cost or candidate.cost >= best.cost):
             continue
         if candidate.objection:
             refused.append(candidate)
@@ -299,6 +307,12 @@ def _price(steps: Route) -> float:
         for step in steps
         if step.moved
     )
+
+
+def _least_moved(x: Spec, need: Spec) -> int:
+    """No worker can keep more of an operand than fits both its old shard and its new one."""
+    kept = math.prod([min(a.longest, b.longest) for a, b in zip(x.layout.dims, need.layout.dims)])
+    return max(0, need.all_bytes - kept * math.prod(x.layout.mesh) * x.dtype.itemsize)
 
 
 def _is_whole(x: Spec) -> bool:
