@@ -171,8 +171,8 @@ class Array(Handle, Methods):
         if copy is False:
             raise BufferError("an array on a mesh cannot be exported without a copy")
         can_be_read_only = max_version is not None and max_version >= (1, 0)
-        found = np.array(self, copy=copy if can_be_read_only else True)
-        return found.__dlpack__(stream=stream, max_version=max_version, dl_device=dl_device)
+        elements = np.array(self, copy=copy if can_be_read_only else True)
+        return elements.__dlpack__(stream=stream, max_version=max_version, dl_device=dl_device)
 
     def __dlpack_device__(self) -> tuple[int, int]:
         return np.empty(0).__dlpack_device__()

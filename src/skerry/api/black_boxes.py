@@ -159,9 +159,9 @@ def map_overlap(
     grid = shared_chunks([(x, tuple(range(len(shape)))) for x in operands])
     is_chunked = has_chunks(operands, [0] * len(operands)) and math.prod(shape) > 0
     depths = tuple(tuple(np.broadcast_to(d, 2).tolist()) for d in _each(depth, len(shape), 0))
-    boundaries = [_BOUNDARIES.get(own, own) for own in _each(boundary, len(shape), None)]
-    for axis, (widths, own) in enumerate(zip(depths, boundaries, strict=True)):
-        options: Any = {"mode": own} if isinstance(own, str) else {"constant_values": own or 0}
+    boundaries = [_BOUNDARIES.get(edge, edge) for edge in _each(boundary, len(shape), None)]
+    for axis, (widths, edge) in enumerate(zip(depths, boundaries, strict=True)):
+        options: Any = {"mode": edge} if isinstance(edge, str) else {"constant_values": edge or 0}
         operands = [pad(x, {axis: widths}, **options) if any(widths) else x for x in operands]
     captured = Captured.of(functools.partial(func, **kwargs))
     casting: Casting = "stated"
@@ -170,7 +170,7 @@ def map_overlap(
         dtypes, casting = [x.dtype for x in operands], "same values"
         dtype = applying.trial(captured, dtypes, [small] * len(operands), 1, "dtype")[0].dtype
     dtype = operations.checked_dtype(np.dtype(dtype))
-    ends = tuple(n if own is None else 0 for n, own in zip(shape, boundaries, strict=True))
+    ends = tuple(n if edge is None else 0 for n, edge in zip(shape, boundaries, strict=True))
     guarded = Guarded(captured, (dtype,), casting)
     if is_chunked:
         return _overlapping_chunks(guarded, operands, grid, depths, ends)

@@ -146,7 +146,7 @@ def unmasked(x: Any) -> Any:
 
 def operands_of(operands: Iterable[Any]) -> list[Any]:
     """Values and scalars, with at least one value. Python's scalars stay weak, as in NumPy."""
-    found, arrays = [], 0
+    values, arrays = [], 0
     for x in operands:
         if isinstance(x, Handle):
             x, arrays = x._value or x._get(), arrays + 1
@@ -154,11 +154,11 @@ def operands_of(operands: Iterable[Any]) -> list[Any]:
             x = unmasked(x)[()]
         elif not isinstance(x, SCALARS):
             x, arrays = value_of(x), arrays + 1
-        found.append(x)
+        values.append(x)
     if not arrays:
-        strong = next((k for k, x in enumerate(found) if isinstance(x, np.generic)), 0)
-        found[strong] = value_of(found[strong])
-    return found
+        strong = next((k for k, x in enumerate(values) if isinstance(x, np.generic)), 0)
+        values[strong] = value_of(values[strong])
+    return values
 
 
 def publish(namespace: dict[str, Any], also: Iterable[str] = (), but: Iterable[str] = ()) -> None:
@@ -166,22 +166,22 @@ def publish(namespace: dict[str, Any], also: Iterable[str] = (), but: Iterable[s
 
     Assigning a computed `__all__` in the section would hide all its names from type checkers.
     """
-    own = (
+    defined = (
         name
         for name, x in namespace.items()
         if name[0] != "_" and getattr(x, "__module__", None) == namespace["__name__"]
     )
-    namespace["__all__"] = [name for name in (*own, *also) if name not in but]
+    namespace["__all__"] = [name for name in (*defined, *also) if name not in but]
 
 
 def _find_program(arguments: Iterable[Any]) -> Program | None:
     for argument in arguments:
         if isinstance(argument, (Handle, Mesh)):
             return argument._program
-        if isinstance(argument, (list, tuple)) and (found := _find_program(argument[:4096])):
-            return found
-        if isinstance(argument, dict) and (found := _find_program(argument.values())):
-            return found
+        if isinstance(argument, (list, tuple)) and (program := _find_program(argument[:4096])):
+            return program
+        if isinstance(argument, dict) and (program := _find_program(argument.values())):
+            return program
     return None
 
 

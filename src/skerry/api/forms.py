@@ -30,8 +30,8 @@ def array_values(x: Array, form: str | None = None) -> str:
     """`str(x)`, or `format(x, form)`."""
     if form:
         format(np.zeros((1,) * x.ndim, x.dtype), form)  # for NumPy's errors
-    if (found := _read_if_small(x)) is not None:
-        return str(found) if form is None else format(found, form)
+    if (elements := _read_if_small(x)) is not None:
+        return str(elements) if form is None else format(elements, form)
     return array_text(x) if x.ndim else f"Array({x._spec}, {_remark(x)})"
 
 
@@ -97,20 +97,20 @@ def _read_if_small(x: Array) -> Any:
     if x.size > _MOST_ELEMENTS or _remark(x) not in readable:
         return None
     try:
-        found = x.to_numpy()
+        elements = x.to_numpy()
     except MeshError as error:
         _log.warning("skerry: an array is shown without its values, because: %s", error)
         return None
-    return found[()] if x._is_scalar else found
+    return elements[()] if x._is_scalar else elements
 
 
 def _preview(x: Array) -> str:
     """For a notebook, where an error in the data is shown in the place of the values."""
     try:
-        found = _read_if_small(x)
+        elements = _read_if_small(x)
     except Exception as error:
         return f"{type(error).__name__}: {error}"
-    return "" if found is None else str(found)
+    return "" if elements is None else str(elements)
 
 
 def _drawn(factor: Factor) -> str:

@@ -31,8 +31,8 @@ def reduce_groups(
     order = sorted(range(first + 1), key=lambda d: -abs(strides[d]))
     axis = order.index(first)
     spread = [*order[:axis], *range(first, x.ndim), *order[axis + 1 :]]
-    found = _statistic(sk.permute_dims(x, spread), codes, count, axis, statistic, ddof, dtype)
-    return sk.permute_dims(found, np.argsort(order).tolist())
+    result = _statistic(sk.permute_dims(x, spread), codes, count, axis, statistic, ddof, dtype)
+    return sk.permute_dims(result, np.argsort(order).tolist())
 
 
 def _statistic(

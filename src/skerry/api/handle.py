@@ -82,8 +82,8 @@ def _stand_in(shape: tuple[int, ...], fortran: bool) -> np.ndarray:
 
 
 def _leave(family: weakref.ref[Family], key: int) -> None:
-    if found := family():
-        found.leave(key)
+    if alive := family():
+        alive.leave(key)
 
 
 class Handle:
@@ -144,22 +144,22 @@ class Handle:
         if view.arranges and (old := self._windows) and (new := old.windowed.then(*view.arranges)):
             last = self._chain[-1].mimic
             return self._slide(Sliding(old.source, new), lambda a: view.mimic(last(a)), -1)
-        found = type(self)(view.take(self._get()))._as_scalar(self._is_scalar)
+        member = type(self)(view.take(self._get()))._as_scalar(self._is_scalar)
         if self._is_scalar:
-            found._read_only = view.put is None
-            return found
-        return self._adopt(found, (*self._chain, view))
+            member._read_only = view.put is None
+            return member
+        return self._adopt(member, (*self._chain, view))
 
-    def _adopt(self, found: Self, chain: tuple[View, ...]) -> Self:
+    def _adopt(self, member: Self, chain: tuple[View, ...]) -> Self:
         if self._family is None:
             Family(self._get()).join(self)
         assert self._family
-        self._family.join(found)
+        self._family.join(member)
         self._family.doubtful |= chain[-1].doubtful
-        found._chain, found._permuted = chain, self._permuted
-        found._fortran, found._locked = self._fortran, self._locked
-        found._read_only = self._read_only or chain[-1].put is None
-        return found
+        member._chain, member._permuted = chain, self._permuted
+        member._fortran, member._locked = self._fortran, self._locked
+        member._read_only = self._read_only or chain[-1].put is None
+        return member
 
     @property
     def _windows(self) -> Sliding | None:
@@ -177,10 +177,10 @@ class Handle:
             return operations.apply(window_view, [whole], key.windowed)[0]
 
         plan = plan_for(window_view, (key.source,), self._program.policy, key.windowed)
-        found = type(self)(self._family.root if self._family else self._get())
-        found._value, found._spec = None, plan.specs[plan.results[0]]
+        member = type(self)(self._family.root if self._family else self._get())
+        member._value, member._spec = None, plan.specs[plan.results[0]]
         view = View(key, take, None, mimic, permutes=True)
-        return self._adopt(found._as_scalar(False), (*self._chain[:depth], view))
+        return self._adopt(member._as_scalar(False), (*self._chain[:depth], view))
 
     def _write(self, new: Value, through: View | None = None) -> None:
         """Replace this array's elements, or those of one more view of it."""

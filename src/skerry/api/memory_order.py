@@ -58,7 +58,7 @@ def as_asked(position: int, default: str) -> Convention:
         like: Any = args[0] if args else None
         settled = isinstance(like, Handle) and like._permuted is not None
         if order in "AK" and settled and like._spec.shape == result._spec.shape:
-            return next((own for own in "CF" if like._is_contiguous(own)), None)
+            return next((way for way in "CF" if like._is_contiguous(way)), None)
         return order if order in "CF" else None
 
     return convention
@@ -75,11 +75,11 @@ def with_convention(function: Callable[..., Any], convention: Convention) -> Cal
 
     @functools.wraps(function)
     def ordered(*args: Any, **kwargs: Any) -> Any:
-        found = function(*args, **kwargs)
-        for result in found if isinstance(found, tuple) else (found,):
+        returned = function(*args, **kwargs)
+        for result in returned if isinstance(returned, tuple) else (returned,):
             if isinstance(result, Handle) and not any(_shares(result, x) for x in args):
                 set_order(result, convention(result, *args, **kwargs))
-        return found
+        return returned
 
     return ordered
 
@@ -103,7 +103,7 @@ def inherited(is_elementwise: bool, result: Handle, arguments: Iterable[Any]) ->
     orders = list(_orders(arguments))
     if not any(permuted for _, permuted in orders):
         return False
-    full = {permuted for own, permuted in orders if own == shape}
+    full = {permuted for lengths, permuted in orders if lengths == shape}
     c_wins = False in full and (True not in full or result._spec.nbytes < _REUSED)
     return not (c_wins and is_elementwise)
 

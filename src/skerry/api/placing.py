@@ -70,8 +70,8 @@ def local_map(
         isinstance(placement, Placement) for placement in placements
     )
     wanted: list[Any] = list(placements) if several else [placements]
-    for own in wanted:
-        ranks.check_placements(program, own)
+    for asked in wanted:
+        ranks.check_placements(program, asked)
     if not callable(fn) or not timeout > 0:
         raise ValueError("local_map needs a function, and a timeout of more than 0 seconds")
     if program.session is None:
@@ -79,8 +79,8 @@ def local_map(
     others = {index: x for index, x in enumerate(arrays, 1) if not isinstance(x, Array)}
     call = pickle.dumps(Captured.of(WithConstants(fn, others)))
     values = [x._get() for x in arrays if isinstance(x, Array)]
-    found = ranks.run(program, call, values, wanted, timeout)
-    results = None if found is None else tuple(map(Array, found))
+    returned = ranks.run(program, call, values, wanted, timeout)
+    results = None if returned is None else tuple(map(Array, returned))
     return results if several or results is None else results[0]
 
 

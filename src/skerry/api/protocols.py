@@ -130,10 +130,10 @@ def dtype_for(out: Any, arguments: Sequence[Any], integers: bool = False) -> np.
     given = [x.dtype for x in arguments if isinstance(x, (Array, np.ndarray))]
     if not given or not isinstance(out, (Array, np.ndarray)):
         return None
-    own = np.result_type(*given)
+    common = np.result_type(*given)
     # Each is tried alone: int8 and uint8 both fit in float16, though their common type does not.
-    terms = given if integers else [np.result_type(own, 1.0)]
-    wider = own != out.dtype and all(np.can_cast(x, out.dtype) for x in terms)
+    terms = given if integers else [np.result_type(common, 1.0)]
+    wider = common != out.dtype and all(np.can_cast(x, out.dtype) for x in terms)
     return out.dtype if wider else None
 
 
@@ -146,9 +146,12 @@ def describe(ours: dict[str, Any], theirs: Any, prefix: str) -> None:
     for name, function in ours.items():
         if name[0] == "_" or name in UNLIKE or not inspect.isfunction(function):
             continue
-        own = inspect.cleandoc(function.__doc__ or "")
-        if "`numpy." not in own and (namesake := getattr(theirs, name, function)) is not function:
+        written = inspect.cleandoc(function.__doc__ or "")
+        if (
+            "`numpy." not in written
+            and (namesake := getattr(theirs, name, function)) is not function
+        ):
             paragraphs = (" ".join(x.split()) for x in (namesake.__doc__ or "").split("\n\n"))
             first = next((x for x in paragraphs if x and f"{namesake.__name__}(" not in x), "")
             summary = first.partition(". ")[0].removesuffix(".")
-            function.__doc__ = f"{summary}. As `{prefix}.{name}`.\n\n{own}".strip()
+            function.__doc__ = f"{summary}. As `{prefix}.{name}`.\n\n{written}".strip()

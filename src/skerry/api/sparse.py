@@ -23,8 +23,8 @@ from skerry.api.ufuncs import array_ufunc
 _LARGEST_DENSE = 2**23  # elements
 
 
-def _taker(function: Callable[..., Any], found: Sequence[Any]) -> Callable[..., Any] | None:
-    if not any(wrappers.is_sparse(type(x)) for x in found):
+def _taker(function: Callable[..., Any], arguments: Sequence[Any]) -> Callable[..., Any] | None:
+    if not any(wrappers.is_sparse(type(x)) for x in arguments):
         return None
     return _PRODUCTS.get(function)
 

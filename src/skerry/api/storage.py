@@ -52,13 +52,13 @@ def load(
     """
 
     def choose(label: Any, shape: tuple[int, ...], dtype: np.dtype) -> Layout:
-        own = placements.get(label) if isinstance(placements, Mapping) else placements
-        return layout_for(shape, dtype, own)
+        asked = placements.get(label) if isinstance(placements, Mapping) else placements
+        return layout_for(shape, dtype, asked)
 
-    found = {label: Array(value) for label, value in saving.load(running(), name, choose).items()}
-    if isinstance(placements, Mapping) and (unknown := placements.keys() - found.keys()):
+    arrays = {label: Array(value) for label, value in saving.load(running(), name, choose).items()}
+    if isinstance(placements, Mapping) and (unknown := placements.keys() - arrays.keys()):
         raise KeyError(f"{name!r} has no arrays called {sorted(unknown)}")
-    return cast(Loaded, found.get(None, found))
+    return cast(Loaded, arrays.get(None, arrays))
 
 
 @operation

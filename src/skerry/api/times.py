@@ -60,7 +60,7 @@ class _Call(dict[str, Any]):
         arrays = list(map(_array, operands))
         if not all(map(time_dtype, arrays)):
             raise self.refusal("does not mix plain numbers with")
-        dtype = np.concatenate([np.empty(0, own) for own in {x.dtype for x in arrays}]).dtype
+        dtype = np.concatenate([np.empty(0, unit) for unit in {x.dtype for x in arrays}]).dtype
         return [_ticks(x, dtype) for x in arrays], dtype
 
     def __call__(self, **replaced: Any) -> Any:
@@ -74,8 +74,8 @@ class _Call(dict[str, Any]):
 _signature = functools.cache(inspect.signature)
 
 
-def _taker(function: Function, found: Sequence[Any]) -> Function | None:
-    if not any(map(time_dtype, found)):
+def _taker(function: Function, arguments: Sequence[Any]) -> Function | None:
+    if not any(map(time_dtype, arguments)):
         return None
     if ufunc := getattr(function, "ufunc", None):
         return functools.partial(_each_by_ufunc, ufunc)
@@ -100,10 +100,10 @@ def _moved(call: _Call) -> Any:
     if not time_dtype(x := _array(call[call.first])):
         raise call.refusal("cannot index or count by")
     call.refuse("dtype")
-    found = call(**{call.first: ticks_of(x)})
-    if isinstance(found, tuple):
-        return tuple(with_dtype(ticks, x.dtype) for ticks in found)
-    return None if found is None else with_dtype(found, x.dtype)
+    moved = call(**{call.first: ticks_of(x)})
+    if isinstance(moved, tuple):
+        return tuple(with_dtype(ticks, x.dtype) for ticks in moved)
+    return None if moved is None else with_dtype(moved, x.dtype)
 
 
 def _padded(call: _Call) -> Any:
@@ -169,16 +169,18 @@ def _each(
         tried = call(*(np.empty(0, x.dtype) for x in arrays.values()))
         dtypes = [x.dtype for x in (tried if isinstance(tried, tuple) else [tried])]
         signature = f"{','.join(['()'] * len(arrays))}->{','.join(['()'] * len(dtypes))}"
-        found = apply_gufunc(call, signature, *arrays.values(), output_dtypes=dtypes)
+        result = apply_gufunc(call, signature, *arrays.values(), output_dtypes=dtypes)
     else:
-        found = creation.asarray(function(*args, **options))
+        result = creation.asarray(function(*args, **options))
     (out,) = out if isinstance(out, tuple) else (out,)
-    found = found if out is None else found.astype(out.dtype, casting="same_kind")
+    result = result if out is None else result.astype(out.dtype, casting="same_kind")
     if where is not True:
-        found = elementwise.where(where, found, np.zeros((), found.dtype) if out is None else out)
+        result = elementwise.where(
+            where, result, np.zeros((), result.dtype) if out is None else out
+        )
     if out is None:
-        return found
-    out[...] = found
+        return result
+    out[...] = result
     return out
 
 
@@ -204,14 +206,14 @@ def _ordered(call: _Call, shift: int = 1, gives_times: bool = True) -> Any:
     if call.get("initial") is not None:
         keys["initial"] = _ticks(call["initial"], dtype)
     with np.errstate(over="ignore"):
-        found = call(**{name: x - shift for name, x in keys.items()})
-    return with_dtype(found + shift, dtype) if gives_times else found
+        result = call(**{name: x - shift for name, x in keys.items()})
+    return with_dtype(result + shift, dtype) if gives_times else result
 
 
 def _among(call: _Call) -> Array:
     (x, chosen), _ = call.in_one_unit(call["element"], call["test_elements"])
-    found: Array = call(element=x, test_elements=chosen, invert=False) & (x != _NAT)
-    return ~found if call["invert"] else found
+    is_member: Array = call(element=x, test_elements=chosen, invert=False) & (x != _NAT)
+    return ~is_member if call["invert"] else is_member
 
 
 def _summed(call: _Call) -> Array:

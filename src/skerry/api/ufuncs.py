@@ -57,9 +57,9 @@ def array_ufunc(
         options["dtype"] = dtype_for(targets[0], inputs[:1])
         if options["dtype"] is None and ufunc in (np.maximum, np.minimum):
             options["dtype"] = dtype_for(targets[0], inputs[:1], integers=True)
-    found = _METHODS[method](ufunc, *inputs, **options)
+    computed = _METHODS[method](ufunc, *inputs, **options)
     results = []
-    for result, out in zip(found if ufunc.nout > 1 else [found], targets, strict=True):
+    for result, out in zip(computed if ufunc.nout > 1 else [computed], targets, strict=True):
         if isinstance(out, (Array, np.ndarray)):
             casting = options.get("casting", "same_kind" if method == "__call__" else "unsafe")
             if not np.can_cast(result.dtype, out.dtype, casting):
@@ -154,12 +154,12 @@ def _reduceat(ufunc: np.ufunc, x: Any, indices: Any, axis: int = 0, dtype: Any =
     firsts = x[(*before, starts)].astype(final, copy=False)
     if not starts.size:
         return firsts
-    found = full_like(firsts, MONOIDS[monoid].identity(work), work)
+    totals = full_like(firsts, MONOIDS[monoid].identity(work), work)
     stretches = searchsorted(as_array(starts), arange(starts[0], x.shape[axis]), side="right") - 1
     rest = Array(terms)[(*before, slice(starts[0], None))].astype(work, copy=False)
-    subscripts.ufunc_at(MONOIDS[monoid].combine, found, (*before, stretches), rest)
+    subscripts.ufunc_at(MONOIDS[monoid].combine, totals, (*before, stretches), rest)
     empty = np.append(np.diff(starts) == 0, False).reshape(-1, *[1] * (x.ndim - axis - 1))
-    return elementwise.where(empty, firsts, found.astype(final, copy=False))
+    return elementwise.where(empty, firsts, totals.astype(final, copy=False))
 
 
 def _lines(method: Callable[..., Any], signature: str, x: Array, axis: int, dtype: Any) -> Array:

@@ -90,14 +90,14 @@ def handler(function: Callable[..., Any], args: Any, kwargs: Any) -> Callable[..
         return lambda *args, **kw: function(*(x.data if _holds_ours(x) else x for x in args), **kw)
     if not (others := list(unusual((*args, *kwargs.values())))):
         return None
-    if not (found := [x for x in others if is_wrapper(type(x))]):
+    if not (wrapped := [x for x in others if is_wrapper(type(x))]):
         return next(filter(None, (taker(function, others) for taker in TAKERS)), None)
     if function in PASSING_ON:
         return None
     namesake: Any = NAMESAKES.get(function) or getattr(function, "ufunc", None)
-    key = (id(namesake), *map(id, found))
+    key = (id(namesake), *map(id, wrapped))
     if key in _deferred or not isinstance(namesake, (np.ufunc, type(np.sum))):
-        refuse(found)
+        refuse(wrapped)
 
     def through_numpy(*args: Any, **kwargs: Any) -> Any:
         _deferred.add(key)

@@ -66,9 +66,9 @@ def composed(outer: Positions, chosen: Positions) -> Positions:
         return range(0)
     if isinstance(chosen, range) and isinstance(outer, range):
         return _run(outer[chosen[0]], outer.step * chosen.step, len(chosen))
-    found = tuple(outer[index] for index in chosen)
-    regular = _run(found[0], found[1] - found[0] if len(found) > 1 else 1, len(found))
-    return regular if found == tuple(regular) else found
+    listed = tuple(outer[index] for index in chosen)
+    regular = _run(listed[0], listed[1] - listed[0] if len(listed) > 1 else 1, len(listed))
+    return regular if listed == tuple(regular) else listed
 
 
 def within(inner: Positions, outer: Positions) -> Positions | None:
@@ -115,7 +115,7 @@ def touched(positions: Positions, grain: int) -> np.ndarray:
 def aligned(like: Layout, window: Window, grain: Sequence[int]) -> Layout:
     """The evenest layout of `window` that cuts no chunk, split as `like` is if that is as good."""
     mesh, bounds = like.mesh, [edges(*side) for side in zip(window, grain, strict=True)]
-    splittable = [d for d, own in enumerate(bounds) if len(own) > 2]
+    splittable = [d for d, starts in enumerate(bounds) if len(starts) > 2]
     if not splittable:
         return Layout.replicated(mesh, like.shape)
     preferred = {axis: d for d, dim in enumerate(like.dims) for axis in dim.axes}
@@ -141,11 +141,11 @@ def owned(like: Layout, window: Window, grain: Sequence[int]) -> Layout:
 
 def visits(layout: Layout, window: Window, grain: Sequence[int]) -> float:
     """How many different shards a chunk lies in, on average. Copies of a shard count as one."""
-    found = 1.0
+    shards = 1.0
     for dim, positions, size in zip(layout.dims, window, grain, strict=True):
-        own = edges(positions, size)
-        found *= max(1, len(np.union1d(own, dim.cuts)) - 1) / max(1, len(own) - 1)
-    return found
+        starts = edges(positions, size)
+        shards *= max(1, len(np.union1d(starts, dim.cuts)) - 1) / max(1, len(starts) - 1)
+    return shards
 
 
 def fitting_chunks(layout: Layout, most: int) -> tuple[int, ...]:

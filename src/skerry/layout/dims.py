@@ -102,12 +102,12 @@ class Dim(Interned):
         if self.plain:
             return range(*span[0])[local]
         rest = np.arange(*local.indices(self.lengths[part]))
-        found, stride = np.zeros_like(rest), 1
+        indices, stride = np.zeros_like(rest), 1
         for factor, (start, stop) in zip(self.factors[::-1], span[::-1], strict=True):
             rest, digit = np.divmod(rest, max(stop - start, 1))
-            found += (digit + start) * stride
+            indices += (digit + start) * stride
             stride *= factor.size
-        return found
+        return indices
 
     def __repr__(self) -> str:
         return "*".join(

@@ -17,12 +17,12 @@ class Interned:
     def _intern(cls, **fields: Any) -> Self:
         key = (cls, *fields.values())
         with _lock:
-            found: Self | None = _instances.get(key)
-            if found is None:
-                found = object.__new__(cls)
-                vars(found).update(fields, _fields=key[1:])
-                _instances[key] = found
-        return found
+            instance: Self | None = _instances.get(key)
+            if instance is None:
+                instance = object.__new__(cls)
+                vars(instance).update(fields, _fields=key[1:])
+                _instances[key] = instance
+        return instance
 
     def __reduce__(self) -> tuple[Any, ...]:
         return type(self), self._fields

@@ -71,7 +71,9 @@ class Layout(Interned):
                 f"{tuple(placements)} mixes kinds of Partial, whose order would change the "
                 f"answer; use one kind, and Replicate() or Shard(dim) on the other axes"
             )
-        dims = (Dim.balanced(size, own, mesh) for size, own in zip(shape, axes, strict=True))
+        dims = (
+            Dim.balanced(size, splitting, mesh) for size, splitting in zip(shape, axes, strict=True)
+        )
         return cls(mesh, dims, partial, next(iter(partial.values()), None))
 
     @cached_property
@@ -89,13 +91,13 @@ class Layout(Interned):
 
     @cached_property
     def placements(self) -> tuple[Placement, ...]:
-        found: list[Placement] = [Replicate()] * len(self.mesh)
+        placements: list[Placement] = [Replicate()] * len(self.mesh)
         for index, dim in enumerate(self.dims):
             for axis in dim.axes:
-                found[axis] = Shard(index)
+                placements[axis] = Shard(index)
         for axis in self.partial:
-            found[axis] = Partial(str(self.monoid))
-        return tuple(found)
+            placements[axis] = Partial(str(self.monoid))
+        return tuple(placements)
 
     @cached_property
     def replicas(self) -> tuple[int, ...]:
@@ -188,5 +190,5 @@ def parts_by_rank(mesh: tuple[int, ...], axes: tuple[int, ...]) -> np.ndarray:
 def peers(mesh: tuple[int, ...], axes: tuple[int, ...], rank: int) -> list[int]:
     """The ranks that differ from `rank` only on `axes`, itself included, in order of their part."""
     others = parts_by_rank(mesh, tuple(a for a in range(len(mesh)) if a not in axes))
-    found = np.flatnonzero(others == others[rank])
-    return list(found[np.argsort(parts_by_rank(mesh, axes)[found])].tolist())
+    ranks = np.flatnonzero(others == others[rank])
+    return list(ranks[np.argsort(parts_by_rank(mesh, axes)[ranks])].tolist())

@@ -54,9 +54,9 @@ def _groups(
 
 def _split(dim: Dim, sizes: Sequence[int]) -> list[Dim] | None:
     """`dim` as dimensions of `sizes`, if every element can stay where it is."""
-    left, found = list(dim.factors), list[Dim]()
+    left, dims = list(dim.factors), list[Dim]()
     for size in reversed(sizes):
-        own: list[Factor] = []
+        factors: list[Factor] = []
         while size > 1:
             last = left.pop()
             if size % last.size:
@@ -66,10 +66,10 @@ def _split(dim: Dim, sizes: Sequence[int]) -> list[Dim] | None:
                     Factor(last.size // size, last.axes, tuple(c // size for c in last.cuts))
                 )
                 last = Factor(size, (), (0, size))
-            own.insert(0, last)
+            factors.insert(0, last)
             size //= last.size
-        found.insert(0, Dim(own))
-    return found
+        dims.insert(0, Dim(factors))
+    return dims
 
 
 def _recut(dim: Dim, sizes: Sequence[int], mesh: tuple[int, ...]) -> list[Dim]:

@@ -22,13 +22,13 @@ def tiles(shape: Sequence[int], limit: int = TILE) -> Iterator[Box]:
 @lru_cache(maxsize=64)
 def sides(shape: tuple[int, ...], limit: int = TILE) -> list[list[slice]]:
     """How `tiles` cuts each dimension."""
-    found, inner = [], 1
+    cut_sides, inner = [], 1
     for size in reversed(shape):
         count = max(1, -(-size // max(1, limit // inner)))
         cuts = [k * size // count for k in range(count + 1)]
-        found.append(list(itertools.starmap(slice, itertools.pairwise(cuts))))
+        cut_sides.append(list(itertools.starmap(slice, itertools.pairwise(cuts))))
         inner *= max(1, size)
-    return found[::-1]
+    return cut_sides[::-1]
 
 
 def whole(shape: Sequence[int]) -> Box:
@@ -45,8 +45,8 @@ def extent(box: Box) -> tuple[int, ...]:
 
 
 def intersect(a: Box, b: Box) -> Box | None:
-    found = tuple([slice(max(x.start, y.start), min(x.stop, y.stop)) for x, y in zip(a, b)])
-    return found if all(side.start < side.stop for side in found) else None
+    common = tuple([slice(max(x.start, y.start), min(x.stop, y.stop)) for x, y in zip(a, b)])
+    return common if all(side.start < side.stop for side in common) else None
 
 
 def relative(box: Box, origin: Box) -> Box:
@@ -56,9 +56,3 @@ def relative(box: Box, origin: Box) -> Box:
 def inside(array: np.ndarray, box: Box) -> np.ndarray:
     """`array[box]`, but a view even if the array has no dimensions."""
     return array[box] if box else array
-
-
-def narrow(box: Box, shape: tuple[int, ...]) -> Box:
-    """The part of an operand of `shape` that broadcasts to `box`."""
-    own = box[len(box) - len(shape) :]
-    return tuple([slice(0, 1) if size == 1 else side for side, size in zip(own, shape)])

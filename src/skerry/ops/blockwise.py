@@ -41,7 +41,7 @@ def batched(
     """
     batches = [x.shape[: len(x.shape) - core] for x, core in zip(operands, cores, strict=True)]
     batch = common_shape(name, *batches)
-    inputs = tuple(broadcast_labels(own, batch) + (None,) * n for own, n in zip(batches, cores))
+    inputs = tuple(broadcast_labels(shape, batch) + (None,) * n for shape, n in zip(batches, cores))
     outputs = tuple((*range(len(batch)), *(None,) * len(shape)) for shape, _ in results)
     wanted = tuple(ShapeDtype(batch + shape, dtype) for shape, dtype in results)
     return _offer(name, Blockwise(function, inputs, outputs, separable=separable), operands, wanted)
@@ -165,8 +165,8 @@ class Blockwise(Filling):
             return self
         batch = tuple(label for label in self.outputs[0] if label is not None)
         in_order = not self.monoid and all(
-            own == (*batch, *[None] * (len(own) - len(batch)))
-            for own in (self.inputs[0], *self.outputs)
+            labels == (*batch, *[None] * (len(labels) - len(batch)))
+            for labels in (self.inputs[0], *self.outputs)
         )
         made = sum(x.shard_bytes for x in results)
         fills = made >= _NEARLY * operands[0].shard_bytes

@@ -44,10 +44,10 @@ class Captured:
         # The driver calls the original. Unpickling here would put copies, with frozen globals, in
         # place of the methods of the user's own classes.
         # Calls of one function share its bytes, so that a batch carries them once.
-        found = cls(name, earlier.blob if (earlier := _latest.get(blob)) else blob)
-        _latest[found.blob] = found
-        vars(found)["_loaded"] = function, generators, None
-        return found
+        captured = cls(name, earlier.blob if (earlier := _latest.get(blob)) else blob)
+        _latest[captured.blob] = captured
+        vars(captured)["_loaded"] = function, generators, None
+        return captured
 
     def __call__(self, *operands: Any) -> Any:
         function, _, surroundings = self._loaded
@@ -108,8 +108,8 @@ class Guarded:
     def typed(self, blocks: Sequence[np.ndarray]) -> Sequence[np.ndarray]:
         return [x.view(dtype) for x, dtype in zip(blocks, self.operands)] or blocks
 
-    def checked(self, found: Any) -> tuple[np.ndarray, ...]:
-        results = as_results(found, len(self.dtypes))
+    def checked(self, returned: Any) -> tuple[np.ndarray, ...]:
+        results = as_results(returned, len(self.dtypes))
         return tuple(self._cast(*pair) for pair in zip(results, self.dtypes, strict=True))
 
     def _cast(self, result: np.ndarray, dtype: np.dtype) -> np.ndarray:
@@ -152,16 +152,16 @@ class Looped:
         splits = [(x, x.ndim - core) for x, core in zip(blocks, self.cores, strict=True)]
         places = np.broadcast_shapes(*(x.shape[:d] for x, d in splits))
         whole = [(np.broadcast_to(x, places + x.shape[d:]), x.ndim - d) for x, d in splits]
-        outs = tuple(np.empty(places + own.shape, own.dtype) for own in self.wanted)
+        outs = tuple(np.empty(places + wanted.shape, wanted.dtype) for wanted in self.wanted)
         function, (dtype, *more) = self.function.function, self.function.dtypes
         scalar = None if more or dtype.kind in "mM" else dtype.type
         for place in itertools.product(*map(range, places)):
             # A scalar cannot be written to, and checking costs more than a small function does.
-            found = function(*[x[place].copy() if core else x[place] for x, core in whole])
-            if type(found) is scalar:
-                outs[0][place] = found
+            returned = function(*[x[place].copy() if core else x[place] for x, core in whole])
+            if type(returned) is scalar:
+                outs[0][place] = returned
                 continue
-            for out, result in zip(outs, self.function.checked(found), strict=True):
+            for out, result in zip(outs, self.function.checked(returned), strict=True):
                 if result.ndim and result.shape != (shape := out.shape[len(places) :]):
                     raise ValueError(f"{function.name} returned shape {result.shape}, not {shape}")
                 out[place] = result
@@ -201,11 +201,11 @@ class Restored:
 
     def __call__(self, *blocks: Any) -> Any:
         args = (self.tables[k][x] if k in self.tables else x for k, x in enumerate(blocks))
-        found = self.function(*args, **self.kwargs)
+        returned = self.function(*args, **self.kwargs)
         if self.dtypes is None:
-            return found
-        several = isinstance(found, tuple)
-        pairs = zip(found if several else [found], np.ravel(self.dtypes), strict=True)
+            return returned
+        several = isinstance(returned, tuple)
+        pairs = zip(returned if several else [returned], np.ravel(self.dtypes), strict=True)
         cast = tuple(np.asarray(x).astype(dtype)[()] for x, dtype in pairs)
         return cast if several else cast[0]
 
@@ -216,8 +216,8 @@ def name_of(function: Callable[..., Any]) -> str:
     return getattr(function, "__name__", type(function).__name__)
 
 
-def as_results(found: Any, count: int) -> tuple[np.ndarray, ...]:
-    results = (found,) if count == 1 else tuple(found)
+def as_results(returned: Any, count: int) -> tuple[np.ndarray, ...]:
+    results = (returned,) if count == 1 else tuple(returned)
     if len(results) != count:
         raise ValueError(f"the function returned {len(results)} results, not {count}")
     if any(type(x) is not np.ndarray and np.ma.is_masked(x) for x in results):

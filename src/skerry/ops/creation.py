@@ -96,9 +96,9 @@ def progression(positions: Positions, head: np.ndarray) -> Any:
     if len(head) < 2 or head.dtype.kind == "b":
         return head[index]
     work = head.astype(np.float32) if head.dtype == np.float16 else head
-    found = (work[0] + index.astype(work.dtype) * (work[1] - work[0])).astype(head.dtype)
-    found[index < 2] = head[index[index < 2]]
-    return found
+    terms = (work[0] + index.astype(work.dtype) * (work[1] - work[0])).astype(head.dtype)
+    terms[index < 2] = head[index[index < 2]]
+    return terms
 
 
 def evenly_spaced(
@@ -107,14 +107,14 @@ def evenly_spaced(
     (index,) = grid(positions)
     (start, stop), gaps, steps = ends, num - endpoint, index.astype(ends.dtype)
     if gaps <= 0:
-        found = steps * (stop - start)
+        samples = steps * (stop - start)
     else:  # a step too small to represent is reached in two stages
         step = (stop - start) / gaps
-        found = steps * step if step != 0 else steps / gaps * (stop - start)
-    found += start
+        samples = steps * step if step != 0 else steps / gaps * (stop - start)
+    samples += start
     if endpoint and num > 1:
-        found[index == num - 1] = stop
-    return np.floor(found) if floor else found
+        samples[index == num - 1] = stop
+    return np.floor(samples) if floor else samples
 
 
 def band(positions: Positions, low: float, high: float) -> Any:

@@ -51,10 +51,10 @@ class Elementwise(Pointwise):
     @property
     def may_raise(self) -> bool:  # type: ignore[override]
         """Of NumPy's own functions, only an integer's negative power does."""
-        own = self.function.function if isinstance(self.function, Bound) else self.function
-        own = own.ufunc if isinstance(own, Output) else own
-        known = self.exact or getattr(np, getattr(own, "__name__", ""), None) is own
-        return not known or (own is np.power and self.dtype.kind in "iu")
+        inner = self.function.function if isinstance(self.function, Bound) else self.function
+        inner = inner.ufunc if isinstance(inner, Output) else inner
+        known = self.exact or getattr(np, getattr(inner, "__name__", ""), None) is inner
+        return not known or (inner is np.power and self.dtype.kind in "iu")
 
     @property
     def foreign(self) -> bool:  # type: ignore[override]

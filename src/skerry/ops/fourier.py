@@ -109,6 +109,6 @@ def chirp(positions: Positions, length: int, sign: int, period: int) -> Any:
 
 
 def _turned(steps: np.ndarray, length: int, sign: int) -> np.ndarray:
-    angle, found = steps * (sign * 2 * np.pi / length), np.empty(steps.shape, complex)
-    found.real, found.imag = np.cos(angle), np.sin(angle)
-    return found
+    angle, turns = steps * (sign * 2 * np.pi / length), np.empty(steps.shape, complex)
+    turns.real, turns.imag = np.cos(angle), np.sin(angle)
+    return turns

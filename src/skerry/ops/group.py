@@ -21,11 +21,11 @@ class Group:
         self._worker = worker
         ranks = peers(worker.mesh, axes, worker.rank) if axes else [worker.rank]
         self._ranks = ranks[::-1] if backwards else ranks
-        self.size, self.own = len(ranks), self._ranks.index(worker.rank)
+        self.size, self.member = len(ranks), self._ranks.index(worker.rank)
 
     def transfer(self, sends: Sequence[Message], receives: Sequence[Message]) -> None:
         """Like the worker's, but a message may be empty, or to oneself."""
-        kept = ([data for member, data in side if member == self.own] for side in (sends, receives))
+        kept = ([data for peer, data in side if peer == self.member] for side in (sends, receives))
         for data, into in zip(*kept, strict=True):
             into[...] = data
         self._worker.transfer(self._addressed(sends), self._addressed(receives))
@@ -33,7 +33,7 @@ class Group:
     def all_reduce(self, term: np.ndarray, combine: Callable[[Any, Any], Any]) -> np.ndarray:
         """Combine up a fixed tree, in the members' order, and pass the total back down."""
         total = np.ascontiguousarray(term)
-        parent, levels = relatives([self.size], self.own, _FAN_IN)
+        parent, levels = relatives([self.size], self.member, _FAN_IN)
         with self._worker.uncounted():
             for children in levels:
                 terms = [(child, np.empty_like(total)) for child in children]
@@ -49,10 +49,10 @@ class Group:
     def concatenate(self, part: np.ndarray) -> np.ndarray:
         """The members' short one-dimensional arrays, end to end."""
         lengths = np.zeros(self.size, np.int64)
-        lengths[self.own] = len(part)
+        lengths[self.member] = len(part)
         lengths = self.all_reduce(lengths, np.add)
         joined = np.zeros(lengths.sum(), part.dtype)
-        joined[lengths[: self.own].sum() :][: len(part)] = part
+        joined[lengths[: self.member].sum() :][: len(part)] = part
         return self.all_reduce(joined.view(np.uint8), np.bitwise_or).view(part.dtype)
 
     def transpose(self, rows: np.ndarray) -> np.ndarray:
@@ -61,20 +61,20 @@ class Group:
         Rows hop by one digit of their distance at a time (Bruck's method), so that a thousand
         members need 22 messages each, and no link between every pair.
         """
-        size, own, stride = self.size, self.own, 1
+        size, member, stride = self.size, self.member, 1
         distances = np.arange(size)
-        held = rows[(own + distances) % size]
+        held = rows[(member + distances) % size]
         with self._worker.uncounted():
             while stride < size:
                 digits = distances // stride % _RADIX
                 hops = [(d * stride, digits == d) for d in range(1, digits.max() + 1)]
-                sends = [((own + hop) % size, held[chosen]) for hop, chosen in hops]
-                receives = [((own - hop) % size, held[chosen]) for hop, chosen in hops]
+                sends = [((member + hop) % size, held[chosen]) for hop, chosen in hops]
+                receives = [((member - hop) % size, held[chosen]) for hop, chosen in hops]
                 self.transfer(sends, receives)
                 for (_, chosen), (_, arrived) in zip(hops, receives, strict=True):
                     held[chosen] = arrived
                 stride *= _RADIX
-        return held[(own - distances) % size]
+        return held[(member - distances) % size]
 
     def _addressed(self, messages: Sequence[Message]) -> list[Message]:
-        return [(self._ranks[m], data) for m, data in messages if data.size and m != self.own]
+        return [(self._ranks[m], data) for m, data in messages if data.size and m != self.member]

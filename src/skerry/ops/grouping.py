@@ -111,9 +111,9 @@ def _in_place(
     combine = Elementwise(MONOIDS[kernel.monoid].combine, (0, 1), dtype, False, None)
     joined = plan.compute(combine, [last, rest], spec(rests))
     kept = itertools.starmap(range, itertools.pairwise(owned.cuts))
-    own = moved(((range(x.start + p, x.stop + p), x) for p, x in enumerate(kept)), owned, local)
+    begun = moved(((range(x.start + p, x.stop + p), x) for p, x in enumerate(kept)), owned, local)
     ends = ((row(p), row(cut - 1)) for p, cut in enumerate(owned.cuts[1:-1]))
-    return plan.returning(moved(ends, owned, joined, own))
+    return plan.returning(moved(ends, owned, joined, begun))
 
 
 def _group_numbers(cuts: tuple[int, ...], positions: Positions) -> np.ndarray:

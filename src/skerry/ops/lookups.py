@@ -89,20 +89,20 @@ class Position(Lookup):
         low, last, flat = float(table[0]), len(table) - 1, values.reshape(-1)
         guess = np.subtract(flat, low, dtype=float)
         guess *= last / (float(table[-1]) - low)
-        found = guess.astype(np.intp).clip(0, last - 1)
+        places = guess.astype(np.intp).clip(0, last - 1)
         passed = np.less if self.side == "left" else np.less_equal
-        wrong = np.flatnonzero(passed(table[found], flat) <= passed(table[1:][found], flat))
-        found += 1
-        found[wrong] = self._search(table, flat[wrong])
-        return found.reshape(values.shape)
+        wrong = np.flatnonzero(passed(table[places], flat) <= passed(table[1:][places], flat))
+        places += 1
+        places[wrong] = self._search(table, flat[wrong])
+        return places.reshape(values.shape)
 
     def _search(self, table: np.ndarray, values: np.ndarray) -> np.ndarray:
         if len(table) <= 64:
             return np.asarray(table.searchsorted(values, self.side))
         # In order, each search follows the last one's path, which is cached and predicted.
-        order, found = values.argsort(None), np.empty(values.size, np.intp)
-        found[order] = table.searchsorted(values.take(order), self.side)
-        return found.reshape(values.shape)
+        order, places = values.argsort(None), np.empty(values.size, np.intp)
+        places[order] = table.searchsorted(values.take(order), self.side)
+        return places.reshape(values.shape)
 
     def in_part(self, start: int, before: Sequence[np.ndarray], *operands: Any) -> np.ndarray:
         return self(*operands) + start
@@ -140,12 +140,12 @@ class Interpolated(Lookup):
         return np.asarray(np.interp(values, knots, heights, left, right))
 
     def in_part(self, start: int, before: Sequence[np.ndarray], *operands: Any) -> np.ndarray:
-        found, (*tables, values) = self(*operands), operands
+        heights, (*tables, values) = self(*operands), operands
         if start:
             early = ~(values >= tables[0][0])  # NaN too, to which a lone knot gives its height
             bridge = [np.append(last, table[0]) for last, table in zip(before, tables, strict=True)]
-            found[early] = self(*bridge, values[early])
-        return found
+            heights[early] = self(*bridge, values[early])
+        return heights
 
 
 @dataclass(frozen=True)
@@ -183,8 +183,8 @@ def histogram(out: np.ndarray, edges: list[np.ndarray], samples: list[np.ndarray
     inside = np.logical_and.reduce([(e[0] <= x) & (x <= e[-1]) for e, x in zip(edges, samples)])
     samples = samples if inside.all() else [x[inside] for x in samples]
     bins: Any = 0
-    for own, values in zip(edges, samples):
-        bins = bins * (len(own) - 1) + Position("right")(own, values).clip(1, len(own) - 1) - 1
+    for line, values in zip(edges, samples):
+        bins = bins * (len(line) - 1) + Position("right")(line, values).clip(1, len(line) - 1) - 1
     weights = samples[-1].astype(out.dtype) if len(samples) > len(edges) else np.ones((), out.dtype)
     combine_at(np.add, out.reshape(-1), bins, weights)
 
@@ -225,7 +225,7 @@ class Search:
         tables = [np.ascontiguousarray(table) for table in shards[:-1]]
         holders = np.flatnonzero(self.dim.lengths)
         lasts = [group.concatenate(table[-1:]) for table in tables]
-        before = [last[holders < group.own][-1:] for last in lasts]
+        before = [last[holders < group.member][-1:] for last in lasts]
 
         def batches() -> Iterator[Batch]:
             start = 0
@@ -236,11 +236,11 @@ class Search:
 
         out = memory.empty(x.shape, self.dtype)
         for batch, waves in rounds(group, batches(), self.limit, x.dtype):
-            found = np.empty(len(batch.there), self.dtype)
+            answers = np.empty(len(batch.there), self.dtype)
             for wave in waves:
                 asked = wave.forward(batch.there)
                 if len(asked):
-                    asked = self.lookup.in_part(self.dim.cuts[group.own], before, *tables, asked)
-                wave.back(asked if len(asked) else found[:0], found)
-            out.reshape(-1)[batch.here] = found
+                    asked = self.lookup.in_part(self.dim.cuts[group.member], before, *tables, asked)
+                wave.back(asked if len(asked) else answers[:0], answers)
+            out.reshape(-1)[batch.here] = answers
         return [out]

@@ -90,9 +90,9 @@ def masked_assignment(
 ) -> Plan:
     """`x[mask] = values`: the counted rows are replaced by the last operand's, in order."""
     plan, x = Draft("assign by mask", operands, policy), operands[0]
-    (here, there), own = _sides(operands, dims, total, place), operands[4].layout.dims[place]
-    if sorted(own.axes) == sorted(there.axes):
-        there = Side(there.layout.with_dim(place, own), there.dims)
+    (here, there), given = _sides(operands, dims, total, place), operands[4].layout.dims[place]
+    if sorted(given.axes) == sorted(there.axes):
+        there = Side(there.layout.with_dim(place, given), there.dims)
     route = route_for(here, there, ByCount(), x.dtype, policy)
     slots = [plan.align(0, here.layout), plan.broadcast(4, there.layout), 1, 2, 3]
     slot = plan.task(Pull(route, False), slots, Spec(here.layout, x.dtype), **route.costs(there))
@@ -216,12 +216,12 @@ def _hits(mask: np.ndarray, limit: int) -> Iterator[np.ndarray]:
     pool: list[np.ndarray] = []
     start = pooled = 0
     for box in tiles(mask.shape, max(1, limit // 2)):
-        found = np.flatnonzero(mask[box])
-        if pooled + len(found) > limit:
+        hits = np.flatnonzero(mask[box])
+        if pooled + len(hits) > limit:
             yield np.concatenate(pool)
             pool, pooled = [], 0
-        pool.append(found + start)
-        start, pooled = start + math.prod(extent(box)), pooled + len(found)
+        pool.append(hits + start)
+        start, pooled = start + math.prod(extent(box)), pooled + len(hits)
     if pooled:
         yield np.concatenate(pool)
 
@@ -231,8 +231,8 @@ def _repeats(counts: np.ndarray, limit: int) -> Iterator[np.ndarray]:
         ends = np.cumsum(counts[side], dtype=np.int64)
         for start in range(0, int(ends[-1]), limit):
             first, last = np.searchsorted(ends, [start, start + limit])
-            own: Any = np.diff(ends[first : last + 1].clip(start, start + limit), prepend=start)
-            yield np.repeat(np.arange(len(own)) + (side.start + first), own)
+            times: Any = np.diff(ends[first : last + 1].clip(start, start + limit), prepend=start)
+            yield np.repeat(np.arange(len(times)) + (side.start + first), times)
 
 
 @dataclass(frozen=True)

@@ -40,7 +40,7 @@ class Positioned:
 
 def _block_info(grid: Grid, position: Mapping[Hashable, int]) -> dict[str, Any]:
     place = tuple(position.get(name, 0) for name in grid)
-    spans = [(sum(own[:k]), sum(own[: k + 1])) for own, k in zip(grid.values(), place)]
+    spans = [(sum(lengths[:k]), sum(lengths[: k + 1])) for lengths, k in zip(grid.values(), place)]
     return {
         "shape": tuple(map(sum, grid.values())),
         "num-chunks": tuple(map(len, grid.values())),
@@ -96,9 +96,9 @@ class Blocks:
             return tuple(grid[name][position.get(name, 0)] for name in dims)
 
         blocks = [np.asarray(x)[_corner(box(self.grid, dims))] for x, dims in zip(args, self.dims)]
-        found = [as_results(block, 1)[0] for block in self.function(position, *blocks)]
+        results = [as_results(block, 1)[0] for block in self.function(position, *blocks)]
         outs = []
-        for block, (dims, _), shape in zip(found, self.results, padded, strict=True):
+        for block, (dims, _), shape in zip(results, self.results, padded, strict=True):
             if np.shape(block) != (wanted := box(self.result_grid, dims)):
                 raise ValueError(
                     f"the function returned a block of shape {np.shape(block)}, not {wanted}; "

@@ -197,7 +197,7 @@ def _matrices(
     turned = (max(down, default=-1) > max(across, default=-1)) != is_transposed
     dims = (batch, across, down) if turned else (batch, down, across)
     order = [*itertools.chain(*dims), *(d for d, label in enumerate(labels) if label is None)]
-    shape = [math.prod([lengths[d] for d in own]) for own in dims]
+    shape = [math.prod([lengths[d] for d in group]) for group in dims]
     block = read(shard, box).transpose(order).reshape(shape)
     block = block if dense is None else np.ascontiguousarray(block, dense)
     return block.mT if turned else block

@@ -72,8 +72,8 @@ class Quantiles:
             valid = np.where(gaps, np.isnan(lines).argmax(1, keepdims=True), length)
         below, above, weight = self.neighbours(valid)
         starts = np.arange(count)[:, None] * length
-        found = self.between(lines.take(below + starts), lines.take(above + starts), weight)
-        return self.spoiled(found, valid, length).T.reshape(len(self.q), *batch)
+        results = self.between(lines.take(below + starts), lines.take(above + starts), weight)
+        return self.spoiled(results, valid, length).T.reshape(len(self.q), *batch)
 
     def neighbours(self, valid: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         """Among so many `valid` elements: two positions for each `q`, and the second's weight."""
@@ -110,10 +110,10 @@ class Quantiles:
         gap, rest = high - low, (1 - weight).astype(self.dtype)
         return np.where(weight < 0.5, low + gap * weight.astype(self.dtype), high - gap * rest)
 
-    def spoiled(self, found: np.ndarray, valid: np.ndarray, length: int) -> np.ndarray:
+    def spoiled(self, results: np.ndarray, valid: np.ndarray, length: int) -> np.ndarray:
         """NaN wherever a line has too few valid elements."""
         bad = valid < (1 if self.skip_nan else length)
-        return np.where(bad, np.nan, found) if bad.any() else found
+        return np.where(bad, np.nan, results) if bad.any() else results
 
 
 def of_weighted_lines(
@@ -121,10 +121,10 @@ def of_weighted_lines(
 ) -> np.ndarray:
     """One of NumPy's functions, over the last `cores` dimensions. Its results for `q` come last."""
     shape = (*x.shape[: x.ndim - cores], -1)
-    lines, weights = (own.reshape(shape) for own in np.broadcast_arrays(x, weights))
+    lines, weights = (array.reshape(shape) for array in np.broadcast_arrays(x, weights))
     with warnings.catch_warnings(action="ignore"):  # of lines that are all NaN
-        found = function(lines, q, -1, method="inverted_cdf", weights=weights)
-    return np.moveaxis(found, 0, -1)
+        results = function(lines, q, -1, method="inverted_cdf", weights=weights)
+    return np.moveaxis(results, 0, -1)
 
 
 @dataclass(frozen=True)
@@ -139,19 +139,19 @@ class LongQuantiles:
     layout: Layout
 
     def __call__(self, worker: Worker, shards: list[Any]) -> list[np.ndarray]:
-        own, axes = self.quantiles, self.quantiles.axes
+        wanted, axes = self.quantiles, self.quantiles.axes
         group = Group(worker, tuple(a for d in axes for a in self.layout.dims[d].axes))
         length = math.prod(self.layout.shape[d] for d in axes)
         lines = np.moveaxis(shards[0], axes, range(-len(axes), 0))
-        out = memory.empty((len(own.q), *lines.shape[: lines.ndim - len(axes)]), own.dtype)
+        out = memory.empty((len(wanted.q), *lines.shape[: lines.ndim - len(axes)]), wanted.dtype)
         for index in np.ndindex(out.shape[1:]):
             out[(slice(None), *index)] = self._of_line(group, lines[index], length)
         return [out]
 
     def _of_line(self, group: Group, line: np.ndarray, length: int) -> np.ndarray:
-        own = self.quantiles
+        wanted = self.quantiles
         size = min(line.size, -(-max(4096, 32 * group.size) * line.size // length))
-        drawn = np.random.default_rng(group.own).integers(max(1, line.size), size=size)
+        drawn = np.random.default_rng(group.member).integers(max(1, line.size), size=size)
         marks = distinct_numbers(group.concatenate(line.flat[drawn]))
         # Elements before each mark and up to it, and last of all, those that are not NaN.
         counts = np.zeros(2 * len(marks) + 1, np.int64)
@@ -160,14 +160,14 @@ class LongQuantiles:
             counts[1::2] += tile.searchsorted(marks, "right")
             counts[-1] += len(tile) - (np.isnan(tile).sum() if np.isnan(tile[-1]) else 0)
         counts = group.all_reduce(counts, np.add)
-        if counts[-1] < (1 if own.skip_nan else length):
-            return np.full(len(own.q), np.nan)
+        if counts[-1] < (1 if wanted.skip_nan else length):
+            return np.full(len(wanted.q), np.nan)
 
-        *neighbours, weight = own.neighbours(counts[-1:])
+        *neighbours, weight = wanted.neighbours(counts[-1:])
         targets = np.concatenate(neighbours)
-        slot, found = counts.searchsorted(targets, "right"), np.empty(len(targets), line.dtype)
+        slot, elements = counts.searchsorted(targets, "right"), np.empty(len(targets), line.dtype)
         on_mark = slot % 2 == 1
-        found[on_mark] = marks[slot[on_mark] // 2]
+        elements[on_mark] = marks[slot[on_mark] // 2]
         slots, which = np.unique(slot[~on_mark], return_inverse=True)
         if len(slots):
             sizes = np.diff(counts, prepend=0)[slots]
@@ -175,11 +175,11 @@ class LongQuantiles:
             kept = memory.usage.count(np.concatenate([np.empty(0, line.dtype), *pieces]))
             places = targets[~on_mark] + (np.cumsum(sizes) - counts[slots])[which]
             if sizes.sum() <= _FEW_ELEMENTS:
-                found[~on_mark] = sorted_copy(group.concatenate(kept))[places]
+                elements[~on_mark] = sorted_copy(group.concatenate(kept))[places]
             else:
                 kept.sort(kind=sort_kind(kept))
-                found[~on_mark] = select(group, kept, places)[0]
-        return own.between(found[: len(own.q)], found[len(own.q) :], weight)
+                elements[~on_mark] = select(group, kept, places)[0]
+        return wanted.between(elements[: len(wanted.q)], elements[len(wanted.q) :], weight)
 
 
 def _tiles(line: np.ndarray) -> Iterator[np.ndarray]:

@@ -110,14 +110,14 @@ class _AnyOrder(_Reduction):
         out[...] = part
 
     def _of(self, tile: np.ndarray, axes: tuple[int, ...]) -> Any:
-        found = _reduced(self.combine, tile, axes, self.dtype)
-        if self.dtype.kind == "f" and not np.abs(found).min() > 0:
+        total = _reduced(self.combine, tile, axes, self.dtype)
+        if self.dtype.kind == "f" and not np.abs(total).min() > 0:
             # Which zero or NaN is met first must not matter, so 0.0 counts as above -0.0.
             wins = np.float32(0.0 if self.combine is np.maximum else -0.0)
             has = ((tile == 0) & (np.signbit(tile) == np.signbit(wins))).any(axes, keepdims=True)
-            found = np.where(found == 0, np.where(has, wins, -wins), found).astype(self.dtype)
-            trees.tidy(found)
-        return found
+            total = np.where(total == 0, np.where(has, wins, -wins), total).astype(self.dtype)
+            trees.tidy(total)
+        return total
 
 
 class _Pairwise(_Reduction):

@@ -54,7 +54,7 @@ class Wave:
         self, group: Group, distances: np.ndarray, ends: np.ndarray, incoming: np.ndarray
     ) -> None:
         self._group = group
-        takers, givers = ((group.own + way * distances) % group.size for way in (1, -1))
+        takers, givers = ((group.member + way * distances) % group.size for way in (1, -1))
         self.going = _stretches(takers, ends[takers], ends[takers + 1])
         stops = np.cumsum(incoming[givers])
         self.coming = _stretches(givers, stops - incoming[givers], stops)
@@ -94,14 +94,14 @@ def rounds(
         width = group.size if busiest <= _SLACK * limit else max(1, _SLACK * limit // longest)
         swamped |= width < group.size
         distances = np.split(np.arange(group.size), range(width, group.size, width))
-        yield batch, [Wave(group, own, ends, incoming) for own in distances]
+        yield batch, [Wave(group, some, ends, incoming) for some in distances]
 
 
 def _by_owner(batch: Batch, group: Group) -> tuple[Batch, np.ndarray]:
     """The batch, stably sorted, and where each member's items begin and end in it."""
     here, owner, there, *_ = batch
     if owner is None:
-        return batch, np.where(np.arange(group.size + 1) > group.own, len(there), 0)
+        return batch, np.where(np.arange(group.size + 1) > group.member, len(there), 0)
     owner = owner.astype(np.min_scalar_type(group.size))  # short keys get a radix sort
     if (owner[1:] < owner[:-1]).any():
         order = np.argsort(owner, stable=True)
@@ -127,8 +127,8 @@ def _merged(batch: Batch) -> Batch:
 def _stretches(
     members: np.ndarray, starts: np.ndarray, stops: np.ndarray
 ) -> list[tuple[int, slice]]:
-    found = np.stack([members, starts, stops], 1)[starts < stops]
-    return [(member, slice(start, stop)) for member, start, stop in found.tolist()]
+    table = np.stack([members, starts, stops], 1)[starts < stops]
+    return [(member, slice(start, stop)) for member, start, stop in table.tolist()]
 
 
 def _cut(items: np.ndarray, stretches: list[tuple[int, slice]]) -> list[tuple[int, np.ndarray]]:

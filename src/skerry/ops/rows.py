@@ -39,8 +39,8 @@ class ByIndex:
     def __call__(self, shards: Sequence[Any], there: Sequence[Dim], limit: int) -> Iterator[Batch]:
         indices, start = np.broadcast_arrays(*shards), 0
         for box in tiles(indices[0].shape, limit):
-            own = [_from_front(read(x, box), dim.size) for x, dim in zip(indices, there)]
-            yield Batch(slice(start, start := start + len(own[0])), *locate(there, own))
+            rows = [_from_front(read(x, box), dim.size) for x, dim in zip(indices, there)]
+            yield Batch(slice(start, start := start + len(rows[0])), *locate(there, rows))
 
 
 def _from_front(index: np.ndarray, size: int) -> np.ndarray:
@@ -202,11 +202,13 @@ class Pull:
         for batch, waves in route.rounds(worker, operands, merge=True):
             sent: list[np.ndarray] = []
             for box in tiles(here.shape, route.width):
-                found, sent = np.empty((len(batch.there), *extent(box)), out.dtype), []
+                fetched, sent = np.empty((len(batch.there), *extent(box)), out.dtype), []
                 for wave in waves:
-                    wave.back(there.get(rows := wave.forward(batch.there), box), found)
+                    wave.back(there.get(rows := wave.forward(batch.there), box), fetched)
                     sent += [rows] * frees
-                here.set(batch.here, box, found if batch.copies is None else found[batch.copies])
+                here.set(
+                    batch.here, box, fetched if batch.copies is None else fetched[batch.copies]
+                )
             if frees:
                 memory.usage.adjust(out, len(batch.there) * (size := source[0].nbytes))
                 for row in np.concatenate(sent).tolist():
@@ -267,9 +269,9 @@ class Push:
                         there.combine(self.combine, rows, box, arrived)
                     elif turns:
                         theirs = wave.forward(turns.of(batch.here))
-                        for _, own in wave.coming:
-                            wins = turns.claim(rows[own], theirs[own])
-                            there.set(rows[own][wins], box, arrived[own][wins])
+                        for _, stretch in wave.coming:
+                            wins = turns.claim(rows[stretch], theirs[stretch])
+                            there.set(rows[stretch][wins], box, arrived[stretch][wins])
                     else:
                         there.set(rows, box, arrived)
             yield batch

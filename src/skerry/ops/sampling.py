@@ -22,7 +22,7 @@ def bits_at(positions: Positions, strides: tuple[int, ...], key: tuple[int, int]
     state = np.full(1, key[0], np.uint64)
     for index, stride in zip(grid(positions), strides, strict=True):
         state = state + index.astype(np.uint64) * (stride * _GOLDEN % _WORD)
-    return _mixed(state, key[1]).reshape([len(own) for own in positions])
+    return _mixed(state, key[1]).reshape([len(side) for side in positions])
 
 
 def _mixed(state: np.ndarray, salt: int = 0) -> np.ndarray:
@@ -71,11 +71,11 @@ def normal(bits: np.ndarray) -> np.ndarray:
     """By the ziggurat method. All but one in a hundred fall where they are accepted at once."""
     layer = (bits & 255).view(np.int64)
     across = (bits.view(np.int64) >> 11) * 2.0**-52  # from -1 to 1
-    found = across * _EDGES.take(layer)
+    deviates = across * _EDGES.take(layer)
     (doubtful,) = np.nonzero(np.abs(across) >= _INNER.take(layer))
     if doubtful.size:
-        found[doubtful] = _beyond(bits[doubtful], layer[doubtful], found[doubtful])
-    return found
+        deviates[doubtful] = _beyond(bits[doubtful], layer[doubtful], deviates[doubtful])
+    return deviates
 
 
 def _beyond(bits: np.ndarray, layer: np.ndarray, x: np.ndarray) -> np.ndarray:
@@ -83,10 +83,10 @@ def _beyond(bits: np.ndarray, layer: np.ndarray, x: np.ndarray) -> np.ndarray:
     (again,) = np.nonzero((height >= np.exp(-0.5 * x * x)) & (layer > 0))
     (tail,) = np.nonzero(layer == 0)
     while tail.size:
-        bits[tail] = own = _next(bits[tail], 2)
-        further = exponential(own) / _EDGES[1]
+        bits[tail] = fresh = _next(bits[tail], 2)
+        further = exponential(fresh) / _EDGES[1]
         x[tail] = np.copysign(_EDGES[1] + further, x[tail])
-        tail = tail[2 * exponential(_next(own)) <= further**2]
+        tail = tail[2 * exponential(_next(fresh)) <= further**2]
     if again.size:  # a fresh normal deviate by any method will do, and Box and Muller's ends here
         radius = np.sqrt(2 * exponential(_next(bits[again], 2)))
         x[again] = radius * np.cos(2 * np.pi * uniform(_next(bits[again], 3)))
@@ -109,11 +109,11 @@ _INNER, _HEIGHTS = _EDGES[1:] / _EDGES[:-1], np.exp(-0.5 * _EDGES**2)
 def up_to(bits: np.ndarray, most: np.ndarray) -> np.ndarray:
     """From 0 to `most`, both unsigned, with none favoured."""
     count = np.maximum(most + 1, 1)
-    found = np.where(most == _WORD - 1, bits, bits % count)
-    (unfair,) = np.nonzero(bits - found > ~most)  # from the last, incomplete run of `count`
+    deviates = np.where(most == _WORD - 1, bits, bits % count)
+    (unfair,) = np.nonzero(bits - deviates > ~most)  # from the last, incomplete run of `count`
     if unfair.size:
-        found[unfair] = up_to(_next(bits[unfair]), most[unfair])
-    return found
+        deviates[unfair] = up_to(_next(bits[unfair]), most[unfair])
+    return deviates
 
 
 @_flat
@@ -123,14 +123,14 @@ def gamma(bits: np.ndarray, shape: np.ndarray) -> np.ndarray:
     d = shape + small - 1 / 3
     x = normal(_next(bits))
     v = (1 + x / np.sqrt(9 * d)) ** 3
-    found = d * v
+    deviates = d * v
     log_chance = x * x / 2 + d * (1 - v + np.log(v))
     (again,) = np.nonzero((v <= 0) | (-exponential(_next(bits, 2)) >= log_chance))
     if again.size:
-        found[again] = gamma(_next(bits[again], 3), (shape + small)[again])
+        deviates[again] = gamma(_next(bits[again], 3), (shape + small)[again])
     if small.any():
-        found[small] *= uniform(_next(bits[small], 4)) ** (1 / shape[small])
-    return found
+        deviates[small] *= uniform(_next(bits[small], 4)) ** (1 / shape[small])
+    return deviates
 
 
 def log_gamma(bits: np.ndarray, shape: np.ndarray, k: int = 1) -> np.ndarray:
@@ -147,7 +147,7 @@ def beta(bits: np.ndarray, a: np.ndarray, b: np.ndarray) -> np.ndarray:
 @_flat
 def binomial(bits: np.ndarray, n: np.ndarray, p: np.ndarray) -> np.ndarray:
     """The middle one of n uniform deviates is a beta deviate, and settles half of the trials."""
-    found, (left,) = np.zeros(bits.shape, np.int64), np.nonzero(n > 0)
+    counts, (left,) = np.zeros(bits.shape, np.int64), np.nonzero(n > 0)
     if left.size:
         bits, n, p = bits[left], n[left], p[left]
         rank = (n + 1) // 2
@@ -155,22 +155,22 @@ def binomial(bits: np.ndarray, n: np.ndarray, p: np.ndarray) -> np.ndarray:
         below = middle < p
         n = np.where(below, n - rank, rank - 1)
         p = np.where(below, (p - middle) / (1 - middle), p / middle)
-        found[left] = below * rank + binomial(_next(bits, 2), n, p)
-    return found
+        counts[left] = below * rank + binomial(_next(bits, 2), n, p)
+    return counts
 
 
 @_flat
 def poisson(bits: np.ndarray, mean: np.ndarray) -> np.ndarray:
     """Counts the arrivals before time `mean`, many at a stride while that is far off."""
-    found, (left,) = np.zeros(bits.shape, np.int64), np.nonzero(mean > 0)
+    counts, (left,) = np.zeros(bits.shape, np.int64), np.nonzero(mean > 0)
     if left.size:
         bits, mean = bits[left], mean[left]
         stride = np.maximum(1, mean * 7 // 8).astype(np.int64)
         time = gamma(_next(bits), stride)
         later = stride + poisson(_next(bits, 2), mean - time)
         earlier = binomial(_next(bits, 2), np.where(time < mean, 0, stride - 1), mean / time)
-        found[left] = np.where(time < mean, later, earlier)
-    return found
+        counts[left] = np.where(time < mean, later, earlier)
+    return counts
 
 
 @_flat
@@ -179,16 +179,16 @@ def hypergeometric(
 ) -> np.ndarray:
     """A coin sends each item to the front of the queue or the back. Either all of the front is
     drawn or none of the back is, which settles half of the items."""
-    found = np.where(count >= good + bad, good, np.where(bad == 0, count, 0))
+    counts = np.where(count >= good + bad, good, np.where(bad == 0, count, 0))
     (left,) = np.nonzero((count > 0) & (count < good + bad) & (good > 0) & (bad > 0))
     if left.size:
         bits, good, bad, count = bits[left], good[left], bad[left], count[left]
         front = binomial(_next(bits), good, 0.5), binomial(_next(bits, 2), bad, 0.5)
         drawn = front[0] + front[1] <= count
-        rest = (np.where(drawn, whole - own, own) for whole, own in zip((good, bad), front))
+        rest = (np.where(drawn, whole - part, part) for whole, part in zip((good, bad), front))
         more = hypergeometric(_next(bits, 3), *rest, count - drawn * (front[0] + front[1]))
-        found[left] = drawn * front[0] + more
-    return found
+        counts[left] = drawn * front[0] + more
+    return counts
 
 
 def triangular(bits: np.ndarray, rise: Any, fall: Any, span: Any) -> np.ndarray:
@@ -215,11 +215,11 @@ def von_mises(bits: np.ndarray, kappa: np.ndarray) -> np.ndarray:
     r, turn = (1 + rho * rho) / (2 * rho), 2 * uniform(_next(bits)) - 1
     z = np.cos(np.pi * turn)
     f = (1 + r * z) / (r + z)
-    found, c = np.copysign(np.arccos(f.clip(-1, 1)), turn), k * (r - f)
+    angles, c = np.copysign(np.arccos(f.clip(-1, 1)), turn), k * (r - f)
     (again,) = np.nonzero(np.log(c) + 1 - c < -exponential(_next(bits, 2)))
     if again.size:
-        found[again] = von_mises(_next(bits[again], 3), k[again])
-    return np.where(kappa > k, normal(_next(bits, 4)) / np.sqrt(kappa), found)
+        angles[again] = von_mises(_next(bits[again], 3), k[again])
+    return np.where(kappa > k, normal(_next(bits, 4)) / np.sqrt(kappa), angles)
 
 
 def geometric(bits: np.ndarray, p: Any) -> np.ndarray:
@@ -240,10 +240,10 @@ def zipf(bits: np.ndarray, a: np.ndarray) -> np.ndarray:
     x = np.floor((1 + uniform(_next(bits)) * np.expm1(-power * np.log(_MOST))) ** (-1 / power))
     x = x.clip(1, _MOST)
     ratio = np.expm1(-power * np.log(2)) / (x * np.expm1(-power * np.log1p(1 / x)))
-    found, (again,) = x.astype(np.int64), np.nonzero(uniform(_next(bits, 2)) > ratio)
+    deviates, (again,) = x.astype(np.int64), np.nonzero(uniform(_next(bits, 2)) > ratio)
     if again.size:
-        found[again] = zipf(_next(bits[again], 3), a[again])
-    return found
+        deviates[again] = zipf(_next(bits[again], 3), a[again])
+    return deviates
 
 
 def _trials(bits: np.ndarray, rate: Any) -> np.ndarray:

@@ -157,7 +157,7 @@ def _fingerprint(module: str) -> dict[str, bytes]:
         if isinstance(x := x.fget if isinstance(x, property) else x, FunctionType):
             return outline((x.__code__, x.__defaults__)) if x.__module__ == module else None
         if _is_users(type(x).__module__):
-            return outline([own for own in _visible(x).values() if type(own) in _SETTINGS])
+            return outline([field for field in _visible(x).values() if type(field) in _SETTINGS])
         return x.tobytes() if isinstance(x, np.ndarray) else x if type(x) in _SETTINGS else None
 
     return {

@@ -154,10 +154,10 @@ class Distinct:
         total = group.all_reduce(np.array([len(run)]), np.add)[0]
         lengths = np.diff(np.arange(group.size + 1) * total // group.size)
         out = memory.untouched((self.capacity,), x.dtype)
-        share = out[: lengths[group.own]]
+        share = out[: lengths[group.member]]
         rounds = min(self.rounds, 1 + int(total) // group.size // TILE)
         _send_values(Buckets(group, run, lengths.tolist(), rounds), run, share)
-        before = group.concatenate(share[-1:])[: np.count_nonzero(lengths[: group.own])]
+        before = group.concatenate(share[-1:])[: np.count_nonzero(lengths[: group.member])]
         kept = _drop_repeats(share, before[-1:])
         _give_back(share[len(kept) :])
         return [out, group.concatenate(np.array([len(kept)]))]
@@ -200,7 +200,10 @@ class Buckets:
         receives: list[Message] = []
         held = 0
         for distance in range(group.size):
-            taker, giver = (group.own + distance) % group.size, (group.own - distance) % group.size
+            taker, giver = (
+                (group.member + distance) % group.size,
+                (group.member - distance) % group.size,
+            )
             sends.append((taker, read(going[taker])))
             receives.append((giver, coming[giver]))
             held += len(sends[-1][1])
@@ -228,9 +231,11 @@ def _send_positions(
     order = _grouped(line, buckets.cuts, *marks)
     for index, place in buckets.places():
         keys, positions = (np.empty(len(out[place]), x.dtype) for x in (line, out))
-        buckets.exchange(index, lambda own: line[order[own]], keys)
+        buckets.exchange(index, lambda stretch: line[order[stretch]], keys)
         buckets.exchange(
-            index, lambda own: order[own].astype(np.intp) * held.step + held.start, positions
+            index,
+            lambda stretch: order[stretch].astype(np.intp) * held.step + held.start,
+            positions,
         )
         out[place] = positions.take(stable_order(keys))
         memory.usage.adjust(out, positions.nbytes)
@@ -246,14 +251,14 @@ def _grouped(line: np.ndarray, cuts: np.ndarray, marks: np.ndarray, ties: np.nda
     order = memory.empty(line.shape, np.min_scalar_type(len(line)))
     filled = cuts[:-1].copy()
     for (side,) in tiles(line.shape, max(2 * TILE, 4 * len(cuts))):
-        own = stable_order(tile := np.ascontiguousarray(line[side]))
-        tile = tile.take(own)
+        ranking = stable_order(tile := np.ascontiguousarray(line[side]))
+        tile = tile.take(ranking)
         first = tile.searchsorted(marks)
         taken = np.minimum(ties, tile.searchsorted(marks, "right") - first)
         ties = ties - taken
         ends = np.append(first + taken, np.full(len(cuts) - len(marks), len(tile)))
         sizes = np.diff(ends)
-        order[np.repeat(filled - ends[:-1], sizes) + np.arange(len(tile))] = own + side.start
+        order[np.repeat(filled - ends[:-1], sizes) + np.arange(len(tile))] = ranking + side.start
         filled += sizes
     return order
 
@@ -285,7 +290,7 @@ def select(group: Group, run: np.ndarray, targets: np.ndarray) -> tuple[np.ndarr
     values, cuts = np.zeros(count, run.dtype), np.full(count, len(run))
     low, high, below, above = (np.full(count, n) for n in (0, len(run), 0, total))
     offer = np.dtype([("draw", "f8"), ("member", "i8"), ("position", "i8"), ("value", run.dtype)])
-    rng, left = np.random.default_rng(group.own), np.flatnonzero(targets < total)
+    rng, left = np.random.default_rng(group.member), np.flatnonzero(targets < total)
     for step in itertools.count(1):
         if not len(left):
             break
@@ -294,13 +299,15 @@ def select(group: Group, run: np.ndarray, targets: np.ndarray) -> tuple[np.ndarr
         offers, some = np.zeros(len(left), offer), width > 0
         share = aim if step % 3 else rng.random(len(left))
         offers["position"] = low[left] + np.minimum((share * width).astype(np.int64), width - 1)
-        offers["value"][some], offers["member"] = run[offers["position"][some]], group.own
+        offers["value"][some], offers["member"] = run[offers["position"][some]], group.member
         offers["draw"] = np.where(some, rng.exponential(size=len(left)) / width.clip(1), np.inf)
         pivot = group.all_reduce(offers, lambda a, b: np.where(b["draw"] < a["draw"], b, a))
 
-        value, mine = pivot["value"].copy(), pivot["member"] == group.own
+        value, mine = pivot["value"].copy(), pivot["member"] == group.member
         before = np.where(
-            pivot["member"] < group.own, run.searchsorted(value), run.searchsorted(value, "right")
+            pivot["member"] < group.member,
+            run.searchsorted(value),
+            run.searchsorted(value, "right"),
         )
         before[mine] = pivot["position"][mine]
         place = group.all_reduce(before, np.add)
@@ -361,7 +368,7 @@ def sort_in_place(lines: np.ndarray) -> None:
     boxes = list(tiles(lines.shape)) if lines.dtype.kind == "f" else []
     signs = [np.signbit((tile := lines[box])[tile == 0]) for box in boxes]
     lines.sort()
-    if any(own.any() for own in signs):
+    if any(some.any() for some in signs):
         negative, start = np.concatenate(signs), 0
         for box in boxes:
             count = int(np.count_nonzero(zeros := lines[box] == 0))

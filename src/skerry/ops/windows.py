@@ -54,15 +54,15 @@ class Windowed(NamedTuple):
             if d is not None:
                 first, step = ranges[d][chosen[0]], ranges[d].step * chosen.step
                 ranges[d] = range(first, first + step * len(chosen), step)
-        own = tuple(None if d is None else self.kept[d] for d in kept)
-        return Windowed(self.windows, tuple(ranges), own)
+        arranged = tuple(None if d is None else self.kept[d] for d in kept)
+        return Windowed(self.windows, tuple(ranges), arranged)
 
     def rolled(self, axes: tuple[int, ...]) -> "Rolled | None":
         """How to reduce `axes` by a rolling kernel, if they include every window's."""
         ndim = len(self.ranges) - len(self.windows)
         places, spans = self.ranges[:ndim], self.ranges[ndim:]
-        own = tuple(k for k, d in enumerate(self.kept) if d is not None and d >= ndim)
-        if not own or not set(own) <= set(axes) or not all(self.ranges):
+        reduced = tuple(k for k, d in enumerate(self.kept) if d is not None and d >= ndim)
+        if not reduced or not set(reduced) <= set(axes) or not all(self.ranges):
             return None
         if any(len(span) > 1 and abs(span.step) > 1 for span in spans):
             return None
@@ -79,8 +79,8 @@ class Windowed(NamedTuple):
                 before[d] = range(chosen.start + shift, chosen.stop + shift, chosen.step)
         if skipped > 1 and _PASSES * skipped > math.prod(map(len, spans)):
             return None  # these windows hardly overlap, so it is quicker to read each
-        kept = tuple(d for k, d in enumerate(self.kept) if k not in own)
-        return Rolled(tuple(before), windows, tuple(after), kept, own)
+        kept = tuple(d for k, d in enumerate(self.kept) if k not in reduced)
+        return Rolled(tuple(before), windows, tuple(after), kept, reduced)
 
 
 class Rolled(NamedTuple):
@@ -218,10 +218,10 @@ class Overlapped(Filling):
         arrays, positions = operands[: -out.ndim], [stored(x) for x in operands[-out.ndim :]]
         for box, wider in _blocks(out.shape, tuple(map(sum, self.depths)), 8 * TILE):
             given, middle = [], []
-            for side, wide, (before, after), end, own in zip(
+            for side, wide, (before, after), end, index in zip(
                 box, wider, self.depths, self.ends, positions, strict=True
             ):
-                first, last = int(own[side.start]), int(own[side.stop - 1])
+                first, last = int(index[side.start]), int(index[side.stop - 1])
                 front = max(0, before - first) if end else 0
                 back = max(0, last + 1 + after - end) if end else 0
                 given.append(slice(wide.start + front, wide.stop - back))

@@ -40,8 +40,8 @@ class Draft(Plan):
     def fit(self, slot: int, layout: Layout) -> int:
         """Place a value so that each of its shards broadcasts to the shard of `layout`."""
         shape = self.specs[slot].shape
-        own = zip(layout.dims[len(layout.dims) - len(shape) :], shape, strict=True)
-        dims = (dim if dim.size == size else Dim.whole(1) for dim, size in own)
+        sides = zip(layout.dims[len(layout.dims) - len(shape) :], shape, strict=True)
+        dims = (dim if dim.size == size else Dim.whole(1) for dim, size in sides)
         return self.align(slot, Layout(layout.mesh, dims))
 
     def broadcast(self, slot: int, layout: Layout) -> int:

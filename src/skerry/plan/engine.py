@@ -158,10 +158,10 @@ class Candidate:
     @cached_property
     def _copies(self) -> list[int]:
         """What moving each operand adds to the memory of the results."""
-        found = list(self._moved)
+        copies = list(self._moved)
         if self._replacing:
-            found[found.index(max(found))] = 0
-        return found
+            copies[copies.index(max(copies))] = 0
+        return copies
 
     @cached_property
     def _room(self) -> int:

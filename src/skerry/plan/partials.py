@@ -43,7 +43,7 @@ def may_stay_partial(
     operation: Operation, operands: Sequence[Spec], axis: int
 ) -> list[tuple[int, ...]]:
     """Each set of operands that may stay partial along a mesh axis."""
-    dtype, found = operation.results[0].dtype, list[tuple[int, ...]]()
+    dtype, sets = operation.results[0].dtype, list[tuple[int, ...]]()
     for monoid in dict.fromkeys(x.layout.monoid for x in operands if axis in x.layout.partial):
         linearity = PASSES.get((operation.name, str(monoid)))
         if linearity is None or dtype.kind not in linearity.kinds:
@@ -51,11 +51,11 @@ def may_stay_partial(
         # Promotion is a hidden cast, which no partial survives.
         able = tuple(
             index
-            for index, (layout, own) in enumerate(operands)
-            if axis in layout.partial and layout.monoid == monoid and own == dtype
+            for index, (layout, given) in enumerate(operands)
+            if axis in layout.partial and layout.monoid == monoid and given == dtype
         )
         if linearity.alone:
-            found += [(index,) for index in able]
+            sets += [(index,) for index in able]
         elif len(able) == len(operands) + operation.scalars:
-            found.append(able)
-    return found
+            sets.append(able)
+    return sets

@@ -54,16 +54,16 @@ class Plan:
     def include(self, other: "Plan", *operands: int) -> list[int]:
         """Append another plan's calls, and return the slots of its results."""
         slots, self.decisions = list(operands), self.decisions + other.decisions
-        for step, own in other.calls:
-            first = self.add(step, *(slots[slot] for slot in own))
+        for step, theirs in other.calls:
+            first = self.add(step, *(slots[slot] for slot in theirs))
             slots += range(first, first + len(step.results))
         return [slots[slot] for slot in other.results]
 
     def fork(self) -> Self:
         """A copy, to be finished in another way."""
-        found = copy.copy(self)
-        found.specs, found.calls = list(self.specs), list(self.calls)
-        return found
+        twin = copy.copy(self)
+        twin.specs, twin.calls = list(self.specs), list(self.calls)
+        return twin
 
     def returning(self, *slots: int) -> Self:
         self.results = slots

@@ -55,18 +55,18 @@ def remapped(
     grown = target.size > max(x.layout.size for x in operands)
     if grown and target.largest == target.size and not target.partial:
         layouts = (default_layout(target.mesh, target.shape, dtype.itemsize, policy.shard_above),)
-    for index, own in enumerate(maps):
-        move(index, _plain_where_needed(plan.layout(slots[index]), layouts[0], own))
+    for index, mapped in enumerate(maps):
+        move(index, _plain_where_needed(plan.layout(slots[index]), layouts[0], mapped))
 
-    sources = tuple(Source(plan.layout(slot), own) for slot, own in zip(slots, maps))
-    found: list[Plan] = []
+    sources = tuple(Source(plan.layout(slot), mapped) for slot, mapped in zip(slots, maps))
+    plans: list[Plan] = []
     for layout in layouts:
         result, finished = Spec(layout, dtype), plan.fork()
         step = Exchange(sources, (result,), policy.floor, onto, in_place=True)
         # The first layout lines up with other arrays, so it is given up only for a real saving.
-        finished.charge = result.nbytes // _WORTHWHILE if found else 0
-        found.append(finished.returning(finished.add(step, *slots)))
-    return found
+        finished.charge = result.nbytes // _WORTHWHILE if plans else 0
+        plans.append(finished.returning(finished.add(step, *slots)))
+    return plans
 
 
 def _plain_where_needed(layout: Layout, other: Layout, maps: Maps) -> Layout:

@@ -58,16 +58,16 @@ def in_phases(old: Layout, new: Layout, itemsize: int, buffer: int) -> tuple[Rou
     return None
 
 
-def _stretch(own: Layout, other: Layout, axes: tuple[int, ...], block: int) -> int:
+def _stretch(held: Layout, other: Layout, axes: tuple[int, ...], block: int) -> int:
     """About how many elements in a row of a shard are traded with one block of ranks."""
     length = 1
-    for ours, theirs in zip(own.dims[::-1], other.dims[::-1], strict=True):
+    for ours, theirs in zip(held.dims[::-1], other.dims[::-1], strict=True):
         length *= min(ours.longest, theirs.longest)
         if ours is not theirs and ours.parts > 1 < theirs.parts:
             return length
         for axis in () if ours is theirs else theirs.axes[::-1]:
-            within = block // own.ways(a for a in axes if a > axis)
-            if within < own.mesh[axis]:
+            within = block // held.ways(a for a in axes if a > axis)
+            if within < held.mesh[axis]:
                 return length * max(1, within)
-            length *= own.mesh[axis]
+            length *= held.mesh[axis]
     return length

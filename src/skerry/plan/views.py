@@ -55,10 +55,10 @@ class Reshape(Kernel):
     def groups(operand: Shape, result: Shape) -> list[tuple[list[int], list[int]]]:
         """The shortest runs of old and new dimensions that hold the same elements, less any 1s."""
         old, new = ([d for d, n in enumerate(shape) if n != 1] for shape in (operand, result))
-        found = []
+        groups = []
         while old:
             a, b = [old.pop(0)], [new.pop(0)]
             while gap := math.prod(operand[d] for d in a) - math.prod(result[d] for d in b):
                 (a if gap < 0 else b).append((old if gap < 0 else new).pop(0))
-            found.append((a, b))
-        return found
+            groups.append((a, b))
+        return groups

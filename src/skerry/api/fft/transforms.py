@@ -118,12 +118,12 @@ def _of_lines(kind: Kind, x: Array, n: int, norm: str | None, others: tuple[int,
     if not fourier.is_long(x._spec, x._program.policy, n):
         return by_rule(fourier.transform, [x], kind, n, norm, dtype, others)
     x = _hermitian(_fitted(x, n // 2 + 1), n) if kind.takes_half else _fitted(x, n)
-    found = _long(x, 1 if kind.is_inverse else -1, np.result_type(dtype, 1j), kind.gives_half)
+    lines = _long(x, 1 if kind.is_inverse else -1, np.result_type(dtype, 1j), kind.gives_half)
     if kind.gives_half:
-        found = found[..., : n // 2 + 1]
+        lines = lines[..., : n // 2 + 1]
     scale = math.sqrt(n) if norm == "ortho" else n if kind.is_inverse != (norm == "forward") else 1
-    found = found.real if dtype.kind == "f" else found
-    return found / scale if scale != 1 else found.copy("K")
+    lines = lines.real if dtype.kind == "f" else lines
+    return lines / scale if scale != 1 else lines.copy("K")
 
 
 def _long(x: Array, sign: int, dtype: np.dtype, half: bool = False) -> Array:

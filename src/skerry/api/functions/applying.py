@@ -58,9 +58,11 @@ def apply_gufunc(
     inputs, outputs = _cores(signature, len(args))
     places = _places(inputs, outputs, axes, axis, keepdims)
     given = tuple(time_dtype(x) for x in args)
-    arrays = [_moved(as_array(ticks_of(x)), own, _last(len(own))) for x, own in zip(args, places)]
+    arrays = [
+        _moved(as_array(ticks_of(x)), dims, _last(len(dims))) for x, dims in zip(args, places)
+    ]
     sizes = _sizes(arrays, inputs, output_sizes or {}, signature)
-    operands = tuple(own or x.dtype for own, x in zip(given, arrays))
+    operands = tuple(time or x.dtype for time, x in zip(given, arrays))
 
     captured = Captured.of(func)
     dtypes = output_dtypes if isinstance(output_dtypes, (list, tuple)) else [output_dtypes]
@@ -76,19 +78,21 @@ def apply_gufunc(
             sizes = dict(zip(core[::-1], result.shape[::-1])) | sizes
     if len(dtypes) != len(outputs):
         raise ValueError(f"{signature} has {len(outputs)} results, and {len(dtypes)} dtypes")
-    dtypes = tuple(time_dtype(own) or operations.checked_dtype(np.dtype(own)) for own in dtypes)
+    dtypes = tuple(
+        time_dtype(asked) or operations.checked_dtype(np.dtype(asked)) for asked in dtypes
+    )
     wanted = tuple(
         ShapeDtype(tuple(map(sizes.__getitem__, core)), held_as(dtype))
         for core, dtype in zip(outputs, dtypes)
     )
     run = runner or functools.partial(batched, looped=vectorize)
-    found = run(
+    ticks = run(
         Guarded(captured, dtypes, casting, operands), arrays, tuple(map(len, inputs)), wanted
     )
     results = []
-    for x, own, dtype in zip(found, places[len(inputs) :], dtypes, strict=True):
-        x = expand_dims(x, _last(len(own))) if keepdims else x
-        results.append(with_dtype(_moved(x, _last(len(own)), own), dtype))
+    for x, dims, dtype in zip(ticks, places[len(inputs) :], dtypes, strict=True):
+        x = expand_dims(x, _last(len(dims))) if keepdims else x
+        results.append(with_dtype(_moved(x, _last(len(dims)), dims), dtype))
     return results[0] if len(results) == 1 else tuple(results)
 
 
@@ -111,8 +115,8 @@ def apply_along_axis(
         with one.refusing_draws():
             (first,) = as_results(one(line), 1)
     wanted = ShapeDtype(first.shape, operations.checked_dtype(first.dtype))
-    (found,) = batched(Guarded(one, (wanted.dtype,)), [lines], (1,), (wanted,), looped=True)
-    return moveaxis(found, _last(first.ndim), range(axis, axis + first.ndim))
+    (applied,) = batched(Guarded(one, (wanted.dtype,)), [lines], (1,), (wanted,), looped=True)
+    return moveaxis(applied, _last(first.ndim), range(axis, axis + first.ndim))
 
 
 def batched(
@@ -126,16 +130,17 @@ def batched(
     """The function is an argument: plans and steps are remembered, and a closure may be large."""
     argument = Looped(function, cores, wanted) if looped else function
     values, params = [x._get() for x in arrays], (function.function.name, None, cores, wanted)
-    found = operations.apply(
+    results = operations.apply(
         blockwise.batched, values, *params, looped or separable, arguments=(argument,)
     )
     inputs = [range(core - x.ndim, 0) for x, core in zip(arrays, cores)]
     output = [*max(inputs, key=len)]
     return [
         chunks.set_labels(
-            Array(x), chunks.labelled(x.shape, arrays, inputs, output + [None] * len(own.shape))
+            Array(x),
+            chunks.labelled(x.shape, arrays, inputs, output + [None] * len(core_result.shape)),
         )
-        for x, own in zip(found, wanted, strict=True)
+        for x, core_result in zip(results, wanted, strict=True)
     ]
 
 
@@ -182,12 +187,12 @@ def _places(
     if axis is not None and (axes is not None or max(map(len, inputs + outputs)) > 1):
         raise TypeError("axis needs a signature with one dimension, and cannot go with axes")
     counts = [*map(len, inputs), *(len(inputs[0] if keepdims else core) for core in outputs)]
-    found = [_last(count) if axis is None else (axis,) * count for count in counts]
-    given = [tuple(np.atleast_1d(own).astype(int).tolist()) for own in axes or ()]
-    found[: len(given)] = given
-    if list(map(len, found)) != counts:
+    places = [_last(count) if axis is None else (axis,) * count for count in counts]
+    given = [tuple(np.atleast_1d(entry).astype(int).tolist()) for entry in axes or ()]
+    places[: len(given)] = given
+    if list(map(len, places)) != counts:
         raise ValueError(f"axes={axes} does not match the signature")
-    return found
+    return places
 
 
 def _last(count: int) -> tuple[int, ...]:
@@ -206,7 +211,9 @@ def trial(
     name, rng = name_of(function), np.random.default_rng(0)
     if max(map(math.prod, shapes)) > _LARGEST_TRIAL:
         raise ValueError(f"{name} is too large to try out here; give it {remedy}")
-    samples = [np.asarray(1 + rng.random(own)).astype(dtype) for dtype, own in zip(dtypes, shapes)]
+    samples = [
+        np.asarray(1 + rng.random(shape)).astype(dtype) for dtype, shape in zip(dtypes, shapes)
+    ]
     try:
         with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
             return as_results(function(*samples), count)

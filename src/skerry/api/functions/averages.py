@@ -28,16 +28,16 @@ def average(
 ) -> Array | Any:
     x = as_array(x)
     if weights is None:
-        found = x.mean(axis, keepdims=keepdims)
-        scale = as_array(found.dtype.type(x.size / max(found.size, 1))) if returned else found
+        mean = x.mean(axis, keepdims=keepdims)
+        scale = as_array(mean.dtype.type(x.size / max(mean.size, 1))) if returned else mean
     else:
         weights = aligned_weights(as_array(weights), x, axis)
         dtype = np.result_type(x.dtype, weights.dtype, *["f8"] * (x.dtype.kind in "biu"))
         scale = weights.sum(axis, dtype, keepdims=keepdims)
         scale = unless(scale, scale == 0, ZeroDivisionError, "Weights sum to zero")
         terms = x.astype(dtype, copy=False) * weights.astype(dtype, copy=False)
-        found = terms.sum(axis, keepdims=keepdims) / scale
-    return (found, broadcast_to(scale, found.shape).copy()) if returned else found
+        mean = terms.sum(axis, keepdims=keepdims) / scale
+    return (mean, broadcast_to(scale, mean.shape).copy()) if returned else mean
 
 
 @operation
@@ -70,11 +70,11 @@ def cov(
         counts = as_array(fweights).astype(float)
         fweights = unless(counts, counts % 1 != 0, TypeError, "fweights must be integer")
     weights: Any = None
-    for own in (as_array(w).astype(float) for w in (fweights, aweights) if w is not None):
-        if own.shape != (count,):
+    for factor in (as_array(w).astype(float) for w in (fweights, aweights) if w is not None):
+        if factor.shape != (count,):
             raise RuntimeError("incompatible numbers of samples and weights")
-        own = unless(own, own < 0, ValueError, "weights cannot be negative")
-        weights = own if weights is None else weights * own
+        factor = unless(factor, factor < 0, ValueError, "weights cannot be negative")
+        weights = factor if weights is None else weights * factor
     products = _centred_products(rows, weights, np.dtype(dtype))
     if weights is None:
         return (products / float(max(count - ddof, 0))).squeeze()
@@ -87,14 +87,14 @@ def cov(
 def corrcoef(
     x: Array, /, y: Array | None = None, rowvar: bool = True, *, dtype: DType = None
 ) -> Array:
-    found = cov(x, y, rowvar, dtype=dtype)
-    if not found.ndim:
-        return found / found
-    spread = sqrt(diagonal(found).real)
-    found = found / spread[:, None] / spread
-    if found.dtype.kind == "c":
-        return clip(found.real, -1, 1) + 1j * clip(found.imag, -1, 1)
-    return clip(found, -1, 1)
+    matrix = cov(x, y, rowvar, dtype=dtype)
+    if not matrix.ndim:
+        return matrix / matrix
+    spread = sqrt(diagonal(matrix).real)
+    matrix = matrix / spread[:, None] / spread
+    if matrix.dtype.kind == "c":
+        return clip(matrix.real, -1, 1) + 1j * clip(matrix.imag, -1, 1)
+    return clip(matrix, -1, 1)
 
 
 def _centred_products(rows: list[Array], weights: Any, dtype: np.dtype) -> Array:
@@ -108,8 +108,8 @@ def _centred_products(rows: list[Array], weights: Any, dtype: np.dtype) -> Array
     def products(i: int, j: int) -> Array:
         given = rows[i], rows[j].T, means[i], means[j], weights
         operands = [x._get() for x in given if x is not None]
-        (found,) = operations.apply(centred_product, operands)
-        return Array(operations.cast(operations.resolve(found), means[i].dtype))
+        (product,) = operations.apply(centred_product, operands)
+        return Array(operations.cast(operations.resolve(product), means[i].dtype))
 
     if len(rows) == 1:
         return products(0, 0)

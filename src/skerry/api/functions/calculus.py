@@ -76,11 +76,11 @@ def gradient(f: Array, /, *varargs: Any, axis: Axis = None, edge_order: int = 1)
 @operation
 def trapezoid(y: Array, /, x: Any = None, dx: Any = 1.0, axis: int = -1) -> Array:
     y = as_array(y)
-    own = normalize_axis_index(axis, y.ndim)  # the steps may have more dimensions than `y`
+    dim = normalize_axis_index(axis, y.ndim)  # the steps may have more dimensions than `y`
     if x is not None:
         x = as_array(x)
-        dx = _standing(diff(x), own, y.ndim) if x.ndim == 1 else diff(x, axis=axis)
-    return ((stretch(y, own, 1, None) + stretch(y, own, None, -1)) * dx / 2.0).sum(axis)
+        dx = _standing(diff(x), dim, y.ndim) if x.ndim == 1 else diff(x, axis=axis)
+    return ((stretch(y, dim, 1, None) + stretch(y, dim, None, -1)) * dx / 2.0).sum(axis)
 
 
 @operation
@@ -144,10 +144,10 @@ def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
     if np.ndim(steps):
         h1, h2 = pad(steps, (1, 0), "edge"), pad(steps, (0, 1), "edge")
         weights = -h2 / (h1 * (h1 + h2)), (h2 - h1) / (h1 * h2), h1 / (h2 * (h1 + h2))
-        found = _weighted([_standing(w, axis, f.ndim) for w in weights], (before, here, after))
+        slopes = _weighted([_standing(w, axis, f.ndim) for w in weights], (before, here, after))
     else:
-        found = (after - before) / (2.0 * steps)
-    index = _standing(index_along(found, axis), axis, f.ndim)
+        slopes = (after - before) / (2.0 * steps)
+    index = _standing(index_along(slopes, axis), axis, f.ndim)
     for end, inward in ((0, 1), (f.shape[axis] - 1, -1)):
         places = [end + k * inward for k in range(edge_order + 1)]
         near = terms(*(stretch(f, axis, k, k + 1) for k in places))
@@ -155,10 +155,12 @@ def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
         if edge_order == 1:
             edge = (near[1] - near[0] if inward > 0 else near[0] - near[1]) / h[0]
         else:
-            own = _one_sided(*h) if np.ndim(steps) else (-1.5 / steps, 2.0 / steps, -0.5 / steps)
-            edge = _weighted([inward * w for w in own][::inward], near[::inward])
-        found = where(index == end, edge, found)
-    return found.astype(dtype, copy=False)
+            one_sided = (
+                _one_sided(*h) if np.ndim(steps) else (-1.5 / steps, 2.0 / steps, -0.5 / steps)
+            )
+            edge = _weighted([inward * w for w in one_sided][::inward], near[::inward])
+        slopes = where(index == end, edge, slopes)
+    return slopes.astype(dtype, copy=False)
 
 
 def _one_sided(h1: Array, h2: Array) -> tuple[Array, Array, Array]:

@@ -65,21 +65,21 @@ def select(condlist: Sequence[Any], choicelist: Sequence[Any], /, default: Any =
         raise ValueError("select needs one or more conditions, and as many choices")
     choices = [x if np.isscalar(x) else as_array(x) for x in (*choicelist, default)]
     dtype = np.result_type(*choices)
-    found = as_array(np.asarray(default, dtype) if np.isscalar(default) else default)
+    chosen = as_array(np.asarray(default, dtype) if np.isscalar(default) else default)
     for condition, choice in zip(map(as_array, condlist[::-1]), choices[-2::-1], strict=True):
         if condition.dtype.kind != "b":
             raise TypeError(f"a condition must be boolean; got {condition.dtype}")
-        found = where(condition, choice, found.astype(dtype, copy=False))
-    return found
+        chosen = where(condition, choice, chosen.astype(dtype, copy=False))
+    return chosen
 
 
 @operation
 def copyto(dst: Array, src: Any, /, casting: Any = "same_kind", where: Any = True) -> None:
     if not isinstance(dst, Array):
         raise TypeError("an array on a mesh cannot be copied into a NumPy array; use to_numpy()")
-    own = np.result_type(dst.dtype, src) if type(src) in (int, float) else as_array(src).dtype
-    if not np.can_cast(own, dst.dtype, casting):
-        raise TypeError(f"cannot cast from {own} to {dst.dtype} with casting rule {casting!r}")
+    dtype = np.result_type(dst.dtype, src) if type(src) in (int, float) else as_array(src).dtype
+    if not np.can_cast(dtype, dst.dtype, casting):
+        raise TypeError(f"cannot cast from {dtype} to {dst.dtype} with casting rule {casting!r}")
     dst[...] = src if where is True else _call(np.where, where, asarray(src, dst.dtype), dst)
 
 

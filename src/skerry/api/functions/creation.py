@@ -43,12 +43,12 @@ def asarray(
     """Put data on the mesh. It is copied there, so later changes to `obj` do not show."""
     _check_device(device)
     if order is not None:
-        found = asarray(obj, dtype, copy=copy, placements=placements)
-        if found is not obj and checked_order(order) in "CF":
-            set_order(found, checked_order(order))
-        elif found is obj and (found := in_order(found, order)) is not obj and copy is False:
+        array = asarray(obj, dtype, copy=copy, placements=placements)
+        if array is not obj and checked_order(order) in "CF":
+            set_order(array, checked_order(order))
+        elif array is obj and (array := in_order(array, order)) is not obj and copy is False:
             raise ValueError("a new order needs a copy; leave out copy=False")
-        return found
+        return array
     if isinstance(obj, (list, tuple)) and _holds_arrays(obj):
         obj = stack([asarray(item, dtype) for item in obj])
     if not isinstance(obj, Array):
@@ -59,12 +59,12 @@ def asarray(
         return Array(transfers.upload(running(), data, layout))._as_scalar(False)
     if obj._is_scalar:
         obj = Array(obj._get())._as_scalar(False)
-    found = astype(obj, obj.dtype if dtype is None else dtype, copy=bool(copy))
-    if placements is not None and found.placements != tuple(placements):
-        found = found.redistribute(placements)
-    if copy is False and found is not obj:
+    array = astype(obj, obj.dtype if dtype is None else dtype, copy=bool(copy))
+    if placements is not None and array.placements != tuple(placements):
+        array = array.redistribute(placements)
+    if copy is False and array is not obj:
         raise ValueError("a new dtype or new placements need a copy; leave out copy=False")
-    return found
+    return array
 
 
 @operation
@@ -253,10 +253,10 @@ def _like(x: Any, value: Value) -> Array:
 
 
 def checked_shape(shape: Shape) -> tuple[int, ...]:
-    found = integers(shape)
-    if min(found, default=0) < 0:
-        raise ValueError(f"negative dimensions are not allowed; got {found}")
-    return found
+    lengths = integers(shape)
+    if min(lengths, default=0) < 0:
+        raise ValueError(f"negative dimensions are not allowed; got {lengths}")
+    return lengths
 
 
 def _check_device(device: _Device) -> None:
@@ -313,9 +313,9 @@ def linspace(
     placements: Placements = None,
 ) -> Array:
     if np.ndim(start) or np.ndim(stop):
-        found = _between(start, stop, num, endpoint)
-        found = floor(found) if np.dtype(dtype).kind in "iu" else found
-        return asarray(found, dtype, device=device, placements=placements)
+        samples = _between(start, stop, num, endpoint)
+        samples = floor(samples) if np.dtype(dtype).kind in "iu" else samples
+        return asarray(samples, dtype, device=device, placements=placements)
     start, stop = read_number(start), read_number(stop)
     ends = np.array([start, stop], np.linspace(start, stop, 0).dtype)
     dtype, shape = np.dtype(ends.dtype if dtype is None else dtype), checked_shape(num)
@@ -365,8 +365,8 @@ def _between(start: Any, stop: Any, num: int, endpoint: bool) -> Array:
     index = arange(checked_shape(num)[0]).reshape(num, *[1] * span.ndim)
     steps, step = index.astype(dtype), span / max(gaps, 1)
     # A step too small to represent is reached in two stages.
-    found = where((step == 0).any(), steps / max(gaps, 1) * span, steps * step) + start
-    return where(index == num - 1, stop, found) if endpoint and num > 1 else found
+    samples = where((step == 0).any(), steps / max(gaps, 1) * span, steps * step) + start
+    return where(index == num - 1, stop, samples) if endpoint and num > 1 else samples
 
 
 publish(globals(), but=["checked_shape", "in_order", "generated", "generated_like", "index_along"])

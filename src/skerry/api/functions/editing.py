@@ -23,8 +23,8 @@ def choose(a: Array, /, choices: Sequence[Any], *, mode: str = "raise") -> Array
     check_mode(mode)
     options = list(choices)
     index = _within(as_array(a), len(options), mode)
-    found = select([index == k for k in range(len(options))], options, options[0])
-    return found if found.ndim else found[()]
+    chosen = select([index == k for k in range(len(options))], options, options[0])
+    return chosen if chosen.ndim else chosen[()]
 
 
 @operation
@@ -37,13 +37,13 @@ def piecewise(x: Array, /, condlist: Any, funclist: Sequence[Any], *args: Any, *
         masks.append(~functools.reduce(operator.or_, masks))
     if len(funclist) != len(masks):
         raise ValueError("there must be a function for each condition, and at most one more")
-    found = zeros_like(x)
+    result = zeros_like(x)
     for mask, piece in zip(masks, funclist, strict=True):
         if not callable(piece):
-            found[mask] = piece
+            result[mask] = piece
         elif (chosen := x[mask]).size:
-            found[mask] = piece(chosen, *args, **kw)
-    return found
+            result[mask] = piece(chosen, *args, **kw)
+    return result
 
 
 @operation

@@ -189,10 +189,10 @@ def nan_to_num(
 ) -> Array:
     function = Bound(np.nan_to_num, ("nan", "posinf", "neginf"))
     fills = (y if y is None or np.isscalar(y) else value_of(y) for y in (nan, posinf, neginf))
-    found = Array(operations.elementwise(function, [value_of(x), *fills]))
+    finite = Array(operations.elementwise(function, [value_of(x), *fills]))
     if copy or not isinstance(x, Array) or x._is_scalar:
-        return found
-    x[...] = found
+        return finite
+    x[...] = finite
     return x
 
 

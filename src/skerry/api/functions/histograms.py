@@ -59,10 +59,10 @@ def histogramdd(
     if len(bins) != count or (range is not None and len(range) != count):
         raise ValueError(f"bins and range must each have an entry for all {count} dimensions")
     edges = []
-    for x, own, ends in zip(samples, bins, [None] * count if range is None else range):
+    for x, asked, ends in zip(samples, bins, [None] * count if range is None else range):
         ends = _known(ends)
-        extremes = _extremes(x, own, ends).astype(dtype)
-        edges.append(np.histogramdd(extremes[:, None], [_known(own)], ends and [ends])[1][0])
+        extremes = _extremes(x, asked, ends).astype(dtype)
+        edges.append(np.histogramdd(extremes[:, None], [_known(asked)], ends and [ends])[1][0])
     weights = None if weights is None else asarray(weights)
     if weights is not None and not np.can_cast(weights.dtype, _FLOAT):
         raise TypeError(f"Cannot cast weights from {weights.dtype} to float64 to add them up")
@@ -70,7 +70,7 @@ def histogramdd(
     if density:
         widths = np.ix_(*map(np.diff, edges))
         counts = functools.reduce(operator.truediv, widths, counts) / counts.sum()
-    return counts, [asarray(own) for own in edges]
+    return counts, [asarray(line) for line in edges]
 
 
 @operation
@@ -145,7 +145,7 @@ def _distance(low: Any, high: Any) -> Any:
 def _width(x: Array, rule: str, span: Any) -> Any:
     n = x.size
     if rule == "auto":
-        fd, root, sturges = (_width(x, own, span) for own in ("fd", "sqrt", "sturges"))
+        fd, root, sturges = (_width(x, other, span) for other in ("fd", "sqrt", "sturges"))
         return builtins.min(builtins.max(fd, root / 2), sturges)
     if rule == "fd":
         return 2 * np.subtract(*percentile(x, [75, 25]).to_numpy()) * n ** (-1 / 3)
@@ -169,8 +169,8 @@ def _extremes(x: Array, bins: Any, ends: Any) -> np.ndarray:
         raise TypeError("complex numbers cannot be put into bins")
     if np.ndim(bins) or ends is not None or not x.size:
         return np.empty(0, x.dtype)
-    found = stack([x.min(), x.max()])
-    return np.array([0, 1], x.dtype) if x.mesh.dry_run else found.to_numpy()
+    extremes = stack([x.min(), x.max()])
+    return np.array([0, 1], x.dtype) if x.mesh.dry_run else extremes.to_numpy()
 
 
 def _counts(
@@ -181,7 +181,7 @@ def _counts(
         raise ValueError(f"samples and weights differ in shape: {[x.shape for x in samples]}")
     if not all(map(len, edges)):
         raise ValueError("bins must have at least one edge")
-    wanted = ShapeDtype(tuple(len(own) - 1 for own in edges), dtype)
+    wanted = ShapeDtype(tuple(len(line) - 1 for line in edges), dtype)
     return reduced_once(by_rule(lookups.tally, [*edges, *samples], lookups.histogram, wanted))
 
 

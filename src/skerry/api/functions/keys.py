@@ -104,9 +104,9 @@ def fitted(new: Any, x: Array, shape: tuple[int, ...], dtype: np.dtype | None = 
     value = value_of(new)
     if value.shape == shape:
         return operations.cast(value, dtype)
-    own = (1,) * (len(shape) - len(value.shape)) + value.shape
-    padded = (1,) * (len(own) - len(shape)) + shape
-    if any(size not in (1, wanted) for size, wanted in zip(own, padded, strict=True)):
+    given = (1,) * (len(shape) - len(value.shape)) + value.shape
+    padded = (1,) * (len(given) - len(shape)) + shape
+    if any(size not in (1, wanted) for size, wanted in zip(given, padded, strict=True)):
         raise ValueError(
             f"could not broadcast input array from shape {value.shape} into shape {shape}"
         )

@@ -30,8 +30,8 @@ def array(
     ndmin: int = 0,
     **place: Any,
 ) -> Array:
-    found = asarray(obj, dtype, order, copy=copy, **place)
-    return with_ndim(found, ndmin) if ndmin > found.ndim else found
+    result = asarray(obj, dtype, order, copy=copy, **place)
+    return with_ndim(result, ndmin) if ndmin > result.ndim else result
 
 
 asanyarray = asarray
@@ -114,8 +114,8 @@ def _small(function: Callable[..., Any]) -> Callable[..., Array]:
     def made(
         *args: Any, device: Mesh | None = None, placements: Placements = None, **kwargs: Any
     ) -> Array:
-        found = function(*map(_number, args), **{key: _number(x) for key, x in kwargs.items()})
-        return asarray(found, device=device, placements=placements)
+        line = function(*map(_number, args), **{key: _number(x) for key, x in kwargs.items()})
+        return asarray(line, device=device, placements=placements)
 
     return operation(made)
 

@@ -161,9 +161,9 @@ def broadcast_to(x: Array, /, shape: Axes) -> Array:
 
 @operation
 def broadcast_arrays(*arrays: Array) -> tuple[Array, ...]:
-    found = [as_array(x) for x in arrays]
-    shape = np.broadcast_shapes(*(x.shape for x in found))
-    return tuple(x if x.shape == shape else broadcast_to(x, shape) for x in found)
+    operands = [as_array(x) for x in arrays]
+    shape = np.broadcast_shapes(*(x.shape for x in operands))
+    return tuple(x if x.shape == shape else broadcast_to(x, shape) for x in operands)
 
 
 @operation_with(chunks=chunks.like_first)
@@ -222,10 +222,10 @@ def stack(
     arrays: Sequence[Array], /, axis: int = 0, *, dtype: DType = None, casting: Any = "same_kind"
 ) -> Array:
     arrays = list(arrays)
-    found = list(map(chunks.alike, map(Array, _all_as(arrays, dtype, casting)), arrays))
-    if len(shapes := dict.fromkeys(x.shape for x in found)) != 1:
+    layers = list(map(chunks.alike, map(Array, _all_as(arrays, dtype, casting)), arrays))
+    if len(shapes := dict.fromkeys(x.shape for x in layers)) != 1:
         raise ValueError(f"need one or more arrays of the same shape to stack; got {list(shapes)}")
-    return concat([expand_dims(x, axis) for x in found], axis=axis)
+    return concat([expand_dims(x, axis) for x in layers], axis=axis)
 
 
 @operation
@@ -281,10 +281,10 @@ def _full_shape(shape: Axes, size: int) -> tuple[int, ...]:
     if sum(n < 0 for n in asked) > 1:
         raise ValueError("can only specify one unknown dimension")
     known = math.prod(n for n in asked if n >= 0)
-    found = tuple(size // known if n < 0 and known else n for n in asked)
-    if math.prod(found) != size or min(found, default=0) < 0:
+    lengths = tuple(size // known if n < 0 and known else n for n in asked)
+    if math.prod(lengths) != size or min(lengths, default=0) < 0:
         raise ValueError(f"cannot reshape array of size {size} into shape {asked}")
-    return found
+    return lengths
 
 
 def shape(x: Any, /) -> tuple[int, ...]:
@@ -312,7 +312,7 @@ def rollaxis(a: Array, /, axis: int, start: int = 0) -> Array:
 def block(arrays: Any, /) -> Array:
     leaves, depth = [arrays], 0
     while leaves and all(isinstance(x, list) and x for x in leaves):
-        leaves, depth = [x for own in leaves for x in own], depth + 1
+        leaves, depth = [x for nested in leaves for x in nested], depth + 1
     if any(isinstance(x, (list, tuple)) for x in leaves):
         raise ValueError("the blocks must be in lists that are not empty, all nested equally deep")
     rank = max(depth, *map(ndim, leaves))
@@ -362,8 +362,8 @@ def vstack(arrays: Sequence[Any], /, *, dtype: DType = None, casting: Any = "sam
 
 @operation
 def hstack(arrays: Sequence[Any], /, *, dtype: DType = None, casting: Any = "same_kind") -> Array:
-    found = [atleast_1d(x) for x in arrays]
-    return concat(found, axis=int(bool(found) and found[0].ndim > 1), dtype=dtype, casting=casting)
+    parts = [atleast_1d(x) for x in arrays]
+    return concat(parts, axis=int(bool(parts) and parts[0].ndim > 1), dtype=dtype, casting=casting)
 
 
 @operation
@@ -430,10 +430,10 @@ def rot90(x: Array, /, k: int = 1, axes: Sequence[int] = (0, 1)) -> Array:
 
 def apply_over_axes(func: Callable[[Array, int], Array], a: Array, /, axes: Any) -> Array:
     for axis in normalize_axis_tuple(axes, a.ndim, allow_duplicate=True):
-        found = func(a, axis)
-        if a.ndim - found.ndim not in (0, 1):
+        reduced = func(a, axis)
+        if a.ndim - reduced.ndim not in (0, 1):
             raise ValueError("function is not returning an array of the correct shape")
-        a = found if found.ndim == a.ndim else expand_dims(found, axis)
+        a = reduced if reduced.ndim == a.ndim else expand_dims(reduced, axis)
     return a
 
 

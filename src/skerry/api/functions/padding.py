@@ -31,7 +31,9 @@ def pad(x: Array, /, pad_width: Any, mode: str = "constant", **options: Any) -> 
     if unknown := options.keys() - _OPTIONS[mode].keys():
         raise ValueError(f"unsupported keyword arguments for mode {mode!r}: {unknown}")
     (option,) = (_OPTIONS[mode] | options).values() or [0]
-    for axis, (widths, own) in enumerate(zip(_widths(pad_width, x.ndim), _pairs(option, x.ndim))):
+    for axis, (widths, settings) in enumerate(
+        zip(_widths(pad_width, x.ndim), _pairs(option, x.ndim))
+    ):
         if not any(widths):
             continue
         if not x.shape[axis] and mode not in ("constant", "empty"):
@@ -40,7 +42,7 @@ def pad(x: Array, /, pad_width: Any, mode: str = "constant", **options: Any) -> 
             x = _mirrored(x, axis, widths, mode == "reflect", option == "odd")
             continue
         before, after = (
-            _margin(x, axis, mode, width, own[end], end) if width else []
+            _margin(x, axis, mode, width, settings[end], end) if width else []
             for end, width in enumerate(widths)
         )
         x = concat([*before, x, *after], axis=axis)
@@ -96,7 +98,7 @@ def _mirrored(x: Array, axis: int, widths: list[int], skip_edge: bool, odd: bool
 
 def _widths(pad_width: Any, ndim: int) -> list[list[int]]:
     if isinstance(pad_width, dict):
-        given = {normalize_axis_index(axis, ndim): own for axis, own in pad_width.items()}
+        given = {normalize_axis_index(axis, ndim): sides for axis, sides in pad_width.items()}
         pad_width = [np.broadcast_to(given.get(d, 0), 2) for d in range(ndim)]
     widths = np.asarray(pad_width)
     if widths.size and widths.dtype.kind not in "iu":

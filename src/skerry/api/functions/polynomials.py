@@ -17,10 +17,10 @@ from skerry.ops.placing import spreading
 @operation
 def polyval(p: Any, x: Any, /) -> Array:
     x = as_array(x)
-    found = zeros_like(x)
+    total = zeros_like(x)
     for coefficient in p if isinstance(p, Array) else np.asarray(p):
-        found = found * x + coefficient
-    return found
+        total = total * x + coefficient
+    return total
 
 
 @operation
@@ -65,24 +65,24 @@ def polyfit(
     fit = pinv(terms / scale, rcond) / scale[:, None]
     if w is not None and len(terms) == len(x):  # `y` may be far larger than `fit`
         fit, right = fit * w.T, columns
-    found = fit @ (right if y.ndim == 2 else right[:, 0])
+    coefficients = fit @ (right if y.ndim == 2 else right[:, 0])
     if not (full or cov):
-        return found
-    curve = zeros_like(columns, found.dtype)  # a formula, where a product would be stored
+        return coefficients
+    curve = zeros_like(columns, coefficients.dtype)  # a formula, where a product would be stored
     beside = by_rule(spreading, [x[:, None], curve])
-    for coefficient in found:
+    for coefficient in coefficients:
         curve = curve * beside + coefficient
     residuals, scaled = squared(weighted(curve - columns)).sum(0), terms / scale
     if full:  # as in NumPy, the shape of the residuals depends on the rank, so this waits
         singular = svdvals(scaled)
         rank = (singular > rcond * singular[0]).sum(dtype=np.int32)
         exact = len(x) <= deg + 1 or (not x.mesh.dry_run and int(rank) <= deg)
-        return found, residuals[:0] if exact else residuals, rank, singular, rcond
+        return coefficients, residuals[:0] if exact else residuals, rank, singular, rcond
     if cov != "unscaled" and len(x) <= deg + 1:
         raise ValueError("the number of data points must exceed order to scale the covariance")
     base = inv(scaled.T @ scaled) / (scale[:, None] * scale)
     spread = 1 if cov == "unscaled" else residuals / (len(x) - deg - 1)
-    return found, (base if y.ndim == 1 else base[..., None]) * spread
+    return coefficients, (base if y.ndim == 1 else base[..., None]) * spread
 
 
 @operation

@@ -44,11 +44,11 @@ def matmul(x1: Array, x2: Array, /) -> Array:
 def tensordot(x1: Array, x2: Array, /, axes: int | Sequence[Any] = 2) -> Array:
     a, b = as_array(x1), as_array(x2)
     pairs = axes if isinstance(axes, Sequence) else (range(-axes, 0), range(axes))
-    own, theirs = (normalize_axis_tuple(p, x.ndim) for p, x in zip(pairs, (a, b), strict=True))
-    if len(own) != len(theirs):
-        raise ValueError(f"tensordot needs as many axes of each operand; got {own} and {theirs}")
+    ours, theirs = (normalize_axis_tuple(p, x.ndim) for p, x in zip(pairs, (a, b), strict=True))
+    if len(ours) != len(theirs):
+        raise ValueError(f"tensordot needs as many axes of each operand; got {ours} and {theirs}")
     left = tuple(f"a{d}" for d in range(a.ndim))
-    right = tuple(left[own[theirs.index(d)]] if d in theirs else f"b{d}" for d in range(b.ndim))
+    right = tuple(left[ours[theirs.index(d)]] if d in theirs else f"b{d}" for d in range(b.ndim))
     kept = tuple(x for x in left + right if (x in left) != (x in right))
     return labelled_product(a, b, left, right, kept)._as_scalar(False)  # unlike dot's, in NumPy
 
@@ -58,7 +58,7 @@ def vecdot(x1: Array, x2: Array, /, *, axis: int = -1) -> Array:
     a, b = as_array(x1).conj(), as_array(x2)
     batches = [_batch(x.ndim - 1) for x in (a, b)]
     places = [normalize_axis_index(axis, x.ndim) for x in (a, b)]
-    left, right = ((*own[:d], "k", *own[d:]) for own, d in zip(batches, places, strict=True))
+    left, right = ((*batch[:d], "k", *batch[d:]) for batch, d in zip(batches, places, strict=True))
     return labelled_product(a, b, left, right, max(batches, key=len))
 
 
@@ -114,11 +114,11 @@ def einsum(
         i, j = min(itertools.combinations(range(len(factors)), 2), key=cost)
         factors[i] = _contracted(factors[i], factors[j], needed(i, j), dtype)
         del factors[j]
-    ((found, labels),) = factors
-    found = found.astype(dtype, copy=False)
+    ((product, labels),) = factors
+    product = product.astype(dtype, copy=False)
     if labels == output:
-        return found
-    return permute_dims(found, [labels.index(label) for label in output])
+        return product
+    return permute_dims(product, [labels.index(label) for label in output])
 
 
 @operation
@@ -151,8 +151,8 @@ def kron(a: Any, b: Any, /) -> Array:
     a, b = as_array(a), as_array(b)
     ndim = max(a.ndim, b.ndim)
     a, b = with_ndim(a, ndim), with_ndim(b, ndim)
-    found = a[(slice(None), None) * ndim] * b[(None, slice(None)) * ndim]
-    return found.reshape([m * n for m, n in zip(a.shape, b.shape, strict=True)])
+    products = a[(slice(None), None) * ndim] * b[(None, slice(None)) * ndim]
+    return products.reshape([m * n for m, n in zip(a.shape, b.shape, strict=True)])
 
 
 @operation

@@ -48,8 +48,8 @@ def _quantile(reference: Callable[..., Any], whole: int) -> Callable[..., Array]
         if weights is not None:
             return _weighted(numpys, as_array(x), q, as_array(weights), axis, keepdims)
         shares = np.asarray(q) if whole == 1 else np.true_divide(q, whole)
-        own = "lower" if method == "linear" and shares.dtype.kind != "f" else method
-        return _reduce(numpys, as_array(x), shares, own, axis, keepdims)
+        how = "lower" if method == "linear" and shares.dtype.kind != "f" else method
+        return _reduce(numpys, as_array(x), shares, how, axis, keepdims)
 
     order = memory_order.line_by_line if reference in _SKIPPING_NAN else None
     return operation(named(function, reference.__name__), chunks=_chunks, order=order)
@@ -66,7 +66,7 @@ def _weighted(
     axes = axes_of(x, axis)
     dtype = numpys(np.ones(1, x.dtype), weights=np.ones(1, weights.dtype)).dtype
     cores = ",".join(f"n{d}" for d in axes)
-    found = apply_gufunc(
+    result = apply_gufunc(
         partial(of_weighted_lines, numpys.func, np.ravel(q), len(axes)),
         f"({cores}),({cores})->(q)",
         *(x, aligned_weights(weights, x, axis)),
@@ -74,8 +74,8 @@ def _weighted(
         output_dtypes=dtype,
         output_sizes={"q": np.size(q)},
     )
-    kept = [1 if d in axes else n for d, n in enumerate(x.shape)] if keepdims else found.shape[1:]
-    return Array(operations.reshape(found._get(), (*np.shape(q), *kept)))
+    kept = [1 if d in axes else n for d, n in enumerate(x.shape)] if keepdims else result.shape[1:]
+    return Array(operations.reshape(result._get(), (*np.shape(q), *kept)))
 
 
 def _reduce(
@@ -86,19 +86,19 @@ def _reduce(
     rest = [d for d in range(x.ndim) if d not in axes]
     shape = (*q.shape, *(x.shape[d] for d in rest))
     if not (length := math.prod(x.shape[d] for d in axes)):
-        found = full(shape, np.nan, dtype if dtype.kind in "fc" else float)._get()
+        result = full(shape, np.nan, dtype if dtype.kind in "fc" else float)._get()
     else:
         skip_nan = numpys.func in _SKIPPING_NAN
         holds_places = q.dtype.kind == "f" and length <= float(np.finfo(q.dtype).max)
         precision = q.dtype if holds_places else np.dtype(float)
         wanted = Quantiles(tuple(q.ravel().tolist()), precision, method, skip_nan, axes, dtype)
-        (found,) = operations.apply(quantiles, [value], wanted)
-        found = operations.reshape(found, shape) if q.ndim > 1 else found
-        found = found if q.ndim else rearranged(found, tuple(range(1, len(found.shape))))
+        (result,) = operations.apply(quantiles, [value], wanted)
+        result = operations.reshape(result, shape) if q.ndim > 1 else result
+        result = result if q.ndim else rearranged(result, tuple(range(1, len(result.shape))))
     if keepdims:
         kept = (q.ndim + rest.index(d) if d in rest else None for d in range(x.ndim))
-        found = rearranged(found, (*range(q.ndim), *kept))
-    return Array(found)
+        result = rearranged(result, (*range(q.ndim), *kept))
+    return Array(result)
 
 
 median, nanmedian = _median(np.median), _median(np.nanmedian)

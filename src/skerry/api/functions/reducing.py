@@ -74,8 +74,8 @@ def over_windows(
     if not rolled or axes != rolled.axes or x.dtype.kind == "c" or dtype.kind != "f":
         return None
     params = kernel(rolled.windows, *options), widened(dtype)
-    (found,) = operations.apply(window_reduction, [_source(x, rolled)], *params)
-    return Array(operations.cast(_finished("sum", found, rolled, axes, keepdims), dtype))
+    (moments,) = operations.apply(window_reduction, [_source(x, rolled)], *params)
+    return Array(operations.cast(_finished("sum", moments, rolled, axes, keepdims), dtype))
 
 
 def reduced_once(x: Any) -> Array:
@@ -174,7 +174,7 @@ def _finished(
 ) -> Value:
     """`x` has had its windows reduced, which were some of `axes`."""
     (x,) = operations.apply(views.arrangement, [x], rolled.after, rolled.kept)
-    if rest := [d - sum(own < d for own in rolled.axes) for d in axes if d not in rolled.axes]:
+    if rest := [d - sum(gone < d for gone in rolled.axes) for d in axes if d not in rolled.axes]:
         x = reduce(monoid, Array(x), rest, keepdims, x.dtype)._get()
     return expand_dims(Array(x), rolled.axes)._get() if keepdims else x
 

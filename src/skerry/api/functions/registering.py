@@ -75,16 +75,16 @@ def register_rule(
             guarded = Guarded(
                 Captured.of(function, name), dtypes, "safe" if is_strict else "stated"
             )
-            found = operations.apply(blockwise.labelled, values, *params, arguments=(guarded,))
+            made = operations.apply(blockwise.labelled, values, *params, arguments=(guarded,))
             results = [
                 chunks.set_labels(Array(x), chunks.labelled(x.shape, arrays, inputs, output))
-                for x, output in zip(found, outputs, strict=True)
+                for x, output in zip(made, outputs, strict=True)
             ]
             return results[0] if len(results) == 1 else tuple(results)
 
-        found = functools.wraps(kernel)(operation(call))
-        vars(found)["kernel"] = kernel
-        return found
+        made = functools.wraps(kernel)(operation(call))
+        vars(made)["kernel"] = kernel
+        return made
 
     return register
 
@@ -148,7 +148,7 @@ def _bound(
 
     spare = sum(isinstance(label, int) for label in lengths)
     outputs = [_spelled(term, spare) for term in signature.outputs]
-    made = [tuple(lengths[label] for label in own) for own in outputs]
+    made = [tuple(lengths[label] for label in names) for names in outputs]
     return tuple(map(split, named, shapes)), tuple(map(split, outputs, made)), made
 
 
@@ -164,9 +164,9 @@ def _dtypes(
     if asked is None or (callable(asked) and not isinstance(asked, type)):
         asked = (asked or np.result_type)(*given)
     listed = asked if isinstance(asked, (list, tuple)) else [asked] * count
-    found = tuple(operations.checked_dtype(np.dtype(own)) for own in listed)
-    if len(found) != count:
-        raise ValueError(f"the rule has {count} results, and {len(found)} dtypes")
-    if monoid and (wrong := [own for own in found if own.kind not in MONOIDS[monoid].kinds]):
+    dtypes = tuple(operations.checked_dtype(np.dtype(x)) for x in listed)
+    if len(dtypes) != count:
+        raise ValueError(f"the rule has {count} results, and {len(dtypes)} dtypes")
+    if monoid and (wrong := [x for x in dtypes if x.kind not in MONOIDS[monoid].kinds]):
         raise TypeError(f"results of {wrong[0]} cannot be combined by {monoid!r}; give a dtype=")
-    return found
+    return dtypes

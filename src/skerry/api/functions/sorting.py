@@ -55,10 +55,10 @@ argsort = variant("argsort", _sorted, True, chunks=chunks.like_first, order=memo
 def lexsort(keys: Any, /, axis: int = -1) -> Array:
     """One stable sort for each key, from the first, which counts least."""
     first, *others = keys
-    found = argsort(first, axis)
+    ranking = argsort(first, axis)
     for key in others:
-        found = take_along_axis(found, argsort(take_along_axis(key, found, axis), axis), axis)
-    return found
+        ranking = take_along_axis(ranking, argsort(take_along_axis(key, ranking, axis), axis), axis)
+    return ranking
 
 
 def partition(x: Array, /, kth: Any, axis: int | None = -1) -> Array:
@@ -112,8 +112,8 @@ def isin(
         # These may have no common integer type, and a float would round them.
         limits = np.iinfo(values.dtype)
         table = table[(table >= limits.min) & (table <= limits.max)].astype(values.dtype)
-    found = _look_up(Member(), table, values, np.dtype(bool))
-    return (~found if invert else found)._as_scalar(False)
+    is_member = _look_up(Member(), table, values, np.dtype(bool))
+    return (~is_member if invert else is_member)._as_scalar(False)
 
 
 @operation_with(chunks=chunks.like_first)
@@ -121,7 +121,7 @@ def interp(
     x: Any, /, xp: Any, fp: Any, left: Any = None, right: Any = None, period: float | None = None
 ) -> Array:
     values, knots, heights = Array(value_of(x)), _line(xp, "xp"), _line(fp, "fp")
-    samples = (np.zeros(min(own.size, 1), own.dtype) for own in (values, knots, heights))
+    samples = (np.zeros(min(array.size, 1), array.dtype) for array in (values, knots, heights))
     left, right = (end.item() if isinstance(end, Array) else end for end in (left, right))
     dtype = np.interp(*samples, left, right, period).dtype  # type: ignore[call-overload]
     if knots.size != heights.size:
@@ -258,10 +258,10 @@ def intersect1d(
 ) -> Array | Any:
     if return_indices:
         common, both = intersect1d(x1, x2), (unique(x, return_index=True) for x in (x1, x2))
-        return common, *(firsts[searchsorted(own, common)] for own, firsts in both)
+        return common, *(firsts[searchsorted(distinct, common)] for distinct, firsts in both)
     values, others = unique(x1), Array(value_of(x2))
-    found: Array = values[isin(values, others)]
-    return found.astype(np.result_type(values.dtype, others.dtype), copy=False)
+    shared = values[isin(values, others)]
+    return shared.astype(np.result_type(values.dtype, others.dtype), copy=False)
 
 
 @operation
@@ -306,9 +306,9 @@ def _turns(x: Array) -> list[tuple[Any, ...]]:
 def _flat_index(x: Array, turn: tuple[Any, ...], like: Array) -> Array:
     """Where each element of `x[turn]` is in the flattened `x`."""
     strides, start = [math.prod(x.shape[d + 1 :]) for d in range(x.ndim)], 0
-    if isinstance(own := turn[-1], slice):
-        start = own.start * strides[len(turn) - 1]
-        strides[len(turn) - 1] *= own.step
+    if isinstance(side := turn[-1], slice):
+        start = side.start * strides[len(turn) - 1]
+        strides[len(turn) - 1] *= side.step
     return generated_like(like, _INTP, creation.flat_index, tuple(strides)) + start
 
 

@@ -82,13 +82,13 @@ def _nan_extreme(
     if initial is not None or where is not True:
         return reduce(monoid, x, axis, keepdims, initial=initial, where=where)
     skipping = np.fmax if monoid == "max" else np.fmin
-    if (found := reducing.over_windows(x, axis, keepdims, x.dtype, Rolling, skipping)) is not None:
-        return found
+    if (rolled := reducing.over_windows(x, axis, keepdims, x.dtype, Rolling, skipping)) is not None:
+        return rolled
     fill = complex(fill, fill) if x.dtype.kind == "c" else fill
-    found = reduce(monoid, x, axis, keepdims, None, _filled(fill))
+    best = reduce(monoid, x, axis, keepdims, None, _filled(fill))
     if x.dtype.kind not in "fc":
-        return found
-    return _nan_where(reduce("all", x, axis, keepdims, None, isnan), found)
+        return best
+    return _nan_where(reduce("all", x, axis, keepdims, None, isnan), best)
 
 
 @operation_with(chunks=chunks.reduced)
@@ -120,9 +120,9 @@ def _average(
     if skips_nan and x.dtype.kind in "fc":
         final = _inexact(x, dtype)
         if (
-            found := reducing.over_windows(x, axis, keepdims, final, RollingMoment, True)
+            rolled := reducing.over_windows(x, axis, keepdims, final, RollingMoment, True)
         ) is not None:
-            return found
+            return rolled
         total, count = nansum(x, axis, widened(final), keepdims=keepdims), _count(x, axis, keepdims)
     else:
         final = np.dtype(dtype or (x.dtype if x.dtype.kind in "fc" else np.float64))
@@ -156,28 +156,30 @@ def _spread(
         raise TypeError(f"on a mesh, a variance is worked out in floats, and not in {dtype}")
     ddof = float(correction or ddof)  # an unsigned one would wrap round
     value = reduced_once(x)
-    own = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
+    inexact = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
     if mean is not None:
-        own = np.result_type(own, mean if np.isscalar(mean) else (mean := as_array(mean)).dtype)
-    final = np.finfo(own).dtype if dtype is None else np.dtype(dtype)
-    work = widened(np.result_type(own, final))
-    if own.kind == "c" and dtype is not None and final.kind != "c":
+        inexact = np.result_type(
+            inexact, mean if np.isscalar(mean) else (mean := as_array(mean)).dtype
+        )
+    final = np.finfo(inexact).dtype if dtype is None else np.dtype(dtype)
+    work = widened(np.result_type(inexact, final))
+    if inexact.kind == "c" and dtype is not None and final.kind != "c":
         work = np.finfo(work).dtype  # NumPy too warns, and measures from the real part's mean
     moment = RollingMoment, False, ddof
     plain = where is True and mean is None
     if (
         plain
-        and (found := reducing.over_windows(value, axis, keepdims, final, *moment)) is not None
+        and (variance := reducing.over_windows(value, axis, keepdims, final, *moment)) is not None
     ):
-        return sqrt(found) if is_root else found
+        return sqrt(variance) if is_root else variance
     if mean is None:
         mean = _mean(value, axis, work, keepdims=True, where=where)
     gap = value - mean
     total = sum(squared(gap), axis, np.finfo(work).dtype, keepdims=keepdims, where=where)
     freedom = _number_of(value, axis, keepdims, where) - ddof
     freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
-    found = (total / freedom).astype(final, copy=False)
-    return sqrt(found) if is_root else found
+    variance = (total / freedom).astype(final, copy=False)
+    return sqrt(variance) if is_root else variance
 
 
 var = variant("var", _spread, False, chunks=chunks.reduced)
@@ -205,15 +207,15 @@ def _nan_spread(
         raise ValueError("ddof and correction can't be provided simultaneously.")
     final = np.finfo(x.dtype).dtype if dtype is None else _inexact(x, dtype)
     moment = RollingMoment, True, correction or ddof
-    if (found := reducing.over_windows(x, axis, keepdims, final, *moment)) is not None:
-        return sqrt(found) if is_root else found
+    if (variance := reducing.over_windows(x, axis, keepdims, final, *moment)) is not None:
+        return sqrt(variance) if is_root else variance
     work, count = widened(np.result_type(final, x.dtype)), reduced_once(_count(x, axis, keepdims))
     mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
     gap = x - (mean if keepdims else expand_dims(mean, axes_of(x, axis)))
     total = elementwise.where(isnan(x), 0, squared(gap)).sum(axis, keepdims=keepdims)
     freedom = count - (correction or ddof)
-    found = _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
-    return sqrt(found) if is_root else found
+    variance = _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
+    return sqrt(variance) if is_root else variance
 
 
 nanvar = variant("nanvar", _nan_spread, False, chunks=chunks.reduced)
@@ -225,14 +227,14 @@ def _index(monoid: str, x: Array, /, axis: int | None = None, *, keepdims: bool 
     x = reduced_once(x)
     axis = reducing.lenient(x, axis)
     axes = axes_of(x, None if axis is None else (axis,))
-    found = x == reduce(monoid, x, axes, keepdims=True)
+    is_extreme = x == reduce(monoid, x, axes, keepdims=True)
     if x.dtype.kind in "fc":
-        found = found | isnan(x)
+        is_extreme = is_extreme | isnan(x)
     strides = tuple(
         math.prod(x.shape[e] for e in axes if e > d) if d in axes else 0 for d in range(x.ndim)
     )
-    index = by_rule(creation.index_among, [found], axes, arguments=(strides,))
-    return min(elementwise.where(found, index, x.size), axes, keepdims=keepdims)
+    index = by_rule(creation.index_among, [is_extreme], axes, arguments=(strides,))
+    return min(elementwise.where(is_extreme, index, x.size), axes, keepdims=keepdims)
 
 
 argmax = variant("argmax", _index, "max", chunks=chunks.reduced)
@@ -304,10 +306,10 @@ def _with_nans(x: Any, where: Any) -> Array:
 
     Of floats, those that `where` leaves out become NaN.
     """
-    found = reduced_once(x)
-    if where is True or found.dtype.kind not in "fc":
-        return found
-    return Array(reducing.masked(found._get(), where, np.nan))
+    terms = reduced_once(x)
+    if where is True or terms.dtype.kind not in "fc":
+        return terms
+    return Array(reducing.masked(terms._get(), where, np.nan))
 
 
 def _filled(fill: float) -> reducing.Term:
@@ -335,18 +337,18 @@ def scan(monoid: str, x: Value, axis: int | None, dtype: DType, include_initial:
     monoid, x, final = reducing.prepared(monoid, x, dtype)
     lines, first = Array(x), (slice(None),) * axis + (slice(1),)
     if not include_initial:
-        found = by_rule(scans.scan, [lines], monoid, axis, final)
+        totals = by_rule(scans.scan, [lines], monoid, axis, final)
         if monoid == "prod" and final.kind == "c":  # an empty shard's 1, times inf + 1j, has a NaN
-            found[first] = lines[first]
-        return found
+            totals[first] = lines[first]
+        return totals
     edge = lines[first] if x.shape[axis] else lines.sum(axis, keepdims=True)
     signed = monoid == "sum" and x.dtype.kind in "fc"  # 0.0 would take the sign from a -0.0
     start = MONOIDS[monoid].identity(x.dtype) if signed else MONOIDS[monoid].combine.identity
     lines = concat([full_like(edge, x.dtype.type(start), x.dtype), lines], axis=axis)
-    found = by_rule(scans.scan, [lines], monoid, axis, final)
+    totals = by_rule(scans.scan, [lines], monoid, axis, final)
     if signed:
-        found[first] = 0
-    return found
+        totals[first] = 0
+    return totals
 
 
 publish(globals(), but=["scan"])

@@ -102,10 +102,10 @@ class Counted(NamedTuple):
 
 def count(x: Value, dims: tuple[int, ...], counts: Value, total: int | None = None) -> Counted:
     """Prepare to select the rows of `x`. Unless the `total` is given, this waits for it."""
-    found = operations.apply(masks.counting, [x, counts], dims, total)
+    operands = operations.apply(masks.counting, [x, counts], dims, total)
     if total is None:
-        total = int(transfers.read_size(found.pop(), math.prod(counts.shape)).sum())
-    return Counted(found, total)
+        total = int(transfers.read_size(operands.pop(), math.prod(counts.shape)).sum())
+    return Counted(operands, total)
 
 
 def selected(x: Value, dims: tuple[int, ...], counted: Counted, place: int) -> Value:
@@ -181,21 +181,23 @@ class Key:
 
         A write must `wait` for the check. Raised at a later read, it would have cost the array.
         """
-        found: list[tuple[Index, int | None]] = []
+        indices: list[tuple[Index, int | None]] = []
         for x, axis in self.arrays:
-            found += [(index, None) for index in _indices_of(x)] if x.dtype == bool else [(x, axis)]
+            indices += (
+                [(index, None) for index in _indices_of(x)] if x.dtype == bool else [(x, axis)]
+            )
         try:
-            shape = np.broadcast_shapes(*(index.shape for index, _ in found))
+            shape = np.broadcast_shapes(*(index.shape for index, _ in indices))
         except ValueError:
             raise IndexError(
                 "shape mismatch: indexing arrays could not be broadcast together with shapes "
-                + " ".join(str(index.shape) for index, _ in found)
+                + " ".join(str(index.shape) for index, _ in indices)
             ) from None
         checked = [
             x if axis is None or not math.prod(shape) else in_bounds(x, axis, self._whole[axis])
-            for x, axis in found
+            for x, axis in indices
         ]
-        given = [x for x, (_, axis) in zip(checked, found) if axis is not None]
+        given = [x for x, (_, axis) in zip(checked, indices) if axis is not None]
         if wait and (unknown := [x for x in given if isinstance(x, Value)]):
             transfers.raise_errors_of(unknown)
         return checked, self.shape_with(shape)
@@ -236,10 +238,10 @@ def set_by_arrays(x: Array, items: Any, new: Any) -> None:
         operands, params = [part, *counted.operands, values], (key.dims, counted.total, key.place)
         key.write(x, operations.apply(masks.masked_assignment, operands, *params)[0])
     else:
-        found, shape = key.integers(wait=True)
+        indices, shape = key.integers(wait=True)
         values = fitted(new, x, shape)
-        for own, some in _in_turns(found, values, key.place):
-            part = _put(part, key, own, some)
+        for turn, some in _in_turns(indices, values, key.place):
+            part = _put(part, key, turn, some)
         key.write(x, part)
 
 
@@ -254,7 +256,7 @@ def ufunc_at(ufunc: np.ufunc, x: Array, items: Any, new: Any = None, *, wait: bo
     if ufunc not in _UNORDERED or new is None:
         raise TypeError(
             f"{ufunc.__name__}.at is not supported, as the order of its updates would matter; "
-            f"these are: {', '.join(sorted(own.__name__ for own in _UNORDERED))}"
+            f"these are: {', '.join(sorted(able.__name__ for able in _UNORDERED))}"
         )
     weak = isinstance(new, (int, float, complex))
     new = new if weak or isinstance(new, Array) else np.asarray(new)
@@ -264,16 +266,16 @@ def ufunc_at(ufunc: np.ufunc, x: Array, items: Any, new: Any = None, *, wait: bo
         x[items] = by_element(ufunc, x[items], as_array(new))
         return
     key = Key(items, x.shape)
-    found, shape = key.integers(wait)
+    indices, shape = key.integers(wait)
     part, values = key.selection.take(x._get()), fitted(new, x, shape, given)
-    key.write(x, _put(part, key, found, values, ufunc))
+    key.write(x, _put(part, key, indices, values, ufunc))
 
 
 def _indices_of(mask: Index) -> list[Index]:
     if isinstance(mask, np.ndarray):
         return list(np.atleast_1d(mask).nonzero())
-    found = positions(mask, flat=False)
-    return [select(np.s_[:, d], found.shape).take(found) for d in range(found.shape[1])]
+    table = positions(mask, flat=False)
+    return [select(np.s_[:, d], table.shape).take(table) for d in range(table.shape[1])]
 
 
 def in_bounds(index: Index, axis: int, size: int) -> Index:
@@ -293,12 +295,14 @@ def _put(x: Value, key: Key, indices: list[Index], values: Value, combine: Any =
     return transfers.apply_to_data(indexing.scatter, operands, key.dims, key.place, combine)
 
 
-def _in_turns(found: list[Index], values: Value, place: int) -> Iterator[tuple[list[Index], Value]]:
+def _in_turns(
+    indices: list[Index], values: Value, place: int
+) -> Iterator[tuple[list[Index], Value]]:
     """A large assignment, in order, in pieces if its indices or values must first be moved."""
-    shape = np.broadcast_shapes(*(index.shape for index in found))
-    specs, policy = transfers.specs_of(found), values.program.policy
+    shape = np.broadcast_shapes(*(index.shape for index in indices))
+    specs, policy = transfers.specs_of(indices), values.program.policy
     if indexing.scatters_at_once(specs, values.spec, policy, place):
-        yield found, values
+        yield indices, values
         return
 
     def cut(x: Any, axis: int, side: slice) -> Any:
@@ -310,7 +314,7 @@ def _in_turns(found: list[Index], values: Value, place: int) -> Iterator[tuple[l
     step = -(-shape[0] // _TURNS)
     for start in range(0, shape[0], step):
         side = slice(start, start + step)
-        yield [cut(x, len(x.shape) - len(shape), side) for x in found], cut(values, place, side)
+        yield [cut(x, len(x.shape) - len(shape), side) for x in indices], cut(values, place, side)
 
 
 def _take(x: Value, dims: tuple[int, ...], chosen: list[Index], place: int) -> Value:
@@ -333,12 +337,12 @@ def _take(x: Value, dims: tuple[int, ...], chosen: list[Index], place: int) -> V
 def _as_index(item: Any) -> Any:
     if not isinstance(item, _ARRAYS):
         return item
-    found = item._get() if isinstance(item, Array) else np.asarray(item)
-    if isinstance(item, (list, tuple, range)) and not math.prod(found.shape):
+    index = item._get() if isinstance(item, Array) else np.asarray(item)
+    if isinstance(item, (list, tuple, range)) and not math.prod(index.shape):
         return np.asarray(item, np.intp)
-    if found.dtype.kind not in "biu":
-        raise IndexError(f"arrays used as indices must be integers or booleans, not {found.dtype}")
-    return found
+    if index.dtype.kind not in "biu":
+        raise IndexError(f"arrays used as indices must be integers or booleans, not {index.dtype}")
+    return index
 
 
 def _dimensions(item: Any) -> int:
@@ -373,15 +377,15 @@ def nonzero(x: Array, /) -> tuple[Array, ...]:
 
 @operation
 def flatnonzero(x: Array, /) -> Array:
-    found = positions(_truth(x), flat=True)
-    return Array(operations.reshape(found, found.shape[:1]))
+    column = positions(_truth(x), flat=True)
+    return Array(operations.reshape(column, column.shape[:1]))
 
 
 @operation_with(order=memory_order.other_order)
 def argwhere(x: Array, /) -> Array:
     mask = _truth(x)
-    found = positions(mask, flat=False)
-    return Array(select(np.s_[:, : len(mask.shape)], found.shape).take(found))
+    table = positions(mask, flat=False)
+    return Array(select(np.s_[:, : len(mask.shape)], table.shape).take(table))
 
 
 def _truth(x: Array) -> Value:

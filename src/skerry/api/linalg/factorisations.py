@@ -94,10 +94,10 @@ def qr(x: Array, /, mode: str = "reduced") -> Any:
     x, (m, n) = as_array(x), sides(x)
     k = m if mode == "complete" else min(m, n)
     if is_long(x) and k <= n:
-        found = _one_by_one(lambda matrix: _long_qr(matrix, mode != "r" or m < n), inexact(x))
+        factors = _one_by_one(lambda matrix: _long_qr(matrix, mode != "r" or m < n), inexact(x))
     else:
-        found = each(np.linalg.qr, [x], [(k, n)] if mode == "r" else [(m, k), (k, n)], mode=mode)
-    return found[-1] if mode == "r" else QRResult(*found)
+        factors = each(np.linalg.qr, [x], [(k, n)] if mode == "r" else [(m, k), (k, n)], mode=mode)
+    return factors[-1] if mode == "r" else QRResult(*factors)
 
 
 @overload
@@ -143,7 +143,7 @@ class TallQR:
 def _one_by_one(function: Callable[[Array], Sequence[Array]], x: Array) -> Sequence[Array]:
     if x.ndim == 2:
         return function(x)
-    return [stack(own) for own in zip(*(_one_by_one(function, matrix) for matrix in x))]
+    return [stack(factors) for factors in zip(*(_one_by_one(function, matrix) for matrix in x))]
 
 
 def _long_qr(x: Array, with_q: bool) -> list[Array]:

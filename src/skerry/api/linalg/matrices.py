@@ -65,7 +65,7 @@ def each(
     sample = kernel(*(np.ones((1, 1), x.dtype) for x in values))
     samples = sample if isinstance(sample, tuple) else (sample,)
     dtypes = (x.dtype if dtype is None else dtype for x in samples)
-    results = tuple(ShapeDtype(*own) for own in zip(shapes, dtypes, strict=True))
+    results = tuple(ShapeDtype(*pair) for pair in zip(shapes, dtypes, strict=True))
     params = function.__name__, kernel, (2,) * len(values), results
     try:
         return [Array(x) for x in operations.apply(blockwise.batched, values, *params)]

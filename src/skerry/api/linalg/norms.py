@@ -54,10 +54,10 @@ def norm(x: Array, /, ord: Any = None, axis: Axis = None, keepdims: bool = False
         terms = abs(matrices).sum(-2 if abs(ord) == 1 else -1)
     else:
         raise ValueError("Invalid norm order for matrices.")
-    found = (
+    norms = (
         terms.sum(-1) if ord == "nuc" else terms.max(-1, initial=0) if ord > 0 else terms.min(-1)
     )
-    return expand_dims(found, axes) if keepdims else found
+    return expand_dims(norms, axes) if keepdims else norms
 
 
 @operation
@@ -71,8 +71,8 @@ def cond(x: Array, /, p: Any = None) -> Array:
 
 
 def _floating(x: Any) -> Array:
-    found = as_array(x)
-    return found if found.dtype.kind in "fc" else found.astype(float)
+    array = as_array(x)
+    return array if array.dtype.kind in "fc" else array.astype(float)
 
 
 publish(globals())

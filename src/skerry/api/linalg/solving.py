@@ -33,8 +33,8 @@ def solve(x1: Array, x2: Array, /) -> Array:
         raise ValueError(f"solve: a matrix of side {n} does not match shape {b.shape}")
     if np.ndim(x1) == 2 and columns.shape[-1] > n and b.nbytes > b._program.policy.large // 64:
         return _each_column(x1, columns)
-    (found,) = each(np.linalg.solve, [x1, columns], [columns.shape[-2:]])
-    return found[..., 0] if b.ndim == 1 else found
+    (solution,) = each(np.linalg.solve, [x1, columns], [columns.shape[-2:]])
+    return solution[..., 0] if b.ndim == 1 else solution
 
 
 @operation_with(order=memory_order.c_unless_batched)
@@ -46,7 +46,9 @@ def pinv(x: Array, /, rcond: Any = None, *, rtol: Any = _NUMPYS_RTOL) -> Array:
         raise ValueError("`rtol` and `rcond` can't be both set.")
     if not x.size:
         return zeros((*x.shape[:-2], n, m), x.dtype)
-    rtol = next(own for own in (rcond, rtol, max(m, n) * np.finfo(x.dtype).eps) if own is not None)
+    rtol = next(
+        given for given in (rcond, rtol, max(m, n) * np.finfo(x.dtype).eps) if given is not None
+    )
     if x.ndim == 2 and is_long(x) and not np.ndim(rtol):
         return _long_pinv(x, rtol)
     u, s, vh = svd(x, full_matrices=False)
@@ -103,8 +105,8 @@ def _long_pinv(x: Array, rtol: Any) -> Array:
     """It takes the place of the reflections that make up Q."""
     tall = len(x) > x.shape[1]
     tree = TallQR(x if tall else x.T, with_q=True)
-    found = tree.q_times(adjoint(pinv(tree.r, rtol))).conj()
-    return Array(found.T._get()) if tall else found
+    inverse = tree.q_times(adjoint(pinv(tree.r, rtol))).conj()
+    return Array(inverse.T._get()) if tall else inverse
 
 
 def _significant(s: Array, rtol: Any) -> Array:

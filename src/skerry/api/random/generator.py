@@ -38,13 +38,13 @@ def _distribution(method: Callable[..., Array]) -> Callable[..., Array]:
         if out is not None and signature.bind(*args, **kwargs).arguments.get("size") is None:
             kwargs["size"] = out.shape
         whole = placements and [Replicate() if isinstance(x, Partial) else x for x in placements]
-        found = method(*args, placements=whole, **kwargs)
+        drawn = method(*args, placements=whole, **kwargs)
         if out is not None:
-            if (out.shape, out.dtype) != (found.shape, found.dtype):
-                raise ValueError(f"out must have shape {found.shape} and dtype {found.dtype}")
-            out[...] = found
+            if (out.shape, out.dtype) != (drawn.shape, drawn.dtype):
+                raise ValueError(f"out must have shape {drawn.shape} and dtype {drawn.dtype}")
+            out[...] = drawn
             return out
-        return found if placements is None else asarray(found, placements=placements)
+        return drawn if placements is None else asarray(drawn, placements=placements)
 
     return operation(placed)
 
@@ -101,8 +101,8 @@ class Generator:
     def standard_gamma(
         self, shape: Any, size: Size = None, dtype: DTypeLike = np.float64, **place: Any
     ) -> Array:
-        found = self._draw(sampling.gamma, size, place, _at_least(0, shape))
-        return found.astype(_real(dtype), copy=False)
+        deviates = self._draw(sampling.gamma, size, place, _at_least(0, shape))
+        return deviates.astype(_real(dtype), copy=False)
 
     def gamma(self, shape: Any, scale: Any = 1.0, size: Size = None, **place: Any) -> Array:
         return self.standard_gamma(shape, _shape(size, shape, scale), **place) * _at_least(0, scale)
@@ -200,8 +200,8 @@ class Generator:
         return self._draw(sampling.triangular, size, place, rise, fall, span) + left
 
     def vonmises(self, mu: Any, kappa: Any, size: Size = None, **place: Any) -> Array:
-        found = self._draw(sampling.von_mises, _shape(size, mu, kappa), place, _at_least(0, kappa))
-        return (found + _floats(mu) + np.pi) % (2 * np.pi) - np.pi
+        angles = self._draw(sampling.von_mises, _shape(size, mu, kappa), place, _at_least(0, kappa))
+        return (angles + _floats(mu) + np.pi) % (2 * np.pi) - np.pi
 
     def wald(self, mean: Any, scale: Any, size: Size = None, **place: Any) -> Array:
         return self._draw(sampling.wald, size, place, _positive(mean), _positive(scale))
@@ -287,21 +287,21 @@ class Generator:
             return (self._draw(sampling.up_to, size, place, most) + start).astype(dtype, copy=False)
         low, high = map(operator.index, (low, high))
         np.random.default_rng(0).integers(low, high, 1, dtype, endpoint)  # for its errors
-        found = self._draw(sampling.up_to, size, place, np.uint64(high - low - (not endpoint)))
-        return (found + np.uint64(low % 2**64)).astype(dtype, copy=False)
+        offsets = self._draw(sampling.up_to, size, place, np.uint64(high - low - (not endpoint)))
+        return (offsets + np.uint64(low % 2**64)).astype(dtype, copy=False)
 
     @operation
     def permuted(self, x: Any, *, axis: int | None = None, out: Array | None = None) -> Array:
         x = as_array(x)
         if axis is None:
-            found = self.permutation(x.reshape(-1)).reshape(x.shape, copy=True)
+            shuffled = self.permutation(x.reshape(-1)).reshape(x.shape, copy=True)
         else:
-            found = take_along_axis(x, argsort(self._bits(x.shape), axis), axis)
+            shuffled = take_along_axis(x, argsort(self._bits(x.shape), axis), axis)
         if out is None:
-            return found
+            return shuffled
         if out.shape != x.shape or not np.can_cast(x.dtype, out.dtype):
             raise ValueError("out must have the same shape as x, and a dtype that holds it")
-        out[...] = found
+        out[...] = shuffled
         return out
 
     @operation
