@@ -1,7 +1,7 @@
-"""The forms of argument that many of NumPy's functions share."""
+"""The forms of argument and result that many of NumPy's functions share."""
 
 import operator
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -22,3 +22,9 @@ def axes_in(ndim: int, axis: Axis, allow_duplicate: bool = False) -> tuple[int, 
     if axis is None:
         return tuple(range(ndim))
     return normalize_axis_tuple(axis, ndim, allow_duplicate=allow_duplicate)
+
+
+def one_or_all(arrays: Iterable[Any]) -> Any:
+    """NumPy's functions return a tuple only if they have several results."""
+    results = tuple(arrays)
+    return results[0] if len(results) == 1 else results

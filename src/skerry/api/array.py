@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import numpy as np
 from numpy.typing import DTypeLike
 
+from skerry.api import chunks as labels
 from skerry.api import copies, forms
 from skerry.api.calls import operands_of, operation, value_of
 from skerry.api.chunks import chunks_of
@@ -21,6 +22,7 @@ from skerry.api.handle import Handle
 from skerry.api.wrappers import PLAIN
 from skerry.driver import operations
 from skerry.driver.data import transfers
+from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh
 from skerry.errors import PlanError
 from skerry.layout import Placement
@@ -306,6 +308,13 @@ def by_rule(rule: Rule, operands: Sequence[Any], *params: Hashable, arguments: A
 def by_element(function: Any, *operands: Any) -> Array:
     """An elementwise function of arrays and scalars. Only inside an @operation."""
     return Array(operations.elementwise(function, operands_of(operands)))
+
+
+def with_chunks(value: Value, operands: Sequence[Any], inputs: Any, output: Any) -> Array:
+    """A result whose dimensions inherit the chunks of the operands' that have the same labels."""
+    if not labels.in_use:
+        return Array(value)
+    return labels.set_labels(Array(value), labels.labelled(value.shape, operands, inputs, output))
 
 
 def read_number(x: Any) -> Any:

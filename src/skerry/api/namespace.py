@@ -4,6 +4,8 @@
 # and some of those names clash.
 # mypy: disable-error-code="assignment, no-redef"
 
+import inspect as _inspect
+
 import numpy as _np
 
 from skerry.api import fft as fft
@@ -51,16 +53,9 @@ from skerry.layout import Shard as Shard
 __array_api_version__ = "2024.12"
 
 # Importing a section binds its name here too. Of those, only the namespaces are public.
-globals()["__all__"] = [  # not assigned by name, which would hide them all from type checkers
-    *(
-        name
-        for name, x in dict(globals()).items()
-        if name[0] != "_" and type(x) is not type(linalg)
-    ),
-    *("fft", "lib", "linalg", "random"),
-    "__array_namespace_info__",
-    "__array_api_version__",
-]
+_names = [name for name, x in globals().items() if name[0] != "_" and not _inspect.ismodule(x)]
+_names += ["fft", "lib", "linalg", "random", "__array_namespace_info__", "__array_api_version__"]
+globals()["__all__"] = _names  # not assigned by name, which would hide them all from type checkers
 
 protocols.stand_in_for(_np, globals())
 protocols.stand_in_for(_np.linalg, vars(linalg))

@@ -147,10 +147,8 @@ def describe(ours: dict[str, Any], theirs: Any, prefix: str) -> None:
         if name[0] == "_" or name in UNLIKE or not inspect.isfunction(function):
             continue
         written = inspect.cleandoc(function.__doc__ or "")
-        if (
-            "`numpy." not in written
-            and (namesake := getattr(theirs, name, function)) is not function
-        ):
+        namesake = getattr(theirs, name, function)
+        if "`numpy." not in written and namesake is not function:
             paragraphs = (" ".join(x.split()) for x in (namesake.__doc__ or "").split("\n\n"))
             first = next((x for x in paragraphs if x and f"{namesake.__name__}(" not in x), "")
             summary = first.partition(". ")[0].removesuffix(".")

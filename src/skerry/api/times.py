@@ -14,19 +14,19 @@ import numpy as np
 from skerry.api import blocks, files, wrappers
 from skerry.api.array import Array
 from skerry.api.functions import (
-    calculus,
     creation,
     elementwise,
-    making,
     manipulation,
-    padding,
-    sharing,
     sorting,
     statistics,
     subscripts,
     taking,
 )
 from skerry.api.functions.applying import apply_gufunc
+from skerry.api.functions.calculus import diff
+from skerry.api.functions.making import ascontiguousarray
+from skerry.api.functions.padding import pad
+from skerry.api.functions.sharing import base_of
 from skerry.api.lib.stride_tricks import sliding_window_view
 from skerry.api.placing import redistribute
 from skerry.api.time_array import as_numpys, held_as, ticks_of, time_dtype, with_dtype
@@ -175,9 +175,8 @@ def _each(
     (out,) = out if isinstance(out, tuple) else (out,)
     result = result if out is None else result.astype(out.dtype, casting="same_kind")
     if where is not True:
-        result = elementwise.where(
-            where, result, np.zeros((), result.dtype) if out is None else out
-        )
+        others = np.zeros((), result.dtype) if out is None else out
+        result = elementwise.where(where, result, others)
     if out is None:
         return result
     out[...] = result
@@ -248,14 +247,14 @@ def _differences(call: _Call) -> Any:
 _MOVING: Sequence[Function] = (
     *(manipulation.reshape, manipulation.ravel, manipulation.permute_dims, manipulation.flip),
     *(manipulation.expand_dims, manipulation.squeeze, manipulation.roll, manipulation.unstack),
-    *(manipulation.broadcast_to, subscripts.get_item, sliding_window_view, sharing.base_of),
-    *(taking.take, taking.take_along_axis, taking.repeat, taking.tile, making.ascontiguousarray),
+    *(manipulation.broadcast_to, subscripts.get_item, sliding_window_view, base_of),
+    *(taking.take, taking.take_along_axis, taking.repeat, taking.tile, ascontiguousarray),
     *(creation.copy, creation.in_order, blocks.rechunk, redistribute, files.persist),
 )
 _positions = functools.partial(_ordered, gives_times=False)
 _HANDLERS: dict[Function, Callable[[_Call], Any]] = {
     **dict.fromkeys(_MOVING, _moved),
-    padding.pad: _padded,
+    pad: _padded,
     **dict.fromkeys((manipulation.concat, manipulation.stack), _joined),
     subscripts.set_item: _assigned,
     **dict.fromkeys((creation.asarray, creation.astype), _cast),
@@ -272,6 +271,6 @@ _HANDLERS: dict[Function, Callable[[_Call], Any]] = {
     sorting.isin: _among,
     **dict.fromkeys((statistics.sum, statistics.cumsum), _summed),
     statistics.mean: _mean,
-    calculus.diff: _differences,
+    diff: _differences,
 }
 wrappers.TAKERS.append(_taker)

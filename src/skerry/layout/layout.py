@@ -71,9 +71,7 @@ class Layout(Interned):
                 f"{tuple(placements)} mixes kinds of Partial, whose order would change the "
                 f"answer; use one kind, and Replicate() or Shard(dim) on the other axes"
             )
-        dims = (
-            Dim.balanced(size, splitting, mesh) for size, splitting in zip(shape, axes, strict=True)
-        )
+        dims = (Dim.balanced(size, by, mesh) for size, by in zip(shape, axes, strict=True))
         return cls(mesh, dims, partial, next(iter(partial.values()), None))
 
     @cached_property

@@ -62,9 +62,8 @@ def _split(dim: Dim, sizes: Sequence[int]) -> list[Dim] | None:
             if size % last.size:
                 if any(cut % size for cut in last.cuts):
                     return None
-                left.append(
-                    Factor(last.size // size, last.axes, tuple(c // size for c in last.cuts))
-                )
+                cuts = tuple(cut // size for cut in last.cuts)
+                left.append(Factor(last.size // size, last.axes, cuts))
                 last = Factor(size, (), (0, size))
             factors.insert(0, last)
             size //= last.size

@@ -24,6 +24,8 @@ from skerry.worker import memory
 from skerry.worker.lazy import Local, read, stored, writable
 from skerry.worker.loops import trees
 
+Starts = tuple[int, ...]  # of each group, or none if they are not consecutive stretches
+
 _BLOCK = 4096  # terms that are taken one after another. Blocks are then combined pairwise
 _TERMS_PER_GROUP = 8  # a block has at least so many, so that its own result costs little
 _WIDE = 512  # from this many elements, a row is worth a call of its own
@@ -31,34 +33,26 @@ _WIDE = 512  # from this many elements, a row is worth a call of its own
 
 @rule
 def group_reduction(
-    operands: Operands,
-    policy: Policy,
-    monoid: str,
-    axis: int,
-    count: int,
-    dtype: np.dtype,
-    starts: tuple[int, ...] | None,
-    counted: bool = False,
+    operands: Operands, policy: Policy, kernel: "GroupReduce", dtype: np.dtype, starts: Starts
 ) -> Iterator[Offer]:
     """group-by and resample: where each group starts, or else into a partial.
 
-    The second operand spans dimensions from `axis` on, and numbers each element's group, or is
-    negative for none. `count` groups take those dimensions' place. If the driver knows that the
+    The second operand spans dimensions from the kernel's `axis` on, and numbers each element's
+    group, or is negative for none. `count` groups take those dimensions' place.
+    If the driver knows that the
     groups are consecutive stretches of one dimension, it gives each one's start.
     A `counted` sum skips NaN. Its result has one more dimension in front: the totals, and how many
     terms each has.
     """
-    x, codes = operands
-    ndim, spanned = len(x.shape), len(codes.shape)
-    kernel = GroupReduce(monoid, axis, spanned, count, counted)
+    shape, axis, spanned, counted = operands[0].shape, kernel.axis, kernel.spanned, kernel.counted
     if starts and (plan := _in_place(operands, policy, kernel, dtype, starts)):
         yield plan
-    labels = tuple(range(ndim))
+    labels = tuple(range(len(shape)))
     output = (*labels[:axis], None, *labels[axis + spanned :])
-    shape = (*[2] * counted, *(count if d is None else x.shape[d] for d in output))
+    shape = (*[2] * counted, *(kernel.count if d is None else shape[d] for d in output))
     inputs, outputs = (labels, labels[axis : axis + spanned]), ((*[None] * counted, *output),)
     results = (ShapeDtype(shape, dtype),)
-    yield Operation("group", inputs, outputs, results, kernel, monoid, reduced_at_once=True)
+    yield Operation("group", inputs, outputs, results, kernel, kernel.monoid, reduced_at_once=True)
 
 
 def runs_long(longest: int, count: int) -> bool:
@@ -67,11 +61,7 @@ def runs_long(longest: int, count: int) -> bool:
 
 
 def _in_place(
-    operands: Operands,
-    policy: Policy,
-    kernel: "GroupReduce",
-    dtype: np.dtype,
-    starts: tuple[int, ...],
+    operands: Operands, policy: Policy, kernel: "GroupReduce", dtype: np.dtype, starts: Starts
 ) -> Plan | None:
     """A group belongs to the part in which it starts. Each later part also reduces the rest of the
     group before its own, and sends that one row back. The operand itself never moves."""

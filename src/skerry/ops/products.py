@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from skerry.layout import MONOIDS
-from skerry.layout.tiles import TILE, Box, extent, tiles
+from skerry.layout.tiles import TILE, Box, box_of, tiles
 from skerry.ops import blas, thin_products
 from skerry.ops.filling import Filling
 from skerry.plan import Labels, Operands, Operation, Policy, rule
@@ -98,18 +98,17 @@ class Product(Kernel):
         if not earlier and 0 in shapes[3]:
             out[...] = 0
         lengths = [max(1, math.prod(shape)) for shape in shapes]
-        thick = (
-            len(rows) == len(columns) == len(inner) == 1
-            and min(lengths[1:]) >= _THICK
-            and blas.has_gemm(out.dtype)
-        )
+        are_matrices = len(rows) == len(columns) == len(inner) == 1
+        thick = are_matrices and min(lengths[1:]) >= _THICK and blas.has_gemm(out.dtype)
         limits = _block_sizes(*lengths, thick=thick)
         dense, tree = None if thick else out.dtype, trees.Tree(np.add)
+        left = _packer(self.left, (batch, rows, inner), self.turned[0])
+        right = _packer(self.right, (batch, inner, columns), self.turned[1])
         for boxes in itertools.product(*map(tiles, shapes, limits)):
             sides = dict(zip(itertools.chain(*groups), itertools.chain(*boxes), strict=True))
-            x = _matrices(a, self.left, sides, (batch, rows, inner), dense, self.turned[0])
-            y = _matrices(b, self.right, sides, (batch, inner, columns), dense, self.turned[1])
-            into = read(out, tuple(sides[label] for label in self.result))
+            x = left(read(a, box_of(sides, self.left, a)), dense)
+            y = right(read(b, box_of(sides, self.right, b)), dense)
+            into = read(out, box_of(sides, self.result, out))
             into = into.transpose([self.result.index(x) for x in batch + rows + columns])
             if thick:
                 add = bool(earlier) or any(side.start for side in boxes[3])
@@ -180,27 +179,22 @@ def _block_sizes(batch: int, *lengths: int, thick: bool) -> tuple[int, ...]:
     return max(1, 2 * TILE // area), *sizes
 
 
-def _matrices(
-    shard: Local,
-    labels: Labels,
-    sides: dict[Hashable, slice],
-    groups: tuple[list[Hashable], ...],
-    dense: np.dtype | None,
-    is_transposed: bool,
-) -> np.ndarray:
-    """One block as a stack of matrices, packed by rows or by columns if given a `dense` dtype."""
-    box: Box = tuple(sides.get(label, slice(0, 1)) for label in labels)
+def _packer(labels: Labels, groups: Sequence[list[Hashable]], is_transposed: bool) -> Any:
+    """What makes a block a stack of matrices, packed by rows or by columns if given a dtype."""
     batch, down, across = ([labels.index(label) for label in group] for group in groups)
-    lengths = extent(box)
     # A thin block's bits depend on how it is packed, so that must not go by the strides that this
     # schedule happens to give it.
     turned = (max(down, default=-1) > max(across, default=-1)) != is_transposed
     dims = (batch, across, down) if turned else (batch, down, across)
     order = [*itertools.chain(*dims), *(d for d, label in enumerate(labels) if label is None)]
-    shape = [math.prod([lengths[d] for d in group]) for group in dims]
-    block = read(shard, box).transpose(order).reshape(shape)
-    block = block if dense is None else np.ascontiguousarray(block, dense)
-    return block.mT if turned else block
+
+    def pack(block: np.ndarray, dense: np.dtype | None) -> np.ndarray:
+        shape = [math.prod([block.shape[d] for d in group]) for group in dims]
+        block = block.transpose(order).reshape(shape)
+        block = block if dense is None else np.ascontiguousarray(block, dense)
+        return block.mT if turned else block
+
+    return pack
 
 
 @dataclass(frozen=True)

@@ -206,9 +206,8 @@ class Pull:
                 for wave in waves:
                     wave.back(there.get(rows := wave.forward(batch.there), box), fetched)
                     sent += [rows] * frees
-                here.set(
-                    batch.here, box, fetched if batch.copies is None else fetched[batch.copies]
-                )
+                values = fetched if batch.copies is None else fetched[batch.copies]
+                here.set(batch.here, box, values)
             if frees:
                 memory.usage.adjust(out, len(batch.there) * (size := source[0].nbytes))
                 for row in np.concatenate(sent).tolist():

@@ -40,9 +40,8 @@ def line_scan(
     """A scan of whole lines, such as those of the shards' totals."""
     ((x, _),) = operands
     labels = (tuple(None if d == axis else d for d in range(len(x.shape))),)
-    return Operation(
-        f"scan {monoid}", labels, labels, (ShapeDtype(x.shape, dtype),), Scan(monoid, axis)
-    )
+    results = (ShapeDtype(x.shape, dtype),)
+    return Operation(f"scan {monoid}", labels, labels, results, Scan(monoid, axis))
 
 
 def _carried(source: Spec, policy: Policy, monoid: str, axis: int, dtype: np.dtype) -> Plan:

@@ -200,10 +200,7 @@ class Buckets:
         receives: list[Message] = []
         held = 0
         for distance in range(group.size):
-            taker, giver = (
-                (group.member + distance) % group.size,
-                (group.member - distance) % group.size,
-            )
+            taker, giver = ((group.member + way * distance) % group.size for way in (1, -1))
             sends.append((taker, read(going[taker])))
             receives.append((giver, coming[giver]))
             held += len(sends[-1][1])
@@ -228,15 +225,11 @@ def _send_values(buckets: Buckets, run: np.ndarray, out: np.ndarray) -> None:
 def _send_positions(
     buckets: Buckets, line: np.ndarray, marks: Sequence[np.ndarray], held: range, out: np.ndarray
 ) -> None:
-    order = _grouped(line, buckets.cuts, *marks)
+    order, first, step = _grouped(line, buckets.cuts, *marks), held.start, held.step
     for index, place in buckets.places():
         keys, positions = (np.empty(len(out[place]), x.dtype) for x in (line, out))
-        buckets.exchange(index, lambda stretch: line[order[stretch]], keys)
-        buckets.exchange(
-            index,
-            lambda stretch: order[stretch].astype(np.intp) * held.step + held.start,
-            positions,
-        )
+        buckets.exchange(index, lambda x: line[order[x]], keys)
+        buckets.exchange(index, lambda x: order[x].astype(np.intp) * step + first, positions)
         out[place] = positions.take(stable_order(keys))
         memory.usage.adjust(out, positions.nbytes)
         for stretch in buckets.going(index):
@@ -304,11 +297,8 @@ def select(group: Group, run: np.ndarray, targets: np.ndarray) -> tuple[np.ndarr
         pivot = group.all_reduce(offers, lambda a, b: np.where(b["draw"] < a["draw"], b, a))
 
         value, mine = pivot["value"].copy(), pivot["member"] == group.member
-        before = np.where(
-            pivot["member"] < group.member,
-            run.searchsorted(value),
-            run.searchsorted(value, "right"),
-        )
+        comes_later = pivot["member"] < group.member  # than the pivot, among its equals
+        before = np.where(comes_later, run.searchsorted(value), run.searchsorted(value, "right"))
         before[mine] = pivot["position"][mine]
         place = group.all_reduce(before, np.add)
         values[left], cuts[left] = value, before

@@ -95,11 +95,10 @@ class _ThinProduct(Kernel):
         pieces = list(tiles([sizes[x] for x in cut], self._tile([sizes[x] for x in inner])))
         if not (out.size and pieces):
             out[...], pieces = 0, []
+        arrays = (self.left, a), (self.right, b), (self.result, out)
         for piece in pieces:
             sides = dict(zip(cut, piece))
-            boxes = [
-                box_of(sides, *x) for x in ((self.left, a), (self.right, b), (self.result, out))
-            ]
+            boxes = [box_of(sides, *x) for x in arrays]
             reduced = [sides[x] for x in inner if self.reduces]
             bounds = [end for side in (*boxes[2], *reduced) for end in (side.start, side.stop)]
             fill(bounds, [read(a, boxes[0]), read(b, boxes[1])], inside(out, boxes[2]))

@@ -129,13 +129,12 @@ def _assigned(operands: Sequence[Spec], key: tuple[range, ...]) -> Remapping:
 def rolling(operands: Sequence[Spec], shifts: tuple[int, ...]) -> Remapping:
     """roll. The layout stays, so a short shift moves only the boundaries."""
     ((x, _),) = operands
-    maps = tuple(
-        DimMap([(range(n - shift, n), range(shift)), (range(n - shift), range(shift, n))])
-        if shift
-        else None
-        for n, shift in zip(x.shape, shifts, strict=True)
-    )
+    maps = tuple(_rolled(n, shift) if shift else None for n, shift in zip(x.shape, shifts))
     return Remapping((maps,), (x.made_plain([d for d, shift in enumerate(shifts) if shift]),))
+
+
+def _rolled(n: int, shift: int) -> DimMap:
+    return DimMap([(range(n - shift, n), range(shift)), (range(n - shift), range(shift, n))])
 
 
 @index_map

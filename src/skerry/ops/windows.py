@@ -218,9 +218,8 @@ class Overlapped(Filling):
         arrays, positions = operands[: -out.ndim], [stored(x) for x in operands[-out.ndim :]]
         for box, wider in _blocks(out.shape, tuple(map(sum, self.depths)), 8 * TILE):
             given, middle = [], []
-            for side, wide, (before, after), end, index in zip(
-                box, wider, self.depths, self.ends, positions, strict=True
-            ):
+            sides = zip(box, wider, self.depths, self.ends, positions, strict=True)
+            for side, wide, (before, after), end, index in sides:
                 first, last = int(index[side.start]), int(index[side.stop - 1])
                 front = max(0, before - first) if end else 0
                 back = max(0, last + 1 + after - end) if end else 0
@@ -290,15 +289,7 @@ def _with_neighbours(plan: Draft, slot: int, results: Layout) -> int:
     source = plan.specs[slot]
     reach = tuple(n - m for n, m in zip(source.shape, results.shape, strict=True))
     target = _with_halo(results, reach)
-    maps = tuple(
-        DimMap(
-            (range(start, start + b - a), range(a, b))
-            for start, (a, b) in zip(dim.cuts, itertools.pairwise(wide.cuts))
-        )
-        if extra and dim.parts > 1
-        else None
-        for dim, wide, extra in zip(results.dims, target.dims, reach, strict=True)
-    )
+    maps = tuple(map(_halo_map, results.dims, target.dims, reach))
     if not any(maps):
         return plan.align(slot, target)
     layout = resolved(source, plan.policy)
@@ -316,3 +307,11 @@ def _with_halo(results: Layout, reach: tuple[int, ...]) -> Layout:
         else dim
         for dim, extra in zip(results.dims, reach, strict=True)
     )
+
+
+def _halo_map(dim: Dim, wide: Dim, extra: int) -> DimMap | None:
+    """Each part of `wide` starts where that of `dim` does."""
+    if not extra or dim.parts == 1:
+        return None
+    places = map(range, wide.cuts, wide.cuts[1:])
+    return DimMap((range(start, start + len(x)), x) for start, x in zip(dim.cuts, places))

@@ -52,10 +52,8 @@ def _several_axes(name: str, last: Kind, default: _Ints = None) -> Callable[...,
             sizes[-1] = 2 * (x.shape[axes[-1]] - 1)
         if len(sizes) != len(axes):
             raise ValueError("Shape and axes have different lengths.")
-        steps = [
-            (last if k == len(axes) - 1 else rest, x.shape[axis] if n == -1 else n, axis)
-            for k, (n, axis) in enumerate(zip(sizes, axes, strict=True))
-        ]
+        sizes = [x.shape[axis] if n == -1 else n for n, axis in zip(sizes, axes, strict=True)]
+        steps = list(zip([*[rest] * (len(axes) - 1), last], sizes, axes))
         for kind, n, axis in steps if last.takes_half else steps[::-1]:
             x = _along(kind, x, n, axis, norm, axes)
         return x

@@ -16,16 +16,17 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from skerry.api import chunks
-from skerry.api.array import Array, as_array
+from skerry.api.arguments import one_or_all
+from skerry.api.array import Array, as_array, with_chunks
 from skerry.api.calls import operation, publish
 from skerry.api.functions.manipulation import expand_dims, moveaxis
 from skerry.api.time_array import held_as, ticks_of, time_dtype, with_dtype
 from skerry.api.wrappers import passing_on
 from skerry.driver import operations
 from skerry.ops import blockwise
+from skerry.ops.blockwise import Results
 from skerry.ops.captured import Captured, Casting, Guarded, Looped, as_results, name_of
-from skerry.plan.kernel import ShapeDtype
+from skerry.plan.kernel import Shape, ShapeDtype
 
 Function = Callable[..., Any]
 _CORES = r"\((?:\w+(?:,\w+)*,?)?\)"
@@ -33,7 +34,7 @@ _SIGNATURE = re.compile(rf"{_CORES}(?:,{_CORES})*->{_CORES}(?:,{_CORES})*")
 _LARGEST_TRIAL = 2**23  # elements
 # Given a checked function, the operands' ticks, how many core dimensions each has and what one call
 # gives, it makes the results' ticks.
-Runner = Callable[[Guarded, Sequence[Array], tuple[int, ...], tuple[ShapeDtype, ...]], list[Array]]
+Runner = Callable[[Guarded, Sequence[Array], tuple[int, ...], Results], list[Array]]
 
 
 @passing_on
@@ -54,46 +55,30 @@ def apply_gufunc(
 ) -> Array | Any:
     """`sk.apply_gufunc` for a function that is known to treat each place in the batch alone, so
     that the batch may be cut anywhere. A `runner` cuts it in another way."""
-    signature = "".join(signature.split())
-    inputs, outputs = _cores(signature, len(args))
-    places = _places(inputs, outputs, axes, axis, keepdims)
-    given = tuple(time_dtype(x) for x in args)
-    arrays = [
-        _moved(as_array(ticks_of(x)), dims, _last(len(dims))) for x, dims in zip(args, places)
-    ]
-    sizes = _sizes(arrays, inputs, output_sizes or {}, signature)
+    cores = _Cores(signature, len(args))
+    places, given = cores.places(axes, axis, keepdims), [time_dtype(x) for x in args]
+    arrays = [_to_end(as_array(ticks_of(x)), dims) for x, dims in zip(args, places)]
+    sizes, counts = cores.sizes(arrays, output_sizes or {}), tuple(map(len, cores.inputs))
     operands = tuple(time or x.dtype for time, x in zip(given, arrays))
-
-    captured = Captured.of(func)
+    captured, outputs = Captured.of(func), cores.outputs
     dtypes = output_dtypes if isinstance(output_dtypes, (list, tuple)) else [output_dtypes]
+    casting = "same values" if output_dtypes is None else casting
     if output_dtypes is None or not sizes.keys() >= set(itertools.chain(*outputs)):
-        shapes = [
-            (1,) * (x.ndim - len(c)) + x.shape[x.ndim - len(c) :] for x, c in zip(arrays, inputs)
-        ]
-        each = np.vectorize(func, signature=signature) if vectorize else func
+        shapes = [(1,) * (x.ndim - n) + x.shape[x.ndim - n :] for x, n in zip(arrays, counts)]
+        each = np.vectorize(func, signature=cores.text) if vectorize else func
         tried = trial(each, operands, shapes, len(outputs), "output_dtypes and output_sizes")
-        if output_dtypes is None:
-            dtypes, casting = [x.dtype for x in tried], "same values"
+        dtypes = [x.dtype for x in tried] if output_dtypes is None else dtypes
         for core, result in zip(outputs, tried, strict=True):
             sizes = dict(zip(core[::-1], result.shape[::-1])) | sizes
     if len(dtypes) != len(outputs):
-        raise ValueError(f"{signature} has {len(outputs)} results, and {len(dtypes)} dtypes")
-    dtypes = tuple(
-        time_dtype(asked) or operations.checked_dtype(np.dtype(asked)) for asked in dtypes
-    )
-    wanted = tuple(
-        ShapeDtype(tuple(map(sizes.__getitem__, core)), held_as(dtype))
-        for core, dtype in zip(outputs, dtypes)
-    )
+        raise ValueError(f"{cores.text} has {len(outputs)} results, and {len(dtypes)} dtypes")
+    dtypes = tuple(time_dtype(x) or operations.checked_dtype(np.dtype(x)) for x in dtypes)
+    shapes = [tuple(sizes[name] for name in core) for core in outputs]
+    wanted = tuple(map(ShapeDtype, shapes, map(held_as, dtypes)))
     run = runner or functools.partial(batched, looped=vectorize)
-    ticks = run(
-        Guarded(captured, dtypes, casting, operands), arrays, tuple(map(len, inputs)), wanted
-    )
-    results = []
-    for x, dims, dtype in zip(ticks, places[len(inputs) :], dtypes, strict=True):
-        x = expand_dims(x, _last(len(dims))) if keepdims else x
-        results.append(with_dtype(_moved(x, _last(len(dims)), dims), dtype))
-    return results[0] if len(results) == 1 else tuple(results)
+    ticks = run(Guarded(captured, dtypes, casting, operands), arrays, counts, wanted)
+    results = map(functools.partial(_from_end, keepdims=keepdims), ticks, places[len(args) :])
+    return one_or_all(map(with_dtype, results, dtypes))
 
 
 @passing_on
@@ -123,76 +108,70 @@ def batched(
     function: Guarded,
     arrays: Sequence[Array],
     cores: tuple[int, ...],
-    wanted: tuple[ShapeDtype, ...],
+    wanted: Results,
     looped: bool = False,
     separable: bool = False,
 ) -> list[Array]:
     """The function is an argument: plans and steps are remembered, and a closure may be large."""
     argument = Looped(function, cores, wanted) if looped else function
-    values, params = [x._get() for x in arrays], (function.function.name, None, cores, wanted)
-    results = operations.apply(
-        blockwise.batched, values, *params, looped or separable, arguments=(argument,)
-    )
+    params = function.function.name, None, cores, wanted, looped or separable
+    values = [x._get() for x in arrays]
+    results = operations.apply(blockwise.batched, values, *params, arguments=(argument,))
     inputs = [range(core - x.ndim, 0) for x, core in zip(arrays, cores)]
-    output = [*max(inputs, key=len)]
-    return [
-        chunks.set_labels(
-            Array(x),
-            chunks.labelled(x.shape, arrays, inputs, output + [None] * len(core_result.shape)),
-        )
-        for x, core_result in zip(results, wanted, strict=True)
-    ]
+    outputs = ([*max(inputs, key=len), *[None] * len(shape)] for shape, _ in wanted)
+    return [with_chunks(x, arrays, inputs, output) for x, output in zip(results, outputs)]
 
 
-def _moved(x: Array, source: tuple[int, ...], destination: tuple[int, ...]) -> Array:
-    return x if source == destination else moveaxis(x, source, destination)
+def _to_end(x: Array, dims: tuple[int, ...]) -> Array:
+    return x if dims == _last(len(dims)) else moveaxis(x, dims, _last(len(dims)))
 
 
-def _sizes(
-    arrays: Sequence[Array], inputs: list[list[str]], stated: Mapping[str, int], signature: str
-) -> dict[str, int]:
-    """The length of each core dimension that the operands have, or that the caller stated."""
-    sizes = dict(stated)
-    for x, core in zip(arrays, inputs, strict=True):
-        if x.ndim < len(core):
-            raise ValueError(
-                f"an operand of shape {x.shape} has too few dimensions for {signature}"
+def _from_end(x: Array, dims: tuple[int, ...], keepdims: bool) -> Array:
+    x = expand_dims(x, _last(len(dims))) if keepdims else x
+    return x if dims == _last(len(dims)) else moveaxis(x, _last(len(dims)), dims)
+
+
+class _Cores:
+    """A signature: the names of the operands' whole dimensions, and of the results'."""
+
+    def __init__(self, signature: str, operands: int) -> None:
+        self.text = text = "".join(signature.split())
+        if not _SIGNATURE.fullmatch(text):
+            raise ValueError(f"{text!r} is not a signature such as '(n),(n)->()'")
+        sides = (re.findall(_CORES, side) for side in text.split("->"))
+        self.inputs, self.outputs = ([re.findall(r"\w+", core) for core in side] for side in sides)
+        if len(self.inputs) != operands:
+            raise TypeError(f"{text} takes {len(self.inputs)} operands, and got {operands}")
+
+    def sizes(self, arrays: Sequence[Array], stated: Mapping[str, int]) -> dict[str, int]:
+        """The length of each core dimension that the operands have, or that the caller stated."""
+        sizes = dict(stated)
+        for x, core in zip(arrays, self.inputs, strict=True):
+            if x.ndim < len(core):
+                raise ValueError(
+                    f"an operand of shape {x.shape} has too few dimensions for {self.text}"
+                )
+            for name, size in zip(core[::-1], x.shape[::-1]):
+                if sizes.setdefault(name, int(name) if name.isdigit() else size) != size:
+                    raise ValueError(f"dimension {name!r} has lengths {sizes[name]} and {size}")
+        return sizes
+
+    def places(self, axes: Any, axis: int | None, keepdims: bool) -> list[tuple[int, ...]]:
+        """Where each operand and result has its whole dimensions."""
+        inputs, outputs = self.inputs, self.outputs
+        if keepdims and any(outputs):
+            raise TypeError(
+                "keepdims needs a signature whose results have no dimensions of their own"
             )
-        for name, size in zip(core[::-1], x.shape[::-1]):
-            if sizes.setdefault(name, int(name) if name.isdigit() else size) != size:
-                raise ValueError(f"dimension {name!r} has lengths {sizes[name]} and {size}")
-    return sizes
-
-
-def _cores(signature: str, operands: int) -> list[list[list[str]]]:
-    """The names of the operands' whole dimensions, and of the results'."""
-    if not _SIGNATURE.fullmatch(signature):
-        raise ValueError(f"{signature!r} is not a signature such as '(n),(n)->()'")
-    sides = [re.findall(_CORES, side) for side in signature.split("->")]
-    if len(sides[0]) != operands:
-        raise TypeError(f"{signature} takes {len(sides[0])} operands, and got {operands}")
-    return [[re.findall(r"\w+", core) for core in side] for side in sides]
-
-
-def _places(
-    inputs: list[list[str]],
-    outputs: list[list[str]],
-    axes: Sequence[Any] | None,
-    axis: int | None,
-    keepdims: bool,
-) -> list[tuple[int, ...]]:
-    """Where each operand and result has its whole dimensions."""
-    if keepdims and any(outputs):
-        raise TypeError("keepdims needs a signature whose results have no dimensions of their own")
-    if axis is not None and (axes is not None or max(map(len, inputs + outputs)) > 1):
-        raise TypeError("axis needs a signature with one dimension, and cannot go with axes")
-    counts = [*map(len, inputs), *(len(inputs[0] if keepdims else core) for core in outputs)]
-    places = [_last(count) if axis is None else (axis,) * count for count in counts]
-    given = [tuple(np.atleast_1d(entry).astype(int).tolist()) for entry in axes or ()]
-    places[: len(given)] = given
-    if list(map(len, places)) != counts:
-        raise ValueError(f"axes={axes} does not match the signature")
-    return places
+        if axis is not None and (axes is not None or max(map(len, inputs + outputs)) > 1):
+            raise TypeError("axis needs a signature with one dimension, and cannot go with axes")
+        counts = [*map(len, inputs), *(len(inputs[0] if keepdims else core) for core in outputs)]
+        places = [_last(count) if axis is None else (axis,) * count for count in counts]
+        given = [tuple(np.atleast_1d(entry).astype(int).tolist()) for entry in axes or ()]
+        places[: len(given)] = given
+        if list(map(len, places)) != counts:
+            raise ValueError(f"axes={axes} does not match the signature")
+        return places
 
 
 def _last(count: int) -> tuple[int, ...]:
@@ -200,20 +179,14 @@ def _last(count: int) -> tuple[int, ...]:
 
 
 def trial(
-    function: Function,
-    dtypes: Sequence[np.dtype],
-    shapes: Sequence[tuple[int, ...]],
-    count: int,
-    remedy: str,
+    function: Function, dtypes: Sequence[np.dtype], shapes: Sequence[Shape], count: int, remedy: str
 ) -> tuple[np.ndarray, ...]:
     """The function's results for made-up operands. They only suggest dtypes and sizes, which each
     real result must then confirm."""
     name, rng = name_of(function), np.random.default_rng(0)
     if max(map(math.prod, shapes)) > _LARGEST_TRIAL:
         raise ValueError(f"{name} is too large to try out here; give it {remedy}")
-    samples = [
-        np.asarray(1 + rng.random(shape)).astype(dtype) for dtype, shape in zip(dtypes, shapes)
-    ]
+    samples = [np.asarray(1 + rng.random(x)).astype(dtype) for x, dtype in zip(shapes, dtypes)]
     try:
         with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
             return as_results(function(*samples), count)

@@ -8,19 +8,12 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks
-from skerry.api.arguments import Axis, axes_in
+from skerry.api.arguments import Axis, axes_in, one_or_all
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.creation import index_along
 from skerry.api.functions.elementwise import isfinite, unless, where
-from skerry.api.functions.manipulation import (
-    atleast_1d,
-    broadcast_to,
-    concat,
-    one_or_all,
-    roll,
-    stretch,
-)
+from skerry.api.functions.manipulation import atleast_1d, broadcast_to, concat, roll, stretch
 from skerry.api.functions.padding import pad
 from skerry.api.lib.stride_tricks import sliding_window_view
 from skerry.driver import operations
@@ -155,10 +148,8 @@ def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
         if edge_order == 1:
             edge = (near[1] - near[0] if inward > 0 else near[0] - near[1]) / h[0]
         else:
-            one_sided = (
-                _one_sided(*h) if np.ndim(steps) else (-1.5 / steps, 2.0 / steps, -0.5 / steps)
-            )
-            edge = _weighted([inward * w for w in one_sided][::inward], near[::inward])
+            sided = _one_sided(*h) if np.ndim(steps) else (-1.5 / steps, 2.0 / steps, -0.5 / steps)
+            edge = _weighted([inward * w for w in sided][::inward], near[::inward])
         slopes = where(index == end, edge, slopes)
     return slopes.astype(dtype, copy=False)
 

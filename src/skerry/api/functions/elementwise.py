@@ -219,25 +219,19 @@ def reinterpreted(x: Array, dtype: Any) -> Array:
         raise TypeError(
             f"on a mesh, a view of {old} needs a native dtype of the same size; got {new}"
         )
-    view = View(
-        ("view", new),
-        lambda whole: operations.elementwise(Bound(local.view, constants=(new,)), [whole]),
-        lambda _, part: operations.elementwise(Bound(local.view, constants=(old,)), [part]),
-        lambda array: array,
-    )
+    take, back = (_on_values(Bound(local.view, constants=(dtype,))) for dtype in (new, old))
+    view = View(("view", new), take, lambda _, part: back(part), lambda array: array)
     # Our booleans are 0 or 1, so a write to some would lose the other bits of all the rest.
     return x._view(view._replace(put=None) if new.kind == "b" else view)
 
 
 def _part(name: str) -> View:
-    return View(
-        name,
-        lambda whole: operations.elementwise(getattr(np, name), [whole]),
-        lambda whole, part: operations.elementwise(
-            Bound(local.with_part, (), (name,)), [whole, part]
-        ),
-        lambda array: as_strided(array, strides=[2 * stride for stride in array.strides]),
-    )
+    take, put = map(_on_values, (getattr(np, name), Bound(local.with_part, constants=(name,))))
+    return View(name, take, put, lambda a: as_strided(a, strides=[2 * step for step in a.strides]))
+
+
+def _on_values(function: Any) -> Callable[..., Value]:
+    return lambda *values: operations.elementwise(function, values)
 
 
 def power_operator(x1: Any, x2: Any) -> Any:

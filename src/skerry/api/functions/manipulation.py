@@ -3,7 +3,7 @@
 import itertools
 import math
 import operator
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from typing import Any
 
@@ -11,7 +11,7 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api import chunks, memory_order
-from skerry.api.arguments import DType, axes_in, integers
+from skerry.api.arguments import DType, axes_in, integers, one_or_all
 from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import is_weak, operation, operation_with, publish, value_of
 from skerry.api.handle import View
@@ -154,9 +154,8 @@ def broadcast_to(x: Array, /, shape: Axes) -> Array:
 
     x = as_array(x)
     repeats = x.shape != new  # NumPy lays a copy of it out with the repeated dimensions last
-    return x._view(
-        View(("broadcast", new), take, None, lambda a: np.broadcast_to(a, new), permutes=repeats)
-    )
+    view = View(("broadcast", new), take, None, lambda a: np.broadcast_to(a, new), permutes=repeats)
+    return x._view(view)
 
 
 @operation
@@ -437,16 +436,10 @@ def apply_over_axes(func: Callable[[Array, int], Array], a: Array, /, axes: Any)
     return a
 
 
-def one_or_all(arrays: Iterable[Array]) -> Any:
-    """NumPy's functions return a tuple only if they have several results."""
-    results = tuple(arrays)
-    return results[0] if len(results) == 1 else results
-
-
 def _needing(least: int, x: Array) -> Array:
     if ndim(x) < least:
         raise ValueError(f"this needs an array of {least} or more dimensions; got shape {shape(x)}")
     return x
 
 
-publish(globals(), but=["one_or_all", "perhaps_copied", "standing", "stretch", "with_ndim"])
+publish(globals(), but=["perhaps_copied", "standing", "stretch", "with_ndim"])

@@ -31,9 +31,8 @@ def pad(x: Array, /, pad_width: Any, mode: str = "constant", **options: Any) -> 
     if unknown := options.keys() - _OPTIONS[mode].keys():
         raise ValueError(f"unsupported keyword arguments for mode {mode!r}: {unknown}")
     (option,) = (_OPTIONS[mode] | options).values() or [0]
-    for axis, (widths, settings) in enumerate(
-        zip(_widths(pad_width, x.ndim), _pairs(option, x.ndim))
-    ):
+    all_widths, settings = _widths(pad_width, x.ndim), _pairs(option, x.ndim)
+    for axis, widths in enumerate(all_widths):
         if not any(widths):
             continue
         if not x.shape[axis] and mode not in ("constant", "empty"):
@@ -42,7 +41,7 @@ def pad(x: Array, /, pad_width: Any, mode: str = "constant", **options: Any) -> 
             x = _mirrored(x, axis, widths, mode == "reflect", option == "odd")
             continue
         before, after = (
-            _margin(x, axis, mode, width, settings[end], end) if width else []
+            _margin(x, axis, mode, width, settings[axis, end], end) if width else []
             for end, width in enumerate(widths)
         )
         x = concat([*before, x, *after], axis=axis)

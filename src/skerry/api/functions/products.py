@@ -13,7 +13,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from skerry.api import chunks, memory_order
 from skerry.api.arguments import DType
-from skerry.api.array import Array, as_array
+from skerry.api.array import Array, as_array, with_chunks
 from skerry.api.calls import operation, operation_with, publish
 from skerry.api.functions.creation import eye, index_along
 from skerry.api.functions.elementwise import where
@@ -74,8 +74,7 @@ def labelled_product(x1: Array, x2: Array, left: Labels, right: Labels, output: 
         a = operations.cast(a, np.dtype(np.float32))
     turned = a.is_transposed, b.is_transposed
     (result,) = operations.apply(products.product, [a, b], left, right, output, turned)
-    labels = chunks.labelled(result.shape, (x1, x2), (left, right), output) if chunks.in_use else ()
-    return chunks.set_labels(Array(operations.cast(result, dtype)), labels)
+    return with_chunks(operations.cast(result, dtype), (x1, x2), (left, right), output)
 
 
 class _Factor(NamedTuple):

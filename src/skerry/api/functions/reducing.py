@@ -20,7 +20,7 @@ from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.layout import MONOIDS
 from skerry.ops import reductions, views
-from skerry.ops.grouping import group_reduction, runs_long
+from skerry.ops.grouping import GroupReduce, group_reduction, runs_long
 from skerry.ops.windows import Rolled, Rolling, window_reduction
 
 Term = Callable[[Array], Array]
@@ -111,20 +111,20 @@ def _by_group(
 ) -> list[Array]:
     x, codes = as_array(x), codes if isinstance(codes, Array) else np.asarray(codes)
     axis = x.ndim - codes.ndim if axis is None else normalize_axis_index(axis, x.ndim)
-    spanned, starts = x.shape[axis:][: codes.ndim], None
+    spanned = x.shape[axis:][: codes.ndim]
     if not codes.ndim or codes.dtype.kind not in "iu" or codes.shape != spanned:
         raise ValueError(f"the groups must be integers for dimensions {axis} on, of {x.shape}")
-    if isinstance(codes, np.ndarray) and codes.size:
-        starts = _starts(codes, count) if codes.ndim == 1 and count <= _MOST_STARTS else None
-        if -(2**15) <= codes.min() <= codes.max() < 2**15:
-            codes = codes.astype(np.int16)  # few enough bytes to go inside an instruction, mostly
+    is_known = isinstance(codes, np.ndarray) and codes.size
+    starts = _starts(codes, count) if is_known and codes.ndim == 1 and count <= _MOST_STARTS else ()
+    if is_known and -(2**15) <= codes.min() <= codes.max() < 2**15:
+        codes = codes.astype(np.int16)  # few enough bytes to go inside an instruction, mostly
     dtype = bool if monoid in ("any", "all") else x.dtype if dtype is None else dtype
     monoid, terms, final = prepared(monoid, x._get(), dtype)
     longest = largest_group(codes)
     is_long = runs_long(longest, count) or (counted and longest > 2**24)  # counts must be exact
     work = for_long_runs(monoid, final) if is_long else widened(final)
-    params = monoid, axis, count, work, starts, counted
-    both = reduced_once(by_rule(group_reduction, [Array(terms), codes], *params))
+    kernel = GroupReduce(monoid, axis, codes.ndim, count, counted)
+    both = reduced_once(by_rule(group_reduction, [Array(terms), codes], kernel, work, starts))
     totals, *counts = both if counted else [both]
     results = totals.astype(final, copy=False), *(n.real.astype(np.intp) for n in counts)
     before = chunks.labels_of(x)
@@ -139,11 +139,11 @@ def largest_group(codes: Any) -> int:
     return int(np.bincount(codes[codes >= 0].astype(np.intp)).max(initial=0))
 
 
-def _starts(codes: np.ndarray, count: int) -> tuple[int, ...] | None:
+def _starts(codes: np.ndarray, count: int) -> tuple[int, ...]:
     """Where each group starts, if they are consecutive stretches."""
     (places,) = np.nonzero(codes >= 0)
     if not places.size or (codes[places[1:]] < codes[places[:-1]]).any():
-        return None
+        return ()
     firsts = codes[places].searchsorted(np.arange(count))
     return tuple(np.append(places, codes.size)[firsts].tolist())
 

@@ -7,8 +7,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.api import chunks
-from skerry.api.array import Array
+from skerry.api.arguments import one_or_all
+from skerry.api.array import with_chunks
 from skerry.api.calls import operation, value_of
 from skerry.driver import operations
 from skerry.layout import MONOIDS
@@ -72,19 +72,14 @@ def register_rule(
             params = name, labels, tuple(map(ShapeDtype, shapes, dtypes))
             # Pieces that each fit an integer dtype could still overflow it when they are combined.
             is_strict = reduce in ("sum", "prod") and dtype is None and dtypes[0].kind in "iu"
-            guarded = Guarded(
-                Captured.of(function, name), dtypes, "safe" if is_strict else "stated"
-            )
+            captured = Captured.of(function, name)
+            guarded = Guarded(captured, dtypes, "safe" if is_strict else "stated")
             made = operations.apply(blockwise.labelled, values, *params, arguments=(guarded,))
-            results = [
-                chunks.set_labels(Array(x), chunks.labelled(x.shape, arrays, inputs, output))
-                for x, output in zip(made, outputs, strict=True)
-            ]
-            return results[0] if len(results) == 1 else tuple(results)
+            return one_or_all(with_chunks(x, arrays, inputs, y) for x, y in zip(made, outputs))
 
-        made = functools.wraps(kernel)(operation(call))
-        vars(made)["kernel"] = kernel
-        return made
+        registered = functools.wraps(kernel)(operation(call))
+        vars(registered)["kernel"] = kernel
+        return registered
 
     return register
 

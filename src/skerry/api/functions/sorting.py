@@ -12,12 +12,12 @@ import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api import chunks, memory_order
-from skerry.api.arguments import integers
+from skerry.api.arguments import integers, one_or_all
 from skerry.api.array import Array, as_array, by_rule
 from skerry.api.calls import is_weak, operation, operation_with, publish, running, value_of, variant
 from skerry.api.functions import elementwise
 from skerry.api.functions.creation import arange, asarray, full, generated_like, ones, zeros
-from skerry.api.functions.manipulation import concat, moveaxis, one_or_all
+from skerry.api.functions.manipulation import concat, moveaxis
 from skerry.api.functions.reducing import reduced_once
 from skerry.api.functions.statistics import count_nonzero, cumsum
 from skerry.api.functions.subscripts import ufunc_at

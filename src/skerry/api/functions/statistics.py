@@ -15,7 +15,7 @@ from skerry.api.functions import elementwise, reducing
 from skerry.api.functions.creation import full_like
 from skerry.api.functions.elementwise import fmax, fmin, isnan, sqrt, unless
 from skerry.api.functions.manipulation import broadcast_to, concat, expand_dims
-from skerry.api.functions.reducing import axes_of, reduce, reduced_once, squared, widened
+from skerry.api.functions.reducing import axes_of, over_windows, reduce, reduced_once, widened
 from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.layout import MONOIDS
@@ -82,7 +82,7 @@ def _nan_extreme(
     if initial is not None or where is not True:
         return reduce(monoid, x, axis, keepdims, initial=initial, where=where)
     skipping = np.fmax if monoid == "max" else np.fmin
-    if (rolled := reducing.over_windows(x, axis, keepdims, x.dtype, Rolling, skipping)) is not None:
+    if (rolled := over_windows(x, axis, keepdims, x.dtype, Rolling, skipping)) is not None:
         return rolled
     fill = complex(fill, fill) if x.dtype.kind == "c" else fill
     best = reduce(monoid, x, axis, keepdims, None, _filled(fill))
@@ -119,9 +119,7 @@ def _average(
     x = _with_nans(x, where) if skips_nan else as_array(x)
     if skips_nan and x.dtype.kind in "fc":
         final = _inexact(x, dtype)
-        if (
-            rolled := reducing.over_windows(x, axis, keepdims, final, RollingMoment, True)
-        ) is not None:
+        if (rolled := over_windows(x, axis, keepdims, final, RollingMoment, True)) is not None:
             return rolled
         total, count = nansum(x, axis, widened(final), keepdims=keepdims), _count(x, axis, keepdims)
     else:
@@ -156,26 +154,21 @@ def _spread(
         raise TypeError(f"on a mesh, a variance is worked out in floats, and not in {dtype}")
     ddof = float(correction or ddof)  # an unsigned one would wrap round
     value = reduced_once(x)
+    mean = mean if mean is None or np.isscalar(mean) else as_array(mean)
     inexact = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
-    if mean is not None:
-        inexact = np.result_type(
-            inexact, mean if np.isscalar(mean) else (mean := as_array(mean)).dtype
-        )
+    inexact = inexact if mean is None else np.result_type(inexact, mean)
     final = np.finfo(inexact).dtype if dtype is None else np.dtype(dtype)
     work = widened(np.result_type(inexact, final))
     if inexact.kind == "c" and dtype is not None and final.kind != "c":
         work = np.finfo(work).dtype  # NumPy too warns, and measures from the real part's mean
     moment = RollingMoment, False, ddof
     plain = where is True and mean is None
-    if (
-        plain
-        and (variance := reducing.over_windows(value, axis, keepdims, final, *moment)) is not None
-    ):
+    if plain and (variance := over_windows(value, axis, keepdims, final, *moment)) is not None:
         return sqrt(variance) if is_root else variance
     if mean is None:
         mean = _mean(value, axis, work, keepdims=True, where=where)
     gap = value - mean
-    total = sum(squared(gap), axis, np.finfo(work).dtype, keepdims=keepdims, where=where)
+    total = sum(reducing.squared(gap), axis, np.finfo(work).dtype, keepdims=keepdims, where=where)
     freedom = _number_of(value, axis, keepdims, where) - ddof
     freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
     variance = (total / freedom).astype(final, copy=False)
@@ -207,12 +200,12 @@ def _nan_spread(
         raise ValueError("ddof and correction can't be provided simultaneously.")
     final = np.finfo(x.dtype).dtype if dtype is None else _inexact(x, dtype)
     moment = RollingMoment, True, correction or ddof
-    if (variance := reducing.over_windows(x, axis, keepdims, final, *moment)) is not None:
+    if (variance := over_windows(x, axis, keepdims, final, *moment)) is not None:
         return sqrt(variance) if is_root else variance
     work, count = widened(np.result_type(final, x.dtype)), reduced_once(_count(x, axis, keepdims))
     mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
     gap = x - (mean if keepdims else expand_dims(mean, axes_of(x, axis)))
-    total = elementwise.where(isnan(x), 0, squared(gap)).sum(axis, keepdims=keepdims)
+    total = elementwise.where(isnan(x), 0, reducing.squared(gap)).sum(axis, keepdims=keepdims)
     freedom = count - (correction or ddof)
     variance = _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
     return sqrt(variance) if is_root else variance
@@ -302,10 +295,7 @@ def _count(x: Array, axis: Axis, keepdims: bool) -> Array:
 
 
 def _with_nans(x: Any, where: Any) -> Array:
-    """`x` is read more than once here, and a partial should be reduced only once.
-
-    Of floats, those that `where` leaves out become NaN.
-    """
+    """`x`, reduced once for all its reads. Of floats, those that `where` leaves out become NaN."""
     terms = reduced_once(x)
     if where is True or terms.dtype.kind not in "fc":
         return terms

@@ -46,9 +46,8 @@ def pinv(x: Array, /, rcond: Any = None, *, rtol: Any = _NUMPYS_RTOL) -> Array:
         raise ValueError("`rtol` and `rcond` can't be both set.")
     if not x.size:
         return zeros((*x.shape[:-2], n, m), x.dtype)
-    rtol = next(
-        given for given in (rcond, rtol, max(m, n) * np.finfo(x.dtype).eps) if given is not None
-    )
+    rtol = rtol if rcond is None else rcond
+    rtol = max(m, n) * np.finfo(x.dtype).eps if rtol is None else rtol
     if x.ndim == 2 and is_long(x) and not np.ndim(rtol):
         return _long_pinv(x, rtol)
     u, s, vh = svd(x, full_matrices=False)

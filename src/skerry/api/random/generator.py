@@ -359,9 +359,8 @@ class Generator:
     ) -> Array:
         key = tuple(self._keys.integers(2**64, size=2, dtype=np.uint64).tolist())
         strides = tuple(math.prod(shape[d + 1 :]) for d in range(len(shape)))
-        return generated(
-            shape, np.dtype(np.uint64), device, placements, sampling.bits_at, strides, key
-        )
+        dtype = np.dtype(np.uint64)
+        return generated(shape, dtype, device, placements, sampling.bits_at, strides, key)
 
     def _draw(self, sampler: Any, size: Size, place: dict[str, Any], *parameters: Any) -> Array:
         return by_element(sampler, self._bits(_shape(size, *parameters), **place), *parameters)
