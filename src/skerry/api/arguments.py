@@ -1,7 +1,7 @@
 """The forms of argument and result that many of NumPy's functions share."""
 
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,6 +10,7 @@ from numpy.typing import DTypeLike
 
 Axis = int | Sequence[int] | None
 DType = DTypeLike | None
+Function = Callable[..., Any]
 
 
 def integers(given: Any) -> tuple[int, ...]:

@@ -8,13 +8,13 @@ operands that were given none are cut wherever it suits the mesh.
 import functools
 import itertools
 import math
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_tuple
 
-from skerry.api.arguments import DType
+from skerry.api.arguments import DType, Function
 from skerry.api.array import Array, by_rule
 from skerry.api.blocks import per_block, shared_chunks
 from skerry.api.calls import operation, publish
@@ -30,7 +30,6 @@ from skerry.ops.captured import Captured, Casting, Guarded
 from skerry.ops.per_block import Result, Trimmed
 from skerry.ops.windows import Overlapped, stencil
 
-Function = Callable[..., Any]
 # Dask's and SciPy's names, and `pad`'s. Their "reflect" repeats the edge, and `pad`'s does not.
 _BOUNDARIES = {
     "none": None,

@@ -2,17 +2,16 @@
 
 import functools
 import inspect
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
 from skerry.api import wrappers
+from skerry.api.arguments import Function
 from skerry.api.array import Array
 from skerry.api.functions.creation import asarray
 from skerry.api.functions.subscripts import write_result
-
-Function = Callable[..., Any]
 
 _SECTIONS: dict[str, tuple[Any, dict[str, Any]]] = {}  # by module: NumPy's, and our namespace
 _OTHER_KEYWORDS = {"a_min": "min", "a_max": "max", "newshape": "shape"}
@@ -114,7 +113,8 @@ def _adapted(func: Function, theirs: inspect.Signature, function: Function) -> F
                 raise TypeError(f"{name} does not take {key}={value!r} for arrays on a mesh")
         if out is not None and "dtype" in ours and keywords.get("dtype") is None:
             keywords["dtype"] = dtype_for(out, positional, integers=func is np.einsum)
-        elif out is not None and "initial" in keywords and "dtype" not in ours:  # as `max`
+        elif out is not None and "dtype" not in ours and ("initial" in keywords or func is np.ptp):
+            # NumPy takes the extremes into `out`, and works on them there.
             positional[0] = asarray(positional[0], np.result_type(positional[0], out))
         result = function(*positional, **keywords)
         if out is not None and np.shape(out) != result.shape:

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from skerry.api import blocks, files, wrappers
+from skerry.api.arguments import Function
 from skerry.api.array import Array
 from skerry.api.functions import (
     creation,
@@ -33,7 +34,6 @@ from skerry.api.time_array import as_numpys, held_as, ticks_of, time_dtype, with
 from skerry.api.ufuncs import array_ufunc
 from skerry.ops.captured import WithConstants
 
-Function = Callable[..., Any]
 _NAT = np.iinfo(np.int64).min
 
 

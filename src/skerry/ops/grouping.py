@@ -38,18 +38,17 @@ def group_reduction(
     """group-by and resample: where each group starts, or else into a partial.
 
     The second operand spans dimensions from the kernel's `axis` on, and numbers each element's
-    group, or is negative for none. `count` groups take those dimensions' place.
-    If the driver knows that the
-    groups are consecutive stretches of one dimension, it gives each one's start.
+    group, or is negative for none. The groups take those dimensions' place. If the driver knows
+    that they are consecutive stretches of one dimension, it gives each one's start.
     A `counted` sum skips NaN. Its result has one more dimension in front: the totals, and how many
     terms each has.
     """
-    shape, axis, spanned, counted = operands[0].shape, kernel.axis, kernel.spanned, kernel.counted
+    sizes, axis, spanned, counted = operands[0].shape, kernel.axis, kernel.spanned, kernel.counted
     if starts and (plan := _in_place(operands, policy, kernel, dtype, starts)):
         yield plan
-    labels = tuple(range(len(shape)))
+    labels = tuple(range(len(sizes)))
     output = (*labels[:axis], None, *labels[axis + spanned :])
-    shape = (*[2] * counted, *(kernel.count if d is None else shape[d] for d in output))
+    shape = (*[2] * counted, *(kernel.count if d is None else sizes[d] for d in output))
     inputs, outputs = (labels, labels[axis : axis + spanned]), ((*[None] * counted, *output),)
     results = (ShapeDtype(shape, dtype),)
     yield Operation("group", inputs, outputs, results, kernel, kernel.monoid, reduced_at_once=True)

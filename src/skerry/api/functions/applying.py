@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index
 
-from skerry.api.arguments import one_or_all
+from skerry.api.arguments import Function, one_or_all
 from skerry.api.array import Array, as_array, with_chunks
 from skerry.api.calls import operation, publish
 from skerry.api.functions.manipulation import expand_dims, moveaxis
@@ -28,7 +28,6 @@ from skerry.ops.blockwise import Results
 from skerry.ops.captured import Captured, Casting, Guarded, Looped, as_results, name_of
 from skerry.plan.kernel import Shape, ShapeDtype
 
-Function = Callable[..., Any]
 _CORES = r"\((?:\w+(?:,\w+)*,?)?\)"
 _SIGNATURE = re.compile(rf"{_CORES}(?:,{_CORES})*->{_CORES}(?:,{_CORES})*")
 _LARGEST_TRIAL = 2**23  # elements

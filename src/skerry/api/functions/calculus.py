@@ -110,7 +110,7 @@ def unwrap(p: Array, /, discont: Any = None, axis: int = -1, *, period: float = 
     short = (steps + half) % period - half
     short = where((short == -half) & (steps > 0), half, short)
     jumps = where(abs(steps) < (half if discont is None else discont), 0, short - steps)
-    return p + pad(jumps.cumsum(axis), {axis: (1, 0)})
+    return p + pad(jumps.cumsum(axis), {axis: (1, 0)}, constant_values=-0.0)
 
 
 def _differences(x: Array, axis: int, order: int) -> Array:

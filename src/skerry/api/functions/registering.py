@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.api.arguments import one_or_all
+from skerry.api.arguments import Function, one_or_all
 from skerry.api.array import with_chunks
 from skerry.api.calls import operation, value_of
 from skerry.driver import operations
@@ -18,8 +18,6 @@ from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Labels
 
 __all__ = ["register_rule"]
-
-Function = Callable[..., Any]
 Shape = tuple[int, ...]
 
 _TERM = r"[a-zA-Z]*(?:\.\.\.)?[a-zA-Z]*"
