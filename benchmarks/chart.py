@@ -13,7 +13,8 @@ PANELS = {"medium": "A 2.1 GB ensemble", "small": "A 67 MB ensemble"}
 ROWS = [
     ("Skerry, first run", "skerry", "run"),
     ("Skerry, second run", "skerry", "warm run"),
-    ("Rewritten by hand in Numba", "hand", "run"),
+    ("Numba, tiled by hand", "tiled", "run"),
+    ("Numba, fused by hand", "hand", "run"),
     ("JAX, compiled beforehand", "jax", "run"),
     ("Dask, stencil rewritten", "dask", "run"),
     ("PyTorch DTensor", "dtensor", "run"),
