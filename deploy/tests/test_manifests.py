@@ -15,6 +15,14 @@ DEPLOY = Path(__file__).parents[1]
 KUBERNETES = "1.34"
 
 
+def parsed(words):
+    """The parameters that `skerry` would run with. It raises if any word is not understood."""
+    command = cli.commands
+    while hasattr(command, "get_command"):
+        command = command.get_command(None, words.pop(0))
+    return command.make_context("skerry", words).params
+
+
 @pytest.mark.parametrize("name", ["node", "store"])
 def test_systemd_accepts_the_unit(tmp_path, name):
     text = (DEPLOY / f"skerry-{name}.service").read_text()
@@ -23,7 +31,7 @@ def test_systemd_accepts_the_unit(tmp_path, name):
     done = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert done.returncode == 0 and unit.name not in done.stderr, done.stderr
     (command,) = re.findall(r"ExecStart=\S+ (.*) \$SKERRY_OPTIONS", text)
-    assert cli._parser().parse_args(command.split()).command == name
+    assert command.split()[0] == name and parsed(command.split())["data"]
 
 
 def test_the_manifest_fits_the_schemas_of_kubernetes():
@@ -33,6 +41,8 @@ def test_the_manifest_fits_the_schemas_of_kubernetes():
     validate(policy, KUBERNETES, strict=True)
     for group in (cluster["headGroupSpec"], workers):
         validate({"apiVersion": "v1", "kind": "Pod", **group["template"]}, KUBERNETES, strict=True)
-    rows, columns = cli._parser().parse_args(job["spec"]["entrypoint"].split()[1:]).mesh
+    rows, columns = parsed(job["spec"]["entrypoint"].replace("/app/job.py", __file__).split()[1:])[
+        "shape"
+    ]
     cores = workers["template"]["spec"]["containers"][0]["resources"]["limits"]["cpu"]
     assert rows * columns <= workers["replicas"] * int(cores)

@@ -2,7 +2,6 @@
 
 import ast
 import inspect
-import pkgutil
 import re
 import subprocess
 import sys
@@ -11,6 +10,7 @@ from pathlib import Path
 
 import skerry as sk
 from skerry.tools import cli
+from skerry.tools.cli import store
 
 DOCS = Path(__file__).parents[1]
 # By the name of the module that defines them. Any other module's name is its own title.
@@ -50,8 +50,10 @@ def sections():
 def add_commands(app, page, source):
     if page != "docs/commands":
         return
-    for name in sorted(m.name for m in pkgutil.iter_modules(cli.__path__) if m.name[0] != "_"):
-        text = subprocess.check_output([sys.executable, "-m", "skerry", name, "--help"], text=True)
+    actions = [f"store {name}" for name in store.main.commands]
+    for name in sorted([*cli.commands.list_commands(None), *actions]):
+        command = sys.executable, "-m", "skerry", *name.split(), "--help"
+        text = subprocess.check_output(command, text=True)
         source[0] += f"\n## skerry {name}\n\n```text\n{text}```\n"
 
 

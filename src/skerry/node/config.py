@@ -122,7 +122,7 @@ def parse_ports(text: str) -> range:
     first, _, last = text.partition("-")
     ports = range(int(first), int(last) + 1) if first.isdigit() and last.isdigit() else range(0)
     if len(ports) < FEWEST_PORTS or ports[0] < 1 or ports[-1] >= 2**16:
-        raise ValueError(f"--ports must be FIRST-LAST, with at least {FEWEST_PORTS}; got {text}")
+        raise ValueError(f"it must be FIRST-LAST, with at least {FEWEST_PORTS}; got {text}")
     return ports
 
 

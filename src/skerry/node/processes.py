@@ -5,7 +5,7 @@ import os
 import signal
 from collections.abc import Collection
 
-from skerry.linux import stat_of
+from skerry.cluster.monitor import ProcessTree
 from skerry.net.watchdog import attempts
 
 
@@ -18,21 +18,10 @@ def reap() -> None:
 def kill_descendants(spare: Collection[int] = ()) -> None:
     for _ in attempts(10, pause=0.02):
         reap()
-        if not (found := _descendants(spare)):
+        tree = ProcessTree()
+        spared = {pid for top in spare for pid in (top, *tree.descendants(top))}
+        if not (doomed := [pid for pid in tree.descendants(os.getpid()) if pid not in spared]):
             return
-        for pid in found:
+        for pid in doomed:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-
-
-def _descendants(spare: Collection[int]) -> list[int]:
-    children: dict[int, list[int]] = {}
-    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-        with contextlib.suppress(OSError):
-            parent = int(stat_of(pid)[1])
-            if pid not in spare:
-                children.setdefault(parent, []).append(pid)
-    found = [os.getpid()]
-    for pid in found:
-        found += children.get(pid, ())
-    return found[1:]

@@ -1,4 +1,3 @@
-import pkgutil
 import subprocess
 import sys
 
@@ -6,20 +5,20 @@ import pytest
 
 from skerry.node.config import claim, lasting_name
 from skerry.tools import cli
+from skerry.tools.cli import store
 
 
 def test_every_command_has_help(capsys: pytest.CaptureFixture[str]) -> None:
-    for module in pkgutil.iter_modules(cli.__path__):
-        if not module.name.startswith("_"):
-            with pytest.raises(SystemExit, match="0"):
-                cli.main([module.name, "--help"])
-            assert f"usage: skerry {module.name}" in capsys.readouterr().out
+    actions = [f"store {name}" for name in store.main.commands]
+    for words in ["explain", "node", "run", "status", "store", "up", *actions]:
+        assert cli.main([*words.split(), "--help"]) == 0
+        assert f"Usage: skerry {words}" in capsys.readouterr().out
 
 
 def test_a_mistake_gives_no_traceback() -> None:
     done = subprocess.run([sys.executable, "-m", "skerry", "nod"], capture_output=True, text=True)
     assert done.returncode == 2
-    assert "invalid choice" in done.stderr
+    assert "No such command" in done.stderr
     assert "Traceback" not in done.stderr
 
 

@@ -1,15 +1,16 @@
 """The `skerry` command. Every module in this folder is the subcommand of the same name.
 
-A module's docstring is its help. It defines `add_arguments(parser)` and `run(arguments)`, which
-returns the exit code, and imports anything heavy inside `run`, so that `--help` is quick.
+A module's `main` is a Click command, which may return an exit code. It is imported only when it is
+asked for, so that a node does not load the array API.
 """
 
-import argparse
 import logging
 import pkgutil
 import sys
 from collections.abc import Sequence
 from importlib import import_module
+
+import click
 
 import skerry
 from skerry.errors import MeshError, PlanError
@@ -18,49 +19,30 @@ from skerry.errors import MeshError, PlanError
 _EXPECTED = (MeshError, PlanError, OSError, ValueError)
 
 
-def main(argv: Sequence[str] | None = None) -> int:
-    parser = _parser()
-    words = list(sys.argv[1:] if argv is None else argv)
-    cut = words.index("--") if "--" in words else len(words)
-    arguments, rest = parser.parse_known_args(words[:cut])
-    if "script" in arguments and not any(word.startswith("-") for word in rest):
-        arguments.arguments += rest + words[cut + 1 :]  # argparse takes none after an option
-    elif "words" in arguments and not any(word.startswith("-") for word in rest):
-        arguments.words = [*arguments.words, *rest, *words[cut + 1 :]]
-    elif "script" in arguments:
-        parser.error(f"unrecognized arguments: {' '.join(rest)}. The script's own go after --")
-    else:
-        arguments = parser.parse_args(words)
-    if arguments.command is None:
-        parser.print_help()
-        return 2
+class _Modules(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return [x.name for x in pkgutil.iter_modules(__path__) if not x.name.startswith("_")]
+
+    def get_command(self, ctx: click.Context, name: str) -> click.Command | None:
+        return import_module(f"{__name__}.{name}").main if name in self.list_commands(ctx) else None
+
+
+@click.group(cls=_Modules, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(skerry.__version__, message="skerry %(version)s")
+def commands() -> None:
+    """NumPy code on arrays far too big for one machine."""
     logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y-%m-%d %H:%M:%S")
     logging.getLogger("skerry").setLevel(logging.INFO)
+
+
+def main(argv: Sequence[str] | None = None) -> int:
     try:
-        return import_module(f"{__name__}.{arguments.command}").run(arguments) or 0
+        return commands.main(argv, "skerry", standalone_mode=False) or 0
+    except click.ClickException as error:
+        error.show()
+        return error.exit_code
     except _EXPECTED as error:
-        print(f"skerry {arguments.command}: {error}", file=sys.stderr)
+        print(f"skerry: {error}", file=sys.stderr)
         return 1
-    except KeyboardInterrupt:
+    except click.Abort:  # Click's name for Ctrl-C
         return 130
-
-
-def _parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
-        prog="skerry",
-        description="NumPy code on arrays far too big for one machine.",
-        epilog="`skerry COMMAND --help` describes each command.",
-    )
-    parser.add_argument("--version", action="version", version=f"skerry {skerry.__version__}")
-    commands = parser.add_subparsers(dest="command", metavar="COMMAND", title="commands")
-    for name in sorted(m.name for m in pkgutil.iter_modules(__path__) if m.name[0] != "_"):
-        module = import_module(f"{__name__}.{name}")
-        text = module.__doc__ or ""
-        command = commands.add_parser(
-            name,
-            help=text.partition("\n")[0],
-            description=text,
-            formatter_class=argparse.RawDescriptionHelpFormatter,
-        )
-        module.add_arguments(command)
-    return parser

@@ -1,41 +1,49 @@
 """Options and habits that several subcommands share."""
 
-import argparse
+import functools
 import importlib.util
+import os
 import signal
 from pathlib import Path
+
+import click
 
 from skerry.cluster.remote import secret
 from skerry.units import parse_bytes
 
-
-def add_secret_file(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "--secret-file",
-        type=Path,
-        default=secret.location(),
-        metavar="FILE",
-        help=f"the cluster's secret (default: ${secret.VARIABLE}, or ~/.skerry/secret)",
-    )
+option = functools.partial(click.option, show_default=True)
+count = functools.partial(option, type=click.IntRange(min=1), metavar="N")
+size = functools.partial(option, type=parse_bytes, metavar="SIZE")
+port = functools.partial(option, type=click.IntRange(0, 2**16 - 1), metavar="PORT")
 
 
-def positive(text: str) -> int:
-    if not text.isdigit() or not int(text):
-        raise argparse.ArgumentTypeError(f"{text!r} is not a whole number above 0")
-    return int(text)
+def _use_secret(context: click.Context, _: click.Parameter, path: str | None) -> None:
+    """Every process that we start finds the file by this variable too."""
+    if path:
+        os.environ[secret.VARIABLE] = os.path.abspath(path)
 
 
-def port(text: str) -> int:
-    if not text.isdigit() or int(text) >= 2**16:
-        raise argparse.ArgumentTypeError(f"{text!r} is not a port, from 0 to 65535")
-    return int(text)
-
-
-def size(text: str) -> int:
-    try:
-        return parse_bytes(text)
-    except ValueError:
-        raise argparse.ArgumentTypeError(f"{text!r} is not a size such as 64G") from None
+secret_file = option(
+    "--secret-file",
+    metavar="FILE",
+    callback=_use_secret,
+    expose_value=False,
+    help=f"The cluster's secret. By default, ${secret.VARIABLE} or ~/.skerry/secret.",
+)
+data = option(
+    "--data",
+    required=True,
+    multiple=True,
+    type=Path,
+    metavar="DIR",
+    help="For saved arrays, on a local drive. Repeat it for more, with the same one first.",
+)
+repair_after = option(
+    "--repair-after",
+    default=60.0,
+    metavar="SECONDS",
+    help="How long a machine may be away before its saved chunks are copied anew.",
+)
 
 
 def require_ray() -> None:
