@@ -97,8 +97,9 @@ thorough: setup tools
 	$(PYTEST) -n $(JOBS) --thorough --timeout 3600
 	$(MAKE) programs
 
-# The tests open pages in Chromium, and cut networks with `ip`. As root, they also run Slurm.
-SLURM := slurmctld slurmd slurm-client munge
+# The tests open pages in Chromium, and cut networks with `ip`. As root, they also run Slurm,
+# and containers on it.
+SLURM := slurmctld slurmd slurm-client munge charliecloud-runtime
 MISSING = $(strip \
 	$(if $(shell command -v chromium || command -v chromium-browser || command -v google-chrome),,chromium) \
 	$(if $(shell command -v ip || true),,iproute2) \

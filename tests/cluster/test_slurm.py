@@ -208,6 +208,47 @@ def a_batch_script_uses_its_own_nodes():
     slurm.wait_until_idle()
 
 
+def submitit_runs_the_driver():
+    """Its job has a step of its own, by `srun`, which already holds every core."""
+    slurm = Slurm()
+    own = Notebook(slurm)
+    own(PROGRAM)
+    own(
+        "def driver():\n"
+        "    with sk.Mesh((1, 2), cluster='slurm', shard_above=0) as mesh:\n"
+        "        return bits(program()), subprocess.getoutput('squeue -h -o%j')\n"
+        "with sk.Mesh((1, 2), shard_above=0):\n"
+        "    want = bits(program())\n"
+        "import submitit\n"
+        "executor = submitit.SlurmExecutor('logs')\n"
+        "executor.update_parameters(time=5, cpus_per_task=2, mem='1G', job_name='hers')\n"
+    )
+    assert own("print(executor.submit(driver).result() == (want, 'hers'))").endswith("True")
+    slurm.wait_until_idle()
+
+
+def the_workers_are_in_a_container():
+    """Charliecloud's, whose image has the system's programs, Python and Skerry, and no home."""
+    slurm, image = Slurm(), Path("image").absolute()
+    shown = {"/usr", "/etc", sys.base_prefix, sys.prefix, str(Path(sk.__file__).parents[1])}
+    for folder in (*shown, "/dev", "/proc", "/sys", "/tmp", "/home"):
+        Path(f"{image}{folder}").mkdir(parents=True, exist_ok=True)
+    for name in ("bin", "lib", "lib64"):
+        (image / name).symlink_to(f"usr/{name}")
+    (image / "is-the-image").touch()
+    binds = " ".join(f"--bind={folder}" for folder in sorted(shown))
+    python = f"ch-run --no-home --no-passwd --private-tmp {binds} {image} -- {sys.executable}"
+    own = notebook(slurm, f"job={{'python': {python!r}, 'prologue': 'export USER=alice'}}")
+    own("def look(comm): return np.array([os.path.exists('/is-the-image')])")
+    assert own("print(sk.local_map(look, placements=[sk.Shard(0)] * 2).to_numpy().sum())") == "4"
+    signal_all(slurm.processes("n2"), signal.SIGKILL)
+    assert "machine n2" in failure(own)
+    own("mesh.recover()")
+    assert own(CHECK) == "True"
+    own("mesh.close()")
+    slurm.wait_until_idle()
+
+
 def firewall(*ports):
     """A tap that lets the login machine call only slurmd and these ports."""
 
@@ -343,6 +384,8 @@ def test_a_job_that_is_longer_than_its_time_limit(has_store):
         an_idle_mesh_gives_its_nodes_back,
         a_batch_script_uses_its_own_nodes,
         a_strict_centre,
+        pytest.param(submitit_runs_the_driver, marks=pytest.mark.long),
+        pytest.param(the_workers_are_in_a_container, marks=pytest.mark.long),
         pytest.param(a_slow_python_and_a_firewall, marks=pytest.mark.long),
         pytest.param(a_slow_prolog_and_a_job_with_no_driver, marks=pytest.mark.long),
         pytest.param(a_requeued_driver_carries_on, marks=pytest.mark.long),

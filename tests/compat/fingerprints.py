@@ -19,9 +19,9 @@ def installed():
     for switch in (for_xarray, compat._switch):
         for library in switch.libraries:
             importlib.import_module(library)
-            for patch in switch.patches(library):
+            for name, patch in switch.patches(library).items():
                 functions = list(map(pkgutil.resolve_name, patch.places))
-                fingerprints[patch.places[0]] = patching.fingerprint(functions)
+                fingerprints[name] = patching.fingerprint(functions)
     return fingerprints
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from skerry.api.adapters import patching
 
 # Lower this when a patch is retired. Never raise it.
-MOST_PATCHES = 57
+MOST_PATCHES = 50
 
 SNAPSHOT = """
 import pickle, sys, warnings
@@ -72,6 +72,31 @@ def test_each_step_changes_only_what_it_says():
         assert packages(changed()) == {"xarray", "flox"}
         sk.compat.disable()
         assert isinstance(x.groupby("t").mean().data, sk.Array) and changed()
+        """,
+    )
+
+
+def test_patching_that_is_interrupted_is_undone_and_tried_again():
+    run(
+        SNAPSHOT,
+        """
+        import itertools, pytest, skerry as sk
+        from skerry.api.adapters import patching
+        fingerprint, calls = patching.fingerprint, itertools.count()
+
+        def interrupted(functions):
+            if next(calls) == 5:
+                raise KeyboardInterrupt
+            return fingerprint(functions)
+
+        patching.fingerprint = interrupted
+        with sk.Mesh(2, dry_run=True):
+            with pytest.raises(KeyboardInterrupt):
+                xr.DataArray(sk.ones(4))
+            assert not changed()
+            xr.DataArray(sk.ones(4))
+        for wrapped in xr.backends.writers.to_zarr, xr.Dataset.chunk:
+            assert not hasattr(wrapped.__wrapped__, "__wrapped__")
         """,
     )
 

@@ -3,7 +3,7 @@
     python -m tests.release.installed newest    # the newest Python here, and no pins
     python -m tests.release.installed oldest    # the oldest Python and dependencies allowed
 
-Any further arguments go to pytest, in the place of the sample.
+Any further arguments go to pytest, in the place of the sample, and every extra is then installed.
 """
 
 import os
@@ -23,6 +23,7 @@ from packaging.version import Version
 ROOT = Path(__file__).parents[2]
 PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
 EXTRAS = "xarray", "netcdf", "s3"
+EVERY_EXTRA = *EXTRAS, "bench", "dev", "examples", "mpi", "packages", "ray"
 TOOLS = "pytest pytest-timeout pytest-xdist hypothesis psutil scipy moto[s3] flask flask-cors"
 # What leans hardest on other libraries and on Python itself.
 SAMPLE = """
@@ -79,7 +80,7 @@ def build(folder):
 
 
 def lowest_versions():
-    extras = (line for name in EXTRAS for line in PROJECT["optional-dependencies"][name])
+    extras = (line for name in EVERY_EXTRA for line in PROJECT["optional-dependencies"][name])
     for requirement in map(Requirement, (*PROJECT["dependencies"], *extras)):
         for bound in requirement.specifier:
             if bound.operator == ">=":
@@ -98,7 +99,7 @@ def main(age, *tests):
         run(*install, wheel)
         run(programs / "skerry", "--help", cwd=folder)
         run(programs / "python", "-c", WITH_NO_EXTRAS, cwd=folder)
-        run(*install, f"{wheel}[{','.join(EXTRAS)}]", *TOOLS.split())
+        run(*install, f"{wheel}[{','.join(EVERY_EXTRA if tests else EXTRAS)}]", *TOOLS.split())
         shown = re.findall(r"^(?:numpy|zarr|xarray)==.*", run(programs / "pip", "freeze"), re.M)
         print(f"Testing {wheel.name} on Python {version}, with {', '.join(shown)}", flush=True)
         run(programs / "pytest", "-q", "-n", "3", *(tests or SAMPLE.split()), quiet=False)

@@ -18,7 +18,6 @@ _switch = Switch(
         "datashader": ("for_datashader",),
         "icechunk.xarray": ("for_icechunk",),
         "sparse": ("for_sparse",),
-        "xarray_regrid": ("for_regrid",),
         "xclim": ("for_xclim",),
         "xeofs": ("for_xeofs",),
         "xgcm": ("for_xgcm",),

@@ -7,34 +7,24 @@ from skerry.api.adapters.xarray_adjustments import dask_mode
 from skerry.api.linalg.truncated import randomized_svd, thin_svd
 
 
-def _solver(func: Function, kwargs: Any) -> Function:
-    """Ours, for whichever of its solvers xeofs has chosen."""
-    if "n_components" in kwargs:
-        return randomized_svd
-    return lambda x, k=None, **ignored: thin_svd(x, k)
+@wraps("xeofs.linalg.decomposer:Decomposer._svd", "xeofs.linalg._numpy._svd:_SVD._svd")
+def _with_our_solver(original: Function, /, *args: Any) -> Any:
+    """The last two arguments are whichever of its solvers xeofs has chosen, and its options."""
+    *leading, _, options = args
+    return original(*leading, randomized_svd if "n_components" in options else _exact_svd, options)
 
 
-@wraps("xeofs.linalg.decomposer:Decomposer._svd")
-def _labelled(original: Function, self: Any, X: Any, dims: Any, func: Any, kwargs: Any) -> Any:
-    return original(self, X, dims, _solver(func, kwargs), kwargs)
-
-
-@wraps("xeofs.linalg._numpy._svd:_SVD._svd")
-def _plain(original: Function, self: Any, X: Any, func: Any, kwargs: Any) -> Any:
-    return original(self, X, _solver(func, kwargs), kwargs)
+def _exact_svd(x: Any, k: int | None = None, **ignored: Any) -> Any:
+    return thin_svd(x, k)
 
 
 # It applies one of SciPy's distributions.
 wraps("xeofs.utils.optional.statistics:_compute_pvalues")(setting(dask_mode, "parallelized"))
 
 
-@wraps("xeofs.single._numpy._sparse_pca:scipy.linalg.svd")
-def _svd(original: Function, a: Any, full_matrices: bool = True, **ignored: Any) -> Any:
-    return sk.linalg.svd(a, full_matrices)
-
-
-@wraps("xeofs.single._numpy._sparse_pca:scipy.linalg.qr")
-def _qr(original: Function, a: Any, *args: Any, **options: Any) -> Any:
-    if args or options.get("mode") != "economic" or options.get("pivoting"):
-        return original(a, *args, **options)
-    return sk.linalg.qr(a)
+@wraps(*(f"xeofs.single._numpy._sparse_pca:scipy.linalg.{name}" for name in ("svd", "qr")))
+def _thin_factors(original: Function, a: Any, **options: Any) -> Any:
+    is_thin = options.get("full_matrices") is False or options.get("mode") == "economic"
+    if not is_thin or options.get("pivoting"):
+        return original(a, **options)
+    return thin_svd(a) if original.__name__ == "svd" else sk.linalg.qr(a)

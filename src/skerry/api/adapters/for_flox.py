@@ -80,11 +80,9 @@ def _factorized(by: Any, expected: Any, isbin: Any, sort: bool) -> tuple[Any, li
             own = own if isinstance(own, pd.Index) else pd.Index(np.asarray(own))
             own = own.sort_values() if sort else own
         more = _codes(labels, own)
-        codes = (
-            more
-            if codes is None
-            else np.where(np.minimum(codes, more) < 0, -1, codes * len(own) + more)
-        )
+        if codes is not None:
+            more = np.where(np.minimum(codes, more) < 0, -1, codes * len(own) + more)
+        codes = more
         groups.append(own)
     return codes, groups
 
@@ -92,18 +90,12 @@ def _factorized(by: Any, expected: Any, isbin: Any, sort: bool) -> tuple[Any, li
 def _present(labels: Any, sort: bool) -> Any:
     if not isinstance(labels, Array):
         return pd.factorize(labels.ravel(), sort=sort)[1]
-    found = (
-        sk.unique_all(labels.view("i8") if times.time_dtype(labels) else labels)
-        if not sort
-        else None
-    )
-    values = (
-        found.values
-        if found
-        else sk.unique(labels.view("i8") if times.time_dtype(labels) else labels)
-    )
-    values = values.to_numpy().view(labels.dtype)
-    values = values[np.argsort(found.indices.to_numpy())] if found else values
+    numbers = labels.view("i8") if times.time_dtype(labels) else labels
+    if sort:
+        values = sk.unique(numbers).to_numpy().view(labels.dtype)
+    else:  # in the order of their first appearance
+        unique = sk.unique_all(numbers)
+        values = unique.values.to_numpy().view(labels.dtype)[np.argsort(unique.indices.to_numpy())]
     return values[values == values]
 
 
@@ -113,9 +105,7 @@ def _codes(labels: Any, groups: Any) -> Any:
         return times.apply_gufunc(lookup, "()->()", labels, output_dtypes=np.intp)
     if isinstance(groups, pd.RangeIndex) and labels.dtype.kind in "iu" and not groups.start:
         return np.where((labels >= 0) & (labels < len(groups)), labels.astype(np.intp), -1)
-    flat = (
-        labels.ravel().astype(np.intp) if labels.dtype == bool != groups.dtype else labels.ravel()
-    )
+    flat = labels.astype(np.intp if labels.dtype == bool != groups.dtype else labels.dtype).ravel()
     return np.where(pd.isnull(flat), -1, groups.get_indexer(flat)).reshape(labels.shape)
 
 
@@ -193,10 +183,9 @@ def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options
     call = functools.partial(_reduce_lines, reduced=reduced, options=given)
     with warnings.catch_warnings(action="ignore"):
         few = (1,) * (codes.ndim - 1) + (max(2, options["min_count"]),)
-        one = given | {
-            "expected_groups": pd.RangeIndex(1 + (options.get("fill_value") is not None))
-        }
-        dtype = call(np.ones(few, x.dtype), np.zeros(few, np.intp), options=one).dtype
+        groups = pd.RangeIndex(1 if options.get("fill_value") is None else 2)
+        trial = given | {"expected_groups": groups}
+        dtype = call(np.ones(few, x.dtype), np.zeros(few, np.intp), options=trial).dtype
     call = _quantiles_of_groups(x, codes, count, func, options, dtype) or call
     inputs = [f"n{d}" for d in range(codes.ndim)]
     outputs = [*inputs[: codes.ndim - reduced], "groups", *["q"] * len(quantiles)]

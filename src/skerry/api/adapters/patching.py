@@ -15,7 +15,7 @@ import threading
 import tomllib
 import warnings
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import ModuleType
@@ -33,7 +33,7 @@ class Patch(NamedTuple):
     applies: Function  # whether a call with these `args` and `kwargs` is the wrapper's
 
 
-declared: dict[str, list[Patch]] = defaultdict(list)  # by the module that declares them
+declared: dict[str, dict[str, Patch]] = defaultdict(dict)  # by their module, and then by name
 
 
 class Switch:
@@ -63,9 +63,13 @@ class Switch:
             self.is_on = False
             if self in sys.meta_path:
                 sys.meta_path.remove(self)
-            while self._replaced:
-                setattr(*self._replaced.pop())
+            self._restore(0)
             self._patched.clear()
+
+    def _restore(self, kept: int) -> None:
+        """Take out all but the first `kept` replacements."""
+        while len(self._replaced) > kept:
+            setattr(*self._replaced.pop())
 
     def rebind_in(self, module: ModuleType) -> None:
         """Patch what `module` has already imported by name."""
@@ -84,19 +88,26 @@ class Switch:
             spec.loader = _ThenPatch(spec.loader, self)
         return spec
 
-    def patches(self, library: str) -> Iterator[Patch]:
-        for name in self.libraries[library]:
-            yield from declared[importlib.import_module(f"{self.package}.{name}").__name__]
+    def patches(self, library: str) -> dict[str, Patch]:
+        modules = (importlib.import_module(f"{self.package}.{x}") for x in self.libraries[library])
+        return {name: patch for x in modules for name, patch in declared[x.__name__].items()}
 
     def patch(self, library: str) -> None:
+        """All of its patches or none, so that the next call starts again after a Ctrl-C. With only
+        some in place, a write that failed could leave values that nobody wrote."""
         if library in self._patched:
             return
-        self._patched.add(library)
-        untested = []
-        for patch in self.patches(library):
-            originals = [self._install(patch, place) for place in patch.places]
-            if fingerprint(originals) not in listed().get(patch.places[0], {}).get("sources", ()):
-                untested.append(patch.places[0])
+        untested, patched, kept = [], set(self._patched), len(self._replaced)
+        try:
+            self._patched.add(library)  # now, since a wrapper's module may import the library
+            for name, patch in self.patches(library).items():
+                originals = [self._install(patch, place) for place in patch.places]
+                if fingerprint(originals) not in listed().get(name, {}).get("sources", ()):
+                    untested.append(name)
+        except BaseException:
+            self._patched = patched
+            self._restore(kept)
+            raise
         if untested:
             warnings.warn(
                 f"Skerry has not been tested with this version of {library}, which has changed "

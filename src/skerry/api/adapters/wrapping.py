@@ -81,9 +81,9 @@ def wraps(*places: str, always: bool = False) -> Callable[[Function], Function]:
 
     def declare(wrapper: Function) -> Function:
         if always:
-            patches.append(Patch(wrapper, places, lambda *_: True))
+            patches[places[0]] = Patch(wrapper, places, lambda *_: True)
         else:
-            patches.append(Patch(tracebacks.shortened(wrapper), places, _has_ours))
+            patches[places[0]] = Patch(tracebacks.shortened(wrapper), places, _has_ours)
         return wrapper
 
     return declare

@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 import xarray
+from xarray.core import indexing
 
 from skerry.api import times
 from skerry.api.adapters.wrapping import Function, array_in, mesh_of, sk, wraps
@@ -19,7 +20,7 @@ from skerry.api.array import Array
 from skerry.api.black_boxes import place_by_place
 from skerry.api.chunks import labels_of
 from skerry.api.files import chunks_to_write
-from skerry.api.wrappers import is_wrapper
+from skerry.api.wrappers import is_sparse, is_wrapper
 
 # Set while a package gives `apply_ufunc` a `dask=` that does not suit our arrays.
 dask_mode: ContextVar[str | None] = ContextVar("dask_mode", default=None)
@@ -43,24 +44,18 @@ def _manager(original: Function, *args: Any) -> Any:
     return original(array_in(args))
 
 
-@wraps("xarray:Dataset.chunk")
-def _chunk_dataset(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
-    """`x.chunk(time=-1)` would wrap our array in one of Dask's."""
+@wraps("xarray:Dataset.chunk", "xarray:Variable.chunk")
+def _chunk(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
+    """`x.chunk(time=-1)` would wrap our array in one of Dask's. New chunks also replace those that
+    a variable had in its file, so that `to_zarr` writes them."""
     if kwargs.get("chunked_array_type") is None:
         kwargs |= _on(mesh_of(self))
-    return original(self, *args, **kwargs)
-
-
-@wraps("xarray:Variable.chunk")
-def _chunk_variable(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
-    """New chunks also replace those that the variable had in its file, so `to_zarr` writes them."""
-    found = _chunk_dataset(original, self, *args, **kwargs)
-    encoding = found.encoding
-    from_file = tuple(encoding.get("preferred_chunks", {}).values())
-    if found.chunks != self.chunks and encoding.get("chunks") == from_file:
-        stale = ("chunks", "shards", "preferred_chunks")
-        found.encoding = {key: own for key, own in encoding.items() if key not in stale}
-    return found
+    chunked = original(self, *args, **kwargs)
+    if isinstance(self, xarray.Variable) and chunked.chunks != self.chunks:
+        encoding, stale = chunked.encoding, ("chunks", "shards", "preferred_chunks")
+        if encoding.get("chunks") == tuple(encoding.get("preferred_chunks", {}).values()):
+            chunked.encoding = {key: x for key, x in encoding.items() if key not in stale}
+    return chunked
 
 
 @wraps("xarray:Variable._shift_one_dim", "xarray:Variable._roll_one_dim")
@@ -75,7 +70,7 @@ def _keep_chunks(original: Function, self: Any, *args: Any, **kwargs: Any) -> An
 @wraps("xarray.computation.apply_ufunc:apply_variable_ufunc")
 def _any_chunks(original: Function, func: Any, *args: Any, **kwargs: Any) -> Any:
     """A function gets its core dimensions whole, however they are chunked. And an array that a
-    package has chunked for itself, and so made Dask's, joins ours."""
+    package has chunked for itself, and so made Dask's, joins ours, unless it is sparse weights."""
     args = tuple(_from_dask(x, mesh_of(args)) for x in args)
     if mode := dask_mode.get():
         kwargs["dask"] = mode
@@ -88,7 +83,8 @@ def _any_chunks(original: Function, func: Any, *args: Any, **kwargs: Any) -> Any
 def _from_dask(x: Any, mesh: Any) -> Any:
     if mesh is None or type(getattr(x, "_data", None)).__module__ != "dask.array.core":
         return x
-    return x.compute().chunk(x.chunks, **_on(mesh))
+    computed = x.compute()
+    return computed if is_sparse(type(computed.data)) else computed.chunk(x.chunks, **_on(mesh))
 
 
 @wraps("xarray.core.groupby:GroupBy._binary_op")
@@ -120,20 +116,42 @@ def _zarr_chunks(original: Function, self: Any, variables: Any, *args: Any, **kw
     return original(self, variables, *args, **kwargs)
 
 
-@wraps("xarray.core.indexing:ArrayApiIndexingAdapter._vindex_get")
-def _pointwise(original: Function, self: Any, indexer: Any) -> Any:
-    """Selection along a ship's track, which the Array API's adapter refuses."""
-    if not isinstance(self.array, Array):
-        return original(self, indexer)
-    x, key = _arrays_first(self.array, indexer.tuple)
-    return x[key]
+@wraps("xarray.core.indexing:apply_indexer")
+def _select(original: Function, indexable: Any, indexer: Any) -> Any:
+    """The Array API's adapter refuses points, as along a ship's track. And if an index on the mesh,
+    as from `argmax`, selects from something on the driver, one of them must move.
+
+    Names cannot go to the mesh, and a result of one dimension may have to become a pandas index.
+    """
+    if isinstance(x := getattr(indexable, "array", None), Array):
+        if not isinstance(indexer, indexing.VectorizedIndexer):
+            return original(indexable, indexer)
+        x, key = _arrays_first(x, indexer.tuple)
+        return x[key]
+    ours = [side for side in indexer.tuple if isinstance(side, Array)]
+    if not ours or mesh_of(indexable):
+        return original(indexable, indexer)
+    if getattr(indexable.dtype, "kind", "O") in "biufcmM" and max(x.ndim for x in ours) > 1:
+        table = sk.asarray(np.asarray(indexable), device=ours[0].mesh)
+        return _select(original, indexing.as_indexable(table), indexer)
+    sides = (np.asarray(side)[()] if isinstance(side, Array) else side for side in indexer.tuple)
+    return original(indexable, type(indexer)(tuple(sides)))
 
 
-@wraps("xarray.core.indexing:ArrayApiIndexingAdapter._vindex_set")
-def _assign_pointwise(original: Function, self: Any, indexer: Any, value: Any) -> None:
-    if not isinstance(self.array, Array):
-        return original(self, indexer, value)
-    x, key = _arrays_first(self.array, indexer.tuple)
+@wraps("xarray.core.indexing:set_with_indexer")
+def _assign(original: Function, indexable: Any, indexer: Any, value: Any) -> None:
+    """It refuses points here too. And it would zip lists of latitudes and of longitudes, which mean
+    every pair."""
+    x, key = getattr(indexable, "array", None), indexer.tuple
+    if not isinstance(x, Array):
+        return original(indexable, indexer, value)
+    chosen = [d for d, side in enumerate(key) if not isinstance(side, slice)]
+    if isinstance(indexer, indexing.VectorizedIndexer):
+        x, key = _arrays_first(x, key)
+    elif isinstance(indexer, indexing.OuterIndexer) and len(chosen) > 1:
+        span = slice(chosen[0], chosen[-1] + 1)  # slices outside it need not become indices
+        crossed = indexing._outer_to_numpy_indexer(type(indexer)(key[span]), x.shape[span])
+        key = (*key[: span.start], *crossed, *key[span.stop :])
     x[key] = value
 
 
@@ -141,20 +159,6 @@ def _arrays_first(x: Array, key: tuple[Any, ...]) -> tuple[Array, tuple[Any, ...
     """xarray wants the dimensions of the index arrays first, wherever those stand in the key."""
     order = sorted(range(len(key)), key=lambda d: isinstance(key[d], slice))
     return sk.permute_dims(x, order), tuple(key[d] for d in order)
-
-
-@wraps("xarray.core.indexing:ArrayApiIndexingAdapter._oindex_set")
-def _assign_outer(original: Function, self: Any, indexer: Any, value: Any) -> None:
-    """Lists of latitudes and of longitudes mean every pair. The adapter would zip them."""
-    key = indexer.tuple
-    chosen = [d for d, side in enumerate(key) if not isinstance(side, slice)]
-    if not isinstance(self.array, Array) or len(chosen) < 2:
-        original(self, indexer, value)
-        return
-    span = slice(chosen[0], chosen[-1] + 1)  # slices outside it need not become indices
-    crossed = xarray.core.indexing._outer_to_numpy_indexer
-    inner = crossed(type(indexer)(key[span]), self.array.shape[span])
-    self.array[(*key[: span.start], *inner, *key[span.stop :])] = value
 
 
 @wraps("xarray.computation.rolling:DataArrayRolling._array_reduce", always=True)
@@ -189,30 +193,12 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
     return filled
 
 
-@wraps("xarray.core.indexing:apply_indexer")
-def _index_labels(original: Function, indexable: Any, indexer: Any) -> Any:
-    """An index on the mesh, as from `argmax`, into something on the driver: one of them must move.
-
-    Names cannot go to the mesh, and a result of one dimension may have to become a pandas index.
-    """
-    ours = [side for side in indexer.tuple if isinstance(side, Array)]
-    if not ours or mesh_of(indexable):
-        return original(indexable, indexer)
-    if getattr(indexable.dtype, "kind", "O") in "biufcmM" and max(x.ndim for x in ours) > 1:
-        table = sk.asarray(np.asarray(indexable), device=ours[0].mesh)
-        return original(xarray.core.indexing.as_indexable(table), indexer)
-    sides = (np.asarray(side)[()] if isinstance(side, Array) else side for side in indexer.tuple)
-    return original(indexable, type(indexer)(tuple(sides)))
-
-
 @wraps("xarray.core.dtypes:result_type")
 def _shared_dtype(original: Function, *args: Any, **kwargs: Any) -> Any:
     """To mask booleans with NaN, xarray makes objects of them. On a mesh they become floats."""
-    found = original(*args, **kwargs)
-    kinds = (
-        {np.result_type(getattr(x, "dtype", type(x))).kind for x in args} if found == "O" else ""
-    )
-    return np.dtype(float) if kinds and set(kinds) <= set("biuf") else found
+    dtype = original(*args, **kwargs)
+    kinds = (np.result_type(getattr(x, "dtype", type(x))).kind for x in args)
+    return np.dtype(float) if dtype == "O" and set(kinds) <= set("biuf") else dtype
 
 
 @wraps("xarray.core.duck_array_ops:astype")
@@ -286,12 +272,13 @@ def _values(original: Function, data: Any) -> Any:
     return original(data._as_numpy() if isinstance(data, Array) else data)
 
 
-@wraps("xarray.core.common:AbstractArray.__array__")
-def _implicit(original: Function, self: Any, dtype: Any = None, **options: Any) -> Any:
-    """But a conversion that nobody asked for would go through `.values` too."""
+@wraps("xarray.core.common:AbstractArray.__array__", "xarray.core.common:AbstractArray.__bool__")
+def _implicit(original: Function, self: Any, *args: Any, **options: Any) -> Any:
+    """But conversions that nobody asked for go through `.values` too. `bool` would gather a whole
+    array, only for NumPy to say that its truth is ambiguous."""
     if isinstance(self.data, Array) and options.get("copy") is not False:
-        return self.data.__array__(dtype, **options)
-    return original(self, dtype, **options)
+        return getattr(self.data, original.__name__)(*args, **options)
+    return original(self, *args, **options)
 
 
 _LOGIC = ("and", "rand", "or", "ror", "xor", "rxor", "invert")
@@ -306,12 +293,6 @@ def _logic(original: Function, /, *operands: Any) -> Any:
         return x.astype(bool) if are_floats and ((x == 0) | (x == 1)).all() else x
 
     return original(*map(as_booleans, operands))
-
-
-@wraps("xarray.core.common:AbstractArray.__bool__")
-def _truth(original: Function, self: Any) -> bool:
-    """xarray would gather a whole array, only for NumPy to say that its truth is ambiguous."""
-    return bool(self.data)
 
 
 @wraps("xarray.core.common:get_chunksizes", always=True)
@@ -329,7 +310,7 @@ def _chunk_sizes(original: Function, variables: Any) -> Any:
 
 @wraps("xarray.core.duck_array_ops:where")
 def _mask_labels(original: Function, condition: Any, x: Any, y: Any) -> Any:
-    """And so must a mask for them, as in `idxmax` over time."""
+    """Names stay on the driver, so a mask for them must be read, as in `idxmax` over time."""
     if isinstance(condition, Array) and getattr(getattr(x, "dtype", None), "kind", "f") in "OSUT":
         condition = np.asarray(condition)
     return original(condition, x, y)
@@ -359,9 +340,8 @@ def _fit(
     has_residuals = rank == order < length
     if not skipna:
         terms = sk.tensordot(sk.asarray(inverse, device=x.mesh), x, 1)
-        residuals = (abs(x - sk.tensordot(sk.asarray(design, device=x.mesh), terms, 1)) ** 2).sum(
-            axis=0
-        )
+        curve = sk.tensordot(sk.asarray(design, device=x.mesh), terms, 1)
+        residuals = (abs(x - curve) ** 2).sum(axis=0)
         return terms, residuals if has_residuals else residuals * np.nan
 
     def fit(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

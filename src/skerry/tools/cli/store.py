@@ -49,6 +49,8 @@ def _on_a_store(action: Callable[..., Any]) -> Callable[..., Any]:
     @_options.secret_file
     @functools.wraps(action)
     def run(words: Sequence[str], place: str | None, cluster: str | None, **options: Any) -> Any:
+        if place and cluster:
+            raise click.UsageError("give --store or --cluster, and not both")
         names = [place, *words] if place else list(words)
         store = ClusterStore(cluster) if cluster else _open(names.pop(0) if names else None)
         if "force" in options and not names:
