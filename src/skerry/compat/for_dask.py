@@ -24,8 +24,8 @@ _IGNORED = ("split_every", "name", "token", "meta", "allow_rechunk", "allow_unkn
 
 def _by_name(ours: Function, /, *args: Any, **kwargs: Any) -> Any:
     chunks = kwargs.pop("chunks", None)
-    found = ours(*args, **{key: x for key, x in kwargs.items() if key not in _IGNORED})
-    return found if chunks is None else found.rechunk(chunks)
+    result = ours(*args, **{key: x for key, x in kwargs.items() if key not in _IGNORED})
+    return result if chunks is None else result.rechunk(chunks)
 
 
 def _along_axis(*args: Any, dtype: Any = None, shape: Any = None, **kwargs: Any) -> Array:
@@ -53,14 +53,14 @@ def _map_overlap(
 
 def _same_for_all(setting: Any) -> Any:
     """A list has an entry for each array."""
-    if isinstance(setting, list) and any(own != setting[0] for own in setting):
+    if isinstance(setting, list) and any(entry != setting[0] for entry in setting):
         raise NotImplementedError("on a mesh, map_overlap takes one depth and one boundary for all")
     return setting[0] if isinstance(setting, list) else setting
 
 
 def _mode(boundary: Any) -> Any:
     if isinstance(boundary, dict):
-        return {axis: _mode(own) for axis, own in boundary.items()}
+        return {axis: _mode(mode) for axis, mode in boundary.items()}
     if isinstance(boundary, tuple):
         return tuple(map(_mode, boundary))
     return {"none": None, "periodic": "wrap", "nearest": "edge"}.get(boundary, boundary)

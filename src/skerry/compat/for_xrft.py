@@ -13,7 +13,7 @@ def _window(original: Function, da: Any, *args: Any, **kwargs: Any) -> Any:
     """The window is made for a stand-in that has the same labels and takes no memory."""
     dims = args[0] if args else kwargs["dims"]
     dims = da.dims if dims is None else [dims] if isinstance(dims, str) else dims
-    coords = {name: own for name, own in da.coords.items() if set(own.dims) <= set(dims)}
+    coords = {name: x for name, x in da.coords.items() if set(x.dims) <= set(dims)}
     ones = xr.DataArray(np.broadcast_to(1.0, [da.sizes[d] for d in dims]), coords, dims)
     window, _ = original(ones, *args, **kwargs)
     return window, da * window
@@ -23,5 +23,5 @@ def _window(original: Function, da: Any, *args: Any, **kwargs: Any) -> Any:
 def _detrend(original: Function, da: Any, dim: Any, *args: Any, **kwargs: Any) -> Any:
     """It refuses a dimension that has several chunks. Ours are only labels."""
     dims = da.dims if dim is None else [dim] if isinstance(dim, str) else dim
-    found = original(da.chunk(dict.fromkeys(dims, -1)), dim, *args, **kwargs)
-    return found.chunk(da.variable.chunksizes)
+    detrended = original(da.chunk(dict.fromkeys(dims, -1)), dim, *args, **kwargs)
+    return detrended.chunk(da.variable.chunksizes)

@@ -50,4 +50,4 @@ def _dressed_as(x: Any, like: Any) -> Any:
     x.attrs = like.attrs
     if isinstance(x, xr.DataArray):
         return x.rename(like.name)
-    return x.map(lambda own: own.assign_attrs(getattr(like.get(own.name), "attrs", {})))
+    return x.map(lambda part: part.assign_attrs(getattr(like.get(part.name), "attrs", {})))

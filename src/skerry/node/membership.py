@@ -105,8 +105,8 @@ class Membership:
 
     def _environment(self) -> dict[str, str]:
         config, ports = self._config, self._config.mesh_ports
-        own = {"name": config.name, "memory": config.memory, "data": str(config.data)}
-        own |= {"ports": [ports.start, ports.stop]}
+        node = {"name": config.name, "memory": config.memory, "data": str(config.data)}
+        node |= {"ports": [ports.start, ports.stop]}
         paths = [str(Path(skerry.__file__).parents[1]), os.environ.get("PYTHONPATH")]
         environment = _RAY_SETTINGS | dict(os.environ)
         for name in ("RAY_AUTH_TOKEN", "RAY_ADDRESS"):  # they would be another cluster's
@@ -122,7 +122,7 @@ class Membership:
                 "RAY_TMPDIR": str(self._folder),
                 "PYTHONPATH": os.pathsep.join(filter(None, paths)),
                 secret.VARIABLE: str(config.secret_file),
-                NODE_VARIABLE: json.dumps(own),
+                NODE_VARIABLE: json.dumps(node),
             }
         )
 

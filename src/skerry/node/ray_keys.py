@@ -17,7 +17,10 @@ from cryptography.hazmat.primitives.asymmetric import ec
 def write(secret: bytes, address: str, folder: Path) -> dict[str, str]:
     """Put them in a folder that is private, and give the variables that tell Ray of them."""
     seed = int.from_bytes(hmac.digest(secret, b"ray authority", "sha256")[:31]) + 1
-    root, own = ec.derive_private_key(seed, ec.SECP256R1()), ec.generate_private_key(ec.SECP256R1())
+    root, leaf = (
+        ec.derive_private_key(seed, ec.SECP256R1()),
+        ec.generate_private_key(ec.SECP256R1()),
+    )
     names = [x509.IPAddress(ipaddress.ip_address(ip)) for ip in {address, "127.0.0.1"}]
     pem = serialization.Encoding.PEM
 
@@ -38,8 +41,8 @@ def write(secret: bytes, address: str, folder: Path) -> dict[str, str]:
     files = {
         "RAY_AUTH_TOKEN_PATH": hmac.digest(secret, b"ray token", "sha256").hex().encode(),
         "RAY_TLS_CA_CERT": certificate(root, "authority"),
-        "RAY_TLS_SERVER_CERT": certificate(own, "node"),
-        "RAY_TLS_SERVER_KEY": own.private_bytes(
+        "RAY_TLS_SERVER_CERT": certificate(leaf, "node"),
+        "RAY_TLS_SERVER_KEY": leaf.private_bytes(
             pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
         ),
     }

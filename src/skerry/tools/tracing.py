@@ -118,11 +118,11 @@ def _events(
 
 
 def _track(pid: int, tid: int, began: int, spans: Sequence[Span]) -> Iterator[Event]:
-    def stretch(name: str, kind: str, own: Sequence[Span], **args: Any) -> Event:
-        start, end = (own[0].start - began) // 1000, (own[-1].end - began) // 1000
-        if received := sum(span.received for span in own):
+    def stretch(name: str, kind: str, covered: Sequence[Span], **args: Any) -> Event:
+        start, end = (covered[0].start - began) // 1000, (covered[-1].end - began) // 1000
+        if received := sum(span.received for span in covered):
             args["bytes received"] = received
-        if waited := sum(span.waited for span in own):
+        if waited := sum(span.waited for span in covered):
             args["ms waiting"] = waited / 1e6
         place = {"pid": pid, "tid": tid, "ts": start, "dur": max(0, end - start)}
         return {"ph": "X", "name": name, "cat": kind, "args": args, **place}

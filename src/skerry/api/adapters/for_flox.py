@@ -56,9 +56,9 @@ def _reduce(
         options["min_count"] = int(filling or len(axes) < codes.ndim)
     ours = isinstance(func, str) and func.removeprefix("nan") in STATISTICS
     way = _by_our_rule if ours and x.dtype.kind in "biuf" else _by_lines
-    found = way(x, codes, len(axes), math.prod(shape), func, options)
-    labels = (own if isinstance(own, pd.RangeIndex) else own.to_numpy() for own in groups)
-    return (found.reshape(*found.shape[:-1], *shape), *labels)
+    reduced = way(x, codes, len(axes), math.prod(shape), func, options)
+    labels = (index if isinstance(index, pd.RangeIndex) else index.to_numpy() for index in groups)
+    return (reduced.reshape(*reduced.shape[:-1], *shape), *labels)
 
 
 def _factorized(by: Any, expected: Any, isbin: Any, sort: bool) -> tuple[Any, list[Any]]:
@@ -70,20 +70,20 @@ def _factorized(by: Any, expected: Any, isbin: Any, sort: bool) -> tuple[Any, li
     if len(expected) != len(by):
         raise ValueError("expected_groups must be a tuple with an entry for each variable in `by`")
     codes, groups = None, []
-    for labels, own, binned in zip(by, expected, np.broadcast_to(isbin, len(by)), strict=True):
+    for labels, index, binned in zip(by, expected, np.broadcast_to(isbin, len(by)), strict=True):
         labels = labels if isinstance(labels, Array) else np.asarray(labels)
-        if own is None:
-            own = pd.Index(_present(labels, sort))
-        elif binned and not isinstance(own, pd.IntervalIndex):
-            own = pd.IntervalIndex.from_breaks(own)
+        if index is None:
+            index = pd.Index(_present(labels, sort))
+        elif binned and not isinstance(index, pd.IntervalIndex):
+            index = pd.IntervalIndex.from_breaks(index)
         else:
-            own = own if isinstance(own, pd.Index) else pd.Index(np.asarray(own))
-            own = own.sort_values() if sort else own
-        more = _codes(labels, own)
+            index = index if isinstance(index, pd.Index) else pd.Index(np.asarray(index))
+            index = index.sort_values() if sort else index
+        more = _codes(labels, index)
         if codes is not None:
-            more = np.where(np.minimum(codes, more) < 0, -1, codes * len(own) + more)
+            more = np.where(np.minimum(codes, more) < 0, -1, codes * len(index) + more)
         codes = more
-        groups.append(own)
+        groups.append(index)
     return codes, groups
 
 
@@ -122,21 +122,21 @@ def _by_our_rule(x: Array, codes: Any, reduced: int, count: int, func: str, opti
     total = count * math.prod(kept)
     dtype, empty, all_nan = _special_results(x.dtype, func, options)
     more = options.get("finalize_kwargs") or {}
-    found = reduce_groups(x, codes, total, func, more.get("ddof", 0), options.get("dtype"))
-    found = found.astype(dtype, copy=False)
+    result = reduce_groups(x, codes, total, func, more.get("ddof", 0), options.get("dtype"))
+    result = result.astype(dtype, copy=False)
 
     least = options["min_count"]
     needs_valid = least > 1 or (all_nan is not None and not _comes_naturally(func, all_nan))
     if needs_valid:
         valid = reduce_groups(x, codes, total, "count")
-        found = found if all_nan is None else sk.where(valid == 0, all_nan, found)
+        result = result if all_nan is None else sk.where(valid == 0, all_nan, result)
     sizes = _sizes(codes, total)
     short = (sizes == 0) | (valid < least) if needs_valid else sizes == 0
     if empty is None and short.any():
         raise ValueError("Filling is required but fill_value is None.")
     if empty is not None and (isinstance(short, Array) or short.any()):
-        found = sk.where(short, empty, found)
-    return found.reshape(*found.shape[:-1], *kept, count)
+        result = sk.where(short, empty, result)
+    return result.reshape(*result.shape[:-1], *kept, count)
 
 
 def _sizes(codes: Any, count: int) -> Any:
@@ -191,8 +191,8 @@ def _by_lines(x: Array, codes: Any, reduced: int, count: int, func: Any, options
     outputs = [*inputs[: codes.ndim - reduced], "groups", *["q"] * len(quantiles)]
     signature = "({0}),({0})->({1})".format(",".join(inputs), ",".join(outputs))
     sizes = {"groups": count, **dict(zip("q", quantiles))}
-    found = times.apply_gufunc(call, signature, x, codes, output_dtypes=dtype, output_sizes=sizes)
-    return sk.moveaxis(found, -1, 0) if quantiles else found
+    result = times.apply_gufunc(call, signature, x, codes, output_dtypes=dtype, output_sizes=sizes)
+    return sk.moveaxis(result, -1, 0) if quantiles else result
 
 
 def _quantiles_of_groups(
@@ -219,8 +219,8 @@ def _quantiles_of_groups(
 
 
 def _reduce_lines(x: np.ndarray, codes: np.ndarray, reduced: int, options: Any) -> Any:
-    found = flox.groupby_reduce(x, codes, axis=tuple(range(-reduced, 0)), **options)[0]
-    return np.moveaxis(found, 0, -1) if found.ndim > x.ndim - reduced + 1 else found
+    result = flox.groupby_reduce(x, codes, axis=tuple(range(-reduced, 0)), **options)[0]
+    return np.moveaxis(result, 0, -1) if result.ndim > x.ndim - reduced + 1 else result
 
 
 @wraps("flox.scan:groupby_scan")
@@ -228,7 +228,7 @@ def _scan(original: Function, array: Any, *by: Any, axis: Any = -1, **options: A
     x = sk.asarray(array, device=mesh_of(array, by))
     codes, _ = _factorized(by, options.pop("expected_groups", None), False, sort=False)
     (axis,) = normalize_axis_tuple(tuple(np.ravel(axis)), x.ndim)
-    options = {key: own for key, own in options.items() if key not in ("method", "engine")}
+    options = {key: value for key, value in options.items() if key not in ("method", "engine")}
     call: Any = functools.partial(flox.groupby_scan, axis=axis - x.ndim, **options)
     dtype = call(np.ones((2,) * x.ndim, x.dtype), np.zeros((2,) * codes.ndim, np.intp)).dtype
     whole = max(codes.ndim, x.ndim - axis)

@@ -48,6 +48,10 @@ def _opener(kind: type) -> Callable[[Any], Iterable[Any]] | None:
     return None
 
 
+def is_dasks(x: Any) -> bool:
+    return type(x).__module__ == "dask.array.core"
+
+
 def mesh_of(*things: Any) -> Any:
     """The mesh of the first of our arrays in `things`, or None if there are none."""
     return None if (x := array_in(things)) is None else x.mesh

@@ -15,7 +15,7 @@ import xarray
 from xarray.core import indexing
 
 from skerry.api import times
-from skerry.api.adapters.wrapping import Function, array_in, mesh_of, sk, wraps
+from skerry.api.adapters.wrapping import Function, array_in, is_dasks, mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.black_boxes import place_by_place
 from skerry.api.chunks import labels_of
@@ -34,7 +34,7 @@ def _on(mesh: Any) -> dict[str, Any]:
 def _suits_flox(original: Function, obj: Any) -> bool:
     """flox leads to our group-by rule. It knows nothing of units, though a quantity has chunks."""
     variables = obj.variables.values() if isinstance(obj, xarray.Dataset) else [obj.variable]
-    return original(obj) and not any(is_wrapper(type(own._data)) for own in variables)
+    return original(obj) and not any(is_wrapper(type(x._data)) for x in variables)
 
 
 @wraps("xarray.namedarray.parallelcompat:get_chunked_array_type")
@@ -61,10 +61,10 @@ def _chunk(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
 @wraps("xarray:Variable._shift_one_dim", "xarray:Variable._roll_one_dim")
 def _keep_chunks(original: Function, self: Any, *args: Any, **kwargs: Any) -> Any:
     """xarray restores the chunks after `shift` and `roll` only for Dask's arrays."""
-    found = original(self, *args, **kwargs)
-    if isinstance(found._data, Array) and any(labels := labels_of(self._data)):
-        found = found.copy(deep=False, data=found._data.rechunk(labels))
-    return found
+    moved = original(self, *args, **kwargs)
+    if isinstance(moved._data, Array) and any(labels := labels_of(self._data)):
+        moved = moved.copy(deep=False, data=moved._data.rechunk(labels))
+    return moved
 
 
 @wraps("xarray.computation.apply_ufunc:apply_variable_ufunc")
@@ -81,7 +81,7 @@ def _any_chunks(original: Function, func: Any, *args: Any, **kwargs: Any) -> Any
 
 
 def _from_dask(x: Any, mesh: Any) -> Any:
-    if mesh is None or type(getattr(x, "_data", None)).__module__ != "dask.array.core":
+    if mesh is None or not is_dasks(getattr(x, "_data", None)):
         return x
     computed = x.compute()
     return computed if is_sparse(type(computed.data)) else computed.chunk(x.chunks, **_on(mesh))
@@ -186,8 +186,8 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
     def fill(lines: np.ndarray) -> np.ndarray:
         steps = np.arange(lines.shape[-1])
         last = np.maximum.accumulate(np.where(lines == lines, steps, 0), axis=-1)
-        found = np.take_along_axis(lines, last, -1)
-        return found if n is None else np.where(steps - last <= n, found, lines)
+        latest = np.take_along_axis(lines, last, -1)
+        return latest if n is None else np.where(steps - last <= n, latest, lines)
 
     filled: Array = times.apply_gufunc(fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype)
     return filled
@@ -211,11 +211,11 @@ def _booleans_with_gaps(original: Function, data: Any, dtype: Any, **kwargs: Any
 @wraps("xarray.core.duck_array_ops:lazy_array_equiv")
 def _same_coordinates(original: Function, arr1: Any, arr2: Any) -> bool | None:
     """Unless it is told that two operands' coordinates are equal, xarray loads them to compare."""
-    found: bool | None = original(arr1, arr2)
-    if found is None and isinstance(arr1, Array) and isinstance(arr2, Array):
+    verdict: bool | None = original(arr1, arr2)
+    if verdict is None and isinstance(arr1, Array) and isinstance(arr2, Array):
         same = arr1._value is not None and arr1._value is arr2._value
         return same or bool(((arr1 == arr2) | ((arr1 != arr1) & (arr2 != arr2))).all()) or None
-    return found
+    return verdict
 
 
 @wraps("xarray.core.duck_array_ops:einsum")
@@ -300,10 +300,10 @@ def _chunk_sizes(original: Function, variables: Any) -> Any:
     """An array that was never given chunks along a dimension agrees with any that was."""
     variables = list(variables)
     ours = [v for v in variables if isinstance(v._data, Array)]
-    asked = {d: own for v in ours for d, own in zip(v.dims, labels_of(v._data)) if own}
+    asked = {d: chunks for v in ours for d, chunks in zip(v.dims, labels_of(v._data)) if chunks}
     for k, v in enumerate(variables):
         if isinstance(v._data, Array) and not all(labels := labels_of(v._data)):
-            agreeing = [own or asked.get(d) for d, own in zip(v.dims, labels)]
+            agreeing = [chunks or asked.get(d) for d, chunks in zip(v.dims, labels)]
             variables[k] = v.copy(deep=False, data=v._data.rechunk(agreeing))
     return original(variables)
 

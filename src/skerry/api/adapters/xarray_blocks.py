@@ -70,8 +70,8 @@ def _grid(labelled: Sequence[Any], operands: Sequence[tuple[Array, Any]]) -> Gri
     grid: dict[Hashable, Any] = {name: (n,) for x in labelled for name, n in x.sizes.items()}
     grid |= shared_chunks(operands)
     for x, dims in operands:
-        for name, own in zip(dims, x.chunks, strict=True):
-            if len(own) > 1 and own != grid[name]:
+        for name, chunks in zip(dims, x.chunks, strict=True):
+            if len(chunks) > 1 and chunks != grid[name]:
                 raise ValueError(f"the arguments' chunks differ along {name!r}; call unify_chunks")
     return grid
 
@@ -84,7 +84,7 @@ def _from_trial(result: Any, labelled: Sequence[Any], grid: Grid) -> tuple["_Par
         attrs, model.variables[name] = model.variables[name].attrs, known[name].copy(deep=False)
         model.variables[name].attrs = attrs
     indexes = {name: index for x in labelled[::-1] for name, index in x.xindexes.items()}
-    model.indexes = {name: indexes.get(name, own) for name, own in model.indexes.items()}
+    model.indexes = {name: indexes.get(name, x) for name, x in model.indexes.items()}
     return model, {name: grid.get(name, (n,)) for name, n in model.sizes.items()}
 
 
@@ -116,15 +116,15 @@ def _inferred(func: Callable[..., Any], given: Sequence[Any], kwargs: Mapping[st
         return parts.assembled(variables, parts.indexes_within(dict.fromkeys(x.dims, slice(0))))
 
     try:
-        found = func(*(empty(x) if isinstance(x, _LABELLED) else x for x in given), **kwargs)
+        result = func(*(empty(x) if isinstance(x, _LABELLED) else x for x in given), **kwargs)
     except Exception as error:
         raise ValueError(
             "the function failed when it was tried on empty arrays; pass template= to say what "
             "it returns"
         ) from error
-    if not isinstance(found, _LABELLED):
-        raise TypeError(f"the function returned a {type(found)}, not a DataArray or Dataset")
-    return found
+    if not isinstance(result, _LABELLED):
+        raise TypeError(f"the function returned a {type(result)}, not a DataArray or Dataset")
+    return result
 
 
 class _Parts:
@@ -133,30 +133,29 @@ class _Parts:
     def __init__(self, x: Any) -> None:
         self.is_array, self.attrs, self.sizes = isinstance(x, xr.DataArray), x.attrs, dict(x.sizes)
         self.name = x.name if self.is_array else None
-        own = {_UNNAMED: x.variable, **x.coords.variables} if self.is_array else x.variables
-        self.variables: dict[Hashable, Any] = dict(own)
+        variables = {_UNNAMED: x.variable, **x.coords.variables} if self.is_array else x.variables
+        self.variables: dict[Hashable, Any] = dict(variables)
         self.coords, self.indexes = list(x.coords), dict(x.xindexes)
         self.taken: list[Hashable] = []
 
     def take_arrays(self) -> list[tuple[Array, tuple[Hashable, ...]]]:
         """Remove our arrays, so that the rest can be pickled."""
-        found = []
+        arrays = []
         for name, v in self.variables.items():
             small = name in self.coords or v.dtype.kind not in "biufcmM" or v.size < 2**16
             if isinstance(v._data, Array) or not small:
-                found.append((sk.asarray(v.data), v.dims))
+                arrays.append((sk.asarray(v.data), v.dims))
                 self.variables[name] = (v.dims, v.attrs)
                 self.taken.append(name)
-        return found
+        return arrays
 
     def indexes_within(self, box: Mapping[Hashable, slice]) -> dict[Hashable, Any]:
+        """An index that several coordinates share stays one."""
         cut = {
-            id(own): own.isel({d: box[d] for d in self.variables[name].dims})
-            for name, own in self.indexes.items()
+            id(index): index.isel({d: box[d] for d in self.variables[name].dims})
+            for name, index in self.indexes.items()
         }
-        return {
-            name: cut[id(own)] for name, own in self.indexes.items() if cut[id(own)] is not None
-        }
+        return {name: cut[id(x)] for name, x in self.indexes.items() if cut[id(x)] is not None}
 
     def block(self, box: Mapping[Hashable, slice], arrays: list[np.ndarray]) -> Any:
         variables = {
@@ -191,17 +190,19 @@ class _OneBlock:
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> list[Any]:
         arrays, box = list(blocks), _box(self.grid, position)
         args = [x.block(box, arrays) if isinstance(x, _Parts) else x for x in self.given]
-        found = _Parts(self.func(*args, **self.kwargs))
-        if odd := self.expected ^ set(found.variables):
+        result = _Parts(self.func(*args, **self.kwargs))
+        if odd := self.expected ^ set(result.variables):
             raise ValueError(f"the function's result and the template differ in variables {odd}")
         box = _box(self.result_grid, position)
         for name, whole in self.indexes.items():
-            if not found.variables[name].equals(own := whole.isel(box, missing_dims="ignore")):
+            if not result.variables[name].equals(wanted := whole.isel(box, missing_dims="ignore")):
                 raise ValueError(
-                    f"a block's {name!r} is {found.variables[name].values}, and not {own.values}"
+                    f"a block's {name!r} is {result.variables[name].values}, and not {wanted.values}"
                 )
-        return [found.variables[name].transpose(*dims).values for name, dims in self.names.items()]
+        return [result.variables[name].transpose(*dims).values for name, dims in self.names.items()]
 
 
 def _box(grid: Grid, position: Mapping[Hashable, int]) -> dict[Hashable, slice]:
-    return {name: slice(*bounds(own)[position.get(name, 0) :][:2]) for name, own in grid.items()}
+    return {
+        name: slice(*bounds(chunks)[position.get(name, 0) :][:2]) for name, chunks in grid.items()
+    }

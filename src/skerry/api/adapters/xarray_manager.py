@@ -18,7 +18,7 @@ from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
 from skerry.api import adapters, times, tracebacks
 from skerry.api.adapters import dask_client, writing, xarray_files, xarray_ufuncs
-from skerry.api.adapters.wrapping import sk
+from skerry.api.adapters.wrapping import is_dasks, sk
 from skerry.api.array import Array
 from skerry.api.blocks import blockwise, shared_chunks
 from skerry.api.chunks import AUTO_BYTES, labels_of, normalized, set_labels
@@ -46,8 +46,8 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
         dtype: Any = None,
         previous_chunks: Any = None,
     ) -> Any:
-        found = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous_chunks, limit)
-        return tuple(own or (size,) for own, size in zip(found, shape, strict=True))
+        labels = normalized(chunks, shape, np.dtype(dtype).itemsize or 8, previous_chunks, limit)
+        return tuple(lengths or (size,) for lengths, size in zip(labels, shape, strict=True))
 
     def from_array(self, data: Any, chunks: Any, **kwargs: Any) -> Any:
         """`from_array_kwargs` may give `mesh` and `placements`."""
@@ -68,10 +68,10 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             raise TypeError(f"chunk the array before wrapping it in a {type(data).__name__}")
         asked = self.normalize_chunks(chunks, data.shape, dtype=data.dtype)
         file, key = xarray_files.file_behind(data, tuple(max(1, *own) for own in asked))
-        found = from_file(file, placements, mesh)[key]
-        found = found.view(data.dtype) if kind in "mM" else found
+        array = from_file(file, placements, mesh)[key]
+        array = array.view(data.dtype) if kind in "mM" else array
         # One chunk is what xarray asks for when a file has none, and says nothing about writing.
-        return found.rechunk(asked) if any(len(own) > 1 for own in asked) else found
+        return array.rechunk(asked) if any(len(lengths) > 1 for lengths in asked) else array
 
     def rechunk(self, data: Array, chunks: Any, **kwargs: Any) -> Array:
         return _inside(data, methodcaller("rechunk", chunks))
@@ -111,7 +111,7 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
     def map_blocks(self, func: Any, *args: Any, dtype: Any = None, **kwargs: Any) -> Any:
         """xarray uses it to decode, element by element."""
         reshaping = {name: kwargs.pop(name, None) for name in ("chunks", "drop_axis", "new_axis")}
-        if any(own is not None for own in reshaping.values()):
+        if any(option is not None for option in reshaping.values()):
             return sk.map_blocks(func, *args, dtype=dtype, **reshaping, **kwargs)
         if dtype is not None and np.dtype(dtype).kind not in "biufcmM":
             return func(*(np.asarray(x) if isinstance(x, Array) else x for x in args), **kwargs)
@@ -146,17 +146,17 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
             return (aggregate_func or func)(first, axis=last, keepdims=False)
 
         signature = f"({','.join(f'd{k}' for k in range(len(axes)))})->()"
-        found = times.apply_gufunc(both, signature, arr, axes=[axes], output_dtypes=dtype)
-        return sk.expand_dims(found, axes) if keepdims else found
+        reduced = times.apply_gufunc(both, signature, arr, axes=[axes], output_dtypes=dtype)
+        return sk.expand_dims(reduced, axes) if keepdims else reduced
 
     def shuffle(self, x: Array, indexer: list[list[int]], axis: int, chunks: Any) -> Array:
         """Each group becomes one chunk."""
-        found = x[(slice(None),) * axis + (np.concatenate(indexer),)]
-        return found.rechunk({axis: [len(group) for group in indexer if len(group)]})
+        shuffled = x[(slice(None),) * axis + (np.concatenate(indexer),)]
+        return shuffled.rechunk({axis: [len(group) for group in indexer if len(group)]})
 
     def store(self, sources: Any, targets: Any, **kwargs: Any) -> Any:
         """Any of Dask's arrays among them are left to Dask."""
-        if isinstance(sources, Array) or not any(map(_is_dasks, sources)):
+        if isinstance(sources, Array) or not any(map(is_dasks, sources)):
             return writing.store(sources, targets, **kwargs)
         jobs, writes = list(zip(sources, targets, kwargs.pop("regions"), strict=True)), []
         for manager in (self, DaskManager()):
@@ -172,13 +172,9 @@ class SkerryManager(ChunkManagerEntrypoint[Any]):
 tracebacks.shorten_methods(SkerryManager)
 
 
-def _is_dasks(x: Any) -> bool:
-    return type(x).__module__ == "dask.array.core"
-
-
 def _inside(x: Any, function: Callable[[Array], Any]) -> Any:
     """Apply `function` if `x` is our array or Dask's, or a quantity of Pint's that holds ours."""
-    if isinstance(x, Array) or _is_dasks(x):
+    if isinstance(x, Array) or is_dasks(x):
         return function(x)
     held = getattr(x, "_magnitude", None)
     return type(x)(function(held), x.units) if isinstance(held, Array) else x

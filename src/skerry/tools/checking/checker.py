@@ -142,11 +142,11 @@ class Checker:
             if self.runs % 2:  # tiles of a few elements, so that these arrays go through stages too
                 policy = policy._replace(tile=_TINY_TILE)
             pairs = [
-                (scattered_array(self.rng, self.mesh, x, own), x)
-                for x, own in zip(case.examples, placements)
+                (scattered_array(self.rng, self.mesh, x, placed), x)
+                for x, placed in zip(case.examples, placements)
             ] or [
-                random_array(self.rng, self.mesh, shape, dtype, own, case.edges)
-                for shape, own in zip(case.shapes, placements, strict=True)
+                random_array(self.rng, self.mesh, shape, dtype, placed, case.edges)
+                for shape, placed in zip(case.shapes, placements, strict=True)
             ]
             self._check_setting(case, pairs, policy, most_plans)
 
@@ -161,16 +161,16 @@ class Checker:
             ]
             for dtype in dtypes
         ]
-        counts = [math.prod(map(len, own)) for own in options]
+        counts = [math.prod(map(len, choices)) for choices in options]
         total = min(sum(counts), 2**62)
         for number in self.rng.choice(total, int(min(most, total)), replace=False).tolist():
             kind = 0
             while number >= counts[kind]:
                 number, kind = number - counts[kind], kind + 1
             placements = []
-            for own in options[kind]:
-                number, place = divmod(number, len(own))
-                placements.append(own[place])
+            for choices in options[kind]:
+                number, place = divmod(number, len(choices))
+                placements.append(choices[place])
             yield dtypes[kind], placements
 
     def _check_setting(
@@ -264,7 +264,7 @@ def _require_well_formed(x: Any) -> None:
 
 @contextlib.contextmanager
 def _expecting(kind: type[Exception]) -> Iterator[None]:
-    base = next(own for own in _ERRORS if issubclass(kind, own))
+    base = next(error for error in _ERRORS if issubclass(kind, error))
     try:
         yield
     except (base, PlanError):

@@ -43,9 +43,9 @@ def all_placements(mesh: Sequence[int], ndim: int, dtype: Any) -> Iterator[tuple
     yield from itertools.product(plain, repeat=len(mesh))
     for name, monoid in MONOIDS.items():
         if np.dtype(dtype).kind in monoid.kinds:
-            for found in itertools.product([Partial(name), *plain], repeat=len(mesh)):
-                if Partial(name) in found:
-                    yield found
+            for placements in itertools.product([Partial(name), *plain], repeat=len(mesh)):
+                if Partial(name) in placements:
+                    yield placements
 
 
 def ragged(rng: np.random.Generator, layout: Layout) -> Layout:
@@ -82,9 +82,18 @@ def place(mesh: Mesh, terms: np.ndarray, layout: Layout) -> Array:
 def _take_own(terms: np.ndarray, layout: Layout, worker: Any, _: object) -> list[np.ndarray]:
     data = terms[parts_by_rank(layout.mesh, layout.partial)[worker.rank], ...]
     for d, dim in enumerate(layout.dims):
-        own = dim.positions(layout.part(d, worker.rank), slice(None))
-        data = np.take(data, np.asarray(own, np.intp), d)
+        positions = dim.positions(layout.part(d, worker.rank), slice(None))
+        data = np.take(data, np.asarray(positions, np.intp), d)
     return [np.array(data, order="C")]
+
+
+def _random_layout(
+    rng: np.random.Generator, mesh: Mesh, shape: Sequence[int], placements: Any
+) -> tuple[Layout, int]:
+    """One with those placements, and its number of partial terms."""
+    layout = Layout.of(mesh.shape, shape, placements)
+    count = math.prod(mesh.shape[axis] for axis in layout.partial)
+    return ragged(rng, layout) if rng.random() < 0.6 else layout, count
 
 
 def random_array(
@@ -96,16 +105,11 @@ def random_array(
     edges: bool = True,
 ) -> tuple[Array, np.ndarray]:
     """An array with those placements, whose partial terms are all different, and its value."""
-    layout = Layout.of(mesh.shape, shape, placements)
-    layout = ragged(rng, layout) if rng.random() < 0.6 else layout
-    count = math.prod(mesh.shape[axis] for axis in layout.partial)
+    layout, count = _random_layout(rng, mesh, shape, placements)
     terms = sample(rng, (count, *shape), dtype, edges)
+    combine = MONOIDS[layout.monoid or "sum"].combine
     with np.errstate(all="ignore"):
-        total = (
-            MONOIDS[layout.monoid or "sum"].combine.reduce(terms, dtype=dtype)
-            if count > 1
-            else terms[0]
-        )
+        total = combine.reduce(terms, dtype=dtype) if count > 1 else terms[0]
     return place(mesh, terms, layout), np.array(total)
 
 
@@ -113,17 +117,13 @@ def scattered_array(
     rng: np.random.Generator, mesh: Mesh, data: np.ndarray, placements: Any
 ) -> Array:
     """Exactly `data`, with those placements. Of a partial, each element is in a random term."""
-    layout = Layout.of(mesh.shape, data.shape, placements)
-    layout = ragged(rng, layout) if rng.random() < 0.6 else layout
-    count, terms = math.prod(mesh.shape[axis] for axis in layout.partial), data[None]
-    if layout.monoid:
-        holds = np.arange(count).reshape(-1, *[1] * data.ndim) == rng.integers(
-            count, size=data.shape
-        )
-        terms = np.where(
-            holds, data, np.asarray(MONOIDS[layout.monoid].identity(data.dtype), data.dtype)
-        )
-    return place(mesh, terms, layout)
+    layout, count = _random_layout(rng, mesh, data.shape, placements)
+    if not layout.monoid:
+        return place(mesh, data[None], layout)
+    holder = rng.integers(count, size=data.shape)
+    identity = np.asarray(MONOIDS[layout.monoid].identity(data.dtype), data.dtype)
+    terms = [np.where(holder == k, data, identity) for k in range(count)]
+    return place(mesh, np.stack(terms), layout)
 
 
 @operation
@@ -145,8 +145,8 @@ def require(condition: bool, complaint: str) -> None:
 def assert_matches(got: Any, want: Any, *, exact: bool = False, signed_zeros: bool = True) -> None:
     """Shapes and dtypes must be NumPy's. `exact` asks for its bits too, NaN payloads aside."""
     if isinstance(want, (tuple, list)):
-        for own, theirs in zip(got, want, strict=True):
-            assert_matches(own, theirs, exact=exact, signed_zeros=signed_zeros)
+        for ours, theirs in zip(got, want, strict=True):
+            assert_matches(ours, theirs, exact=exact, signed_zeros=signed_zeros)
         return
     want = np.asarray(want)
     require(
@@ -160,6 +160,4 @@ def assert_matches(got: Any, want: Any, *, exact: bool = False, signed_zeros: bo
         return
     np.testing.assert_array_equal(got, want)
     if want.dtype.kind == "f" and signed_zeros:
-        np.testing.assert_array_equal(
-            np.signbit(got) | np.isnan(got), np.signbit(want) | np.isnan(want)
-        )
+        np.testing.assert_array_equal(*(np.signbit(x) | np.isnan(x) for x in (got, want)))

@@ -48,7 +48,7 @@ class Explanation:
         by_site: dict[int, list[Entry]] = {}
         for entry in operations:
             by_site.setdefault(entry.site, []).append(entry)
-        self.lines = [Line(*sites.place_of(site), own) for site, own in by_site.items()]
+        self.lines = [Line(*sites.place_of(site), entries) for site, entries in by_site.items()]
         if by_cost:
             self.lines.sort(key=lambda line: (-line.bytes_moved, -line.peak_bytes))
         self.bytes_moved = sum(line.bytes_moved for line in self.lines)
@@ -57,11 +57,11 @@ class Explanation:
 
     def why(self, line: int) -> str:
         """For each operation on the line with this number, the plans that lost, and why."""
-        found = [own for own in self.lines if own.number == line]
-        if not found:
-            known = ", ".join(map(str, sorted({own.number for own in self.lines})))
+        chosen = [x for x in self.lines if x.number == line]
+        if not chosen:
+            known = ", ".join(map(str, sorted({x.number for x in self.lines})))
             raise ValueError(f"line {line} has no operation; these lines do: {known or 'none'}")
-        return "\n\n".join(_alternatives(own) for own in found)
+        return "\n\n".join(_alternatives(x) for x in chosen)
 
     def text(self, top: int | None = None) -> str:
         """The table, of only the first `top` lines if that is given."""
@@ -114,5 +114,5 @@ def _rows(line: Line) -> Iterator[list[str]]:
 def _alternatives(line: Line) -> str:
     plans = {plan: entry.policy for entry in line.operations for plan in entry.plans}
     telling = [plan for plan in plans if not all(call.step.view for call in plan.calls)]
-    found = ["\n".join(compare(plan, plans[plan])) for plan in telling or plans]
-    return "\n\n".join(found) or "No plans lost: the placements leave only one way to do this."
+    tables = ["\n".join(compare(plan, plans[plan])) for plan in telling or plans]
+    return "\n\n".join(tables) or "No plans lost: the placements leave only one way to do this."

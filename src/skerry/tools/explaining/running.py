@@ -81,18 +81,20 @@ def explain(
             refused = True
             notes.append(f"Refused, as it is over this mesh's memory_limit:\n  {refusal}")
     del kept
-    found = Explanation(run.mesh or real.mesh, run.entries, notes, costliest_first)
+    explanation = Explanation(run.mesh or real.mesh, run.entries, notes, costliest_first)
     recorders = run.twins.recorders.values()
-    found.bytes_read = sum(x.ledger.decoded for x in recorders)
-    found.bytes_spilled = sum(x.ledger.spilled for x in recorders)
-    found.passes = found.bytes_read / max(1, sum(sum(x.sources.values()) for x in recorders))
-    found.schedule = "\n\n".join(format_schedule(x) for own in recorders for x in own.schedules)
-    found.stopped, found.refused = bool(notes), refused
+    explanation.bytes_read = sum(x.ledger.decoded for x in recorders)
+    explanation.bytes_spilled = sum(x.ledger.spilled for x in recorders)
+    explanation.passes = explanation.bytes_read / max(
+        1, sum(sum(x.sources.values()) for x in recorders)
+    )
+    explanation.schedule = "\n\n".join(format_schedule(x) for r in recorders for x in r.schedules)
+    explanation.stopped, explanation.refused = bool(notes), refused
     if run.reads:
         notes.append(f"Zeros were made up for each read ({run.reads}), so a real run may differ.")
     if show:
-        print(found)
-    return found
+        print(explanation)
+    return explanation
 
 
 class _Run:
@@ -107,16 +109,16 @@ class _Run:
 
     def operation(self, call: hooks.Call, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         """Arrays that `fn` reaches through closures and globals are swapped here."""
-        own, named = self.twins.of((args, kwargs))
-        program = self.twins.program(program_for(own, named))
+        operands, named = self.twins.of((args, kwargs))
+        program = self.twins.program(program_for(operands, named))
         entry = Entry(hooks.name_of(call, args), program.policy, [])
-        entry.operands = [x._spec for x in arrays_in((own, named))]
+        entry.operands = [x._spec for x in arrays_in((operands, named))]
         entry.site, bounds = sites.site_of(sys._getframe()), program.ledger.bounds
         self.entries.append(entry)
         program.entry, self.mesh = entry, program.mesh
         try:
             with hooks.setting(entered_here, (program.owner,)):
-                result = call(*own, **named)
+                result = call(*operands, **named)
         except TypeError:
             self.entries.pop()  # it never ran, and may be tried again with NumPy's signature
             raise
@@ -124,12 +126,12 @@ class _Run:
             if not self.past_reads or unwrap(call) is not unwrap(Array.to_numpy):
                 raise
             self.reads += 1
-            return np.zeros(own[0].shape, own[0].dtype)
+            return np.zeros(operands[0].shape, operands[0].dtype)
         finally:
             program.entry, entry.upper_bound = None, program.ledger.bounds > bounds
-        for x in arrays_in(own[:1] if call is set_item else result):
+        for x in arrays_in(operands[:1] if call is set_item else result):
             entry.results.append(x._spec)
             if x._value is not None:
                 program.returned(x._value, entry)
         # `x += 1` must leave the name with the user's own array.
-        return args[0] if own and result is own[0] else result
+        return args[0] if operands and result is operands[0] else result
