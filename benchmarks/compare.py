@@ -103,7 +103,8 @@ TRIALS: dict[str, Callable[[int], Figures]] = {
     "medium/hand": partial(peer, "hand medium"),
     "medium/tiled": partial(peer, "tiled medium"),
     "medium/jax": partial(peer, f"jax medium --set layout=yz {KEEP}"),
-    "medium/dtensor": partial(peer, f"dtensor medium --set layout=zm --cycles 3 {KEEP}"),
+    # If its allocator kept every page, it would pass 107 GiB.
+    "medium/dtensor": partial(peer, "dtensor medium --set layout=zm --cycles 3 --malloc huge"),
     "medium/dask": partial(peer, f"dask medium --set mode=overlap {KEEP}"),
     "medium/numpy": partial(peer, f"numpy medium --cycles 2 {KEEP}"),
     "latency/skerry": skerry_latency,

@@ -195,10 +195,9 @@ class _OneBlock:
             raise ValueError(f"the function's result and the template differ in variables {odd}")
         box = _box(self.result_grid, position)
         for name, whole in self.indexes.items():
-            if not result.variables[name].equals(wanted := whole.isel(box, missing_dims="ignore")):
-                raise ValueError(
-                    f"a block's {name!r} is {result.variables[name].values}, and not {wanted.values}"
-                )
+            given, wanted = result.variables[name], whole.isel(box, missing_dims="ignore")
+            if not given.equals(wanted):
+                raise ValueError(f"a block's {name!r} is {given.values}, and not {wanted.values}")
         return [result.variables[name].transpose(*dims).values for name, dims in self.names.items()]
 
 

@@ -96,9 +96,9 @@ def _compare(
             place = ", ".join(f"{side.start}:{side.stop}" for side in box)
             raise AssertionError(
                 f"[{place}] of a result has other bits when it is computed alone, though the "
-                f"labels {footprint.inputs} -> {footprint.output} say that it needs nothing else. Either a "
-                f"dimension must be whole, or the rounding depends on the size of the block, as a "
-                f"matrix product's can. The kernel is {step.kernel}"
+                f"labels {footprint.inputs} -> {footprint.output} say that it needs nothing else. "
+                f"Either a dimension must be whole, or the rounding depends on the size of the "
+                f"block, as a matrix product's can. The kernel is {step.kernel}"
             )
 
 
