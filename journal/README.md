@@ -92,6 +92,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [What broke with size](scale.md). The figures are from before stages.
 - [The three analyses against Dask](analyses.md)
 - [The speed targets, side by side](speed-targets.md). The figures are from before stages.
+- [Earlier runs on many machines](earlier-scaling.md)
 - [Earlier measurements](earlier-measurements.md)
 
 ## Tests and reviews

@@ -54,3 +54,20 @@ two copies of one array would then miss each other's writes, so only a sole copy
 all, so no patch here could turn that off. There it returns a lazy selection that joins the mesh as the client unpickles it. A
 delayed write is the mirror image, and writes as it is pickled. The review found that it then wrote only once however often it was
 computed; it is now keyed on the client's call.
+
+## The list, back to 50
+
+It had grown to 57, though it may only shrink. Three wrappers were retired. xarray's three indexing methods are all reached through
+`apply_indexer`, which we wrapped already, and `set_with_indexer`. xarray-regrid's weights already met our wrapper of `apply_ufunc`,
+which had only to leave sparse ones on the driver. The other four entries went by giving one wrapper to two functions that need the same
+thing. That shortens the code and the list, but **those eight functions are all still replaced**.
+
+**`dask.compute` without `enable()`.** Dask takes an xarray object for a collection only if `__dask_graph__()` gives a graph, and xarray
+asks that of the array inside. But the same test makes xarray take that array for Dask's own, in its chunk managers and in every
+`is_duck_dask_array`. So Dask's protocol cannot be had for `compute` alone, and the patch stays behind `enable()`.
+
+**All of a library's patches, or none.** A campaign pressed Ctrl-C while the wrappers' modules were being imported. xarray was already marked as
+patched, so its writers stayed unwrapped, and a failed append left fill values. A failure now takes out what was put in, and the next array tries again.
+
+**A crash that was not ours.** One of xclim's examples crashed on plain NumPy arrays, and then in a script with no Skerry in it, every time.
+Three processes had first imported xclim at once, and the times on Numba's cached kernel and its cached wrapper showed different writers. That test now imports it under a lock.

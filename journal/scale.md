@@ -1,6 +1,6 @@
 # What broke with size
 
-docs/scaling.md has the results and their conditions. This is how we got them, and what was changed.
+[Earlier runs on many machines](earlier-scaling.md) has the results and their conditions. This is how we got them, and what was changed.
 
 ## Work that grew with the square of the machines
 
