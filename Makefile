@@ -160,11 +160,13 @@ array-api: setup
 		--skips-file=$(CURDIR)/tests/api/array_api/left_to_chance.txt array_api_tests $(TESTS)
 
 # The main job beside its peers, and a chart of that. About half an hour on 32 cores, with
-# 128 GiB of memory. For a quick look: make bench-main-job TRIALS=small
+# 128 GiB of memory. For a quick look: make bench TRIALS=small ROUNDS=1 GIB=0.25
+ROUNDS ?= 3
+GIB ?= 8
 .PHONY: bench bench-main-job
 bench: bench-main-job bench-analyses
 bench-main-job: setup .venv-peers/.installed
-	$(BIN)/python benchmarks/compare.py $(TRIALS)
+	$(BIN)/python benchmarks/compare.py $(TRIALS) --rounds $(ROUNDS)
 	$(BIN)/python benchmarks/chart.py
 
 .venv-peers/.installed: benchmarks/peers/requirements.txt
@@ -175,7 +177,7 @@ bench-main-job: setup .venv-peers/.installed
 # The three examples against xarray with Dask and flox. It needs about 32 GiB of memory and of disk.
 .PHONY: bench-analyses
 bench-analyses: setup
-	$(BIN)/python benchmarks/analyses.py --gib 8
+	$(BIN)/python benchmarks/analyses.py --gib $(GIB)
 
 # Every promise under faults, for about ten minutes on twelve cores; see docs/reliability.md.
 .PHONY: chaos
