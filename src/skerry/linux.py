@@ -1,9 +1,13 @@
 """What is asked of the kernel, where the standard library has no call for it."""
 
+import contextlib
 import ctypes
+import fcntl
 import functools
 import mmap
 import os
+import pwd
+import resource
 import select
 import signal
 import socket
@@ -16,7 +20,7 @@ _process_vm_readv.restype = ctypes.c_ssize_t
 _mmap = ctypes.CDLL(None, use_errno=True).mmap
 _mmap.restype = ctypes.c_size_t
 _libc = ctypes.CDLL(None)
-_MAP_FIXED = 0x10
+_MAP_FIXED, _SIOCGIFADDR = 0x10, 0x8915
 _Vector = ctypes.c_size_t * 2
 _PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER, _PR_SET_PTRACER = 1, 36, 0x59616D61
 _UFFDIO_API, _UFFDIO_REGISTER, _UFFDIO_UNREGISTER = 0xC018AA3F, 0xC020AA00, 0x8010AA01
@@ -125,6 +129,52 @@ def _userfaultfd() -> int:
 def stat_of(pid: int) -> list[str]:
     """The fields of /proc/PID/stat from the run state on. The name before it may be any bytes."""
     return Path(f"/proc/{pid}/stat").read_text(errors="replace").rpartition(")")[2].split()
+
+
+def is_stopped(pid: int) -> bool:
+    """A stopped process cannot end by itself, so waiting for it would only delay a recovery."""
+    with contextlib.suppress(OSError):
+        return stat_of(pid)[0] in "Tt"
+    return False
+
+
+class ProcessTree:
+    """The machine's processes at one moment. They are listed only if somebody asks."""
+
+    def descendants(self, pid: int) -> list[int]:
+        children = self._children.pop(pid, [])  # taken out, since a reused pid could make a loop
+        return children + [below for child in children for below in self.descendants(child)]
+
+    @functools.cached_property
+    def _children(self) -> dict[int, list[int]]:
+        children: dict[int, list[int]] = {}
+        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+            with contextlib.suppress(OSError, IndexError):
+                children.setdefault(int(stat_of(pid)[1]), []).append(pid)
+        return children
+
+
+def interfaces() -> dict[str, str]:
+    """The IPv4 address of each network interface that has one."""
+    addresses = {}
+    for _, name in socket.if_nameindex():
+        with socket.socket() as sock, contextlib.suppress(OSError):
+            answer = fcntl.ioctl(sock, _SIOCGIFADDR, name.encode().ljust(40, b"\0"))
+            addresses[name] = socket.inet_ntoa(answer[20:24])
+    return addresses
+
+
+def account_name() -> str:
+    """$USER is no guide, as it often survives a change of account."""
+    with contextlib.suppress(KeyError):
+        return pwd.getpwuid(os.getuid()).pw_name
+    return str(os.getuid())
+
+
+def allow_many_files() -> None:
+    with contextlib.suppress(ValueError, OSError):
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def is_readable(sock: socket.socket | IO[Any], within: float) -> bool:

@@ -14,7 +14,7 @@ import psutil
 import pytest
 
 import skerry as sk
-from skerry.cluster.monitor import ProcessTree
+from skerry.linux import ProcessTree
 from tests.support import faults, network
 from tests.support.processes import script
 
@@ -101,7 +101,7 @@ def cut_for_less_than_the_deadline():
 def test_an_agent_that_is_slow_to_import_is_waited_for(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text("import time; time.sleep(2)")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
-    monkeypatch.setattr("skerry.cluster.local._PATIENCE", 0.5)
+    monkeypatch.setattr("skerry.cluster.helpers.PATIENCE", 0.5)
     with sk.Mesh(1):
         assert int(sk.arange(5).sum()) == 10
 

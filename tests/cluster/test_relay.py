@@ -1,6 +1,6 @@
 import socket
 
-from skerry.cluster.messages import Failed, Heartbeat
+from skerry.cluster.messages import DRIVER, Failed, Heartbeat
 from skerry.cluster.relay import Child, Relay
 from skerry.net.channel import Channel
 from skerry.net.wire import frame
@@ -8,7 +8,8 @@ from tests.support.clock import FakeClock
 
 
 def test_an_agent_is_not_blamed_for_a_heartbeat_that_we_were_too_slow_to_read(monkeypatch):
-    clock, relay, (ours, theirs) = FakeClock(monkeypatch), Relay(deadline=2), socket.socketpair()
+    clock, relay = FakeClock(monkeypatch), Relay(2, DRIVER, b"")
+    ours, theirs = socket.socketpair()
     relay.adopt(child := Child("machine 0", Channel(ours), frozenset([0]), machine=0))
 
     def tick(seconds):
@@ -17,7 +18,7 @@ def test_an_agent_is_not_blamed_for_a_heartbeat_that_we_were_too_slow_to_read(mo
 
     with theirs:
         assert isinstance(tick(2), Heartbeat)
-        theirs.send(frame(Heartbeat(True, [])))
+        theirs.send(frame(Heartbeat(True)))
         assert isinstance(tick(2), Heartbeat)
         clock.advance(2)
         assert not list(relay.hear(child))

@@ -11,10 +11,10 @@ import psutil
 import pytest
 
 import skerry as sk
-from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
+from skerry.linux import allow_many_files
 from skerry.net import seal, tls
-from skerry.net.connections import Acceptor, Connector, calling, connect_each, listen
+from skerry.net.connections import Acceptor, Connector, calling, dial, listen
 from skerry.net.wire import header_for
 from skerry.units import MiB
 from tests.support import faults
@@ -63,8 +63,8 @@ def test_junk_neither_stops_a_mesh_nor_grows_it(tmp_path):
             guess = partial(seal.call, b"a guess", 0, 1)
             if address in agents:
                 guess = calling(tls.issue(b"a guess", "driver"), "agent 0")
-            ((_, outcome),) = connect_each([(address, guess)], 10)
-            assert isinstance(outcome, PermissionError)
+            with pytest.raises(PermissionError):
+                dial(address, guess, 10)
         assert all(process.memory_info().rss - before[process] < 4 * MiB for process in ours)
         assert all(process.num_fds() < 600 for process in ours)
         assert float(sk.arange(100.0).sum() + 1) == 4951

@@ -117,11 +117,11 @@ with sk.Mesh(1, store={store!r}) as mesh:
 def test_a_mesh_that_recovers_also_survives_its_first_start(monkeypatch):
     real, spared = session.Relay.connect, []
 
-    def connect(relay, identity, start, *more):
+    def connect(relay, start):
         if not spared:
             spared.append(True)
             os.kill(start.agents[0].workers[0].pid, signal.SIGKILL)
-        return real(relay, identity, start, *more)
+        return real(relay, start)
 
     monkeypatch.setattr(session.Relay, "connect", connect)
     with sk.Mesh(1, on_failure="recover"):

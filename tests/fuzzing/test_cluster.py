@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 import skerry as sk
 from skerry.cluster import numerics
+from skerry.cluster.messages import Failed
 from skerry.cluster.remote import protocol as says
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder, ask_nodes, best_head
@@ -71,7 +72,7 @@ def test_a_driver_that_hears_nonsense_from_its_holder_or_a_pilot(trials):
         offer = says.Offer("id", "a", pilot.place, PUBLIC, 4, GiB, request.versions, ("v3",))
         endings = says.Granted((offer,)), says.Granted((offer,)), says.Ended("no", False, ("id",))
         news = says.Waiting("why"), says.Renewed(1), rng.choice(endings)
-        answer = rng.choice([host_at(pilot.place), says.Refused("no")])
+        answer = rng.choice([host_at(pilot.place), Failed("no")])
         if rng.random() < 0.5:
             holder.says, pilot.says = spoilt(news, rng), frame(answer)
         else:

@@ -68,7 +68,7 @@ def test_a_driver_that_hears_nonsense_from_an_agent(trials):
     reading = Reading(0, 1, False, 1, 0, 0.5, 1, 0, 9, 0.1, 0.1, 0, 0.5, 0.5, 0.5, 0.0)
     sound = [
         Done(0, {}),
-        Heartbeat(True, [(0, 1, 2)], (reading,)),
+        Heartbeat(True, (reading,)),
         Done(1, {0: values.encode(7)}),
         Failed("no", 1),
     ]
@@ -87,7 +87,7 @@ def test_a_driver_that_hears_nonsense_from_an_agent(trials):
 
         session, launcher = Session.__new__(Session), types.SimpleNamespace(start=start, **idle)
         with contextlib.ExitStack() as cleanup, pytest.raises(sk.MeshError):
-            session.__init__((1,), launcher, 2.0, str, contextlib.nullcontext)
+            session.__init__(Start((1,)), launcher, 2.0, str, contextlib.nullcontext)
             with contextlib.closing(session):
                 for _ in range(2):  # it never says that the second batch is done
                     session.submit(b"")

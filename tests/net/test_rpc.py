@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from skerry.net import rpc, tls, watchdog, wire
-from skerry.net.connections import connect, connect_each, listen, listen_locally, with_process
+from skerry.net.connections import connect, dial, listen, listen_locally, with_process
 from skerry.net.quotas import Limits
 from tests.io.store.support import eventually
 from tests.support.clock import FakeClock
@@ -24,7 +24,6 @@ def serving(handle, **limits):
         listener, tls.issue(SECRET, "disk n1"), handle, bool, lambda _: Limits(**limits)
     )
     with contextlib.closing(server):
-        server.start()
         yield listener.getsockname()
 
 
@@ -187,8 +186,7 @@ def test_a_watchdog_does_not_count_our_own_pause(monkeypatch):
 def test_a_link_without_tls_is_only_for_the_process_that_was_named():
     with listen_locally() as listener, ThreadPoolExecutor(1) as pool:
         for pid in os.getpid(), os.getppid():
-            calls = [(listener.getsockname().decode(), with_process(pid, "agent"))]
-            outcome = pool.submit(list, connect_each(calls, 30))
+            outcome = pool.submit(dial, listener.getsockname().decode(), with_process(pid, "a"), 30)
             with listener.accept()[0] as sock:
                 sock.send(b"?")
-                assert isinstance(outcome.result()[0][1], PermissionError) == (pid != os.getpid())
+                assert isinstance(outcome.exception(), PermissionError) == (pid != os.getpid())

@@ -6,7 +6,7 @@ from skerry.net import watchdog
 class FakeClock:
     def __init__(self, monkeypatch):
         self._time = 0.0
-        monkeypatch.setattr(watchdog, "clock", self)
+        monkeypatch.setattr(watchdog, "now", self.now)
 
     def now(self):
         return self._time

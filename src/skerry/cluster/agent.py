@@ -1,7 +1,7 @@
 """The node agent: the process that forks, feeds and watches one machine's workers for one mesh.
 
-It reads `AgentSettings` from its standard input, writes `AgentInfo` to its standard output, and
-ends with its workers when that input closes. The driver, or the agent above it, then calls it.
+It is a helper (see `helpers`) that is given `AgentSettings` and answers with `AgentInfo`. The
+driver, or the agent above it, then calls it.
 """
 
 import gc
@@ -12,10 +12,10 @@ import socket
 import sys
 import time
 import traceback
+from functools import partial
 from importlib import import_module
 
-from skerry.cluster import numerics
-from skerry.cluster.local import allow_many_files
+from skerry.cluster import helpers, numerics
 from skerry.cluster.messages import (
     DRIVER,
     FROM_ABOVE,
@@ -29,16 +29,16 @@ from skerry.cluster.messages import (
     Stop,
     link_name,
 )
-from skerry.cluster.monitor import MemoryMonitor, ProcessTree, WorkerMonitor, is_stopped
+from skerry.cluster.monitor import MemoryMonitor, WorkerMonitor
 from skerry.cluster.rank import run_rank
 from skerry.cluster.relay import Child, Relay, describe
-from skerry.linux import can_read_memory
+from skerry.linux import ProcessTree, allow_many_files, can_read_memory, is_stopped
 from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, with_process
 from skerry.net.transport import Endpoint
-from skerry.net.watchdog import TICK, Ticker, Watchdog, is_unanswered
-from skerry.net.wire import frame, read_message
+from skerry.net.watchdog import TICK, Ticker, Watchdog, attempts, comes_true, is_unanswered
+from skerry.net.wire import frame
 from skerry.ops.shipping import use_path
 from skerry.worker import interrupts
 from skerry.worker.context import Slot
@@ -66,7 +66,8 @@ class Agent:
         for rank in settings.ranks:
             endpoints[rank] = self._fork(rank, can_copy)
         self._memory = MemoryMonitor(settings.memory or sys.maxsize, self._monitors.values())
-        self._relay = Relay(settings.deadline)
+        on_tick = partial(self._beat, Heartbeat(True))
+        self._relay = Relay(settings.deadline, settings.machine, settings.secret, on_tick)
         for child in self._monitors:
             self._relay.adopt(child)
         if settings.is_alone:
@@ -93,9 +94,7 @@ class Agent:
         if not monitor.pid:
             try:
                 ours.close()
-                os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
-                os.dup2(2, 1)
-                run_rank(rank, settings, agent_pid, theirs, listeners, monitor.board, monitor.bell)
+                run_rank(settings, monitor, agent_pid, theirs, listeners)
                 sys.stdout.flush()
             finally:
                 os._exit(0)
@@ -105,21 +104,18 @@ class Agent:
         self._monitors[Child(monitor.name, Channel(ours), frozenset([rank]))] = monitor
         return endpoint
 
-    def serve(self) -> Stop:
+    def serve(self, starter: Channel) -> Stop:
         """Pass messages both ways until it is time to stop."""
         relay, ticker = self._relay, Ticker()
-        relay.poller.register(0, select.EPOLLIN)
+        relay.poller.register(starter.sock, select.EPOLLIN)
         relay.poller.register(self._acceptor, select.EPOLLIN)
         while True:
             timeout = min(ticker.remaining(), self._memory.remaining(), self._nudge())
             for fd, _ in relay.poller.poll(timeout):
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
-                elif fd == 0:
-                    reason = "the process that started its workers has ended"
-                    where = f"{describe(self.info)} was lost: {reason}"
-                    self._tell(Failed(where, secondhand=True, suspect=self.info.machine))
-                    return Stop(reason)
+                elif fd == starter.sock.fileno():
+                    return self._leave("the process that started its workers has ended")
                 elif fd == self._acceptor.fileno():
                     self._admit()
                 elif stop := self._from_above():
@@ -144,17 +140,19 @@ class Agent:
         self._relay.send(self._parent)
         try:
             messages = self._parent.receive(FROM_ABOVE)
-        except OSError:
-            return Stop("the driver has gone")
+        except OSError as error:
+            return self._leave(f"its link to the driver broke: {error}")
         self._parent_watchdog.feed()
         for message in messages:
             if isinstance(message, Stop):
                 return message
             if isinstance(message, Heartbeat):
                 continue
-            if isinstance(message, Start) and (failure := self._connect(message)):
-                self._tell(failure)
-                return Stop(failure.reason)
+            if isinstance(message, Start):
+                self._transport = message.transport
+                if failure := self._relay.connect(message):
+                    self._tell(failure)
+                    return Stop(failure.reason)
             if isinstance(message, Cancel):
                 self._cancel(message)
             self._relay.broadcast(message)
@@ -167,35 +165,32 @@ class Agent:
             monitor.board[Slot.CANCELLED] = cancel.through
         if cancel.limit < 0:
             time.sleep(0.001)  # boards have no locks, so this lets each side see the other's writes
-            self._tell(Entered(max(own.board[Slot.ENTERED] for own in self._cancelled)))
+            self._tell(Entered(max(x.board[Slot.ENTERED] for x in self._cancelled)))
 
     def _nudge(self) -> float:
         """Interrupt workers at cancelled work of their own. Returns how soon to do so again."""
         self._cancelled = [
-            own for own in self._cancelled if own.board[Slot.BATCH] <= own.board[Slot.CANCELLED]
+            x for x in self._cancelled if x.board[Slot.BATCH] <= x.board[Slot.CANCELLED]
         ]
         for monitor in self._cancelled:
             if 0 < monitor.board[Slot.ALONE] <= monitor.board[Slot.CANCELLED]:
                 os.kill(monitor.pid, interrupts.SIGNAL)
         return _NUDGE if self._cancelled else TICK
 
-    def _connect(self, start: Start) -> Failed | None:
-        self._transport = start.transport
-        machine, secret, alive = self._settings.machine, self._settings.secret, Heartbeat(True, [])
-        return self._relay.connect(machine, start, secret, lambda: self._beat(alive))
-
     def _from_below(self, child: Child) -> None:
         try:
             for message in self._relay.hear(child):
                 self._tell(message)
-        except OSError:
+        except OSError as error:
             self._relay.forget(child)
-            monitor = self._monitors.get(child)
-            self._tell(_obituary(monitor, self._transport) if monitor else child.lost("was lost"))
+            if monitor := self._monitors.get(child):
+                self._tell(_obituary(monitor, self._transport))
+            else:
+                self._tell(child.lost(f"was lost: {error}"))
 
     def _tick(self) -> Stop | None:
         processes = ProcessTree()
-        reports = [self._relay.tick(), *(own.look(processes) for own in self._monitors.values())]
+        reports = [self._relay.tick(), *(x.look(processes) for x in self._monitors.values())]
         self._beat(Heartbeat.of([report for report in reports if isinstance(report, Heartbeat)]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)
@@ -203,13 +198,13 @@ class Agent:
         parent = self._parent
         alive = not parent or (parent.peer == link_name(DRIVER) and not is_unanswered(parent.sock))
         if self._parent_watchdog.expired(alive) or os.getppid() != self._launcher:
-            return Stop("the driver cannot be reached")
+            return self._leave("it could not reach the driver")
         return Stop("the mesh has failed") if self._grace and self._grace.expired() else None
 
     def _beat(self, heartbeat: Heartbeat) -> None:
         self._tell(heartbeat)
         for child in self._relay.agents:
-            self._relay.send(child.channel, frame(Heartbeat(False, [])))
+            self._relay.send(child.channel, frame(Heartbeat(False)))
 
     def _tell(self, message: object) -> None:
         if isinstance(message, Failed) and not self._grace:
@@ -217,59 +212,60 @@ class Agent:
         if self._parent:
             self._relay.send(self._parent, frame(message))
 
+    def _leave(self, reason: str) -> Stop:
+        """The link above may still work, and the user should then learn why this agent ended."""
+        self._tell(stop := Stop(reason))
+        return stop
+
     def report_crash(self) -> None:
         """Under Ray, what an agent prints is in a file that goes with the cluster."""
         self._tell(Failed(f"the agent of {describe(self.info)} failed:\n{traceback.format_exc()}"))
 
     def stop(self, stop: Stop) -> None:
         self._relay.broadcast(stop)
-        left = {monitor.pid for monitor in self._monitors.values()}
-        left |= self._compilers
+        left = self._compilers | {monitor.pid for monitor in self._monitors.values()}
         for pid in left:
             os.kill(pid, signal.SIGTERM if stop.reason and not is_stopped(pid) else signal.SIGKILL)
-        grace = Watchdog(_GRACE)
-        while left and not grace.expired():
-            left = {pid for pid in left if not os.waitpid(pid, os.WNOHANG)[0]}
-            time.sleep(0.005 if left else 0)
+        comes_true(lambda: all(map(_end_of, left)), within=_GRACE)
         for pid in left:
             os.kill(pid, signal.SIGKILL)
         for pid in left:
             os.waitpid(pid, 0)
 
 
+def _end_of(pid: int) -> os.waitid_result | None:
+    """A child that has ended is left unreaped, so that its pid stays ours."""
+    return os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT | os.WNOHANG)
+
+
 def _obituary(monitor: WorkerMonitor, transport: str) -> Failed:
-    """Why a worker's socket closed. It is left unreaped, so that its pid stays ours."""
+    """Why a worker's socket closed."""
     site = monitor.board[Slot.SITE]
-    for _ in range(50):
-        if end := os.waitid(os.P_PID, monitor.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG):
-            if end.si_code == os.CLD_EXITED:
-                reason = f"{monitor.name} exited with code {end.si_status}"
-                # MPI ends a process that has lost a peer.
-                return Failed(reason, site, secondhand=not end.si_status or transport == "mpi")
-            hint = (
-                " (by a person, or for want of memory)" if end.si_status == signal.SIGKILL else ""
-            )
-            name = signal.strsignal(end.si_status)
-            return Failed(
-                f"{monitor.name} was killed by signal {end.si_status}, {name}{hint}", site
-            )
-        time.sleep(0.002)
+    for _ in attempts(0.1, pause=0.002):
+        if end := _end_of(monitor.pid):
+            code = end.si_status if end.si_code == os.CLD_EXITED else -end.si_status
+            # MPI ends a process that has lost a peer.
+            secondhand = code == 0 or (code > 0 and transport == "mpi")
+            return Failed(f"{monitor.name} {helpers.fate(code)}", site, secondhand)
     return Failed(f"{monitor.name} was lost", site)
 
 
 def main() -> None:
-    settings: AgentSettings = read_message(sys.stdin.buffer, AgentSettings)
-    use_path(settings.path)
-    for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
-        import_module(module)
-    allow_many_files()  # a full transposition links every pair
-    agent = Agent(settings)
+    starter = helpers.link_to_starter()
+    try:
+        settings: AgentSettings = starter.take(AgentSettings, helpers.COLD_START)
+        use_path(settings.path)
+        for module in (*(f"skerry.ops.{name}" for name in _COMMON_OPS), *settings.preload):
+            import_module(module)
+        allow_many_files()  # a full transposition links every pair
+        agent = Agent(settings)
+    except Exception:  # The machine may be short of ports, processes or memory.
+        starter.put(Failed(f"its agent failed:\n{traceback.format_exc()}"), helpers.PATIENCE)
+        os._exit(1)
     stop = Stop("the agent failed")
     try:
-        sys.stdout.buffer.write(frame(agent.info))
-        sys.stdout.flush()
-        os.dup2(2, 1)
-        stop = agent.serve()
+        starter.put(agent.info, helpers.COLD_START)
+        stop = agent.serve(starter)
     except Exception:
         agent.report_crash()
         raise

@@ -7,7 +7,7 @@ rank that is computing is judged by pings: see `net/mpi/pings.py`.
 
 from collections.abc import Sequence
 
-from skerry.cluster.messages import Reading
+from skerry.cluster.messages import Failed, Reading
 from skerry.worker.context import State
 
 
@@ -18,39 +18,53 @@ class Deadlocks:
         self._turns: dict[int, int] = {}
         self._unanswered: dict[tuple[int, int], float] = {}  # seconds, by rank and call
 
+    def look(self, readings: Sequence[Reading], elapsed: float) -> Failed | None:
+        if cycle := self.find(readings, elapsed):
+            waits = "; ".join(f"rank {x.rank} waits for rank {x.peer}" for x in cycle[:4])
+            reason = (
+                f"no rank has made progress for {self._patience:.0f} s among these, so MPI's "
+                f"links between them may be cut: {waits}"
+            )
+            return Failed(reason, cycle[0].site)
+        if caller := self.find_unanswered(readings, elapsed):
+            reason = (
+                f"MPI's link between two ranks may be cut: rank {caller.rank} has had no answer "
+                f"from rank {caller.callee} for {self._patience:.0f} s, though both are listening"
+            )
+            return Failed(reason, caller.site)
+        return None
+
     def find_unanswered(self, readings: Sequence[Reading], elapsed: float) -> Reading | None:
         """A rank whose ping has long had no answer. Time counts only while both ends take turns,
         and from the second look, so that a wait cycle that began with the ping is found first."""
-        turned = {own.rank for own in readings if own.turns != self._turns.get(own.rank, 0)}
-        self._turns = {own.rank: own.turns for own in readings}
-        calls = {(own.rank, own.call): own for own in readings if own.call}
+        turned = {x.rank for x in readings if x.turns != self._turns.get(x.rank, 0)}
+        self._turns = {x.rank: x.turns for x in readings}
+        calls = {(x.rank, x.call): x for x in readings if x.call}
         self._unanswered = {
-            key: self._unanswered[key] + elapsed * ({own.rank, own.callee} <= turned)
+            key: self._unanswered[key] + elapsed * ({x.rank, x.callee} <= turned)
             if key in self._unanswered
             else 0.0
-            for key, own in calls.items()
+            for key, x in calls.items()
         }
         return next((calls[key] for key in calls if self._unanswered[key] >= self._patience), None)
 
     def find(self, readings: Sequence[Reading], elapsed: float) -> list[Reading]:
         """The waiting ranks of one such cycle, if it has lasted long enough."""
         resting = {
-            (own.rank, own.state, own.peer, own.position, own.busy): own
-            for own in readings
-            if own.state != State.WORKING
+            (x.rank, x.state, x.peer, x.position, x.busy): x
+            for x in readings
+            if x.state != State.WORKING
         }
         self._still = {key: self._still.get(key, -elapsed) + elapsed for key in resting}
-        stuck = {
-            own.rank: own for key, own in resting.items() if self._still[key] >= self._patience
-        }
+        stuck = {x.rank: x for key, x in resting.items() if self._still[key] >= self._patience}
         for first in list(stuck):
             path: dict[int, Reading] = {}
-            own = stuck.get(first)
-            while own and own.state == State.WAITING:
-                path[own.rank] = last = stuck.pop(own.rank)  # so that no rank is passed twice
-                if own.peer in path:
-                    return list(path.values())[list(path).index(own.peer) :]
-                own = stuck.get(own.peer)
-            if own and path and own.batch >= last.batch:
+            reading = stuck.get(first)
+            while reading and reading.state == State.WAITING:
+                path[reading.rank] = last = stuck.pop(reading.rank)  # so none is passed twice
+                if reading.peer in path:
+                    return list(path.values())[list(path).index(reading.peer) :]
+                reading = stuck.get(reading.peer)
+            if reading and path and reading.batch >= last.batch:
                 return [last]
         return []

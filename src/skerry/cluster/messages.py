@@ -15,7 +15,7 @@ def link_name(place: int) -> str:
 
 
 class AgentSettings(NamedTuple):
-    """Given to an agent on its standard input, where no other user can read the secret."""
+    """Given to an agent over a link on which no other user can read the secret."""
 
     machine: int
     ranks: tuple[int, ...]
@@ -24,7 +24,6 @@ class AgentSettings(NamedTuple):
     deadline: float
     path: tuple[str, ...]  # where workers look for the user's modules
     name: str = ""  # stays the same from one cluster to the next; a stand-in machine has none
-    data: str | None = None  # the machine's own disk
     ports: range | None = None  # to listen on; by default, any
     instruction_set: str | None = None  # if set, the agent gives a sample of its arithmetic
     preload: tuple[str, ...] = ()  # modules to import once, before the workers are forked
@@ -38,7 +37,7 @@ class AgentSettings(NamedTuple):
 
 
 class AgentInfo(NamedTuple):
-    """An agent's answer, on its standard output."""
+    """An agent's answer to its settings, unless that is `Failed`."""
 
     machine: int
     pid: int
@@ -50,8 +49,8 @@ class AgentInfo(NamedTuple):
 
 class Start(NamedTuple):
     mesh: tuple[int, ...]
-    agents: tuple[AgentInfo, ...]
-    fan_out: int  # agents directly below the driver, and below each agent
+    agents: tuple[AgentInfo, ...] = ()
+    fan_out: int = 0  # agents directly below the driver, and below each agent
     transport: str = "tcp"
     encrypt: bool = True  # array bytes between machines
     spill: str | None = None  # a folder, or empty for the default
@@ -120,14 +119,12 @@ class Heartbeat(NamedTuple):
     """Sent by an agent every tick: up the tree, and to the agents below as a sign of life."""
 
     progress: bool  # some rank below it is computing, or has got further
-    waits: list[tuple[int, int, int]]  # a few ranks that are waiting: rank, peer, site
     readings: tuple[Reading, ...] = ()
 
     @classmethod
     def of(cls, heartbeats: Sequence["Heartbeat"]) -> "Heartbeat":
-        waits = [wait for own in heartbeats for wait in own.waits][:4]
-        readings = tuple(reading for own in heartbeats for reading in own.readings)
-        return cls(any(own.progress for own in heartbeats), waits, readings)
+        readings = tuple(reading for beat in heartbeats for reading in beat.readings)
+        return cls(any(beat.progress for beat in heartbeats), readings)
 
 
 class Failed(NamedTuple):
@@ -139,8 +136,10 @@ class Failed(NamedTuple):
 
 
 class Stop(NamedTuple):
+    """From above it is an order. From below it is an agent's last word, on why it is ending."""
+
     reason: str = ""  # empty for an orderly close
 
 
 FROM_ABOVE = Start | Work | Heartbeat | Stop | Cancel
-FROM_BELOW = Done | Heartbeat | Failed | Entered
+FROM_BELOW = Done | Heartbeat | Failed | Entered | Stop

@@ -8,13 +8,11 @@ import contextlib
 import mmap
 import os
 import time
-from collections import defaultdict
 from collections.abc import Collection
-from functools import cached_property
 from pathlib import Path
 
 from skerry.cluster.messages import Failed, Heartbeat, Reading
-from skerry.linux import Semaphore, stat_of
+from skerry.linux import ProcessTree, Semaphore, stat_of
 from skerry.net import watchdog
 from skerry.net.watchdog import TICK, Watchdog
 from skerry.units import GiB, MiB, format_bytes
@@ -23,22 +21,6 @@ from skerry.worker.context import Slot, State
 _FASTEST = 8 * GiB  # a second: more than one core can fill
 _SOONEST = 0.02  # seconds between looks at memory
 _SLACK, _EACH = 1.05, 64 * MiB  # a job at its `memory_limit` also has buffers, and Python's own
-
-
-class ProcessTree:
-    """The machine's processes at one tick. They are listed only if somebody asks."""
-
-    def descendants(self, pid: int) -> list[int]:
-        found = self._children.pop(pid, [])  # taken out, since a reused pid could make a loop
-        return found + [below for child in found for below in self.descendants(child)]
-
-    @cached_property
-    def _children(self) -> dict[int, list[int]]:
-        children = defaultdict[int, list[int]](list)
-        for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
-            with contextlib.suppress(OSError, IndexError):
-                children[int(stat_of(pid)[1])].append(pid)
-        return children
 
 
 class WorkerMonitor:
@@ -70,15 +52,14 @@ class WorkerMonitor:
         if self._watchdog.expired(alive):
             how = "has been stopped" if stopped else "has neither computed nor done I/O"
             return Failed(f"{self.name} {how} for {self._watchdog.limit:g} s", board[Slot.SITE])
-        waits = [(self.rank, board[Slot.PEER], board[Slot.SITE])] if state >= State.WAITING else []
         busy = state < State.WAITING or (state == State.WAITING and run_state == "R")
-        return Heartbeat(advanced or (running and busy), waits, (self._reading(stopped, memory),))
+        return Heartbeat(advanced or (running and busy), (self._reading(stopped, memory),))
 
     def _subprocesses_run(self, processes: ProcessTree) -> bool:
         """A user's function may start a model as a program of its own, and wait for it."""
-        found = [_from_kernel(pid) for pid in processes.descendants(self.pid)]
-        before, self._delegated = self._delegated, sum(work for _, work, _ in found)
-        return before not in (None, self._delegated) or any(own[0] == "R" for own in found)
+        children = [_from_kernel(pid) for pid in processes.descendants(self.pid)]
+        before, self._delegated = self._delegated, sum(work for _, work, _ in children)
+        return before not in (None, self._delegated) or any(child[0] == "R" for child in children)
 
     def _reading(self, stopped: bool, memory: int) -> Reading:
         board, now = self.board.tolist(), time.monotonic()
@@ -137,11 +118,6 @@ class MemoryMonitor:
             greediest.board[Slot.SITE],
             lasting=True,
         )
-
-
-def is_stopped(pid: int) -> bool:
-    """A stopped process cannot end by itself, so waiting for it would only delay a recovery."""
-    return _from_kernel(pid)[0] in "Tt"
 
 
 def _from_kernel(pid: int) -> tuple[str, int, int]:

@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from skerry.cluster.messages import FROM_ABOVE, AgentSettings, Done, Failed, Start, Stop, Work
+from skerry.cluster.monitor import WorkerMonitor
 from skerry.errors import MeshError, misuse
 from skerry.linux import Semaphore, allow_descendants_of, end_with_parent, is_readable
 from skerry.net import values
@@ -32,18 +33,19 @@ from skerry.worker.executor import Executor
 from skerry.worker.memory import pool
 from skerry.worker.spill import spill
 
+Listeners = Sequence[socket.socket]
+
 _SPARES_KEPT = 1.0  # seconds of idleness: longer than a read keeps a large mesh waiting
 
 
 def run_rank(
-    rank: int,
     settings: AgentSettings,
+    monitor: WorkerMonitor,
     agent_pid: int,
     control: socket.socket,
-    listeners: Sequence[socket.socket],
-    board: memoryview,
-    bell: Semaphore,
+    listeners: Listeners,
 ) -> None:
+    """`monitor` is the agent's view of this worker, whose board and bell the two share."""
     # An idle worker blocks for ever on its agent, so the kernel must end it if the agent dies.
     end_with_parent()
     if os.getppid() != agent_pid:
@@ -54,9 +56,9 @@ def run_rank(
     signal.signal(signal.SIGTERM, _interrupt)
     sys.unraisablehook = _unraisable
     np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
-    channel, name = Channel(control), f"rank {rank} on {settings.label}"
+    channel, name, board = Channel(control), monitor.name, monitor.board
     try:
-        _serve(rank, settings, channel, listeners, board, bell)
+        _serve(settings, monitor, channel, listeners)
     except MeshError as error:
         # Most such errors are only the effects of a failure elsewhere.
         secondhand = not (error.lasting or isinstance(error, LinkFault))
@@ -69,13 +71,9 @@ def run_rank(
 
 
 def _serve(
-    rank: int,
-    settings: AgentSettings,
-    channel: Channel,
-    listeners: Sequence[socket.socket],
-    board: memoryview,
-    bell: Semaphore,
+    settings: AgentSettings, monitor: WorkerMonitor, channel: Channel, listeners: Listeners
 ) -> None:
+    rank, board = monitor.rank, monitor.board
     while True:
         enter(board, State.IDLE)
         if pool.pages and not is_readable(channel.sock, _SPARES_KEPT):
@@ -89,7 +87,7 @@ def _serve(
             if isinstance(message, Start):
                 worker = Worker(rank, message.mesh, board)
                 worker.cores = max(1, settings.cores)
-                worker.transport = _transport(worker, message, settings, listeners, bell)
+                worker.transport = _transport(worker, message, settings, listeners, monitor.bell)
                 executor = Executor(worker)
                 interrupts.listen(worker)
                 free = 0 if message.spill is None else spill.open(_expanded(message.spill))
@@ -114,14 +112,10 @@ def _serve(
 
 
 def _transport(
-    worker: Worker,
-    start: Start,
-    settings: AgentSettings,
-    listeners: Sequence[socket.socket],
-    bell: Semaphore,
+    worker: Worker, start: Start, settings: AgentSettings, listeners: Listeners, bell: Semaphore
 ) -> Transport:
-    found = {rank: endpoint for agent in start.agents for rank, endpoint in agent.workers.items()}
-    endpoints = [found[rank] for rank in range(len(found))]
+    by_rank = {rank: endpoint for agent in start.agents for rank, endpoint in agent.workers.items()}
+    endpoints = [by_rank[rank] for rank in range(len(by_rank))]
     peers = Peers(worker.rank, endpoints, settings.secret, settings.deadline, start.encrypt)
     on_cut = worker.note_cut if start.awaits_links else None
     sockets = SocketTransport(peers, listeners, worker.note_wait, on_cut)

@@ -14,12 +14,14 @@ from skerry.cluster.messages import (
     Failed,
     Heartbeat,
     Start,
+    Stop,
     Work,
     link_name,
 )
 from skerry.net import tls
 from skerry.net.channel import Channel
-from skerry.net.connections import Handshake, calling, connect_each, with_process
+from skerry.net.connections import connect, dial, with_process
+from skerry.net.threads import in_parallel
 from skerry.net.watchdog import TICK, Watchdog
 from skerry.net.wire import Bytes, frame
 
@@ -51,11 +53,15 @@ def describe(agent: AgentInfo) -> str:
 
 
 class Relay:
-    def __init__(self, deadline: float) -> None:
+    """`place` is the driver's or an agent's. `on_tick` is called while it waits to connect."""
+
+    def __init__(
+        self, deadline: float, place: int, secret: bytes, on_tick: Callable[[], object] = bool
+    ) -> None:
+        self._deadline, self._place, self._secret, self._on_tick = deadline, place, secret, on_tick
         self.children: dict[int, Child] = {}
         self.agents: dict[Child, Watchdog] = {}  # those of the children that send heartbeats
         self.poller = select.epoll()
-        self._deadline = deadline
         self._done: dict[int, tuple[int, dict[int, bytes]]] = {}
         self._writing: set[Channel] = set()
 
@@ -66,20 +72,23 @@ class Relay:
         if child.machine is not None:
             self.agents[child] = Watchdog(self._deadline, slack=TICK)
 
-    def connect(
-        self, place: int, start: Start, secret: bytes, on_tick: Callable[[], None]
-    ) -> Failed | None:
-        """Adopt the agents directly below `place`, or name one that cannot be reached."""
-        below = agents_below(place, start)
-        calls = [(own.address, _handshake(place, own, secret)) for own in below]
-        for index, outcome in connect_each(calls, self._deadline, on_tick):
-            agent = below[index]
+    def connect(self, start: Start) -> Failed | None:
+        """Adopt the agents directly below, or name one that cannot be reached."""
+        below = agents_below(self._place, start)
+        for agent, outcome in zip(below, in_parallel(self._dial, below, waiting=self._on_tick)):
             if isinstance(outcome, OSError):
                 reason = f"{describe(agent)} could not be reached at start-up: {outcome}"
                 return Failed(reason, suspect=agent.machine)
             ranks = frozenset(_ranks_from(agent, start))
             self.adopt(Child(describe(agent), outcome, ranks, agent.machine))
         return None
+
+    def _dial(self, agent: AgentInfo) -> Channel:
+        name = link_name(agent.machine)
+        if isinstance(agent.address, str):
+            return dial(agent.address, with_process(agent.pid, name), self._deadline)
+        credentials = tls.issue(self._secret, link_name(self._place))
+        return connect(agent.address, credentials, name, self._deadline)
 
     def broadcast(self, message: object) -> None:
         if isinstance(message, Work) and message.payloads:
@@ -115,6 +124,8 @@ class Relay:
                     self._done[message.number] = count + 1, replies
             elif isinstance(message, Heartbeat):
                 child.heartbeat = message
+            elif isinstance(message, Stop):
+                raise ConnectionAbortedError(message.reason)
             else:
                 yield message
         if child.machine is not None:
@@ -144,10 +155,10 @@ class Relay:
         self.poller.close()
 
 
-def _handshake(place: int, agent: AgentInfo, secret: bytes) -> Handshake[Channel]:
-    if isinstance(agent.address, str):
-        return with_process(agent.pid, link_name(agent.machine))
-    return calling(tls.issue(secret, link_name(place)), link_name(agent.machine))
+def _for(child: Child, work: Work) -> Work:
+    """With only the payloads that go that way."""
+    payloads = [(ranks & child.ranks, data) for ranks, data in work.payloads]
+    return work._replace(payloads=[payload for payload in payloads if payload[0]])
 
 
 def _ranks_from(agent: AgentInfo, start: Start) -> Iterator[int]:

@@ -6,15 +6,15 @@ import pickle
 import secrets
 import select
 import threading
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from typing import Any, Protocol
 
 from skerry.cluster.cuts import Cuts
 from skerry.cluster.deadlocks import Deadlocks
+from skerry.cluster.launcher import FalseStart, Homes, Launcher
 from skerry.cluster.messages import (
     DRIVER,
-    AgentInfo,
     Cancel,
     Done,
     Entered,
@@ -29,57 +29,15 @@ from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values, watchdog
 from skerry.net.watchdog import TICK, Ticker, Watchdog
 from skerry.net.wire import Garbled
+from skerry.worker.context import State
 
 Payload = tuple[Sequence[int], Any]  # some ranks, and what only they need
-Homes = Callable[[str], Collection[int]]  # the ranks whose chunks are on a machine of that name
 
 RELEASED = "the mesh's workers were released while it was idle"
 FAN_OUT = 32
 _WINDOW = 16  # batches in flight; beyond it the driver waits, so that no queue grows
 _GLANCE = 0.25  # seconds between reports on a long wait
 _FIRSTHAND_WAIT = 0.5  # seconds to let the cause of a broken link be reported
-
-
-class FalseStart(MeshError):
-    """A worker, a machine or the head was lost before the mesh was ready. It can be tried again."""
-
-
-class Launcher(Protocol):
-    lease: float  # seconds for which a suspended driver may keep machines that are wanted
-    memory_needed: int  # by each worker so far, which a recovery should not go below
-    preload: tuple[str, ...]  # see `AgentSettings`
-    memory_per_worker: int  # known once started
-    instruction_set: str | None
-    ends: float  # when the engine will take the machines back, by the monotonic clock
-    can_renew: bool  # the driver will outlive that, and can ask again
-    is_futile: bool  # if the time ran out now, the next job would get no further than this one
-
-    def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
-        """Get every agent running, or raise `MeshError`. Agents are numbered from 0, in order."""
-
-    def others_are_queueing(self) -> bool:
-        """Whether another mesh is waiting for these machines. It must return at once."""
-
-    def was_evicted(self) -> bool:
-        """Whether the workers were ended for others' sake, while the driver was suspended."""
-
-    def trouble(self, elapsed: float) -> str | None:
-        """Asked every tick: why the mesh cannot go on, if whatever supervises it has been lost."""
-
-    def diagnose(self) -> Failed | None:
-        """Asked once, as the mesh fails: whether its engine ended it, as at a time limit."""
-
-    def note_failure(self, suspect: int | None) -> None:
-        """The next start is a recovery, which should do without the machine that is suspected."""
-
-    def prefer(self, homes: Homes) -> bool:
-        """Seat the ranks by these from the next start on. Returns whether that would gain much."""
-
-    def stop(self) -> None:
-        """End every agent that is left. It must not hang, and may be called twice."""
-
-    def close(self) -> None:
-        """There will be no recovery, so give back any machines that were kept for one."""
 
 
 class Onlooker(Protocol):
@@ -92,22 +50,20 @@ class Session:
 
     def __init__(
         self,
-        mesh: tuple[int, ...],
+        start: Start,
         launcher: Launcher,
         deadline: float,
         describe_site: Callable[[int | None], str],
         onlooker: Callable[[], AbstractContextManager[Onlooker]],
-        transport: str = "tcp",
-        encrypt: bool = True,
-        spill: str | None = None,
-        awaits_links: bool = False,
     ) -> None:
+        """`start` lacks only its agents."""
+        secret = secrets.token_bytes(32)
         self._launcher, self._deadline, self._describe_site = launcher, deadline, describe_site
-        self._relay, self._onlooker = Relay(deadline), onlooker
+        self._relay, self._onlooker = Relay(deadline, DRIVER, secret), onlooker
         # A little longer than the deadline, so that a more exact cause gets there first.
         self._patience = deadline + 6 * TICK
         self._progress = Watchdog(self._patience)
-        self._deadlocks = Deadlocks(self._patience) if transport == "mpi" else None
+        self._deadlocks = Deadlocks(self._patience) if start.transport == "mpi" else None
         # A `Condition` is written in Python, so Ctrl-C within it can leave its lock held for ever.
         self._lock, self._bell = threading.RLock(), threading.Lock()
         self._sent, self._finished, self._replies = 0, -1, dict[int, bytes]()
@@ -125,12 +81,10 @@ class Session:
         self._entered: list[int] = []  # the agents' answers to a `Cancel`
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
         try:
-            secret = secrets.token_bytes(32)
             self.agents = tuple(launcher.start(secret, deadline))
             self.cuts = Cuts(self.agents, deadline)
-            awaits_links &= transport == "tcp"
-            start = Start(mesh, self.agents, FAN_OUT, transport, encrypt, spill, awaits_links)
-            if failure := self._relay.connect(DRIVER, start, secret, lambda: None):
+            start = start._replace(agents=self.agents, fan_out=FAN_OUT)
+            if failure := self._relay.connect(start):
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
             self._relay.broadcast(start)
@@ -280,10 +234,10 @@ class Session:
         if not self._reaches(number):
             with self._onlooker() as onlooker:
                 while not self._reaches(number):
-                    own = self.readings
-                    hindmost = min((reading.position for reading in own), default=first)
+                    readings = self.readings
+                    hindmost = min((reading.position for reading in readings), default=first)
                     share = (max(hindmost, self._finished) - first) / (number - first)
-                    filed = sum(reading.filed for reading in own if reading.batch == number)
+                    filed = sum(reading.filed for reading in readings if reading.batch == number)
                     onlooker.show(share, filed, self.oldest_site())
 
     def _reaches(self, number: int) -> bool:
@@ -342,7 +296,7 @@ class Session:
 
     def _tick(self, elapsed: float) -> None:
         self.worked += elapsed * self.busy
-        if reason := self._launcher.trouble(elapsed):
+        if reason := self._launcher.trouble():
             self._report(Failed(reason))
         news = self._relay.tick()
         if isinstance(news, Failed):
@@ -351,26 +305,12 @@ class Session:
         if cut := self.cuts.watch(news.readings, elapsed):
             self._report(cut)
         if self._progress.expired(news.progress or self.cuts.held > 0 or not self.busy):
-            waits = "".join(f"; rank {rank} waits for rank {peer}" for rank, peer, _ in news.waits)
-            site = news.waits[0][2] if news.waits else 0
-            self._report(
-                Failed(f"no rank has made progress for {self._patience:.0f} s{waits}", site)
-            )
-        elif self._deadlocks and (cycle := self._deadlocks.find(news.readings, elapsed)):
-            waits = "; ".join(f"rank {own.rank} waits for rank {own.peer}" for own in cycle[:4])
-            reason = (
-                f"no rank has made progress for {self._patience:.0f} s among these, so MPI's "
-                f"links between them may be cut: {waits}"
-            )
-            self._report(Failed(reason, cycle[0].site))
-        elif self._deadlocks and (
-            caller := self._deadlocks.find_unanswered(news.readings, elapsed)
-        ):
-            reason = (
-                f"MPI's link between two ranks may be cut: rank {caller.rank} has had no answer "
-                f"from rank {caller.callee} for {self._patience:.0f} s, though both are listening"
-            )
-            self._report(Failed(reason, caller.site))
+            waiting = [x for x in news.readings if x.state == State.WAITING][:4]
+            waits = "".join(f"; rank {x.rank} waits for rank {x.peer}" for x in waiting)
+            reason = f"no rank has made progress for {self._patience:.0f} s{waits}"
+            self._report(Failed(reason, waiting[0].site if waiting else 0))
+        elif self._deadlocks and (deadlock := self._deadlocks.look(news.readings, elapsed)):
+            self._report(deadlock)
 
     def _report(self, report: Failed) -> None:
         if not self._reports:
@@ -387,7 +327,7 @@ class Session:
         if not cause.secondhand or watchdog.now() - self._first_report > _FIRSTHAND_WAIT:
             site = cause.site or self.last_site
             long = self._deadline / 2 + TICK
-            quiet = [agent for agent, own in self._relay.agents.items() if own.silence > long]
+            quiet = [agent for agent, watch in self._relay.agents.items() if watch.silence > long]
             if cause.secondhand and quiet:
                 cause = quiet[0].lost(f"is silent: it is paused, cut off or lost ({cause.reason})")
             if ended := self._launcher.diagnose():

@@ -21,15 +21,15 @@ class Cells:
 
     def __init__(self) -> None:
         self._shell: Any = None
-        self._cell_of: dict[Mesh, str] = {}
-        self._new: list[Mesh] = []  # opened by the cell that is running
-        self._earlier: list[Mesh] = []  # opened by its earlier runs
+        # A mesh has None until its cell has ended. Other threads read this, so it is only replaced.
+        self._cell_of: dict[Mesh, str | None] = {}
+        self._running = ""
 
     def make_way(self) -> None:
         """A mesh is about to open. On a cluster, it might queue for the old one's cores."""
-        while self._earlier:
+        for mesh in [mesh for mesh, cell in self._cell_of.items() if cell == self._running]:
             _log.warning("skerry: closing the mesh that this cell opened before, with its arrays")
-            self._earlier.pop().close()
+            mesh.close()
 
     def opened(self, mesh: "Mesh") -> None:
         shell: Any = (ipython := sys.modules.get("IPython")) and ipython.get_ipython()
@@ -39,26 +39,25 @@ class Cells:
             self._shell = shell
             shell.events.register("pre_run_cell", self._starting)
             shell.events.register("post_run_cell", self._finished)
-        self._new.append(mesh)
+        self._cell_of = self._cell_of | {mesh: None}
 
     def forget(self, mesh: "Mesh") -> None:
         """It has closed, or it is the default mesh, which belongs to no cell."""
-        self._cell_of.pop(mesh, None)
-        self._new = [own for own in self._new if own is not mesh]
-        self._earlier = [own for own in self._earlier if own is not mesh]
+        self._cell_of = {x: cell for x, cell in self._cell_of.items() if x is not mesh}
 
     def _starting(self, info: Any) -> None:
-        self._new = []  # those of other threads, between cells
-        self._earlier = [mesh for mesh, cell in self._cell_of.items() if cell == _name(info)]
+        # Meshes that other threads have opened between cells belong to none.
+        self._cell_of = {mesh: cell for mesh, cell in self._cell_of.items() if cell}
+        self._running = _name(info)
 
     def _finished(self, result: Any) -> None:
+        self._running = ""
         if result is not None:
-            self._cell_of.update(dict.fromkeys(self._new, _name(result.info)))
+            self._cell_of = {x: cell or _name(result.info) for x, cell in self._cell_of.items()}
             # The interrupt may have come in the cell's own code, where the library cannot see it.
             if isinstance(result.error_in_exec, KeyboardInterrupt):
                 for mesh in current.all_open():
                     mesh._program.cancel()
-        self._new, self._earlier = [], []
 
 
 def _name(info: Any) -> str:

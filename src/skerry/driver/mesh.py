@@ -18,7 +18,8 @@ from typing import Literal, NamedTuple, Self
 import numpy as np
 
 from skerry.cluster import allowance
-from skerry.cluster.launchers import Resources, choose_launcher, default_lease, job_script
+from skerry.cluster.messages import Start
+from skerry.cluster.resources import Resources, choose_launcher, default_lease, job_script
 from skerry.cluster.session import Session
 from skerry.driver import current, hooks, interrupts, progress, sites
 from skerry.driver.cells import cells
@@ -32,6 +33,7 @@ from skerry.driver.recovery.supervisor import Supervisor
 from skerry.driver.recovery.time_limit import TimeLimit
 from skerry.errors import Cancelled, MeshError
 from skerry.io.store.cluster import choose_store
+from skerry.net.threads import in_background
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
 from skerry.units import format_bytes, parse_bytes
@@ -161,7 +163,6 @@ class Mesh:
         lease = default_lease(cluster) if lease == "auto" else lease
         self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
         self._supervisor: Supervisor | None = None
-        self._spill = None if spill is False else "" if spill in (None, True) else str(spill)
         ledger = Ledger(memory_limit, None if spill is False else sys.maxsize)
         self._program = program = Program(self.shape, Policy(int(shard_above)), ledger, fuse)
         program.owner = self
@@ -176,9 +177,11 @@ class Mesh:
             cells.make_way()
             self._launcher = choose_launcher(self._resources, queue_timeout)
             recovers = on_failure == "recover"
-            settings = deadline, transport, bool(encrypt), memory_limit, recovers
+            folder = None if spill is False else "" if spill in (None, True) else str(spill)
+            awaits_links = recovers and transport == "tcp"
+            start = Start(self.shape, (), 0, transport, bool(encrypt), folder, awaits_links)
             try:
-                self._open(partial(self._new_session, *settings), recovers)
+                self._open(partial(self._new_session, start, deadline), recovers)
             except BaseException:
                 self._launcher.close()
                 raise
@@ -198,7 +201,7 @@ class Mesh:
         self._time_limit = TimeLimit(program, self._supervisor, program.checkpoints, launcher)
         program.graph.keeps_lineage, program.retrying = True, self._supervisor.retrying
         program.cancel = self._supervisor.cancel
-        threading.Thread(target=self._send_when_idle, name="skerry-flush", daemon=True).start()
+        in_background(self._send_when_idle)
         atexit.register(self.close)
         interrupts.raise_lost_interrupts()
         current.opened(self)
@@ -206,39 +209,22 @@ class Mesh:
         if store:
             store.watch()
 
-    def _new_session(
-        self,
-        deadline: float,
-        transport: str,
-        encrypt: bool,
-        memory_limit: float | None,
-        awaits_links: bool,
-    ) -> Session:
+    def _new_session(self, start: Start, deadline: float) -> Session:
         launcher, ledger = self._launcher, self._program.ledger
         launcher.memory_needed = ledger.peak
-        session = Session(
-            self.shape,
-            launcher,
-            deadline,
-            sites.describe,
-            progress.job,
-            transport,
-            encrypt,
-            self._spill,
-            awaits_links,
-        )
+        session = Session(start, launcher, deadline, sites.describe, progress.job)
         _log.info("skerry: the workers are ready (%d of them)", self.size)
         if self._store and self._supervisor:  # disks go and come with their machines
             self._store.look_for_disks()
         # After a recovery, workers may have to share fewer machines.
-        ledger.limit = int(memory_limit or launcher.memory_per_worker)
+        ledger.limit = int(self._resources.memory_limit or launcher.memory_per_worker)
         if self.cluster and ledger.limit > launcher.memory_per_worker:
             ledger.limit = launcher.memory_per_worker
             _log.warning(
                 "skerry: memory_limit is lowered to %s, which is all that the cluster gave",
                 format_bytes(ledger.limit),
             )
-        ledger.disk = None if self._spill is None else session.disk_per_worker
+        ledger.disk = None if start.spill is None else session.disk_per_worker
         return session
 
     @property
@@ -264,8 +250,8 @@ class Mesh:
     def workers(self) -> list[WorkerInfo]:
         """Each worker, by rank. A dry run has none, nor has a mesh while it is released."""
         agents = self._program.session.agents if self._program.session else ()
-        found = ((r, e) for agent in agents for r, e in agent.workers.items())
-        return sorted(WorkerInfo(r, e.pid, e.name or e.machine) for r, e in found)
+        endpoints = (item for agent in agents for item in agent.workers.items())
+        return sorted(WorkerInfo(rank, x.pid, x.name or x.machine) for rank, x in endpoints)
 
     def wait(self) -> None:
         """Return once everything issued has finished, but for what has been cancelled."""
@@ -278,15 +264,9 @@ class Mesh:
             program.begin(sites.site_of(sys._getframe()))
             program.compute_all()
             if self.dry_run:
-                own = program.ledger
-                return Stats(
-                    own.moved,
-                    own.peak,
-                    program.graph.nbytes,
-                    own.decoded,
-                    own.spilled,
-                    own.bounds > 0,
-                )
+                ledger, nbytes = program.ledger, program.graph.nbytes
+                traffic = ledger.decoded, ledger.spilled
+                return Stats(ledger.moved, ledger.peak, nbytes, *traffic, ledger.bounds > 0)
             moved, peak, held, read, spilled = zip(*program.ask(_REPORT).values(), strict=True)
             assert self._supervisor and program.checkpoints
             totals = self._supervisor.count(sum(moved), max(peak), sum(read), sum(spilled))

@@ -13,5 +13,6 @@ There are two kinds of link. *Control and disk links* carry typed messages under
     transport     the interface, which `sockets` (with `link`) and `mpi` both keep
     seal          checks, and may encrypt, all that goes to another machine
 
-Both kinds are made by `connections`, and every deadline is kept by `watchdog`.
+Both kinds are made by `connections`. Every deadline is kept by `watchdog`, and `threads` makes the
+calls that may never return.
 """

@@ -1,5 +1,6 @@
 """Typed messages over a socket: under TLS, or bare between processes of one machine."""
 
+import contextlib
 import os
 import select
 import socket
@@ -70,41 +71,44 @@ class Channel:
         """With `listening`, the other end may take its time for as long as it says anything."""
         self._queued += [memoryview(part) for part in (framed, attachment) if len(part)]
         self.flush()
-        watchdog = Watchdog(silence)
         while self.unsent:
-            watchdog.wait(self.sock, select.POLLOUT | select.POLLIN * listening)
+            Watchdog(silence).wait(self.sock, select.POLLOUT | select.POLLIN * listening)
             if listening:
                 self._read()
             self.flush()
 
     def next_length(self, silence: float) -> int:
         """Wait for the start of a message, and say how long it will be."""
-        watchdog = Watchdog(silence)
         while len(self._unread) < wire.HEADER:
-            watchdog.wait(self.sock)
-            self._read()
+            self._await_more(silence)
         return wire.length_of(self._unread)
 
     def take(self, expected: Any, silence: float) -> Any:
-        watchdog = Watchdog(silence)
         while (message := self._next_message(expected)) is None:
-            watchdog.wait(self.sock)
-            self._read()
+            self._await_more(silence)
         return message
 
     def take_attachment(self, into: Bytes, silence: float) -> None:
-        watchdog, rest = Watchdog(silence), memoryview(into)
+        rest = memoryview(into)
         while rest:
             if not self._unread:
-                watchdog.wait(self.sock)
-                self._read()
+                self._await_more(silence)
             count = min(len(rest), len(self._unread))
             rest[:count] = memoryview(self._unread)[:count]
             del self._unread[:count]
             rest = rest[count:]
 
+    def hang_up(self) -> None:
+        """End the link, and wake any thread that is waiting on it. That thread should `close`."""
+        with contextlib.suppress(OSError):
+            self.sock.shutdown(socket.SHUT_RDWR)
+
     def close(self) -> None:
         self.sock.close()
+
+    def _await_more(self, silence: float) -> None:
+        Watchdog(silence).wait(self.sock)
+        self._read()
 
     def _next_piece(self) -> memoryview:
         data = self._queued.popleft()

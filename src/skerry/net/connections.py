@@ -13,12 +13,15 @@ import struct
 import threading
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
+from functools import partial
 from typing import Generic, TypeVar
 
+from skerry.linux import is_readable
 from skerry.net import tls, watchdog
 from skerry.net.channel import Channel
+from skerry.net.threads import in_background
 from skerry.net.tls import Credentials
-from skerry.net.watchdog import Ticker, Watchdog
+from skerry.net.watchdog import Watchdog
 
 _T = TypeVar("_T")
 
@@ -101,8 +104,8 @@ class Acceptor(Generic[_T]):
         self._handshake = handshake
         self._listeners = {sock.fileno(): sock for sock in listeners}
         self._pending: dict[int, _Opening[_T]] = {}
-        self._poller = select.epoll()
-        self._attendant: tuple[threading.Thread, int] | None = None  # and a bell that ends it
+        self._poller, self._is_open = select.epoll(), True
+        self._attendant: threading.Thread | None = None
         for sock in listeners:
             sock.setblocking(False)
             self._poller.register(sock, select.EPOLLIN)
@@ -110,9 +113,9 @@ class Acceptor(Generic[_T]):
     def fileno(self) -> int:
         return self._poller.fileno()
 
-    def admit(self) -> Iterator[_T]:
+    def admit(self, within: float | None = 0) -> Iterator[_T]:
         """The links of those who have just proved themselves."""
-        for fd, _ in self._poller.poll(0):
+        for fd, _ in self._poller.poll(within):
             if fd in self._listeners:
                 self._greet(self._listeners[fd])
             elif fd in self._pending:
@@ -125,28 +128,24 @@ class Acceptor(Generic[_T]):
                     self._forget(fd)
                     yield link
 
-    def attend(self, welcome: Callable[[_T], None]) -> None:
+    def attend(self, welcome: Callable[[_T], object]) -> None:
         """Admit callers from a thread, so that strangers cannot fill the kernel's queue."""
 
-        def attend() -> None:
-            poller = select.poll()
-            poller.register(self, select.POLLIN)
-            poller.register(bell, select.POLLIN)
-            while bell not in dict(poller.poll()):
-                for link in self.admit():
-                    welcome(link)
+        def admit_until_closed() -> None:
+            while self._is_open:
+                for link in self.admit(within=None):
+                    with contextlib.suppress(RuntimeError):  # no thread can be started just now
+                        welcome(link)
 
-        bell = os.eventfd(0)
-        self._attendant = threading.Thread(target=attend, name="skerry-accept", daemon=True), bell
-        self._attendant[0].start()
+        self._attendant = in_background(admit_until_closed)
 
     def close(self) -> None:
         """Stop listening. Links that were admitted stay open."""
+        self._is_open = False
         if attendant := self._attendant:
-            self._attendant, (thread, bell) = None, attendant
-            os.eventfd_write(bell, 1)
-            thread.join()
-            os.close(bell)
+            for sock in self._listeners.values():
+                sock.shutdown(socket.SHUT_RDWR)  # which wakes the thread
+            attendant.join()
         for sock in (*self._listeners.values(), *map(self._forget, list(self._pending))):
             sock.close()
         self._poller.close()
@@ -174,6 +173,18 @@ def acceptor(listeners: Sequence[socket.socket], credentials: Credentials) -> Ac
         return Channel(sock, (yield from tls.accept(credentials, sock)))
 
     return Acceptor(listeners, handshake)
+
+
+def serve_each(
+    listener: socket.socket, credentials: Credentials, serve: Callable[[Channel], None]
+) -> None:
+    """Give each caller a thread, which ends quietly if the link breaks."""
+
+    def serve_and_close(channel: Channel) -> None:
+        with channel.sock, contextlib.suppress(OSError):
+            serve(channel)
+
+    acceptor([listener], credentials).attend(partial(in_background, serve_and_close))
 
 
 def calling(credentials: Credentials, name: str) -> Handshake[Channel]:
@@ -209,55 +220,21 @@ def with_process(pid: int, name: str) -> Handshake[Channel]:
 
 def connect(address: Address, credentials: Credentials, name: str, patience: float) -> Channel:
     """Call one listener and wait. Raises `PermissionError` if it has another secret or name."""
-    ((_, outcome),) = connect_each([(address, calling(credentials, name))], patience)
-    if isinstance(outcome, OSError):
-        raise outcome
-    return outcome
+    return dial(address, calling(credentials, name), patience)
 
 
-def connect_each(
-    calls: Sequence[tuple[Address, Handshake[_T]]],
-    patience: float,
-    on_tick: Callable[[], None] = lambda: None,
-) -> Iterator[tuple[int, _T | OSError]]:
-    """Make all the calls at once, and give each one's index and link. An error is the last."""
-    ticker, deadline, poller = Ticker(), Watchdog(patience), select.poll()
-    pending: dict[int, tuple[int, Connector[_T]]] = {}
-
-    def start(index: int) -> None:
-        connector = Connector(*calls[index])
-        pending[connector.sock.fileno()] = index, connector
-        poller.register(connector.sock, select.POLLIN)
-
-    def finish(fd: int) -> socket.socket:
-        poller.unregister(fd)
-        return pending.pop(fd)[1].sock
-
-    try:
-        for index in range(len(calls)):
-            start(index)
-        while pending:
-            for fd, _ in poller.poll(1000 * min(ticker.remaining(), deadline.remaining())):
-                index, connector = pending[fd]
-                try:
-                    link = connector.advance()
-                except DROPPED:
-                    if deadline.expired():
-                        raise
-                    finish(fd).close()
-                    time.sleep(0.01)
-                    start(index)
-                    continue
-                if link is not None:
-                    finish(fd)
-                    yield index, link
-            if ticker.tick():
-                on_tick()
-            if pending and deadline.expired():
-                index, _ = next(iter(pending.values()))
-                raise deadline.error()
-    except OSError as error:
-        yield index, error
-    finally:
-        for fd in list(pending):
-            finish(fd).close()
+def dial(address: Address, handshake: Handshake[_T], patience: float) -> _T:
+    deadline = Watchdog(patience)
+    while True:
+        connector = Connector(address, handshake)
+        try:
+            while (link := connector.advance()) is None:
+                if deadline.expired():
+                    raise deadline.error()
+                is_readable(connector.sock, deadline.remaining())
+            return link
+        except BaseException as error:
+            connector.sock.close()
+            if not isinstance(error, DROPPED) or deadline.expired():
+                raise
+        time.sleep(0.01)

@@ -10,7 +10,6 @@ silence, and never by how long it takes.
 import contextlib
 import errno
 import socket
-import threading
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import wait
@@ -21,6 +20,7 @@ from skerry.linux import is_readable
 from skerry.net.channel import Channel
 from skerry.net.connections import Address, acceptor, connect
 from skerry.net.quotas import Account, Limits
+from skerry.net.threads import in_background
 from skerry.net.tls import Credentials
 from skerry.net.watchdog import TICK
 from skerry.net.wire import Bytes, Garbled, frame, parse
@@ -99,7 +99,7 @@ class Client:
 
 
 class Server:
-    """Answers calls on threads, from `start` until `close`.
+    """Answers calls on threads, until it is closed.
 
     Args:
         handle: Is given the name that the caller has proved, the method and its arguments.
@@ -119,8 +119,6 @@ class Server:
         self._acceptor = acceptor([listener], credentials)
         self._handle, self._check, self._limits = handle, check, limits
         self._accounts: dict[str, Account] = {}
-
-    def start(self) -> None:
         self._acceptor.attend(self._welcome)
 
     def close(self) -> None:
@@ -128,7 +126,7 @@ class Server:
         for account in self._accounts.values():
             account.pool.shutdown(wait=False, cancel_futures=True)
             for channel in list(account.links):
-                _hang_up(channel)
+                channel.hang_up()
 
     def _welcome(self, channel: Channel) -> None:
         """A caller with too many links loses the one that has been idle longest, or this one."""
@@ -139,10 +137,9 @@ class Server:
             if spare is None:
                 channel.close()
                 return
-            _hang_up(spare)
+            spare.hang_up()
         account.links.add(channel)
-        serve = partial(self._serve, channel, account)
-        threading.Thread(target=serve, name="skerry-rpc", daemon=True).start()
+        in_background(self._serve, channel, account)
 
     def _serve(self, channel: Channel, account: Account) -> None:
         with contextlib.closing(channel), contextlib.suppress(OSError):
@@ -205,11 +202,6 @@ def _request(channel: Channel, length: int, limits: Limits) -> Any:
     channel.take_attachment(framed := bytearray(length), limits.silence)
     _checked(_OBJECT * len(framed.translate(None, _ASCII)), limits.memory)
     return parse(framed, Request)
-
-
-def _hang_up(channel: Channel) -> None:
-    with contextlib.suppress(OSError):
-        channel.sock.shutdown(socket.SHUT_RDWR)
 
 
 def _checked(size: int, most: float) -> int:

@@ -9,40 +9,28 @@ import errno
 import select
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 TICK = 1.0  # seconds between looks at anything that has a deadline
 # A longer gap between two looks means that we were paused, and the rest of it is not counted.
 _LONGEST_GAP = 2 * TICK
 _TCP_RTO_MAX_MS, _SYN_SENT = 44, 2
 
-
-class Clock:
-    """A test may put anything that has this method in `watchdog.clock`."""
-
-    def now(self) -> float:
-        return time.monotonic()
-
-
-clock = Clock()
-
-
-def now() -> float:
-    return clock.now()
+now = time.monotonic  # A test may put another clock here.
 
 
 class Ticker:
     """Tells a loop that wakes for many reasons when to look at its watchdogs."""
 
     def __init__(self) -> None:
-        self._last = clock.now()
+        self._last = now()
 
     def remaining(self) -> float:
-        return max(0.0, self._last + TICK - clock.now())
+        return max(0.0, self._last + TICK - now())
 
     def tick(self) -> float:
         """The seconds to count, or 0 if a tick is not yet due."""
-        present = clock.now()
+        present = now()
         if present - self._last < TICK:
             return 0.0
         elapsed, self._last = present - self._last, present
@@ -63,11 +51,11 @@ class Watchdog:
 
     def feed(self) -> None:
         """There has just been a sign of life."""
-        self.silence, self._looked = 0.0, clock.now()
+        self.silence, self._looked = 0.0, now()
 
     def expired(self, alive: bool = False) -> bool:
         """Count the time since the last look as silence, unless `alive`."""
-        present = clock.now()
+        present = now()
         elapsed = min(present - self._looked, self._longest_gap)
         self.silence = 0.0 if alive else self.silence + elapsed
         self._looked = present
@@ -97,6 +85,10 @@ def attempts(limit: float, pause: float, blocking: float = 0.0) -> Iterator[None
     while not watchdog.expired():
         time.sleep(pause)
         yield
+
+
+def comes_true(condition: Callable[[], object], within: float, pause: float = 0.005) -> bool:
+    return any(condition() for _ in attempts(within, pause))
 
 
 # A busy peer is as silent as one that is cut off, but its kernel still answers. So we ask ours.

@@ -10,7 +10,7 @@ never waited for. They guard the links that have no TLS, such as pipes.
 import functools
 import struct
 import typing
-from typing import IO, Any
+from typing import Any
 
 import google_crc32c
 import msgspec
@@ -59,12 +59,6 @@ def parse(framed: Bytes, expected: Any) -> Any:
     except (ValueError, TypeError, RecursionError, msgspec.DecodeError) as error:
         raise Garbled(f"a message is not what this release expects: {error}") from None
     raise Garbled(f"a message, {name!r:.40}, is not what this release expects")
-
-
-def read_message(file: IO[bytes], expected: Any) -> Any:
-    """The next message from a pipe that blocks."""
-    header = file.read(HEADER)
-    return parse(header + file.read(length_of(header) - HEADER), expected)
 
 
 @functools.cache

@@ -11,8 +11,9 @@ from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
 
-from skerry.cluster.remote.pilot import address_of, addresses_facing
+from skerry.cluster.remote.pilot import addresses_facing
 from skerry.cluster.remote.protocol import DEFAULT_PORT, Place
+from skerry.linux import interfaces
 
 _log = logging.getLogger(__name__)
 
@@ -129,8 +130,8 @@ def parse_ports(text: str) -> range:
 def own_address(interface: str | None, heads: tuple[Place, ...]) -> str:
     """The interface's address. By default, a head's if it is ours, or the one facing the heads."""
     with socket.socket(type=socket.SOCK_DGRAM) as sock:
-        if interface in [name for _, name in socket.if_nameindex()]:
-            return address_of(str(interface))
+        if interface and interface in interfaces():
+            return interfaces()[interface]
         for host in [interface] if interface else [host for host, _ in heads]:
             with contextlib.suppress(OSError):
                 sock.bind((host, 0))

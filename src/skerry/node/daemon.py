@@ -4,21 +4,18 @@ There is no vote. Two heads can exist during a cut, which is safe: a mesh lives 
 the store keeps its own majority. When the cut heals, the head with fewer followers gives way.
 """
 
-import contextlib
 import logging
 import os
 import socket
 import subprocess
-import threading
 import time
 
 from skerry.booting import python_command
 from skerry.cluster import numerics
-from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import NodeLink, ask_nodes, best_head
 from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus
-from skerry.linux import adopt_orphans, is_readable
+from skerry.linux import adopt_orphans, allow_many_files, is_readable
 from skerry.net import connections, tls, watchdog
 from skerry.net.channel import Channel
 from skerry.node import processes
@@ -93,9 +90,7 @@ class Node:
         config = self._config
         allow_many_files()  # A head keeps a link to every follower.
         listener = socket.create_server(config.place(Port.NODE), backlog=1024)
-        connections.acceptor([listener], tls.issue(self._key, NODE)).attend(
-            lambda link: threading.Thread(target=self._answer, args=(link,), daemon=True).start()
-        )
+        connections.serve_each(listener, tls.issue(self._key, NODE), self._answer)
         adopt_orphans()
         ticker, disk = watchdog.Ticker(), self._serve_disk()
         try:
@@ -190,12 +185,11 @@ class Node:
             membership.clean_up()
 
     def _answer(self, caller: Channel) -> None:
-        with caller.sock, contextlib.suppress(OSError):
-            while True:
-                call = caller.take(NodeCall, _ANSWER)
-                caller.put(self._status(call), _ANSWER)
-                if not (call.follower and is_readable(caller.sock, 2 * _SELDOM)):
-                    return
+        while True:
+            call = caller.take(NodeCall, _ANSWER)
+            caller.put(self._status(call), _ANSWER)
+            if not (call.follower and is_readable(caller.sock, 2 * _SELDOM)):
+                return
 
     def _status(self, call: NodeCall) -> NodeStatus:
         if call.follower:

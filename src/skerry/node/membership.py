@@ -105,8 +105,7 @@ class Membership:
 
     def _environment(self) -> dict[str, str]:
         config, ports = self._config, self._config.mesh_ports
-        node = {"name": config.name, "memory": config.memory, "data": str(config.data)}
-        node |= {"ports": [ports.start, ports.stop]}
+        node = {"memory": config.memory, "ports": [ports.start, ports.stop]}
         paths = [str(Path(skerry.__file__).parents[1]), os.environ.get("PYTHONPATH")]
         environment = _RAY_SETTINGS | dict(os.environ)
         for name in ("RAY_AUTH_TOKEN", "RAY_ADDRESS"):  # they would be another cluster's

@@ -5,7 +5,7 @@ import os
 import signal
 from collections.abc import Collection
 
-from skerry.cluster.monitor import ProcessTree
+from skerry.linux import ProcessTree
 from skerry.net.watchdog import attempts
 
 

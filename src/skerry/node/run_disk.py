@@ -22,6 +22,6 @@ def main() -> None:
         return best_head(ask_nodes([(host, int(first_port))], key)) is not None
 
     listener = socket.create_server((host, int(port)), backlog=4096)
-    server = DiskServer(name, folder, disk_secret(key), listener)
+    DiskServer(name, folder, disk_secret(key), listener)
     Scrubber(ClusterStore(heads).catalog, float(grace), on_duty=is_head)
-    server.serve(until_readable=0)
+    sys.stdin.read()

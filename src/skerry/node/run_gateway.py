@@ -3,7 +3,6 @@
 Each caller gets a holder on a thread of its own. They share nothing: Ray decides who runs when.
 """
 
-import contextlib
 import socket
 import sys
 import threading
@@ -11,20 +10,19 @@ import time
 
 import ray
 
-from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import holder, probes, ray_group, secret
 from skerry.cluster.remote.protocol import GATEWAY, AskMeshes, Meshes, Request
+from skerry.linux import allow_many_files
 from skerry.net import connections, tls
 from skerry.net.channel import Channel
 
 
 def _serve(driver: Channel) -> None:
-    with driver.sock, contextlib.suppress(OSError):
-        message = driver.take(Request | AskMeshes, holder.PATIENCE)
-        if isinstance(message, Request):
-            holder.hold(driver, message, ray_group.RayGroup)
-        else:
-            driver.put(Meshes(ray_group.meshes()), holder.PATIENCE)
+    message = driver.take(Request | AskMeshes, holder.PATIENCE)
+    if isinstance(message, Request):
+        holder.hold(driver, message, ray_group.RayGroup)
+    else:
+        driver.put(Meshes(ray_group.meshes()), holder.PATIENCE)
 
 
 def main() -> None:
@@ -34,7 +32,5 @@ def main() -> None:
         time.sleep(0.1)
     ray.init(f"{host}:{ray_port}", log_to_driver=False, _node_ip_address=host)
     listener = socket.create_server((host, port), backlog=1024)
-    connections.acceptor([listener], tls.issue(secret.read(secret.location()), GATEWAY)).attend(
-        lambda driver: threading.Thread(target=_serve, args=(driver,), daemon=True).start()
-    )
+    connections.serve_each(listener, tls.issue(secret.read(secret.location()), GATEWAY), _serve)
     threading.Event().wait()

@@ -15,10 +15,10 @@ import skerry as sk
 from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import key_of
-from skerry.io.store.disks.threads import in_parallel
 from skerry.io.store.disks.volume import Conflict, Folder
 from skerry.io.store.places import Store
 from skerry.io.store.saving import Draft
+from skerry.net.threads import in_parallel
 from skerry.tools.cli import main
 from tests.io.store.conftest import s3_server
 from tests.io.store.support import chunk_files, field, same_bits

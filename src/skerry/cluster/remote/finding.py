@@ -6,7 +6,6 @@ import secrets
 import socket
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 from skerry.cluster.remote import holder, probes, secret
@@ -25,6 +24,7 @@ from skerry.cluster.remote.protocol import (
 )
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
+from skerry.net.threads import in_parallel
 from skerry.net.watchdog import Watchdog
 
 AUTO = "auto"  # as Ray has it: whichever cluster this machine is in
@@ -74,8 +74,7 @@ def ask_nodes(
         with contextlib.closing(NodeLink(place, key)) as link:
             return link.ask(call)
 
-    with ThreadPoolExecutor(min(32, len(places))) as pool:
-        return dict(zip(places, pool.map(ask, places), strict=True))
+    return dict(zip(places, in_parallel(ask, places), strict=True))
 
 
 def best_head(answers: dict[Place, NodeStatus | OSError]) -> tuple[Place, NodeStatus] | None:

@@ -2,18 +2,24 @@
 
 import contextlib
 import math
-import os
-import socket
-import subprocess
-import threading
 from collections.abc import Callable
 from typing import Protocol
 
-from skerry.booting import python_command
-from skerry.cluster.remote.protocol import Ended, Granted, Renew, Renewed, Request, Waiting
+from skerry.cluster.helpers import Helper, link_to_starter
+from skerry.cluster.launcher import FalseStart
+from skerry.cluster.remote.protocol import (
+    Ended,
+    Granted,
+    Renew,
+    Renewed,
+    Request,
+    Starting,
+    Waiting,
+)
 from skerry.linux import is_readable
 from skerry.net import watchdog
 from skerry.net.channel import Channel
+from skerry.net.threads import in_background
 from skerry.net.watchdog import Watchdog
 
 PATIENCE = 20.0  # seconds for a message to be read or written
@@ -41,7 +47,6 @@ class Allocation(Protocol):
 def hold(driver: Channel, request: Request, allocate: Callable[[Request], Allocation]) -> None:
     """Serve one driver until it closes its link."""
     with driver.sock, contextlib.suppress(OSError):
-        driver.sock.setblocking(False)
         with contextlib.ExitStack() as stack:
             try:
                 allocation = allocate(request)
@@ -85,19 +90,19 @@ def _follow(driver: Channel, allocation: Allocation) -> Ended:
 
 def start_process(module: str, *arguments: str) -> Channel:
     """Run a holder beside the driver. Its own session keeps Ctrl-C and Ctrl-Z from it."""
-    ours, theirs = socket.socketpair()
-    with theirs:
-        command = python_command(module, *arguments)
-        process = subprocess.Popen(command, stdin=theirs.fileno(), stdout=2, start_new_session=True)
-    threading.Thread(target=process.wait, name="skerry-holder", daemon=True).start()
-    ours.setblocking(False)
-    return Channel(ours)
+    helper = Helper(module, *arguments, start_new_session=True)
+    try:
+        helper.first_word(Starting)  # Its imports may take longer than a holder may be silent.
+    except OSError as error:
+        raise FalseStart(f"the process that holds the machines did not start: {error}") from None
+    finally:
+        in_background(helper.wait)
+    return helper.channel
 
 
 def serve_process(allocate: Callable[[Request], Allocation]) -> None:
     """The life of a process that `start_process` began."""
-    driver = Channel(socket.socket(fileno=os.dup(0)))  # gRPC aborts if descriptor 0 is ever free
-    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
-    driver.sock.setblocking(False)
+    driver = link_to_starter()
     with contextlib.suppress(OSError):
-        hold(driver, driver.take(Request, PATIENCE), allocate)
+        driver.put(Starting(), PATIENCE)
+        hold(driver, driver.take(Request, math.inf), allocate)

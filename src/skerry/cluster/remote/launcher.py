@@ -4,21 +4,18 @@ import contextlib
 import logging
 import math
 import os
-import pwd
-import socket
 import sys
 import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from functools import cache
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from skerry.cluster import numerics
-from skerry.cluster.local import allow_many_files
+from skerry.cluster.launcher import FalseStart, Homes, Launcher
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.cluster.remote import seating
 from skerry.cluster.remote.pilot import link_secret
@@ -28,7 +25,6 @@ from skerry.cluster.remote.protocol import (
     Ended,
     Granted,
     Offer,
-    Refused,
     Renew,
     Renewed,
     Request,
@@ -36,14 +32,13 @@ from skerry.cluster.remote.protocol import (
     Waiting,
     connect,
 )
-from skerry.cluster.session import FalseStart, Homes
 from skerry.errors import MeshError, misuse
-from skerry.linux import is_readable
+from skerry.linux import allow_many_files, is_readable
 from skerry.net import watchdog, wire
 from skerry.net.channel import Channel
+from skerry.net.threads import in_parallel
 
 _log = logging.getLogger("skerry")
-_T = TypeVar("_T")
 
 _LEAST_SILENCE = 10.0  # seconds; a head serves everyone, so a short deadline is not held to it
 _START = 20.0  # seconds for a machine to start, however short the mesh's deadline
@@ -78,19 +73,21 @@ class _Allocation:
         self._send(request)
 
     def hear(self, within: float = 0.0) -> None:
+        if isinstance(self.state, Ended):
+            return
         try:
-            if not isinstance(self.state, Ended) and is_readable(self._channel.sock, within):
-                for message in self._channel.receive(FROM_A_HOLDER):
-                    self._silence.feed()
-                    if isinstance(message, Renewed):
-                        self._answered, self.wanted, time_left = message
-                        self.ends = time.monotonic() + time_left
-                    else:
-                        self.state = message
+            is_ready = is_readable(self._channel.sock, within)
+            for message in self._channel.receive(FROM_A_HOLDER) if is_ready else ():
+                self._silence.feed()
+                if isinstance(message, Renewed):
+                    self._answered, self.wanted, time_left = message
+                    self.ends = time.monotonic() + time_left
+                else:
+                    self.state = message
             if self._silence.expired(alive=self._answered == self._sent):
                 raise self._silence.error()
         except OSError as error:
-            self._lose(error)
+            self.state = Ended(f"{self._engine.holder} was lost: {error}")
 
     def renew(self, lease: float, **questions: Any) -> None:
         self._sent += 1
@@ -100,12 +97,11 @@ class _Allocation:
         """Whether the holder answers now, and still has the machines."""
         self.hear()
         self.renew(lease, **questions)
-        deadline = watchdog.Watchdog(_ANSWER)
-        while isinstance(self.state, Granted) and self._answered < self._sent:
-            if deadline.expired():
-                return False
+        for _ in watchdog.attempts(_ANSWER, pause=0):
+            if not isinstance(self.state, Granted) or self._answered >= self._sent:
+                return isinstance(self.state, Granted)
             self.hear(within=0.1)
-        return isinstance(self.state, Granted)
+        return False
 
     def close(self) -> None:
         _hang_up(self._channel)
@@ -115,21 +111,13 @@ class _Allocation:
             with contextlib.suppress(OSError):  # it is reported when the link is next read
                 self._channel.send(wire.frame(message))
 
-    def _lose(self, error: OSError) -> None:
-        if not isinstance(self.state, Ended):
-            self.state = Ended(f"{self._engine.holder} was lost: {error}")
 
-
-class RemoteLauncher:
+class RemoteLauncher(Launcher):
     """After a failure it starts the workers again in the same allocation, if enough of it is left.
 
     Spares take the places of machines that are lost or blamed. Failing that it asks the engine
     again, or lets the machines that are left share the ranks.
     """
-
-    preload: tuple[str, ...] = ()
-    lease, memory_needed = math.inf, 0
-    ends, can_renew, is_futile = math.inf, True, False
 
     def __init__(
         self, engine: Engine, request: Request, queue_timeout: float | None = None
@@ -140,7 +128,7 @@ class RemoteLauncher:
         self._request = request._replace(key=self._key.public_key().public_bytes_raw())
         self._allocation: _Allocation | None = None
         self._lock = threading.RLock()  # the session's thread and the analyst's both stop it
-        self._links: list[Channel] = []
+        self._links: dict[str, Channel] = {}  # to the pilots that have answered, by id
         self._seats: list[Offer] = []  # the machines that should have workers, in order of rank
         self._working: list[Offer] = []  # those that last did
         self._homes: Homes = lambda machine: ()
@@ -149,13 +137,11 @@ class RemoteLauncher:
         self._deadline = self._asked_queue = 0.0
         self._failed = self._closed = False
         self.instruction_set = request.instruction_set
-        self.memory_per_worker = 0
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         self._deadline = deadline
         try:
-            links = self._reuse() or self._allocate()
-            agents = self._start_agents(links, secret)
+            agents = self._start_agents(self._reuse() or self._allocate(), secret)
         except BaseException as error:
             # Only a recovery that lost another machine has any use for the allocation.
             self._failed = self._sample is not None and self._failed
@@ -164,17 +150,16 @@ class RemoteLauncher:
             self.stop()
             raise
         self._failed = False
-        self.trouble(0)  # which learns when the allocation ends
+        self.trouble(renews=False)  # which learns when the allocation ends
         return agents
 
-    def trouble(self, elapsed: float) -> str | None:
+    def trouble(self, renews: bool = True) -> str | None:
         with self._lock:
             if not (allocation := self._allocation):
                 return None
             allocation.hear()
-            if elapsed and not self._failed:
-                is_asked = time.monotonic() < self._asked_queue + _ANSWER
-                allocation.renew(self._term, ask_queue=is_asked)
+            if renews and not self._failed:
+                allocation.renew(self._term, ask_queue=self._watches_queue)
             self.ends = allocation.ends
             return allocation.state.reason if isinstance(allocation.state, Ended) else None
 
@@ -189,13 +174,13 @@ class RemoteLauncher:
             return None
 
     def was_evicted(self) -> bool:
-        self.trouble(0)
+        self.trouble(renews=False)
         state = self._allocation and self._allocation.state
         return isinstance(state, Ended) and state.expired
 
     def others_are_queueing(self) -> bool:
         """The holder is asked with the next renewal, so the answer is a tick or two late."""
-        was_asked = time.monotonic() < self._asked_queue + _ANSWER
+        was_asked = self._watches_queue
         self._asked_queue, allocation = time.monotonic(), self._allocation
         return was_asked and allocation is not None and allocation.wanted
 
@@ -204,18 +189,18 @@ class RemoteLauncher:
         self._blamed |= {offer.id for k, offer in enumerate(self._working) if k == suspect}
 
     def prefer(self, homes: Homes) -> bool:
-        if not (self._allocation and isinstance(grant := self._allocation.state, Granted)):
+        if not (offers := self._offers):
             return False
         self._homes = homes
-        better = self._rearranged([x for x in grant.offers if x.id not in self._blamed])
+        better = self._rearranged([x for x in offers if x.id not in self._blamed])
         is_home = self._is_home()
-        now, then = (sum(not is_home(*x) for x in enumerate(own)) for own in (self._seats, better))
+        now, then = (sum(not is_home(*x) for x in enumerate(row)) for row in (self._seats, better))
         return 2 * then < now
 
     def stop(self) -> None:
         with self._lock:
             while self._links:
-                _hang_up(self._links.pop())
+                _hang_up(self._links.popitem()[1])
             if self._allocation and self._failed:
                 self._allocation.renew(self._engine.keep_failed)
             else:
@@ -230,29 +215,38 @@ class RemoteLauncher:
         """A driver that is awake gives way by itself, sooner, and with a checkpoint."""
         return self.lease + self._deadline
 
+    @property
+    def _watches_queue(self) -> bool:
+        return time.monotonic() < self._asked_queue + _ANSWER
+
+    @property
+    def _offers(self) -> Sequence[Offer]:
+        """The machines that the holder has now."""
+        state = self._allocation and self._allocation.state
+        return state.offers if isinstance(state, Granted) else ()
+
+    def _renew(self) -> None:
+        if allocation := self._allocation:
+            allocation.renew(self._term)
+
     def _give_back(self) -> None:
         with self._lock:
             allocation, self._allocation = self._allocation, None
             if allocation:
                 allocation.close()
 
-    def _reuse(self) -> list[tuple[Offer, Channel]]:
-        """Links to the machines for a recovery, or none if a new allocation is needed."""
-        allocation = self._allocation
-        if not allocation or not allocation.confirm(self._term):
+    def _reuse(self) -> list[Offer]:
+        """The machines for a recovery, or none if a new allocation is needed."""
+        if not (self._allocation and self._allocation.confirm(self._term)):
             return []
-        assert isinstance(allocation.state, Granted)
-        offers = allocation.state.offers
-        links = self._call([offer for offer in offers if offer.id not in self._blamed], _ANSWER)
-        seated = self._seat(links)
-        if len(seated) < len(self._seats):
+        self._call([offer for offer in self._offers if offer.id not in self._blamed], _ANSWER)
+        if len(seated := self._seat()) < len(self._seats):
             if self._engine.is_quick:
                 return []
-            # A machine that was blamed may be sound again.
-            if not self._has_memory([offer for offer, _ in seated]):
-                blamed = [offer for offer in offers if offer.id in self._blamed]
-                seated = self._seat(links | self._call(blamed, _ANSWER))
-            if not self._has_memory([offer for offer, _ in seated]):
+            if not self._has_memory(seated):  # A machine that was blamed may be sound again.
+                self._call([offer for offer in self._offers if offer.id in self._blamed], _ANSWER)
+                seated = self._seat()
+            if not self._has_memory(seated):
                 return []
             if len(seated) < len(self._seats):
                 _log.warning("skerry: no spare is left, so %d machines go on alone", len(seated))
@@ -264,7 +258,7 @@ class RemoteLauncher:
         shares = list(_shares(request.workers, offers))
         return bool(shares) and all(o.memory >= needed * len(ranks) for o, ranks in shares)
 
-    def _allocate(self) -> list[tuple[Offer, Channel]]:
+    def _allocate(self) -> list[Offer]:
         self._give_back()
         request = self._request._replace(
             instruction_set=self.instruction_set,
@@ -281,8 +275,8 @@ class RemoteLauncher:
         self._agree(grant)
         self._seats = list(grant.offers[: len(grant.offers) - grant.spares][: request.workers])
         self._blamed -= {offer.id for offer in grant.offers}
-        seated = self._seat(self._call(grant.offers, request.patience))
-        if len(seated) < len(self._seats):
+        self._call(grant.offers, request.patience)
+        if len(seated := self._seat()) < len(self._seats):
             silent = next(offer for offer in self._seats if offer.id in self._blamed)
             allocation.confirm(self._term, diagnose=True, unreachable=(silent.id,))
             self._raise_if_ended(allocation)
@@ -348,33 +342,28 @@ class RemoteLauncher:
                 )
         self.instruction_set = chosen
 
-    def _call(self, offers: Sequence[Offer], patience: float) -> dict[str, Channel]:
-        """Links to the pilots that answer, by id. The others are blamed."""
+    def _call(self, offers: Sequence[Offer], patience: float) -> None:
+        """Make new links to these pilots, and blame those that do not answer."""
 
-        def call(offer: Offer) -> Channel:
-            link = connect(offer.place, link_secret(self._key, offer.key), PILOT, patience)
-            self._links.append(link)
-            return link
-
-        links = {}
-        for offer, result in self._each(offers, call):
+        def call(offer: Offer) -> None:
+            if old := self._links.pop(offer.id, None):
+                _hang_up(old)
             try:
-                links[offer.id] = result.result()
+                secret = link_secret(self._key, offer.key)
+                self._links[offer.id] = connect(offer.place, secret, PILOT, patience)
             except (OSError, ValueError):
                 self._blamed.add(offer.id)
-        return links
 
-    def _seat(self, links: dict[str, Channel]) -> list[tuple[Offer, Channel]]:
+        in_parallel(call, offers, _AT_ONCE, self._renew)
+
+    def _seat(self) -> list[Offer]:
         """A spare takes a lost machine's place, unless the chunks call for another order."""
-        assert self._allocation
-        offers = (
-            self._allocation.state.offers if isinstance(self._allocation.state, Granted) else ()
-        )
+        linked = [offer for offer in self._offers if offer.id in self._links]
         taken = {seat.id for seat in self._seats}
-        spares = (offer for offer in offers if offer.id in links and offer.id not in taken)
-        self._seats = [seat if seat.id in links else next(spares, seat) for seat in self._seats]
-        self._seats = self._rearranged([offer for offer in offers if offer.id in links])
-        return [(seat, links[seat.id]) for seat in self._seats if seat.id in links]
+        spares = iter([offer for offer in linked if offer.id not in taken])
+        self._seats = [x if x.id in self._links else next(spares, x) for x in self._seats]
+        self._seats = self._rearranged(linked)
+        return [seat for seat in self._seats if seat.id in self._links]
 
     def _rearranged(self, offers: Sequence[Offer]) -> list[Offer]:
         """Slow machines become the spares, and ranks go where their chunks are."""
@@ -383,51 +372,27 @@ class RemoteLauncher:
 
     def _is_home(self) -> Callable[[int, Offer], bool]:
         """Whether a machine has the chunks of most of a seat's ranks."""
-        ranks = {x.id: own for x, own in _shares(self._request.workers, self._seats)}
+        ranks = {x.id: share for x, share in _shares(self._request.workers, self._seats)}
         by_seat, homes = [ranks.get(seat.id, range(0)) for seat in self._seats], cache(self._homes)
         return lambda k, offer: (
             2 * sum(r in by_seat[k] for r in homes(offer.name)) > len(by_seat[k])
         )
 
-    def _start_agents(self, seated: list[tuple[Offer, Channel]], secret: bytes) -> list[AgentInfo]:
-        links, patience = {offer.id: link for offer, link in seated}, max(_START, self._deadline)
-        shares = list(_shares(self._request.workers, [offer for offer, _ in seated]))
-        self._working = [offer for offer, _ in shares]
-        path = tuple(map(os.path.abspath, sys.path))
-        settings = {
-            offer.id: AgentSettings(
-                *(number, tuple(ranks), offer.place[0], secret, self._deadline, path),
-                preload=self.preload,
-                name=offer.name,
-                data=offer.data,
+    def _start_agents(self, seated: list[Offer], secret: bytes) -> list[AgentInfo]:
+        shares = list(_shares(self._request.workers, seated))
+        self._working, path = [offer for offer, _ in shares], tuple(map(os.path.abspath, sys.path))
+        settings = [
+            AgentSettings(
+                *(machine, tuple(ranks), offer.place[0], secret, self._deadline, path, offer.name),
                 ports=offer.ports,
                 instruction_set=self.instruction_set,
+                preload=self.preload,
                 memory=offer.memory,
                 cores=offer.cores // len(ranks),
             )
-            for number, (offer, ranks) in enumerate(shares)
-        }
-
-        def start(offer: Offer) -> AgentInfo:
-            own = settings[offer.id]
-            links[offer.id].put(own, patience)
-            answer = Starting()
-            while isinstance(answer, Starting):
-                answer = links[offer.id].take(AgentInfo | Refused | Starting, patience)
-            if isinstance(answer, Refused):
-                raise OSError(answer.reason)
-            if (answer.machine, tuple(answer.workers)) != (own.machine, own.ranks):
-                raise OSError("it started other workers than were asked for")
-            return answer
-
-        agents = []
-        for offer, result in self._each(self._working, start):
-            try:
-                agents.append(result.result())
-            except OSError as error:
-                self._blamed.add(offer.id)
-                raise self._false_start(f"{_name(offer)} failed to start: {error}") from None
-        agents.sort(key=lambda agent: agent.machine)
+            for machine, (offer, ranks) in enumerate(shares)
+        ]
+        agents = in_parallel(self._start_agent, settings, _AT_ONCE, self._renew)
         self._check_numerics(agents)
         self.memory_per_worker = min(offer.memory // len(ranks) for offer, ranks in shares)
         # A recovery can ask for no more than the first machines had to give.
@@ -435,20 +400,21 @@ class RemoteLauncher:
         self._request = self._request._replace(memory=min(self._request.memory, each))
         return agents
 
-    def _each(
-        self, offers: Sequence[Offer], work: Callable[[Offer], _T]
-    ) -> Iterator[tuple[Offer, Future[_T]]]:
-        """Work on many pilots at once, renewing the lease meanwhile."""
-        pool, ticker = ThreadPoolExecutor(_AT_ONCE, "skerry-pilots"), watchdog.Ticker()
+    def _start_agent(self, settings: AgentSettings) -> AgentInfo:
+        offer, patience = self._working[settings.machine], max(_START, self._deadline)
+        answer: AgentInfo | Failed | Starting = Starting()
         try:
-            pending = {pool.submit(work, offer): offer for offer in offers}
-            while pending:
-                for done in wait(pending, ticker.remaining(), FIRST_COMPLETED).done:
-                    yield pending.pop(done), done
-                if ticker.tick() and self._allocation:
-                    self._allocation.renew(self._term)
-        finally:
-            pool.shutdown(wait=False, cancel_futures=True)
+            (link := self._links[offer.id]).put(settings, patience)
+            while isinstance(answer, Starting):
+                answer = link.take(AgentInfo | Failed | Starting, patience)
+        except (OSError, KeyError) as error:  # The link has gone if the mesh was closed meanwhile.
+            answer = Failed(f"its pilot has ended or is out of reach: {error}")
+        if isinstance(answer, AgentInfo):
+            if (answer.machine, tuple(answer.workers)) == (settings.machine, settings.ranks):
+                return answer
+            answer = Failed("it started other workers than were asked for")
+        self._blamed.add(offer.id)
+        raise self._false_start(f"{_name(offer)} failed to start: {answer.reason}")
 
     def _check_numerics(self, agents: Sequence[AgentInfo]) -> None:
         """Every agent must give the bits that the first one did, in this or an earlier start."""
@@ -486,13 +452,5 @@ def _name(offer: Offer) -> str:
 
 
 def _hang_up(channel: Channel) -> None:
-    with channel.sock, contextlib.suppress(OSError):
-        channel.sock.shutdown(socket.SHUT_RDWR)
-
-
-def owner() -> str:
-    try:
-        user = pwd.getpwuid(os.getuid()).pw_name
-    except KeyError:
-        user = str(os.getuid())
-    return f"{user}@{socket.gethostname()} pid {os.getpid()}"
+    channel.hang_up()
+    channel.close()

@@ -44,7 +44,6 @@ class Offer(NamedTuple):
     memory: int
     versions: dict[str, str]
     instruction_sets: tuple[str, ...]
-    data: str | None = None  # the machine's own disk, if `skerry node` runs it
     ports: range | None = None  # for agents and workers to listen on
     speed: float = 1.0  # see `seating.measure_speed`
 
@@ -88,13 +87,7 @@ class Renewed(NamedTuple):
 
 
 class Starting(NamedTuple):
-    """A pilot says this every tick, while its agent is still importing."""
-
-
-class Refused(NamedTuple):
-    """A pilot could not start its agent."""
-
-    reason: str
+    """A holder says this once it has imported, and a pilot every tick while its agent does."""
 
 
 FROM_A_HOLDER = Waiting | Granted | Ended | Renewed

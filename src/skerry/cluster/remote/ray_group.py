@@ -15,15 +15,17 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from typing import Any, TypeVar
 
 import ray
 from ray.util import placement_group, placement_group_table, remove_placement_group
 from ray.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
-from skerry.cluster.local import COLD_START, machine_memory
+from skerry.cluster.helpers import COLD_START
+from skerry.cluster.local import machine_memory
 from skerry.cluster.remote import holder, probes
-from skerry.cluster.remote.pilot import Pilot
+from skerry.cluster.remote.pilot import Host, Pilot
 from skerry.cluster.remote.placement import RayNode, Shape, shape_for
 from skerry.cluster.remote.protocol import (
     NODE_VARIABLE,
@@ -36,7 +38,7 @@ from skerry.cluster.remote.protocol import (
     Waiting,
 )
 from skerry.cluster.remote.turns import Claim, going_first, waiting_helps
-from skerry.net.watchdog import Watchdog
+from skerry.net.watchdog import Watchdog, comes_true
 
 _T = TypeVar("_T")
 _PROBE = 2.0  # seconds for a machine to answer
@@ -54,40 +56,30 @@ _EVERY_MACHINE = "all"  # is excluded by a mesh that waits for its turn, and sho
 _removing = threading.Lock()
 
 
-class PilotActor:
-    def __init__(self, driver_key: bytes, node: dict[str, Any], cores: int) -> None:
-        own = json.loads(os.environ.get(NODE_VARIABLE, "{}"))
-        memory = own.get("memory") or min(node["memory"], 0.9 * machine_memory())
-        self._pilot = Pilot(
-            driver_key,
-            node["id"],
-            node["name"],
-            node["address"],
-            cores,
-            int(memory * cores // node["cores"]),
-            own.get("data"),
-            range(*own["ports"]) if own else None,
-        )
+class PilotActor(Pilot):
+    def __init__(self, driver_key: bytes, host: Host, all_cores: int) -> None:
+        """`host` has all the memory that Ray counts, of which its cores get their share."""
+        node = json.loads(os.environ.get(NODE_VARIABLE, "{}"))
+        memory = node.get("memory") or min(host.memory, 0.9 * machine_memory())
+        host = host._replace(memory=int(memory * host.cores // all_cores))
+        super().__init__(driver_key, host, range(*node["ports"]) if node else None)
 
-    def offer(self) -> Offer:
-        return self._pilot.offer
-
-    def stop(self) -> None:
-        self._pilot.stop()
+    def get_offer(self) -> Offer:
+        return self.offer
 
 
 _Actor: Any = ray.remote(PilotActor)
 
 
 def _shared(look: Callable[[], _T]) -> Callable[[], _T]:
-    lock, when, found = threading.Lock(), 0.0, list[_T]()
+    lock, when, latest = threading.Lock(), 0.0, list[_T]()
 
     def recent() -> _T:
         nonlocal when
         with lock:
-            if not found or time.monotonic() - when > _FRESH:
-                found[:], when = [look()], time.monotonic()
-            return found[0]
+            if not latest or time.monotonic() - when > _FRESH:
+                latest[:], when = [look()], time.monotonic()
+            return latest[0]
 
     return recent
 
@@ -135,10 +127,8 @@ def _claims() -> list[Claim]:
     for group in _groups():
         if title := re.fullmatch(_TITLE, group["name"], re.DOTALL):
             bundles = tuple(int(bundle["CPU"]) for bundle in group["bundles"].values())
-            if title["excluded"] == _EVERY_MACHINE:
-                excluded: tuple[str, ...] = ("",)
-            else:
-                excluded = tuple(title["excluded"].split())
+            is_held_back = title["excluded"] == _EVERY_MACHINE
+            excluded = ("",) if is_held_back else tuple(title["excluded"].split())
             queued = group["stats"]["end_to_end_creation_latency_ms"] / 1000
             mesh = title["owner"], int(title["workers"]), float(title["since"])
             held, started = _cores_by_node(group), float(title["created"]) + queued
@@ -179,10 +169,11 @@ class RayGroup:
         self._group: Any = None
         self._shape: Shape | None = None
         self._actors: list[Any] = []
-        self._starting: dict[Any, dict[str, Any]] = {}  # the machine that owes each offer
+        self._starting: dict[Any, tuple[Host, Callable[[], Any]]] = {}  # by the offer that is owed
+        self._tries = Counter[Host]()
         self._offers: list[Offer] = []
         self._state: Waiting | Granted | Ended = Waiting("")
-        self._heard = self._looked = self._launched = 0.0
+        self._looked = 0.0
 
     def poll(self) -> Waiting | Granted | Ended:
         if isinstance(self._state, Waiting):
@@ -202,12 +193,10 @@ class RayGroup:
         return any(sum(b.get("CPU", 0) for b in g["bundles"].values()) <= free for g in waiting)
 
     def release(self) -> None:
-        stopping = [actor.stop.remote() for actor in self._actors]
-        if stopping:
+        if stopping := [actor.stop.remote() for actor in self._actors]:
             ray.wait(stopping, num_returns=len(stopping), timeout=_FREEING)
-        deadline = Watchdog(_PLACING)
-        while not self._remove(anyway=deadline.expired()):
-            time.sleep(_SETTLE)
+        if not comes_true(self._remove, within=_PLACING, pause=_SETTLE):
+            self._remove(anyway=True)
 
     def _remove(self, anyway: bool = False) -> bool:
         """Ray loses the cores of a group that is removed as it is being placed (its issue 64693).
@@ -272,47 +261,44 @@ class RayGroup:
         nodes = {node["NodeID"]: node for node in ray.nodes()}
         for key, cores in _cores_by_node(table).items():
             node, resources = nodes[key], nodes[key]["Resources"]
-            outline = {"id": key, "name": _name_of(node)}
-            outline |= {"address": node["NodeManagerAddress"], "cores": resources["CPU"]}
-            outline |= {"memory": resources.get("memory", 2**62)}
-            self._ask(outline | {"bundle": bundles[key], "taken": cores, "tries": 1})
-        self._heard = self._launched = time.monotonic()
+            memory = resources.get("memory", 2**62)
+            host = Host(key, _name_of(node), node["NodeManagerAddress"], cores, memory)
+            inside = PlacementGroupSchedulingStrategy(self._group, bundles[key])
+            actor = _Actor.options(num_cpus=0, scheduling_strategy=inside)
+            self._ask(host, partial(actor.remote, self._request.key, host, resources["CPU"]))
+        self._quiet, self._cold = Watchdog(self._request.patience), Watchdog(COLD_START)
 
-    def _ask(self, node: dict[str, Any]) -> None:
-        inside = PlacementGroupSchedulingStrategy(self._group, node["bundle"])
-        actor = _Actor.options(num_cpus=0, scheduling_strategy=inside)
-        self._actors.append(actor.remote(self._request.key, node, node["taken"]))
-        self._starting[self._actors[-1].offer.remote()] = node
+    def _ask(self, host: Host, new_actor: Callable[[], Any]) -> None:
+        self._actors.append(new_actor())
+        self._starting[self._actors[-1].get_offer.remote()] = host, new_actor
+        self._tries[host] += 1
 
     def _start(self) -> Waiting | Granted | Ended:
         assert self._shape
         for task in ray.wait(list(self._starting), num_returns=len(self._starting), timeout=0)[0]:
-            node = self._starting.pop(task)
+            host, new_actor = self._starting.pop(task)
             try:
                 self._offers.append(ray.get(task))
-                self._heard = time.monotonic()
+                self._quiet.feed()
             except ray.exceptions.RayError as error:
                 cause = str(error).strip().splitlines()[-1]
                 # A busy Ray sometimes drops an actor before it runs, on a machine that is sound.
-                if "never ran" in cause and node["tries"] < _TRIES:
-                    self._ask(node | {"tries": node["tries"] + 1})
-                    continue
-                reason = f"machine {node['name']} ({node['address']}) failed to start: {cause}"
-                return Ended(reason, suspects=(node["id"],))
-        late, patience = list(self._starting.values()), self._request.patience
-        if late and time.monotonic() - self._heard < patience:
+                if "never ran" not in cause or self._tries[host] == _TRIES:
+                    return Ended(f"{host} failed to start: {cause}", suspects=(host.id,))
+                self._ask(host, new_actor)
+        late, spares = [host for host, _ in self._starting.values()], self._shape.spares
+        if late and not self._quiet.expired():
             return self._state
-        if len(late) > self._shape.spares:
+        if len(late) > spares:
             # Where Ray still answers, the machine is only busy, or its file system cold.
-            is_early = time.monotonic() - self._launched < COLD_START
-            slow = {node.id for node in _nodes() if node.answers and is_early}
-            if len(late := [node for node in late if node["id"] not in slow]) <= self._shape.spares:
+            slow = {node.id for node in _nodes() if node.answers and not self._cold.expired()}
+            if len(late := [host for host in late if host.id not in slow]) <= spares:
                 return self._state
-            names = ", ".join(f"machine {node['name']} ({node['address']})" for node in late[:4])
-            reason = f"{names} did not start in {patience:g} s: paused, cut off or lost"
-            return Ended(reason, suspects=tuple(node["id"] for node in late))
+            names = ", ".join(map(str, late[:4]))
+            reason = f"{names} did not start in {self._quiet.limit:g} s: paused, cut off or lost"
+            return Ended(reason, suspects=tuple(host.id for host in late))
         offers = tuple(sorted(self._offers, key=_natural_order))
-        return Granted(offers, self._shape.spares - len(late), self._shape.instruction_sets)
+        return Granted(offers, spares - len(late), self._shape.instruction_sets)
 
 
 def _natural_order(offer: Offer) -> tuple[str, str]:

@@ -17,6 +17,7 @@ from urllib.parse import parse_qs
 
 from skerry.cluster.remote import secret
 from skerry.driver.live.snapshot import Snapshots
+from skerry.net.threads import in_background
 
 if TYPE_CHECKING:  # they import this package, when they are shown
     from skerry.driver.mesh import Mesh
@@ -43,8 +44,8 @@ def serve(mesh: Mesh, port: int, host: str) -> str:
         last.end()  # it only lingers, and the next mesh wants the same link
     server = _Server(mesh, (host, port))
     _serving[server.server_address[1]] = server
-    threading.Thread(target=server.serve_forever, name="skerry-page", daemon=True).start()
-    threading.Thread(target=server.follow_mesh, daemon=True).start()
+    in_background(server.serve_forever)
+    in_background(server.follow_mesh)
     return server.link
 
 

@@ -10,8 +10,9 @@ from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 from skerry.cluster import pace
+from skerry.cluster.launcher import FalseStart, Homes
 from skerry.cluster.messages import AgentInfo
-from skerry.cluster.session import RELEASED, FalseStart, Homes, Payload, Session
+from skerry.cluster.session import RELEASED, Payload, Session
 from skerry.driver import interrupts
 from skerry.driver.program import Program
 from skerry.driver.recovery.cancelling import roll_back

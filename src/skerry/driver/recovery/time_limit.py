@@ -4,7 +4,8 @@ import logging
 import math
 import time
 
-from skerry.cluster.session import Launcher, Session
+from skerry.cluster.launcher import Launcher
+from skerry.cluster.session import Session
 from skerry.driver.program import Program
 from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor

@@ -9,5 +9,5 @@
     chunks     the workers' part
     repair     lost copies and abandoned saves
 
-Nothing is imported here: a disk server starts without NumPy.
+Nothing is imported here: a disk server has no use for the workers' part.
 """

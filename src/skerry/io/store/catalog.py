@@ -26,6 +26,7 @@ from skerry.io.store.protocol import membership, records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import Busy, Document, NoQuorum, Procedure, Roster, just_above
+from skerry.net.threads import in_background
 from skerry.net.watchdog import Watchdog
 
 _log = logging.getLogger("skerry")
@@ -135,8 +136,8 @@ class Catalog:
         return None
 
     def find(self, name: str) -> Version:
-        found, record = self._resolve(f"load {name!r}", name)
-        return Version.of(name, found.key, record)
+        resolved, record = self._resolve(f"load {name!r}", name)
+        return Version.of(name, resolved.key, record)
 
     def versions(self) -> list[Version]:
         """Everybody's, unless the disks show a guest only some."""
@@ -171,28 +172,28 @@ class Catalog:
 
     def remove(self, name: str) -> None:
         doing = f"remove {name!r}"
-        found, _ = self._resolve(doing, name)
-        self._claim(doing, found)
-        self._commit(doing, found, {"version": self._reserve(doing, found), "arrays": None})
+        target, _ = self._resolve(doing, name)
+        self._claim(doing, target)
+        self._commit(doing, target, {"version": self._reserve(doing, target), "arrays": None})
 
     def share(self, name: str, readers: Sequence[str]) -> None:
         """Say who else may read a name, now and when it is saved over."""
-        doing, own = f"share {name!r}", self.person.parse(name)
-        if not own.space:
+        doing, target = f"share {name!r}", self.person.parse(name)
+        if not target.space:
             raise StoreError(f"cannot {doing}: all who can read this store can read it already")
-        self._claim(doing, own)
+        self._claim(doing, target)
 
         def attempt() -> None:
             roster = self.ready()
-            found = self.fleet.run(records.look_up(roster, own.key))
-            if found.record["arrays"] is None:
+            latest = self.fleet.run(records.look_up(roster, target.key))
+            if latest.record["arrays"] is None:
                 raise NotSavedError(f"you have saved nothing as {name!r} in this store")
             # Only a settled record may be amended, or an abandoned save might be brought back.
-            found = self.fleet.run(records.settle(roster, own.key, *found[:2]))
-            at, record = just_above(found.stamp, nonce()), found.record | {"readers": [*readers]}
-            if found.settled:
-                found = self.fleet.run(records.settle(roster, own.key, at, record))
-            if not (found.settled and found.stamp == at):
+            latest = self.fleet.run(records.settle(roster, target.key, *latest[:2]))
+            at, record = just_above(latest.stamp, nonce()), latest.record | {"readers": [*readers]}
+            if latest.settled:
+                latest = self.fleet.run(records.settle(roster, target.key, at, record))
+            if not (latest.settled and latest.stamp == at):
                 raise NoQuorum("too few disks took the change")
 
         self.persist(doing, attempt)
@@ -200,42 +201,42 @@ class Catalog:
     @contextlib.contextmanager
     def saving(self, name: str) -> Iterator[Version]:
         """A new version for the block to fill. It is committed if the block ends well."""
-        doing, own = f"save {name!r}", self.person.parse(name)
+        doing, target = f"save {name!r}", self.person.parse(name)
         self.persist(doing, self.ready)
-        self._claim(doing, own)
-        stamp = self._reserve(doing, own)
-        folder = version_folder(own.key, stamp)
+        self._claim(doing, target)
+        stamp = self._reserve(doing, target)
+        folder = version_folder(target.key, stamp)
         version, disks = Version(name, folder, {}), self.answering()
         with self._leased(folder):
             try:
                 yield version
-                readers = self._claim(doing, own).get("readers", [])  # as they are by now
+                readers = self._claim(doing, target).get("readers", [])  # as they are by now
             except BaseException as error:
                 self._clear_up(disks, folder)  # never offered, so it cannot win
-                if isinstance(error, StoreError) and self._is_replaced(own, stamp):
+                if isinstance(error, StoreError) and self._is_replaced(target, stamp):
                     return
                 raise
             arrays = list(version.arrays.items())
-            self._commit(doing, own, {"version": stamp, "arrays": arrays, "readers": readers})
+            self._commit(doing, target, {"version": stamp, "arrays": arrays, "readers": readers})
 
-    def collect(self, key: str, found: Found, held: dict[str, dict[str, float]]) -> None:
+    def collect(self, key: str, latest: Found, held: dict[str, dict[str, float]]) -> None:
         """Remove those versions of one name that can never be current again, unless pinned."""
         outdated = [
             (disk, "drop", folder)
             for disk, folders in held.items()
             for folder in folders
-            if split_version(folder)[0] == key and found.outdates(split_version(folder)[1])
+            if split_version(folder)[0] == key and latest.outdates(split_version(folder)[1])
         ]
         # The pins must be read after the record was settled; see pins.py.
         pinned = self.pinned() if outdated else {}
         self.fleet.each([call for call in outdated if call[2] not in pinned])
 
-    def clear_replaced(self, key: str, found: Found | None = None) -> None:
+    def clear_replaced(self, key: str, latest: Found | None = None) -> None:
         """Remove what a name's current record has replaced. A guest can, only if it is theirs."""
         roster, seats = self.view()
-        if not (found := found or self.fleet.run(records.look_up(roster, key))).settled:
-            found = self.fleet.run(records.settle(roster, key, *found[:2]))
-        self.collect(key, found, self.fleet.ask(list(seats), "versions"))
+        if not (latest := latest or self.fleet.run(records.look_up(roster, key))).settled:
+            latest = self.fleet.run(records.settle(roster, key, *latest[:2]))
+        self.collect(key, latest, self.fleet.ask(list(seats), "versions"))
 
     def pin(self, tickets: Mapping[str, str]) -> bool:
         """Make or renew pins, each with its version's ticket. False if no disk may be written."""
@@ -260,8 +261,8 @@ class Catalog:
         names = sorted({pin for reply in replies.values() for pin in reply if pin not in wanted})
         reached = self.fleet.ask(list(replies), "unpin", names) if names else replies
         for key, stamp in {split_version(pinned_version(name)) for name in names}:
-            if (found := self.fleet.run(records.look_up(roster, key))).record["version"] != stamp:
-                self.clear_replaced(key, found)
+            if (latest := self.fleet.run(records.look_up(roster, key))).record["version"] != stamp:
+                self.clear_replaced(key, latest)
         return len(reached) == len(roster.members)
 
     def pinned(self) -> dict[str, float]:
@@ -287,8 +288,8 @@ class Catalog:
         return versions
 
     def _record(self, doing: str, name: Name) -> Document:
-        found = self._read(doing, lambda roster: records.look_up(roster, name.key))
-        return found.record if found else records.NOTHING
+        latest = self._read(doing, lambda roster: records.look_up(roster, name.key))
+        return latest.record if latest else records.NOTHING
 
     def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:
         """A name that this person has never used may be one from before names had owners."""
@@ -318,18 +319,14 @@ class Catalog:
         """None if the store is new."""
 
         def attempt() -> _T | None:
-            view = self.view()
-            if view.roster.epoch:
-                return self.fleet.run(procedure(view.roster))
-            return None
+            roster = self.view().roster
+            return self.fleet.run(procedure(roster)) if roster.epoch else None
 
         return self.persist(doing, attempt)
 
     def _reserve(self, doing: str, name: Name) -> str:
-        key = name.key
-
         def attempt() -> str:
-            stamp = self.fleet.run(records.reserve(self.ready(), key, time.time_ns(), nonce()))
+            stamp = self.fleet.run(records.reserve(self.ready(), name.key, time.time_ns(), nonce()))
             self.ready()  # a disk may have fallen silent, and must then be given no chunks
             return stamp
 
@@ -337,38 +334,35 @@ class Catalog:
 
     def _commit(self, doing: str, name: Name, fields: Document) -> None:
         # The caller should learn the outcome, as its arrays may come from the version that goes.
-        self.fleet.check = _after_a_while(self.fleet.check)
-        key, record = (
-            name.key,
-            {"name": name.text, "owner": name.space or self.person.name} | fields,
-        )
+        check, seeing_through = self.fleet.check, Watchdog(_SEEING_THROUGH, blocking=_WHILE_BUSY)
+        self.fleet.check = lambda: seeing_through.expired() and check()
+        record = {"name": name.text, "owner": name.space or self.person.name} | fields
         try:
-            found = self.persist(
+            latest = self.persist(
                 f"be sure to {doing}, so a load may give the old version or the new",
-                lambda: self.fleet.run(records.commit(self.ready(), key, record)),
+                lambda: self.fleet.run(records.commit(self.ready(), name.key, record)),
             )
         except records.Overtaken:
             raise Interrupted(
                 f"cannot {doing}: it was silent for so long that it was cleaned up; try again"
             ) from None
-        self._note_current(name, found)
+        self._note_current(name, latest)
         with contextlib.suppress(NoQuorum, MeshError):  # it is committed, and a repair can clear up
             if self.collects:
-                self.clear_replaced(key, found)
+                self.clear_replaced(name.key, latest)
 
-    def _note_current(self, name: Name, found: Found) -> None:
-        if found.record["arrays"] is not None:
-            self.current[name.text] = version_folder(name.key, found.record["version"])
+    def _note_current(self, name: Name, latest: Found) -> None:
+        if latest.record["arrays"] is not None:
+            self.current[name.text] = version_folder(name.key, latest.record["version"])
 
     def _is_replaced(self, name: Name, stamp: str) -> bool:
         """Whether a save that began later has committed, and so has removed this one's folder."""
-        key = name.key
         with contextlib.suppress(NoQuorum):
-            found = self.fleet.run(records.look_up(roster := self.view().roster, key))
-            if found.record["version"] > stamp:
-                found = self.fleet.run(records.settle(roster, key, *found[:2]))
-                self._note_current(name, found)
-                return found.settled
+            latest = self.fleet.run(records.look_up(roster := self.view().roster, name.key))
+            if latest.record["version"] > stamp:
+                latest = self.fleet.run(records.settle(roster, name.key, *latest[:2]))
+                self._note_current(name, latest)
+                return latest.settled
         return False
 
     @contextlib.contextmanager
@@ -381,8 +375,7 @@ class Catalog:
                     self.fleet.ask(members, "renew", folder)
 
         self.fleet.ask(members, "renew", folder)
-        thread = threading.Thread(target=renew, name="skerry-lease", daemon=True)
-        thread.start()
+        thread = in_background(renew)
         try:
             yield
         finally:
@@ -395,11 +388,6 @@ class Catalog:
         under "recover" it would start the save again, and a Ctrl-C would be lost."""
         with contextlib.suppress(MeshError):
             self.fleet.ask(disks, "drop", folder, keep_chunks)
-
-
-def _after_a_while(check: Callable[[], object]) -> Callable[[], object]:
-    start = time.monotonic() + _SEEING_THROUGH
-    return lambda: time.monotonic() > start and check()
 
 
 def nonce() -> str:

@@ -13,13 +13,13 @@ import numpy as np
 from skerry.errors import Cancelled, DiskAwayError, MeshError, StoreError
 from skerry.io.store.disks.courier import HEDGES, Courier, courier_for
 from skerry.io.store.disks.link import DiskAddress
-from skerry.io.store.disks.threads import in_parallel
 from skerry.io.store.format.codec import Codec
 from skerry.io.store.format.grids import Slab, edges
 from skerry.io.store.format.manifest import Index, Saved, checksum_of
 from skerry.layout import Layout
 from skerry.layout.tiles import Box, extent, inside, intersect, relative
 from skerry.net import values
+from skerry.net.threads import in_parallel
 from skerry.worker import lazy, memory
 from skerry.worker.chunked import Chunked
 from skerry.worker.context import Slot, Worker

@@ -3,49 +3,43 @@
 import os
 from collections import Counter
 
-from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
 from skerry.errors import MeshError, StoreError
 from skerry.io.store.disks.link import DiskAddress, disk_secret
-from skerry.io.store.places import Store, open_store
+from skerry.io.store.places import Served, Store, open_store
 from skerry.io.store.standalone import SCHEME, Standalone
 
 _GIVEN_UP = 8.0  # seconds of silence, after which a machine's disk is not even asked
 
 
-class ClusterStore(Store):
-    """Every machine's disk, not only the mesh's. The nodes repair it themselves."""
+class ClusterStore(Served):
+    """Every machine's disk, not only the mesh's."""
 
     def __init__(self, address: str) -> None:
-        allow_many_files()  # a save links the driver to every disk
         self._finder = Finder(address)
         super().__init__(self._disks)
-        self.person = self.person._replace(has_namespace=True)
 
     def disk_of(self, machine: int | str) -> str:
         return str(machine)
 
     def _disks(self) -> list[DiskAddress]:
         try:
-            machines = self._finder.settled_status().machines
+            listed = self._finder.settled_status().machines
         except (MeshError, OSError) as error:
             raise StoreError(f"the machines' disks cannot be found: {error}") from None
-        found = [(m, m.data, m.disk_port) for m in machines if m.data and m.silent < _GIVEN_UP]
-        if not found:
+        if not (machines := [x for x in listed if x.data and x.silent < _GIVEN_UP]):
             raise StoreError(
                 "this cluster was not started by `skerry node`, so it has no disks of its own; "
                 "give the mesh a shared folder or a bucket, as store=..."
             )
-        answering = Counter(machine.name for machine, _, _ in found if not machine.silent)
+        answering = Counter(machine.name for machine in machines if not machine.silent)
         if twice := [name for name, count in answering.items() if count > 1]:
             raise StoreError(f"two machines are called {twice[0]}; give each its own --name")
         key = disk_secret(secret.read(secret.location()))
-        found.sort(key=lambda entry: -entry[0].silent)  # one that has moved replaces its old self
-        disks = {
-            m.name: DiskAddress(m.name, data, (m.address, port), key) for m, data, port in found
-        }
-        return [disks[name] for name in sorted(disks)]
+        machines.sort(key=lambda machine: -machine.silent)  # one that moved replaces its old self
+        by_name = sorted({machine.name: machine for machine in machines}.items())
+        return [DiskAddress(name, x.data, (x.address, x.disk_port), key) for name, x in by_name]
 
 
 def store_at(

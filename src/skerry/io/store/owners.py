@@ -8,11 +8,11 @@ These rules prevent accidents. `disks/guard.py` enforces them, where the disks k
 """
 
 import os
-import pwd
 from typing import NamedTuple
 
 from skerry.io.store.disks.keys import key_of
 from skerry.io.store.protocol.terms import Document
+from skerry.linux import account_name
 
 VARIABLE = "SKERRY_USER"
 EVERYONE = "*"
@@ -55,11 +55,7 @@ class Person(NamedTuple):
 
 
 def current_user() -> str:
-    """The account's name. $USER is no guide, as it often survives a change of account."""
-    try:
-        return checked_user(os.environ.get(VARIABLE) or pwd.getpwuid(os.getuid()).pw_name)
-    except KeyError:
-        return str(os.getuid())
+    return checked_user(os.environ.get(VARIABLE) or account_name())
 
 
 def checked_user(name: str) -> str:

@@ -21,8 +21,8 @@ from typing import TYPE_CHECKING
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store.catalog import Catalog, Label, Version, nonce
 from skerry.io.store.disks.keys import pin_name
-from skerry.io.store.disks.threads import attended
 from skerry.io.store.protocol.terms import NoQuorum
+from skerry.net.threads import attended, in_background
 
 if TYPE_CHECKING:
     from skerry.io.store.chunks import Source
@@ -108,11 +108,10 @@ class Holder:
 
     def _start(self) -> None:
         with self._lock:
-            if self._thread is None:
-                self._thread = threading.Thread(target=self._run, name="skerry-pins", daemon=True)
-                self._thread.start()
+            self._thread = self._thread or in_background(self._run)
 
     def _run(self) -> None:
+        # A driver that wakes from a long sleep must renew at once, so this is no `Watchdog`.
         due, is_open = time.monotonic() + _RENEWAL, True
         while is_open:
             news: list[str | None] = []

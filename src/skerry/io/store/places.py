@@ -5,31 +5,29 @@ import os
 import re
 import secrets
 import socket
-import subprocess
 import threading
-import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
-from skerry.booting import python_command
+from skerry.cluster import helpers
 from skerry.errors import StoreError
 from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.disks.server import ServerSettings
 from skerry.io.store.disks.stalls import unless_hung
-from skerry.io.store.disks.threads import attended
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.repair import Scrubber
-from skerry.net.wire import frame
+from skerry.linux import allow_many_files
+from skerry.net.threads import attended, in_background
 from skerry.units import MiB
 
-if TYPE_CHECKING:  # a disk server has a store too, and starts without NumPy
+if TYPE_CHECKING:  # a disk server has a store too, and has no use for the workers' part
     from skerry.io.store.chunks import Source
     from skerry.io.store.saving import Write
     from skerry.layout import Spec
@@ -57,6 +55,7 @@ class Store:
         self._absent = frozenset[str]()
         self.pins = Holder(self)
         self._removals: list[threading.Thread] = []
+        self._scrubber: Scrubber | None = None
 
     def disk_of(self, machine: int | str) -> str | None:
         """The disk that is on one of the mesh's machines."""
@@ -119,8 +118,7 @@ class Store:
                 self.publish(name, catalog.current.get(name))
                 break
         if not is_small:
-            removal = threading.Thread(target=self._clear_replaced, args=[name], daemon=True)
-            removal.start()
+            removal = in_background(self._clear_replaced, name)
             self._removals = [*filter(threading.Thread.is_alive, self._removals), removal]
         return version
 
@@ -150,27 +148,30 @@ class Store:
         return None
 
     def watch(self) -> None:
-        """Repair and clean up in the background, unless the machines do that themselves."""
+        """Repair and clean up in the background."""
+        self._scrubber = Scrubber(self.catalog, grace=0.0)
 
     def close(self) -> None:
         self.pins.close()
         for removal in self._removals:
             removal.join()  # it gives up by itself if a disk gets nowhere
-
-
-class _Watched(Store):
-    _scrubber: Scrubber | None = None
-
-    def watch(self) -> None:
-        self._scrubber = Scrubber(self.catalog, grace=0.0)
-
-    def close(self) -> None:
-        super().close()
         if self._scrubber:
             self._scrubber.stop()
 
 
-class Shared(_Watched):
+class Served(Store):
+    """Disks that daemons serve to many people, each of whom has a namespace."""
+
+    def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
+        allow_many_files()  # a save links the driver to every disk
+        super().__init__(addresses)
+        self.person = self.person._replace(has_namespace=True)
+
+    def watch(self) -> None:
+        """The daemons repair it."""
+
+
+class Shared(Store):
     """A folder or a bucket that every machine sees. Keeping it safe is its owner's business."""
 
     copies = 1
@@ -193,7 +194,7 @@ class Shared(_Watched):
                 unless_hung(lambda: Folder(root()).link(name, folder, among=versions))
 
 
-class StandIns(_Watched):
+class StandIns(Store):
     """Folders that stand in for machines' disks, each behind a server process of its own.
 
     One that is there is served even if this mesh has fewer machines, as a real one would be.
@@ -201,8 +202,8 @@ class StandIns(_Watched):
 
     def __init__(self, root: str, machines: int) -> None:
         self._root, self._secret, self._lock = root, secrets.token_bytes(32), threading.Lock()
-        self._own = {f"machine-{k}" for k in range(machines)}
-        self._servers: dict[str, subprocess.Popen[bytes]] = {}
+        self._needed = {f"machine-{k}" for k in range(machines)}
+        self._servers: dict[str, helpers.Helper] = {}
         self._found: dict[str, DiskAddress] = {}
         self._end = weakref.finalize(self, _end, self._servers, os.getpid())
         super().__init__(self._running)
@@ -210,14 +211,12 @@ class StandIns(_Watched):
 
     def _running(self) -> list[DiskAddress]:
         """Folders come and go, as when a larger mesh uses the same store, and servers may die."""
-        names = sorted({*self._own, *_stand_ins(self._root)})
+        names = sorted({*self._needed, *_stand_ins(self._root)})
         with self._lock:
             if not self._end.alive:
                 raise StoreError("this store has been closed")
             for name in names:
-                if name in self._servers and self._servers[name].poll() is not None:
-                    _end({name: self._servers.pop(name)}, os.getpid())
-                if name not in self._servers:
+                if name not in self._servers or self._servers[name].has_ended():
                     self._found[name] = self._serve(name)
             return [self._found[name] for name in names]
 
@@ -229,16 +228,9 @@ class StandIns(_Watched):
         except (KeyError, OSError):
             listener = socket.create_server(("127.0.0.1", 0), backlog=4096)
         with listener:
-            server = subprocess.Popen(
-                python_command("skerry.io.store.disks.server"),
-                stdin=subprocess.PIPE,
-                pass_fds=[listener.fileno()],
-                process_group=0,
-            )
-            self._servers[name] = server
-            assert server.stdin
-            server.stdin.write(frame(ServerSettings(name, folder, secret, listener.fileno())))
-            server.stdin.flush()
+            fd, module = listener.fileno(), "skerry.io.store.disks.server"
+            self._servers[name] = helpers.Helper(module, pass_fds=[fd], process_group=0)
+            self._servers[name].tell(ServerSettings(name, folder, secret, fd))
             return DiskAddress(name, folder, listener.getsockname(), secret)
 
     def disk_of(self, machine: int | str) -> str:
@@ -250,18 +242,9 @@ class StandIns(_Watched):
             self._end()
 
 
-def _end(servers: Mapping[str, subprocess.Popen[bytes]], parent: int) -> None:
-    """A server in a write to a stuck disk dies only when that returns, so it may be left to."""
-    if os.getpid() != parent:
-        return
-    for server in servers.values():
-        server.kill()
-    give_up = time.monotonic() + _PATIENCE
-    for server in servers.values():
-        assert server.stdin
-        server.stdin.close()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            server.wait(max(0.0, give_up - time.monotonic()))
+def _end(servers: Mapping[str, helpers.Helper], parent: int) -> None:
+    if os.getpid() == parent:
+        helpers.end(servers.values(), grace=0, patience=_PATIENCE)
 
 
 def open_store(
@@ -275,15 +258,15 @@ def open_store(
         idle: Start no process, as only records will be read.
     """
     text = os.fspath(where)
-    scheme, found, rest = text.partition("://")
-    if found and scheme == "s3":
+    scheme, is_url, rest = text.partition("://")
+    if is_url and scheme == "s3":
         return Shared(text.rstrip("/"), has_one_disk=False)
-    if found and scheme != "file":
+    if is_url and scheme != "file":
         raise ValueError(
             f"store must be a folder, or a file://, s3:// or disks:// URL; got {text!r}"
         )
-    root = os.path.abspath(os.path.expanduser(rest if found else text))
-    if found or not local:
+    root = os.path.abspath(os.path.expanduser(rest if is_url else text))
+    if is_url or not local:
         return Shared(root, has_one_disk=False)
     if os.path.isdir(f"{root}/{_INSIDE}") or (machines == 1 and not _stand_ins(root)):
         return Shared(root, has_one_disk=True)

@@ -13,10 +13,10 @@ from typing import Any, NamedTuple
 from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
 from skerry.io.store.disks.keys import split_version, version_folder
-from skerry.io.store.disks.threads import in_parallel
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.protocol import records
 from skerry.io.store.protocol.terms import NoQuorum
+from skerry.net.threads import in_background, in_parallel
 
 _log = logging.getLogger("skerry")
 
@@ -72,13 +72,13 @@ def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
         others = {stamp for stamp in others if version_folder(key, stamp) not in pinned}
         with contextlib.suppress(NoQuorum):
             if others and max(others) > at and min(ages[key].values()) > abandoned_after:
-                found = fleet.run(records.abandon(roster, key, max(others), nonce()))
+                latest = fleet.run(records.abandon(roster, key, max(others), nonce()))
             elif key in uneven or (others and min(others) < at):
-                found = fleet.run(records.settle(roster, key, at, record))
+                latest = fleet.run(records.settle(roster, key, at, record))
             else:
                 has_drafts |= bool(others)
                 continue
-            catalog.collect(key, found, held)
+            catalog.collect(key, latest, held)
     # A saver that died just after its commit has left a lease on a version that stays.
     current = {version_folder(k, x["record"]["version"]) for k, x in entries.items() if x["record"]}
     fleet.each(
@@ -155,7 +155,7 @@ def copy(
     disks: Collection[str],
 ) -> int:
     """Have some of `disks` fetch the chunks that are short, and add them to `holders`."""
-    short = [index for index, found in holders.items() if 0 < len(found) < catalog.copies]
+    short = [index for index, homes in holders.items() if 0 < len(homes) < catalog.copies]
     if not short:
         return 0
     from skerry.io.store.format.zarr3 import metadata_files
@@ -215,8 +215,7 @@ class Scrubber:
         self._last_seen: dict[str, float] = {}
         self._scrubbed = time.monotonic()
         self._stopping = threading.Event()
-        self._thread = threading.Thread(target=self._run, name="skerry-repair", daemon=True)
-        self._thread.start()
+        self._thread = in_background(self._run)
 
     def stop(self) -> None:
         """Let a pass that has begun go on for a while, so that even a short job repairs."""

@@ -18,7 +18,6 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from skerry.cluster.local import allow_many_files
 from skerry.cluster.remote import secret
 from skerry.errors import StoreError
 from skerry.io.store import repair
@@ -27,8 +26,9 @@ from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress, disk_secret, person_name
 from skerry.io.store.disks.server import DiskServer
 from skerry.io.store.owners import Person, checked_user
-from skerry.io.store.places import Store
+from skerry.io.store.places import Served
 from skerry.net import tls
+from skerry.net.threads import in_background
 
 _log = logging.getLogger("skerry")
 
@@ -48,21 +48,19 @@ def parse_places(text: str) -> list[Place]:
     """A list of [NAME=]HOST[:PORT], separated by commas or spaces."""
     places = []
     for entry in text.replace(",", " ").split():
-        if not (found := _ENTRY.fullmatch(entry)):
+        if not (parts := _ENTRY.fullmatch(entry)):
             raise ValueError(f"a disk is given as HOST, HOST:PORT or NAME=HOST:PORT; got {entry!r}")
-        places.append(Place(found[1] or entry, found[2], int(found[3] or PORT)))
+        places.append(Place(parts[1] or entry, parts[2], int(parts[3] or PORT)))
     if not places or len({place.name for place in places}) < len(places):
         raise ValueError(f"give one or more disks, each only once; got {text!r}")
     return places
 
 
-class Listed(Store):
+class Listed(Served):
     """The disks in a list. One that has fallen silent is left out until it answers again."""
 
     def __init__(self, places: Sequence[Place], key: bytes | tls.Credentials) -> None:
-        allow_many_files()  # a save links the driver to every disk
         super().__init__(self._answering)
-        self.person = self.person._replace(has_namespace=True)
         self._places, self._key = list(places), key
         self._probes: dict[str, threading.Thread] = {}
         self._back = set[str]()
@@ -80,15 +78,11 @@ class Listed(Store):
     def _answering(self) -> list[DiskAddress]:
         addresses, absent = self._listed(), self._absent
         self._back &= absent
-        fresh = []
-        for address in addresses:
-            probe = self._probes.get(address.name)
-            if address.name in absent and not (probe and probe.is_alive()):
-                probe = threading.Thread(target=self._probe, args=[address], daemon=True)
-                self._probes[address.name] = probe
-                probe.start()
-                fresh.append(probe)
-        for probe in fresh:
+        self._probes = {name: probe for name, probe in self._probes.items() if probe.is_alive()}
+        unasked = [x for x in addresses if x.name in absent - self._probes.keys()]
+        fresh = {address.name: in_background(self._probe, address) for address in unasked}
+        self._probes = self._probes | fresh
+        for probe in fresh.values():
             probe.join(_RETURNING / len(fresh))
         return [x for x in addresses if x.name not in absent - self._back] or addresses
 
@@ -120,7 +114,7 @@ class Standalone(Listed):
                 is_refused = any(isinstance(x, PermissionError) for x in fleet.errors.values())
                 hint = f"\nSpell each host as the servers' list does. {_ASK}" * is_refused
                 raise StoreError(f"no disk of {self._url} answers{fleet.troubles()}{hint}")
-            self._places = list({x[0]: Place(*x) for own in lists for x in own}.values())
+            self._places = list({x[0]: Place(*x) for listed in lists for x in listed}.values())
             self._is_complete = True
         return super()._listed()
 
@@ -154,21 +148,21 @@ def serve(places: Sequence[Place], own: Place, folder: Path, key: bytes, grace: 
         "tidy": partial(do, repair.clear_drafts),
     }
     listener = socket.create_server((_interface(own.host), own.port), backlog=4096)
-    server = DiskServer(own.name, str(folder), key, listener, services)
+    DiskServer(own.name, str(folder), key, listener, services)
     repair.Scrubber(store.catalog, grace, on_duty=is_first)
     _log.info("%s is serving %s", own.name, folder)
-    server.serve(until_readable=os.pipe()[0])
+    threading.Event().wait()
 
 
 def own_place(places: Sequence[Place], name: str | None) -> Place:
     """The entry with this name, or else the one whose address is this machine's."""
-    found = [x for x in places if x.name == name] if name else list(filter(_is_here, places))
-    if len(found) != 1:
+    matches = [x for x in places if x.name == name] if name else list(filter(_is_here, places))
+    if len(matches) != 1:
         raise ValueError(
-            f"{len(found)} entries of --disks are {name or 'this machine'}; "
+            f"{len(matches)} entries of --disks are {name or 'this machine'}; "
             f"say which one is, with --name"
         )
-    return found[0]
+    return matches[0]
 
 
 def _is_here(place: Place) -> bool:

@@ -14,6 +14,7 @@ from skerry.linux import Semaphore
 from skerry.net.mpi.joining import job_order
 from skerry.net.mpi.pings import OnTurn, Pings, Responder
 from skerry.net.seal import RECORD, Seal, records
+from skerry.net.threads import in_background
 from skerry.net.transport import Message, OnWait, Peers, Probes, Tag
 from skerry.net.watchdog import Ticker
 from skerry.net.wire import Garbled
@@ -60,7 +61,7 @@ class MpiTransport:
         self._lock, self._used = Semaphore(1), threading.Event()
         self._stranded: list[Any] = []  # MPI may yet write to a failed transfer's buffers
         self._pings = Pings(self._second_world(), self._places, on_turn)
-        threading.Thread(target=self._linger, name="skerry-mpi", daemon=True).start()
+        in_background(self._linger)
 
     def answer_pings(self, responder: Responder) -> None:
         """From now on, also while this rank is computing."""

@@ -15,12 +15,12 @@ import mmap
 import os
 import subprocess
 import sys
-import threading
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
 
 from skerry.booting import python_command
 from skerry.linux import Semaphore
+from skerry.net.threads import in_background
 
 # Told at each turn of the oldest ping that has had no answer: to whom, and its number, or else 0.
 OnTurn = Callable[[int, int], None]
@@ -119,7 +119,7 @@ class Pings:
         signature = ctypes.CFUNCTYPE(None, *[ctypes.c_void_p] * len(arguments))
         respond = signature(ctypes.addressof(ctypes.c_char.from_buffer(self._code)))
         # ctypes lets go of the GIL for a call, and this one never returns.
-        threading.Thread(target=respond, args=arguments, name="skerry-pings", daemon=True).start()
+        in_background(respond, *arguments)
 
 
 def compile_responder() -> bytes:

@@ -6,14 +6,12 @@ waits. A worker that takes over that environment is then, to MPI, that rank.
 """
 
 import contextlib
-import fcntl
 import importlib.util
 import ipaddress
 import os
 import re
 import shlex
 import shutil
-import socket
 import subprocess
 import sys
 import tempfile
@@ -22,10 +20,10 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 from skerry.errors import MeshError, misuse
+from skerry.linux import interfaces
 from skerry.net.connections import listen
 from skerry.net.watchdog import Watchdog
 
-_SIOCGIFADDR = 0x8915
 _AGENT = 'to="${0%/*}/$1"; shift; printf %s "$*" >"$to.part" && mv "$to.part" "$to.command"'
 _PLACEHOLDER = (
     'to="$SKERRY_MPI_FOLDER/$PMIX_RANK"; env -0 >"$to.part" && mv "$to.part" "$to.env" '
@@ -44,13 +42,13 @@ _INSTALL = 'transport="mpi" needs mpi4py and an MPI on every machine: pip instal
 def find_mpiexec() -> str:
     """The one installed beside this Python, or else the site's. mpi4py looks in the same order."""
     places = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", "")])
-    found = shutil.which("mpiexec", path=places)
-    if not found or not importlib.util.find_spec("mpi4py"):
+    mpiexec = shutil.which("mpiexec", path=places)
+    if not mpiexec or not importlib.util.find_spec("mpi4py"):
         raise misuse(_INSTALL)
-    about = subprocess.run([found, "--version"], capture_output=True, text=True, timeout=20)
+    about = subprocess.run([mpiexec, "--version"], capture_output=True, text=True, timeout=20)
     if "Open MPI" not in about.stdout:
-        raise misuse(f'transport="mpi" can start Open MPI 5 or later, which {found} is not')
-    return found
+        raise misuse(f'transport="mpi" can start Open MPI 5 or later, which {mpiexec} is not')
+    return mpiexec
 
 
 def is_loopback(address: str) -> bool:
@@ -59,13 +57,7 @@ def is_loopback(address: str) -> bool:
 
 def interface_of(address: str) -> str:
     """The name of the network interface that has this address, or else the address as a network."""
-    with socket.socket() as sock:
-        for _, name in socket.if_nameindex():
-            with contextlib.suppress(OSError):
-                answer = fcntl.ioctl(sock, _SIOCGIFADDR, name.encode().ljust(40, b"\0"))
-                if socket.inet_ntoa(answer[20:24]) == address:
-                    return name
-    return f"{address}/32"
+    return next((name for name, its in interfaces().items() if its == address), f"{address}/32")
 
 
 @contextlib.contextmanager
@@ -128,7 +120,7 @@ class Runtime:
         for attempt in range(_TRIES):
             ended.unlink(missing_ok=True)
             with _on_one_core() if attempt else contextlib.nullcontext():
-                self._start(_GUARD, command, self._environment | os.environ | self._own_settings())
+                self._start(_GUARD, command, self._environment | os.environ | self._new_settings())
             left = [self.folder / name for name in names]
             while not ended.exists() and not watchdog.expired():
                 if not (left := [path for path in left if not path.exists()]):
@@ -144,12 +136,12 @@ class Runtime:
             how = f"and ended with code {ended.read_text().strip()}"
         raise MeshError(f"{self._mpiexec} did not start the job {how}. {said or 'It said nothing'}")
 
-    def _own_settings(self) -> dict[str, str]:
-        found = {"TMPDIR": str(self.folder), "SKERRY_MPI_FOLDER": str(self.folder)}
+    def _new_settings(self) -> dict[str, str]:
+        settings = {"TMPDIR": str(self.folder), "SKERRY_MPI_FOLDER": str(self.folder)}
         if self._ports:  # given a range, the launcher would take every port in it
             with listen("", self._ports) as free:
-                found["PRTE_MCA_oob_tcp_dynamic_ipv4_ports"] = str(free.getsockname()[1])
-        return found
+                settings["PRTE_MCA_oob_tcp_dynamic_ipv4_ports"] = str(free.getsockname()[1])
+        return settings
 
     def _start(self, script: str, command: str, environment: Mapping[str, str]) -> None:
         with open(self.folder / "log", "ab") as log:

@@ -21,6 +21,7 @@ from skerry.cluster.remote.slurm.commands import JobStatus
 from skerry.cluster.remote.slurm.script import USABLE, Script, script_for
 from skerry.cluster.remote.slurm.step import Step
 from skerry.linux import end_with_parent
+from skerry.net.threads import in_background
 from skerry.net.watchdog import Watchdog
 
 _ASK_SOONEST, _ASK_LATEST = 0.1, 30.0  # seconds between questions about the job
@@ -76,8 +77,7 @@ class SlurmJob:
         self._salloc: subprocess.Popen[str] | None = None
         self._ends = math.inf  # by the monotonic clock
         self._released = threading.Event()
-        self._thread = threading.Thread(target=self._live, daemon=True)
-        self._thread.start()
+        self._thread = in_background(self._live)
 
     def poll(self) -> Waiting | Granted | Ended:
         return self._state
@@ -136,11 +136,11 @@ class SlurmJob:
         # The next job may get other processors, and must give the same bits.
         if len(set(nodes.values())) > 1 and "constraint" not in self._options:
             grant = grant._replace(instruction_sets=("x86-64-v3", "x86-64-v2"))
-        self._state, asked = grant, time.monotonic()
+        self._state, unasked = grant, Watchdog(_ASK_LATEST)
         while not (step.has_ended or self._released.wait(_ASK_SOONEST)):
-            if time.monotonic() - asked > _ASK_LATEST:  # Its limit may have been changed.
-                asked, status = time.monotonic(), commands.status_of(self._id)
-                if ended := self._ending(status):
+            if unasked.expired():  # Its limit may have been changed.
+                unasked.feed()
+                if ended := self._ending(status := commands.status_of(self._id)):
                     return ended
                 self._note_time_left(status)
         return self._obituary(step) if step.has_ended else Ended("the mesh was closed")
@@ -246,11 +246,8 @@ class SlurmJob:
         if not status or status.state not in _ENDINGS:
             return None
         # Somebody chose to cancel it, so it should not be submitted again unasked.
-        reason, lasting = (
-            f"Slurm job {self._id} {_ENDINGS[status.state]}",
-            status.state == "CANCELLED",
-        )
-        return Ended(reason, lasting, timed_out=status.state == "TIMEOUT")
+        lasting, timed_out = status.state == "CANCELLED", status.state == "TIMEOUT"
+        return Ended(f"Slurm job {self._id} {_ENDINGS[status.state]}", lasting, timed_out=timed_out)
 
     def _obituary(self, step: Step) -> Ended:
         if ended := self._ending(commands.status_of(self._id)):

@@ -6,18 +6,18 @@ import re
 import signal
 import subprocess
 import sys
-import threading
 import time
 from collections.abc import Collection, Sequence
 from functools import partial
 from typing import TextIO
 
-from skerry.cluster.local import COLD_START
+from skerry.cluster.helpers import COLD_START
 from skerry.cluster.remote.protocol import Offer
 from skerry.cluster.remote.slurm import commands
 from skerry.linux import end_with_parent
 from skerry.net import wire
-from skerry.net.watchdog import Watchdog
+from skerry.net.threads import in_background
+from skerry.net.watchdog import comes_true
 
 _OPTIONS = (
     *("--job-name=skerry", "--export=ALL", "--ntasks-per-node=1", "--whole", "--cpu-bind=none"),
@@ -52,8 +52,7 @@ class Step:
             env=commands.environment() | {"SKERRY_SCRIPT": script},
             preexec_fn=partial(end_with_parent, signal.SIGTERM),
         )
-        self._reader = threading.Thread(target=self._read, daemon=True)
-        self._reader.start()
+        self._reader = in_background(self._read)
 
     @property
     def has_ended(self) -> bool:
@@ -69,14 +68,10 @@ class Step:
 
     def answering(self, nodes: Collection[str]) -> bool:
         """Whether all these pilots answer now, over Slurm's own links."""
-        asked, deadline = time.monotonic(), Watchdog(_ANSWER)
+        asked = time.monotonic()
         with contextlib.suppress(OSError):
             print(file=self._srun.stdin, flush=True)
-        while any(self._heard.get(name, 0.0) < asked for name in nodes):
-            if deadline.expired():
-                return False
-            time.sleep(0.02)
-        return True
+        return comes_true(lambda: all(self._heard.get(x, 0.0) >= asked for x in nodes), _ANSWER)
 
     def stop(self) -> None:
         """Pilots end when their input does, so that Slurm records the step as completed."""

@@ -5,10 +5,10 @@ import socket
 import sys
 
 from skerry.cluster.local import machine_memory
-from skerry.cluster.remote.pilot import Pilot, address_of, addresses_facing
+from skerry.cluster.remote.pilot import Host, Pilot, addresses_facing
 from skerry.cluster.remote.slurm.commands import ask
 from skerry.cluster.remote.slurm.script import USABLE, port_range
-from skerry.linux import is_readable
+from skerry.linux import interfaces, is_readable
 from skerry.net import wire
 
 _ANSWER = 3.0  # seconds for `srun` to answer a call
@@ -18,11 +18,11 @@ _ORPHAN_CHECK, _ORPHANED = 15.0, 300.0
 def main() -> None:
     role, key, interface, ports = sys.argv[1:]
     name, cores = os.environ["SLURMD_NODENAME"], int(os.environ["SLURM_CPUS_ON_NODE"])
-    if interface and interface not in [known for _, known in socket.if_nameindex()]:
+    if interface and interface not in interfaces():
         sys.exit(f"machine {name} has no interface called {interface}")
-    address = address_of(interface) if interface else _own_address()
-    memory = _memory_by_cores(cores)
-    pilot = Pilot(bytes.fromhex(key), name, name, address, cores, memory, ports=port_range(ports))
+    address = interfaces()[interface] if interface else _own_address()
+    host = Host(name, name, address, cores, _memory_by_cores(cores))
+    pilot = Pilot(bytes.fromhex(key), host, port_range(ports))
     print(f"skerry-pilot {name} {wire.frame(pilot.offer).hex()}", flush=True)
     unanswered, gone = 0.0, False
     while not gone:

@@ -56,9 +56,9 @@ class Bucket:
     def sizes(self, key: str) -> dict[str, int]:
         with _as_os_errors():
             if key.count("/") < 2:
-                found = obstore.list_with_delimiter(self._store, key)
-                paths = dict.fromkeys(found["common_prefixes"], 0)
-                paths |= {blob["path"]: blob["size"] for blob in found["objects"]}
+                listing = obstore.list_with_delimiter(self._store, key)
+                paths = dict.fromkeys(listing["common_prefixes"], 0)
+                paths |= {blob["path"]: blob["size"] for blob in listing["objects"]}
             else:  # an array's chunks, of which there may be a million
                 paths = {}
                 for blobs in obstore.list(self._store, key, chunk_size=1000):

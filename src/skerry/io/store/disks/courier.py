@@ -20,6 +20,7 @@ from functools import lru_cache
 from typing import Any, NamedTuple
 
 from skerry.io.store.disks.link import DiskAddress
+from skerry.net.threads import in_background
 
 HEDGES = 2  # overdue requests that a process may leave running, each with a chunk's buffer
 _SLOWER = 3  # times what the other disks take, after which a request is overdue
@@ -87,8 +88,8 @@ class Courier:
                 if self._has_hung(disk, operation):
                     outcome.errors[disk] = TimeoutError("it does not answer")
                     continue
-                call = running[disk] = _Request(disk, time.monotonic())
-                threading.Thread(target=make, args=[call], name="skerry-chunk", daemon=True).start()
+                running[disk] = _Request(disk, time.monotonic())
+                in_background(make, running[disk])
             elif not running:
                 break
             else:

@@ -122,11 +122,11 @@ class Disk:
     def versions(self) -> dict[str, float]:
         """Each version here, and the seconds since its saver was last heard from."""
         names = *self._volume.sizes("versions"), *self._volume.sizes(RETIRED)
-        found = dict.fromkeys(filter(VERSION.fullmatch, names), math.inf)
+        ages = dict.fromkeys(filter(VERSION.fullmatch, names), math.inf)
         for version in filter(VERSION.fullmatch, self._volume.sizes("leases")):
             with contextlib.suppress(FileNotFoundError):
-                found[version] = self._volume.age(f"leases/{version}")
-        return found
+                ages[version] = self._volume.age(f"leases/{version}")
+        return ages
 
     def retire(self, version: str, record: Document) -> None:
         self._documents.put(checked(VERSION, version), record)
@@ -152,13 +152,13 @@ class Disk:
 
     def pins(self, holder: str = "") -> dict[str, float]:
         """Each pin here, or each of one holder's, and the seconds since it was renewed."""
-        found = {}
+        ages = {}
         for name in filter(PIN.fullmatch, self._volume.sizes("pins")):
             with contextlib.suppress(FileNotFoundError):
                 if holder in name:
-                    found[name] = self._volume.age(f"pins/{name}")
+                    ages[name] = self._volume.age(f"pins/{name}")
             advance()
-        return found
+        return ages
 
     def room(self) -> float:
         return self._volume.room()

@@ -4,8 +4,8 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Any, TypeVar
 
 from skerry.io.store.disks.link import DiskAddress
-from skerry.io.store.disks.threads import in_parallel
 from skerry.io.store.protocol.terms import Procedure
+from skerry.net.threads import in_parallel
 
 _T = TypeVar("_T")
 

@@ -20,8 +20,8 @@ class DiskAddress(NamedTuple):
     def open(self, *, own: bool = False) -> Disk | rpc.Client:
         if (own and self.where) or self.server is None:
             return Disk(self.where)
-        own_key = tls.issue(self.secret, TRUSTED) if isinstance(self.secret, bytes) else self.secret
-        return rpc.Client(self.server, own_key, link_name(self.name))
+        proof = tls.issue(self.secret, TRUSTED) if isinstance(self.secret, bytes) else self.secret
+        return rpc.Client(self.server, proof, link_name(self.name))
 
     def __repr__(self) -> str:
         return self.name

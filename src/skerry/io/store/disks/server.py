@@ -2,17 +2,18 @@
 
 import contextlib
 import errno
+import math
 import os
 import socket
-import sys
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
+from skerry.cluster import helpers
 from skerry.io.store.disks.disk import Disk, is_sound
 from skerry.io.store.disks.guard import Guard
 from skerry.io.store.disks.link import TRUSTED, DiskAddress, link_name, person_in
 from skerry.io.store.disks.stalls import Stalls
-from skerry.net import rpc, tls, wire
+from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
 from skerry.units import MiB
 
@@ -24,7 +25,7 @@ _EACH_PERSON = Limits(
 
 
 class ServerSettings(NamedTuple):
-    """Given to a stand-in machine's server on its standard input."""
+    """Given to a stand-in machine's server by the store that starts it."""
 
     name: str
     folder: str
@@ -33,7 +34,10 @@ class ServerSettings(NamedTuple):
 
 
 class DiskServer:
-    """`services` are further methods, which take no arguments and which anybody may call."""
+    """It serves from threads, until the process ends.
+
+    `services` are further methods, which take no arguments and which anybody may call.
+    """
 
     def __init__(
         self,
@@ -47,16 +51,12 @@ class DiskServer:
         self._disk, self._secret, self._stalls = Disk(folder), secret, Stalls(folder)
         credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
-        self._server = rpc.Server(listener, credentials, self._handle, self._stalls.check, _limits)
-
-    def serve(self, until_readable: int) -> None:
-        self._server.start()
-        os.read(until_readable, 1)
+        rpc.Server(listener, credentials, self._handle, self._stalls.check, _limits)
 
     def _handle(self, caller: str, method: str, *arguments: Any) -> Any:
         if method in self._services:
             return self._services[method]()
-        if method in ("put", "repair"):
+        if method in _WRITES:
             # TLS vouches for the network, and this for the memory at both ends of it.
             _, chunk = arguments
             if not is_sound(chunk, len(chunk), mark=""):
@@ -86,7 +86,10 @@ def _limits(caller: str) -> Limits:
 
 
 def main() -> None:
-    """A stand-in machine's server. It ends when its standard input closes."""
-    name, folder, secret, fd = wire.read_message(sys.stdin.buffer, ServerSettings)
-    DiskServer(name, folder, secret, socket.socket(fileno=fd)).serve(until_readable=0)
+    """A stand-in machine's server."""
+    starter = helpers.link_to_starter()
+    with contextlib.suppress(ConnectionError):
+        name, folder, secret, fd = starter.take(ServerSettings, math.inf)
+        DiskServer(name, folder, secret, socket.socket(fileno=fd))
+        starter.take(ServerSettings, math.inf)  # None comes, so this ends when the link does.
     os._exit(0)

@@ -4,13 +4,12 @@ import contextlib
 import errno
 import os
 import threading
-import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
-from skerry.io.store.disks.threads import attended
-from skerry.net.watchdog import Watchdog
+from skerry.net.threads import attended
+from skerry.net.watchdog import TICK, Watchdog
 
 _T = TypeVar("_T")
 
@@ -49,35 +48,33 @@ class Stalls:
 
     def __init__(self, folder: str) -> None:
         self._counters = _counters_of(Path(folder))
-        self._lock, self._began = threading.Lock(), dict[int, float]()
-        self._written, self._advanced = "", time.monotonic()
+        self._lock, self._written = threading.Lock(), ""
+        self._calls = set[Watchdog]()  # one for each that is running
 
     @contextlib.contextmanager
     def watching(self, writes: bool) -> Iterator[None]:
-        with self._lock:
-            self._began[threading.get_ident()] = time.monotonic()
+        self._calls.add(watchdog := Watchdog(STUCK_AFTER))
         try:
             yield
             if writes:
-                self._advanced = time.monotonic()
+                self._look(has_written=True)
         finally:
-            with self._lock:
-                del self._began[threading.get_ident()]
+            self._calls.remove(watchdog)
 
     def check(self) -> None:
         """Raise if it is stuck. It is asked at least every second while any call waits."""
-        with self._lock:
-            now = time.monotonic()
-            oldest = min(self._began.values(), default=now)
-        if now - oldest < 1:
-            return
-        with contextlib.suppress(OSError):
-            # Workers write to their own disk directly, and only the kernel sees that.
-            written = self._counters.read_text().split()[4]
-            if written != self._written:
-                self._written, self._advanced = written, now
-        if now - max(oldest, self._advanced) > STUCK_AFTER:
+        written = self._written
+        if any(call.silence > TICK for call in self._calls.copy()):
+            with contextlib.suppress(OSError):
+                # Workers write to their own disk directly, and only the kernel sees that.
+                self._written = self._counters.read_text().split()[4]
+        if self._look(has_written=self._written != written):
             raise stuck()
+
+    def _look(self, has_written: bool) -> bool:
+        """Whether any call has now waited too long."""
+        with self._lock:
+            return bool([call for call in self._calls.copy() if call.expired(alive=has_written)])
 
 
 def stuck() -> OSError:

@@ -46,7 +46,7 @@ def grid_for(spec: Spec) -> Grid:
     axes = [list(dim.axes) for dim in layout.dims]
     for axis, d in spread(layout.mesh, layout.replicas, [x.longest for x in layout.dims]).items():
         axes[d].append(axis)  # replicas share the work
-    parts = [math.prod(layout.mesh[axis] for axis in own) for own in axes]
+    parts = [math.prod(layout.mesh[axis] for axis in along) for along in axes]
     span = [max(1, -(-size // count)) for size, count in zip(layout.shape, parts)]
     sources = _MOST_SOURCES
     for d in reversed(range(len(span))):
@@ -63,8 +63,8 @@ def grid_for(spec: Spec) -> Grid:
         )
     block = tuple(-(-whole // side) for whole, side in zip(span, chunk))
     dims = (
-        Dim.cut(own, (min(size, k * side * count) for k in range(ways + 1)))
-        for own, size, side, count, ways in zip(axes, layout.shape, chunk, block, parts)
+        Dim.cut(along, (min(size, k * side * count) for k in range(ways + 1)))
+        for along, size, side, count, ways in zip(axes, layout.shape, chunk, block, parts)
     )
     return Grid(Layout(layout.mesh, dims), tuple(chunk), block)
 
@@ -154,7 +154,7 @@ def _on_grid(
     like: Layout, chunk: Sequence[int], grid: Sequence[int], axes: Sequence[Sequence[int]]
 ) -> Layout:
     dims = []
-    for size, side, count, own in zip(like.shape, chunk, grid, axes):
-        cuts = Dim.balanced(count, own, like.mesh).cuts
-        dims.append(Dim.cut(own, (min(size, cut * side) for cut in cuts)))
+    for size, side, count, along in zip(like.shape, chunk, grid, axes):
+        cuts = Dim.balanced(count, along, like.mesh).cuts
+        dims.append(Dim.cut(along, (min(size, cut * side) for cut in cuts)))
     return Layout(like.mesh, dims)

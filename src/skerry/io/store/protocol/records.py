@@ -51,12 +51,12 @@ def reserve(roster: Roster, key: str, clock: int, nonce: str) -> Procedure[str]:
 
 def commit(roster: Roster, key: str, record: Document) -> Procedure[Found]:
     """Settle `record`, or that of a save that began later and so replaces it."""
-    found = yield from settle(roster, key, record["version"], record)
-    if not found.settled:
+    current = yield from settle(roster, key, record["version"], record)
+    if not current.settled:
         raise NoQuorum(f"fewer than {roster.to_write} of {_listed(roster)} took the commit")
-    if found.record["version"] < record["version"]:
+    if current.record["version"] < record["version"]:
         raise Overtaken
-    return found
+    return current
 
 
 def look_up(roster: Roster, key: str) -> Procedure[Found]:

@@ -134,10 +134,10 @@ class Voter:
 
 def _epoch(seat: Document, asked: Roster) -> int:
     """This disk's epoch, which must be the one asked about or lead up to it."""
-    own = Roster.of(seat["roster"])
-    if own.epoch > asked.epoch or (own.epoch and own.store != asked.store):
+    seated = Roster.of(seat["roster"])
+    if seated.epoch > asked.epoch or (seated.epoch and seated.store != asked.store):
         raise _Moved
-    return own.epoch
+    return seated.epoch
 
 
 def is_blank(seat: Document) -> bool:
@@ -145,8 +145,8 @@ def is_blank(seat: Document) -> bool:
 
 
 def is_behind(seat: Document, roster: Roster) -> bool:
-    own = Roster.of(seat["roster"])
-    return not is_blank(seat) and own.epoch < roster.epoch
+    seated = Roster.of(seat["roster"])
+    return not is_blank(seat) and seated.epoch < roster.epoch
 
 
 def merged(entries: Iterable[Document]) -> Document:

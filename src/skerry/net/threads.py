@@ -1,4 +1,7 @@
-"""Making calls on threads that can be left behind, since a call to a stuck disk never returns."""
+"""Making calls on threads that can be left behind, since one to a stuck disk or peer never returns.
+
+All of them are daemons, so that such a call cannot keep a process from ending.
+"""
 
 import contextvars
 import queue
@@ -11,6 +14,13 @@ from skerry.net.watchdog import Ticker
 
 _T = TypeVar("_T")
 _THREADS = 128  # they only wait, and a thousand disks should not take many turns
+
+
+def in_background(function: Callable[..., object], *arguments: Any) -> threading.Thread:
+    name = f"skerry {getattr(function, '__qualname__', 'call')}"
+    thread = threading.Thread(target=function, args=arguments, name=name, daemon=True)
+    thread.start()
+    return thread
 
 
 def attended(call: Callable[[], _T], look: Callable[[], object]) -> _T:
@@ -29,7 +39,7 @@ def in_parallel(
 ) -> list[Any]:
     """Each item's result or `OSError`. `waiting` is called every second, and may raise.
 
-    The threads are daemons, so that a stuck disk cannot keep a process from ending.
+    Any other exception is raised as soon as it happens.
     """
     todo = deque(enumerate(items))
     results: list[Any] = [None] * len(todo)
@@ -43,13 +53,12 @@ def in_parallel(
                 return
             try:
                 done.put((index, function(item)))
-            except Exception as error:
+            except BaseException as error:  # or the caller would wait for this item for ever
                 done.put((index, error))
 
     for _ in range(min(threads, len(results))):
         # A save computes on these threads, and the context has NumPy's settings for errors.
-        run = contextvars.copy_context().run
-        threading.Thread(target=run, args=[work], name="skerry-store", daemon=True).start()
+        in_background(contextvars.copy_context().run, work)
     try:
         left, ticker = len(results), Ticker()
         while left:
@@ -59,7 +68,7 @@ def in_parallel(
                 index, result = done.get(timeout=ticker.remaining())
             except queue.Empty:
                 continue
-            if isinstance(result, Exception) and not isinstance(result, OSError):
+            if isinstance(result, BaseException) and not isinstance(result, OSError):
                 raise result
             results[index], left = result, left - 1
     finally:

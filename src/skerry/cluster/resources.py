@@ -1,13 +1,16 @@
-"""Which launcher a mesh's options call for."""
+"""What a mesh asks for, and the launcher that can get it."""
 
 import math
+import os
+import socket
 from collections.abc import Mapping
 from functools import partial
 from typing import TYPE_CHECKING, NamedTuple
 
 from skerry.cluster import numerics
+from skerry.cluster.launcher import Launcher
 from skerry.cluster.local import LocalLauncher
-from skerry.cluster.session import Launcher
+from skerry.linux import account_name
 
 if TYPE_CHECKING:
     from skerry.cluster.remote.protocol import Request
@@ -73,12 +76,13 @@ def job_script(asked: Resources) -> str:
 
 
 def _request(asked: Resources) -> "Request":
-    from skerry.cluster.remote import launcher, protocol
+    from skerry.cluster.remote import protocol
     from skerry.cluster.remote.slurm import script
 
+    owner = f"{account_name()}@{socket.gethostname()} pid {os.getpid()}"
     ranks, slots = asked.ranks, max(asked.machines, -(-asked.ranks // asked.workers_per_core))
     return protocol.Request(
-        *(launcher.owner(), ranks, slots, b"", numerics.versions(), asked.machines, asked.spares),
+        *(owner, ranks, slots, b"", numerics.versions(), asked.machines, asked.spares),
         memory=(asked.memory_limit or 0) * -(-ranks // slots),
         instruction_set=asked.instruction_set,
         job=script.job_options(asked.job or {}) if asked.cluster == SLURM else (),

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from skerry.io.store.disks.threads import in_parallel
+from skerry.net.threads import in_parallel
 
 
 def test_calls_keep_the_callers_settings_for_floating_point_errors():
