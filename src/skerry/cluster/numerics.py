@@ -27,13 +27,13 @@ LEVELS = tuple(_LEVELS)
 def instruction_sets() -> tuple[str, ...]:
     """What this machine can run, best first. The first is its own kind of processor, unpinned."""
     features = import_module("numpy._core._multiarray_umath").__cpu_features__
-    own = _processor(), sorted(features.items()), os.environ.get("OPENBLAS_CORETYPE")
+    processor = _processor(), sorted(features.items()), os.environ.get("OPENBLAS_CORETYPE")
     levels = [
         name  # from 2.4, NumPy knows the levels by name
         for name, (needs, _, _) in _LEVELS.items()
         if features.get(f"X86_V{name[-1]}", all(map(features.get, needs)))
     ]
-    return f"native {platform.machine()} {_digest(repr(own).encode())}", *levels
+    return f"native {platform.machine()} {_digest(repr(processor).encode())}", *levels
 
 
 def environment(instruction_set: str | None) -> dict[str, str]:

@@ -12,6 +12,7 @@ import traceback
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
+from typing import NoReturn
 
 import numpy as np
 
@@ -63,11 +64,21 @@ def run_rank(
         # Most such errors are only the effects of a failure elsewhere.
         secondhand = not (error.lasting or isinstance(error, LinkFault))
         suspect = error.machine if isinstance(error, LinkCut) else None
-        reason = _printable(f"{name}: {error}")
-        channel.send(frame(Failed(reason, board[Slot.SITE], secondhand, error.lasting, suspect)))
+        reason = f"{name}: {error}"
+        _fail(channel, Failed(reason, board[Slot.SITE], secondhand, error.lasting, suspect))
     except BaseException:
-        reason = _printable(f"{name} failed:\n{traceback.format_exc()}")
-        channel.send(frame(Failed(reason, board[Slot.SITE])))
+        _fail(channel, Failed(f"{name} failed:\n{traceback.format_exc()}", board[Slot.SITE]))
+
+
+def _fail(channel: Channel, failure: Failed) -> NoReturn:
+    """End while the exception still holds every buffer, as a peer may yet copy out of one."""
+    # A file's name may hold bytes that are not UTF-8, which a message's text must be.
+    reason = failure.reason.encode(errors="backslashreplace").decode()
+    try:
+        channel.send(frame(failure._replace(reason=reason)))
+        sys.stdout.flush()
+    finally:
+        os._exit(0)
 
 
 def _serve(
@@ -135,11 +146,6 @@ def _expanded(folder: str) -> str:
     if unset := re.search(r"\$\{?\w+\}?", expanded := os.path.expandvars(folder)):
         raise misuse(f"spill={folder!r} names {unset[0]}, which is not set on this machine")
     return expanded
-
-
-def _printable(text: str) -> str:
-    """A file's name may hold bytes that are not UTF-8, which a message's text must be."""
-    return text.encode(errors="backslashreplace").decode()
 
 
 def _interrupt(*_: object) -> None:

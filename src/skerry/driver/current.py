@@ -29,7 +29,7 @@ def enter(mesh: "Mesh") -> None:
 
 def leave(mesh: "Mesh") -> None:
     with _leaving:  # a mesh may have been entered twice, and it is the inner block that ends
-        del _entered[max(k for k, own in enumerate(_entered) if own is mesh)]
+        del _entered[max(k for k, other in enumerate(_entered) if other is mesh)]
     entered_here.set(entered_here.get()[:-1])
 
 
@@ -45,5 +45,4 @@ def all_open() -> list["Mesh"]:
 
 
 def newest() -> "Mesh | None":
-    own = all_open()
-    return own[-1] if own else None
+    return next(reversed(all_open()), None)

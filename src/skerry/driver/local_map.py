@@ -60,11 +60,11 @@ def _adopted(
     outcomes = [reply for _, reply in sorted(replies.items())]
     if not any(outcomes):
         return None
-    counts = [f"returned {len(own)}" for own in outcomes]
+    counts = [f"returned {len(shards)}" for shards in outcomes]
     if set(counts) != {f"returned {len(wanted)}"}:
         _fail(program, f"placements were given for {len(wanted)} results", dict(enumerate(counts)))
-    specs = [_spec(program, own, p) for own, p in zip(zip(*outcomes), wanted, strict=True)]
-    digests = b"".join(outcome.digest for own in outcomes for outcome in own)
+    specs = [_spec(program, x, p) for x, p in zip(zip(*outcomes), wanted, strict=True)]
+    digests = b"".join(outcome.digest for shards in outcomes for outcome in shards)
     results = program.emit(Task(tasks.adopt, tuple(specs), alone=True), held, (digests,))
     program.compute(results)
     return results

@@ -93,12 +93,12 @@ def job(label: str = "", nbytes: int = 1) -> Iterator[Job]:
     if outer and not label:
         yield outer
         return
-    _current.job = own = Job(label, nbytes)
+    _current.job = inner = Job(label, nbytes)
     try:
-        yield own
+        yield inner
     finally:
         _current.job = outer
-        own.close()
+        inner.close()
 
 
 def _new_bar(title: str, elapsed: float) -> Any:

@@ -21,11 +21,11 @@ _places: dict[int, tuple[str, int]] = {}
 
 def site_of(frame: FrameType) -> int:
     """The nearest line, from `frame` outwards, that is not in this or another library."""
-    found: FrameType | None = frame
-    while found is not None and is_library(found.f_code.co_filename):
-        found = found.f_back
-    found = found or frame
-    place = found.f_code.co_filename, found.f_lineno
+    caller: FrameType | None = frame
+    while caller is not None and is_library(caller.f_code.co_filename):
+        caller = caller.f_back
+    caller = caller or frame
+    place = caller.f_code.co_filename, caller.f_lineno
     if (number := _numbers.get(place)) is None:
         number = _numbers.setdefault(place, id(place))
         _places.setdefault(number, place)

@@ -40,9 +40,9 @@ class Slot(NamedTuple):
         # is held without being opened until its random name has been checked.
         with contextlib.ExitStack() as stack:
             stack.callback(os.close, held := os.open(self.path, os.O_PATH))
-            if os.readlink(own := f"/proc/self/fd/{held}") != f"/memfd:{self.name} (deleted)":
+            if os.readlink(link := f"/proc/self/fd/{held}") != f"/memfd:{self.name} (deleted)":
                 raise FileNotFoundError(self.path)
-            stack.callback(os.close, fd := os.open(own, os.O_RDWR))
+            stack.callback(os.close, fd := os.open(link, os.O_RDWR))
             yield fd
 
 

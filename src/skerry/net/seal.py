@@ -47,8 +47,8 @@ class Seal:
     """
 
     def __init__(self, key: bytes, sender: int, receiver: int, encrypt: bool) -> None:
-        own = hmac.digest(key, struct.pack("<qq", sender, receiver), "sha256")
-        self._cipher, self._encrypt, self._numbers = AESGCM(own[:16]), encrypt, itertools.count()
+        derived = hmac.digest(key, struct.pack("<qq", sender, receiver), "sha256")[:16]
+        self._cipher, self._encrypt, self._numbers = AESGCM(derived), encrypt, itertools.count()
 
     def wrap(self, record: np.ndarray) -> list[Any]:
         """The buffers to send for it."""
@@ -102,9 +102,9 @@ def accept(secret: bytes, rank: int, sock: socket.socket) -> Generator[int, byte
 
 
 def call(secret: bytes, rank: int, peer: int, sock: socket.socket) -> Generator[int, bytes, Opened]:
-    own = os.urandom(_NONCE)
-    terms = rank, peer, (yield _NONCE) + own
-    sock.sendall(_CLAIM.pack(rank, own, _derive(secret, b"caller", *terms)))
+    nonce = os.urandom(_NONCE)
+    terms = rank, peer, (yield _NONCE) + nonce
+    sock.sendall(_CLAIM.pack(rank, nonce, _derive(secret, b"caller", *terms)))
     if (proof := (yield _PROOF)) == _REFUSAL:
         raise PermissionError("the listener holds another secret")
     if not hmac.compare_digest(proof, _derive(secret, b"listen", *terms)):

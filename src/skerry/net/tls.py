@@ -13,7 +13,7 @@ import socket
 import ssl
 import threading
 from collections.abc import Generator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
 
 from skerry.net.wire import Bytes, Garbled
@@ -39,32 +39,37 @@ def issue(secret: bytes, name: str) -> Credentials:
     They never expire, so that a wrong clock cannot stop a job. To revoke them, change the secret.
     """
     # These take as long to import as a small mesh takes to run, and many processes never need them.
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+    from cryptography.x509 import UniformResourceIdentifier
+
+    root = Ed25519PrivateKey.from_private_bytes(hmac.digest(secret, b"authority", "sha256"))
+    names = [UniformResourceIdentifier(_SCHEME + quote(name))]
+    authority, key, certificate = certify(root, Ed25519PrivateKey.generate(), names)
+    return Credentials(authority, key + certificate)
+
+
+def certify(root: Any, member: Any, names: list[Any], digest: Any = None) -> tuple[bytes, ...]:
+    """From two private keys: the authority's certificate, and a member's key and certificate."""
     from cryptography import x509
     from cryptography.hazmat.primitives import serialization as pem
-    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-    def subject(text: str) -> x509.Name:
-        return x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, text)])
-
-    def certificate(key: Ed25519PrivateKey) -> bytes:
-        is_root = key is root
-        address = x509.UniformResourceIdentifier(_SCHEME + ("" if is_root else quote(name)))
+    def certificate(key: Any, subject: str, serial: int) -> bytes:
         builder = x509.CertificateBuilder(
-            issuer_name=subject("Skerry authority"),
-            subject_name=subject("Skerry authority" if is_root else "Skerry member"),
+            issuer_name=x509.Name.from_rfc4514_string("CN=Skerry authority"),
+            subject_name=x509.Name.from_rfc4514_string(f"CN=Skerry {subject}"),
             public_key=key.public_key(),
-            serial_number=1 if is_root else x509.random_serial_number(),
+            serial_number=serial,
             not_valid_before=datetime.datetime(1970, 1, 1),
             not_valid_after=datetime.datetime(9999, 12, 31),
         )
-        builder = builder.add_extension(x509.BasicConstraints(is_root, None), critical=True)
-        builder = builder.add_extension(x509.SubjectAlternativeName([address]), critical=False)
-        return builder.sign(root, None).public_bytes(pem.Encoding.PEM)
+        builder = builder.add_extension(x509.BasicConstraints(key is root, None), critical=True)
+        if key is member:
+            builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
+        return builder.sign(root, digest).public_bytes(pem.Encoding.PEM)
 
-    root = Ed25519PrivateKey.from_private_bytes(hmac.digest(secret, b"authority", "sha256"))
-    own = Ed25519PrivateKey.generate()
-    private = own.private_bytes(pem.Encoding.PEM, pem.PrivateFormat.PKCS8, pem.NoEncryption())
-    return Credentials(certificate(root), private + certificate(own))
+    private = member.private_bytes(pem.Encoding.PEM, pem.PrivateFormat.PKCS8, pem.NoEncryption())
+    signed = certificate(member, "member", x509.random_serial_number())
+    return certificate(root, "authority", 1), private, signed
 
 
 @functools.lru_cache(maxsize=16)

@@ -146,11 +146,11 @@ def _error(names: list[str], text: str, arguments: Any, attributes: dict[str, An
 
 def _imported(name: str) -> type[Exception] | None:
     module, _, path = name.partition(":")
-    found: Any = sys.modules.get(module)
+    holder: Any = sys.modules.get(module)
     for part in path.split("."):
         # Unlike `getattr`, this cannot make a module import another.
-        found = vars(found).get(part) if isinstance(found, (type, types.ModuleType)) else None
-    return found if isinstance(found, type) and issubclass(found, Exception) else None
+        holder = vars(holder).get(part) if isinstance(holder, (type, types.ModuleType)) else None
+    return holder if isinstance(holder, type) and issubclass(holder, Exception) else None
 
 
 def _built_in(kind: type[BaseException]) -> Any:
@@ -159,8 +159,8 @@ def _built_in(kind: type[BaseException]) -> Any:
 
 def _slots(kind: type) -> dict[str, types.MemberDescriptorType]:
     """Some of NumPy's exceptions keep their attributes in slots."""
-    own = (vars(base).items() for base in kind.__mro__ if "__slots__" in vars(base))
-    return {k: v for items in own for k, v in items if isinstance(v, types.MemberDescriptorType)}
+    members = (vars(base).items() for base in kind.__mro__ if "__slots__" in vars(base))
+    return {k: v for x in members for k, v in x if isinstance(v, types.MemberDescriptorType)}
 
 
 def _name_of(kind: type) -> str:

@@ -78,9 +78,9 @@ class Watchdog:
         return TimeoutError(f"no answer for {self.limit:g} s")
 
 
-def attempts(limit: float, pause: float, blocking: float = 0.0) -> Iterator[None]:
+def attempts(limit: float, pause: float) -> Iterator[None]:
     """One turn at once, and another after each `pause` until a `Watchdog` of `limit` expires."""
-    watchdog = Watchdog(limit, blocking=blocking)
+    watchdog = Watchdog(limit)
     yield
     while not watchdog.expired():
         time.sleep(pause)

@@ -52,8 +52,12 @@ def hold(driver: Channel, request: Request, allocate: Callable[[Request], Alloca
                 allocation = allocate(request)
                 stack.callback(allocation.release)
                 ended = _follow(driver, allocation)
+            except OSError:
+                raise  # The driver has gone.
             except ValueError as error:
                 ended = Ended(str(error), lasting=True)
+            except Exception as error:  # Ray raises many kinds.
+                ended = Ended(f"the process that holds its machines failed: {error!r}")
             driver.put(ended, PATIENCE)
         # The driver may be suspended. If we hung up first, it could lose these last words.
         reach = Watchdog(_CUT_OFF)

@@ -58,10 +58,10 @@ def role(layout: Layout, axis: int, names: Names = ()) -> str:
 def held(spec: Spec) -> np.ndarray:
     """Each rank's bytes."""
     layout = spec.layout
-    found = np.full(math.prod(layout.mesh), float(spec.dtype.itemsize))
+    nbytes = np.full(math.prod(layout.mesh), float(spec.dtype.itemsize))
     for dim in layout.dims:
-        found *= np.take(dim.lengths, parts_by_rank(layout.mesh, dim.axes))
-    return found
+        nbytes *= np.take(dim.lengths, parts_by_rank(layout.mesh, dim.axes))
+    return nbytes
 
 
 def per_worker(spec: Spec) -> str:

@@ -89,7 +89,7 @@ def _cells(
     for rank, paint in enumerate(paints):
         x, y = left + rank % columns * side, 4 + rank // columns * side
         by_paint.setdefault(paint, []).append(f"M{x:g} {y:g}h{inner:g}v{inner:g}h-{inner:g}z")
-    return [_path(own, *paint) for paint, own in by_paint.items()], 4 + math.ceil(rows * side)
+    return [_path(x, *paint) for paint, x in by_paint.items()], 4 + math.ceil(rows * side)
 
 
 def _plus_signs(mesh: tuple[int, ...], ranks: np.ndarray, left: int) -> list[str]:

@@ -84,8 +84,8 @@ class Snapshots:
 
 def _blamed(cause: str) -> range:
     """A cause begins by naming a rank, or a machine and its ranks."""
-    found = re.match(r"(?:machine .*?, )?rank (\d+)(?: to rank (\d+))?", cause)
-    return range(int(found[1]), int(found[2] or found[1]) + 1) if found else range(0)
+    ranks = re.match(r"(?:machine .*?, )?rank (\d+)(?: to rank (\d+))?", cause)
+    return range(int(ranks[1]), int(ranks[2] or ranks[1]) + 1) if ranks else range(0)
 
 
 def _slowest(readings: Sequence[Reading], states: dict[int, str]) -> dict[str, Any] | None:

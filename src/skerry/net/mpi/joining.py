@@ -24,10 +24,10 @@ def job_order(endpoints: Sequence[Endpoint]) -> list[int]:
 
 def _computers(endpoints: Sequence[Endpoint]) -> list[list[int]]:
     """The ranks on each. Stand-in machines share one."""
-    found: dict[str, list[int]] = {}
+    by_host: dict[str, list[int]] = {}
     for rank, endpoint in enumerate(endpoints):
-        found.setdefault("" if is_loopback(endpoint.tcp[0]) else endpoint.tcp[0], []).append(rank)
-    return list(found.values())
+        by_host.setdefault("" if is_loopback(endpoint.tcp[0]) else endpoint.tcp[0], []).append(rank)
+    return list(by_host.values())
 
 
 def join(
@@ -56,7 +56,7 @@ def join(
             f"MPI takes this machine for another, as both are called {socket.gethostname()}. "
             f'Give each machine a host name of its own, or use transport="tcp"'
         )
-    stand_ins = len({endpoints[own].machine for own in near}) > 1
+    stand_ins = len({endpoints[peer].machine for peer in near}) > 1
     for name, value in _settings(address, ports, stand_ins).items():
         os.environ.setdefault(name, value)  # a site's own settings come first
     code = _deal(sockets, rank, near, [compile_responder()] * len(near) if rank in leaders else [])

@@ -68,8 +68,8 @@ class MpiTransport:
         self._pings.respond_from_a_thread(self._mpi, responder, self._lock)
 
     def transfer(self, tag: Tag, sends: Sequence[Message], receives: Sequence[Message]) -> None:
-        flows = [_Flow(p, self._receiving(tag, p, own)) for p, own in _by_peer(receives).items()]
-        flows += [_Flow(p, self._sending(tag, p, own)) for p, own in _by_peer(sends).items()]
+        flows = [_Flow(p, self._receiving(tag, p, x)) for p, x in _by_peer(receives).items()]
+        flows += [_Flow(p, self._sending(tag, p, x)) for p, x in _by_peer(sends).items()]
         with self._lock:
             try:
                 self._wait(tag, flows)
@@ -102,7 +102,7 @@ class MpiTransport:
                 for label, part in lot
                 for buffer in (seal.wrap(part) if seal else [part])
             ]
-            yield posted
+            yield posted  # A failed transfer keeps this frame, and so these buffers.
 
     def _receiving(self, tag: Tag, peer: int, into: list[np.ndarray]) -> Iterator[list[_Posted]]:
         seal, place = self._seal(peer, self._peers.rank), self._places[peer]
@@ -110,14 +110,14 @@ class MpiTransport:
             rooms = [seal.rooms(part) if seal else [part] for _, part in lot]
             posted = [
                 _Posted(self._world.Irecv(room, place, self._mpi.ANY_TAG), room, (label, len(room)))
-                for (label, _), own in zip(lot, rooms)
-                for room in own
+                for (label, _), buffers in zip(lot, rooms)
+                for room in buffers
             ]
             yield posted
             try:
-                for (_, part), own in zip(lot, rooms):
+                for (_, part), buffers in zip(lot, rooms):
                     if seal:
-                        seal.unwrap(own, part)
+                        seal.unwrap(buffers, part)
             except Garbled as error:
                 raise self._peers.blame(peer, error) from None
 
@@ -202,10 +202,10 @@ class MpiTransport:
 
 
 def _by_peer(messages: Sequence[Message]) -> dict[int, list[np.ndarray]]:
-    found: dict[int, list[np.ndarray]] = {}
+    by_peer: dict[int, list[np.ndarray]] = {}
     for peer, data in messages:
-        found.setdefault(peer, []).append(data)
-    return found
+        by_peer.setdefault(peer, []).append(data)
+    return by_peer
 
 
 def _verify(tag: Tag, peer: int, posted: _Posted, status: Any) -> None:

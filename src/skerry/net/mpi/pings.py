@@ -134,4 +134,4 @@ def main() -> None:
     llvm.initialize_native_asmprinter()
     machine = llvm.Target.from_default_triple().create_target_machine(codemodel="small")
     compiled = llvm.ObjectFileRef.from_data(machine.emit_object(llvm.parse_assembly(_RESPONDER)))
-    sys.stdout.buffer.write(next(own.data() for own in compiled.sections() if own.is_text()))
+    sys.stdout.buffer.write(next(x.data() for x in compiled.sections() if x.is_text()))

@@ -22,12 +22,13 @@ from skerry.cluster.remote.slurm.script import USABLE, Script, script_for
 from skerry.cluster.remote.slurm.step import Step
 from skerry.linux import end_with_parent
 from skerry.net.threads import in_background
-from skerry.net.watchdog import Watchdog
+from skerry.net.watchdog import Watchdog, attempts
 
 _ASK_SOONEST, _ASK_LATEST = 0.1, 30.0  # seconds between questions about the job
 _COMPLETING = 2.0  # seconds to wait for a job that is ending to say how
 _QUEUED = ("PENDING", "CONFIGURING")
 _ALIVE = (*_QUEUED, "RUNNING", "RESIZING", "SIGNALING")
+_UNENDED = (*_ALIVE, "SUSPENDED")
 _ENDINGS = {
     "TIMEOUT": "ran out of time",
     "DEADLINE": "ran out of time",
@@ -273,11 +274,9 @@ class SlurmJob:
                     self._salloc.communicate(timeout=_COMPLETING)
             else:
                 commands.ask("scancel", "--batch", "--signal=HUP", self._id)
-            deadline = Watchdog(_COMPLETING)
-            while (status := commands.status_of(self._id)) and not deadline.expired():
-                if status.state not in (*_ALIVE, "SUSPENDED"):
+            for _ in attempts(_COMPLETING, _ASK_SOONEST):
+                if (status := commands.status_of(self._id)) and status.state not in _UNENDED:
                     return
-                time.sleep(_ASK_SOONEST)
         commands.ask("scancel", "--quiet", self._id, patience=None)
 
 

@@ -1,5 +1,6 @@
 """What a job runs on each node: a pilot, which speaks to the holder through `srun`."""
 
+import contextlib
 import os
 import socket
 import sys
@@ -10,6 +11,7 @@ from skerry.cluster.remote.slurm.commands import ask
 from skerry.cluster.remote.slurm.script import USABLE, port_range
 from skerry.linux import interfaces, is_readable
 from skerry.net import wire
+from skerry.net.watchdog import Watchdog
 
 _ANSWER = 3.0  # seconds for `srun` to answer a call
 _ORPHAN_CHECK, _ORPHANED = 15.0, 300.0
@@ -24,20 +26,27 @@ def main() -> None:
     host = Host(name, name, address, cores, _memory_by_cores(cores))
     pilot = Pilot(bytes.fromhex(key), host, port_range(ports))
     print(f"skerry-pilot {name} {wire.frame(pilot.offer).hex()}", flush=True)
-    unanswered, gone = 0.0, False
-    while not gone:
+    is_orphaned = _answer_srun(name)
+    pilot.stop()
+    # If `srun` was killed outright, or its machine lost, nobody else would give the nodes back.
+    if role == "own" and (is_orphaned or isinstance(_call_srun(), ConnectionRefusedError)):
+        ask("scancel", os.environ["SLURM_JOB_ID"])
+
+
+def _answer_srun(name: str) -> bool:
+    """Until it closes our input. Returns True if it was lost without doing so."""
+    unanswered = Watchdog(_ORPHANED, blocking=_ORPHAN_CHECK + _ANSWER)
+    while True:
         if is_readable(sys.stdin, _ORPHAN_CHECK):
             if not os.read(sys.stdin.fileno(), 1):
-                break
+                return False
             print(f"skerry-pilot {name} here", flush=True)  # see `Step.answering`
             continue
         error = _call_srun()
-        unanswered = unanswered + _ORPHAN_CHECK if error else 0.0
-        gone = isinstance(error, ConnectionRefusedError) or unanswered > _ORPHANED
-    pilot.stop()
-    # If `srun` was killed outright, or its machine lost, nobody else would give the nodes back.
-    if role == "own" and (gone or isinstance(_call_srun(), ConnectionRefusedError)):
-        ask("scancel", os.environ["SLURM_JOB_ID"])
+        if isinstance(error, ConnectionRefusedError) or unanswered.expired(alive=not error):
+            with contextlib.suppress(OSError):
+                print(f"machine {name} leaves, as `srun` cannot be reached: {error}", flush=True)
+            return True
 
 
 def _call_srun() -> OSError | None:
