@@ -68,6 +68,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [One format, TLS, one RPC and one watchdog, and a seal on array traffic](links.md)
 - [MPI as a second transport](mpi.md)
 - [Our own deadlines, and what they measured on real machines](deadlines.md)
+- [Shrinking the launchers, the links and the store, and why an agent ends](shrinking-the-system.md)
 - [One broker holds the Ray connection](broker.md). **Superseded** by [engines](engines.md).
 - [Forty people on one cluster](sharing.md). **Superseded** by [engines](engines.md).
 - [Slow machines: suspect by the job's figures, convict by others, and move by a planned recovery](laggards.md). **Superseded** by [seating](seating.md).

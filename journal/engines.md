@@ -181,7 +181,7 @@ it that its link got another interface's address, and changed the injector; eigh
   stayed "completing" for over a minute after the node was back, and a new job that needed all eight waited 71 to 109 s in three of four cases.
 - Once, in a run of the forty drivers on one overloaded computer, an agent ended with no fault injected. Its mesh recovered, and three more runs did not repeat it. The cause is still unknown.
   In one later run, on four busy cores, two meshes lost an agent or a pilot as they started, and tried again. Five more runs with Ray's logs kept did not repeat that, though one had only 3,500 process
-  numbers, to show up any signal sent to a stale one. The kernel had killed nothing for memory. An agent that crashes now sends the driver its traceback, and a pilot that cannot start one says why.
+  numbers, to show up any signal sent to a stale one. The kernel had killed nothing for memory. An agent that crashes now sends the driver its traceback, and a pilot that cannot start one says why. [Later](shrinking-the-system.md#why-an-agent-ends) we found why the errors had said so little.
 - On a computer that is overloaded several times over, the forty drivers' notebook can wait until the run is over, and then has nobody to give way to. That failed one run of three on four busy cores.
   With two clusters on those cores, the queue took over 300 s to drain, and large meshes gave up.
 - Nothing here has been run on more than eight machines.

@@ -83,7 +83,7 @@ every disk afresh for each operation, which will be felt with hundreds.
 ## The watchdog
 
 `Watchdog` counts silence, and takes a gap of over two seconds between looks for its own pause. It
-reads `watchdog.clock`, which a test replaces. Deadlines of the control tree, the workers' links, the
+reads `watchdog.now`, which a test replaces. Deadlines of the control tree, the workers' links, the
 RPC and MPI's launcher all use it.
 
 A worker that does no work of its own now counts as busy while any process below it computes. The agent

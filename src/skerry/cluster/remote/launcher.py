@@ -278,8 +278,7 @@ class RemoteLauncher(Launcher):
         self._call(grant.offers, request.patience)
         if len(seated := self._seat()) < len(self._seats):
             silent = next(offer for offer in self._seats if offer.id in self._blamed)
-            allocation.confirm(self._term, diagnose=True, unreachable=(silent.id,))
-            self._raise_if_ended(allocation)
+            self._raise_if_ended(unreachable=(silent.id,))
             raise self._false_start(f"{_name(silent)} did not answer: paused, cut off or lost")
         return seated
 
@@ -308,18 +307,23 @@ class RemoteLauncher(Launcher):
             if ticker.tick():
                 allocation.renew(self._term)
             allocation.hear(within=0.1)
-        self._raise_if_ended(allocation)
-        assert isinstance(state, Granted)
+        if isinstance(state, Ended):
+            raise self._refusal(state)
         if not 0 <= state.spares < len(state.offers) or min(o.cores for o in state.offers) < 1:
             raise self._false_start("it was granted no machines")
         return state
 
-    def _raise_if_ended(self, allocation: _Allocation) -> None:
-        if isinstance(state := allocation.state, Ended):
-            self._blamed.update(state.suspects)
-            if state.lasting:
-                raise misuse(f"{self._what} could not start: {state.reason}")
-            raise self._false_start(state.reason)
+    def _raise_if_ended(self, unreachable: tuple[str, ...] = ()) -> None:
+        """A pilot is missing, and the engine may know why."""
+        if allocation := self._allocation:
+            allocation.confirm(self._term, diagnose=True, unreachable=unreachable)
+            if isinstance(allocation.state, Ended):
+                raise self._refusal(allocation.state) from None
+
+    def _refusal(self, ended: Ended) -> MeshError:
+        self._blamed.update(ended.suspects)
+        error = self._false_start(ended.reason)
+        return misuse(*error.args) if ended.lasting else error
 
     def _agree(self, grant: Granted) -> None:
         """Every machine must have the driver's software, and run one instruction set."""
@@ -392,7 +396,11 @@ class RemoteLauncher(Launcher):
             )
             for machine, (offer, ranks) in enumerate(shares)
         ]
-        agents = in_parallel(self._start_agent, settings, _AT_ONCE, self._renew)
+        try:
+            agents = in_parallel(self._start_agent, settings, _AT_ONCE, self._renew)
+        except FalseStart:
+            self._raise_if_ended()
+            raise
         self._check_numerics(agents)
         self.memory_per_worker = min(offer.memory // len(ranks) for offer, ranks in shares)
         # A recovery can ask for no more than the first machines had to give.
