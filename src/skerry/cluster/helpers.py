@@ -59,9 +59,15 @@ class Helper(subprocess.Popen[bytes]):
     def has_ended(self) -> bool:
         return self.poll() is not None
 
+    def kill(self) -> None:
+        """With all that it has forked, which is in the process group that it leads."""
+        with contextlib.suppress(ProcessLookupError):  # The group may have gone just now.
+            if not self.has_ended():
+                os.killpg(self.pid, signal.SIGKILL)
+
 
 def end(helpers: Collection[Helper], grace: float, patience: float = PATIENCE) -> None:
-    """Dismiss helpers that lead process groups, and kill those that are left after `grace`.
+    """Dismiss helpers, and kill those that are left after `grace`.
 
     One that is writing to a stuck disk dies only when that returns, so `patience` limits the wait.
     """
@@ -70,9 +76,7 @@ def end(helpers: Collection[Helper], grace: float, patience: float = PATIENCE) -
     comes_true(lambda: all(x.has_ended() or is_stopped(x.pid) for x in helpers), grace)
     for helper in helpers:
         helper.channel.close()
-        if not helper.has_ended():
-            with contextlib.suppress(ProcessLookupError):  # Its group may have gone just now.
-                os.killpg(helper.pid, signal.SIGKILL)
+        helper.kill()
     comes_true(lambda: all(helper.has_ended() for helper in helpers), patience)
 
 
