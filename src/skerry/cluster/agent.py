@@ -31,7 +31,7 @@ from skerry.cluster.messages import (
 )
 from skerry.cluster.monitor import MemoryMonitor, WorkerMonitor
 from skerry.cluster.rank import run_rank
-from skerry.cluster.relay import Child, Relay, describe
+from skerry.cluster.relay import Child, Relay
 from skerry.linux import ProcessTree, allow_many_files, can_read_memory, is_stopped
 from skerry.net import tls
 from skerry.net.channel import Channel
@@ -115,7 +115,7 @@ class Agent:
                 if fd in relay.children:
                     self._from_below(relay.children[fd])
                 elif fd == starter.sock.fileno():
-                    return self._leave("the process that started its workers has ended")
+                    return self.leave("the process that started its workers has ended")
                 elif fd == self._acceptor.fileno():
                     self._admit()
                 elif stop := self._from_above():
@@ -141,7 +141,7 @@ class Agent:
         try:
             messages = self._parent.receive(FROM_ABOVE)
         except OSError as error:
-            return self._leave(f"its link to the driver broke: {error}")
+            return self.leave(f"its link to the driver broke: {error}")
         self._parent_watchdog.feed()
         for message in messages:
             if isinstance(message, Stop):
@@ -198,7 +198,7 @@ class Agent:
         parent = self._parent
         alive = not parent or (parent.peer == link_name(DRIVER) and not is_unanswered(parent.sock))
         if self._parent_watchdog.expired(alive) or os.getppid() != self._launcher:
-            return self._leave("it could not reach the driver")
+            return self.leave("it could not reach the driver")
         return Stop("the mesh has failed") if self._grace and self._grace.expired() else None
 
     def _beat(self, heartbeat: Heartbeat) -> None:
@@ -212,14 +212,10 @@ class Agent:
         if self._parent:
             self._relay.send(self._parent, frame(message))
 
-    def _leave(self, reason: str) -> Stop:
+    def leave(self, reason: str) -> Stop:
         """The link above may still work, and the user should then learn why this agent ended."""
         self._tell(stop := Stop(reason))
         return stop
-
-    def report_crash(self) -> None:
-        """Under Ray, what an agent prints is in a file that goes with the cluster."""
-        self._tell(Failed(f"the agent of {describe(self.info)} failed:\n{traceback.format_exc()}"))
 
     def stop(self, stop: Stop) -> None:
         self._relay.broadcast(stop)
@@ -267,7 +263,8 @@ def main() -> None:
         starter.put(agent.info, helpers.COLD_START)
         stop = agent.serve(starter)
     except Exception:
-        agent.report_crash()
+        # Under Ray, what an agent prints is in a file that goes with the cluster.
+        agent.leave(f"its agent failed:\n{traceback.format_exc()}")
         raise
     finally:
         agent.stop(stop)

@@ -68,7 +68,7 @@ class Session:
         self._lock, self._bell = threading.RLock(), threading.Lock()
         self._sent, self._finished, self._replies = 0, -1, dict[int, bytes]()
         self._reports: list[Failed] = []
-        self._first_report = 0.0
+        self._firsthand: Watchdog | None = None  # runs from the first report
         self._wake, self._closing = os.eventfd(0), False
         self.failure: str | None = None
         self.cause: str | None = None  # the same, but not for an orderly close
@@ -289,33 +289,28 @@ class Session:
                     if len(self._entered) == len(self.agents):
                         self._relay.broadcast(Cancel(self._sent - 1, max(self._entered)))
                 else:
-                    self._report(message)
+                    self._reports.append(message)
         except OSError as error:
             self._relay.forget(child)
-            self._report(child.lost(f"was lost: {error}"))
+            self._reports.append(child.lost(f"was lost: {error}"))
 
     def _tick(self, elapsed: float) -> None:
         self.worked += elapsed * self.busy
         if reason := self._launcher.trouble():
-            self._report(Failed(reason))
+            self._reports.append(Failed(reason))
         news = self._relay.tick()
         if isinstance(news, Failed):
-            self._report(news)
+            self._reports.append(news)
             return
         if cut := self.cuts.watch(news.readings, elapsed):
-            self._report(cut)
+            self._reports.append(cut)
         if self._progress.expired(news.progress or self.cuts.held > 0 or not self.busy):
             waiting = [x for x in news.readings if x.state == State.WAITING][:4]
             waits = "".join(f"; rank {x.rank} waits for rank {x.peer}" for x in waiting)
             reason = f"no rank has made progress for {self._patience:.0f} s{waits}"
-            self._report(Failed(reason, waiting[0].site if waiting else 0))
+            self._reports.append(Failed(reason, waiting[0].site if waiting else 0))
         elif self._deadlocks and (deadlock := self._deadlocks.look(news.readings, elapsed)):
-            self._report(deadlock)
-
-    def _report(self, report: Failed) -> None:
-        if not self._reports:
-            self._first_report = watchdog.now()
-        self._reports.append(report)
+            self._reports.append(deadlock)
 
     def _judge(self) -> None:
         if self._launcher.was_evicted():
@@ -324,7 +319,8 @@ class Session:
             return
         # A cut or a lost machine comes before the links that broke as ranks gave up because of it.
         cause = min(self._reports, key=lambda report: (report.secondhand, report.suspect is None))
-        if not cause.secondhand or watchdog.now() - self._first_report > _FIRSTHAND_WAIT:
+        self._firsthand = self._firsthand or Watchdog(_FIRSTHAND_WAIT)
+        if not cause.secondhand or self._firsthand.expired():
             site = cause.site or self.last_site
             long = self._deadline / 2 + TICK
             quiet = [agent for agent, watch in self._relay.agents.items() if watch.silence > long]
