@@ -3,11 +3,12 @@
 import itertools
 import math
 from collections.abc import Iterator, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from skerry.layout import Dim, Layout, Shard, Spec
 from skerry.layout.defaults import default_layout, spread
+from skerry.plan.kernel import ShapeDtype
 from skerry.plan.operation import Label, Labels, Operation
 from skerry.plan.partials import may_stay_partial
 from skerry.plan.policy import Policy
@@ -23,11 +24,56 @@ class Through(NamedTuple):
 
 
 Job = Label | Through | None  # split a label, pass a partial through, or replicate
+Jobs = tuple[Job, ...]
 
 
-class Choice(NamedTuple):
-    needs: tuple[Spec, ...]  # how the kernel wants its operands
-    gives: tuple[Spec, ...]  # and how its results then lie
+class Choice:
+    """`dims` has how each label is split. Most are dropped before their layouts are made."""
+
+    def __init__(
+        self, operation: Operation, operands: Sequence[Spec], jobs: Jobs, dims: dict[Label, Dim]
+    ) -> None:
+        self._operation, self._operands, self._dims = operation, operands, dims
+        self._mesh = operands[0].layout.mesh
+        self._passing = {axis: x.operands for axis, x in enumerate(jobs) if isinstance(x, Through)}
+        self._reducing = [
+            a for label in operation.reduced if label in dims for a in dims[label].axes
+        ]
+        self.monoids = {operands[passed[0]].layout.monoid for passed in self._passing.values()}
+        self.monoids |= {operation.monoid} if self._reducing else set()
+
+    @cached_property
+    def needs(self) -> tuple[Spec, ...]:
+        """How the kernel wants its operands."""
+        return tuple(
+            self._spec(labels, x, [axis for axis, passed in self._passing.items() if i in passed])
+            for i, (labels, x) in enumerate(
+                zip(self._operation.inputs, self._operands, strict=True)
+            )
+        )
+
+    @cached_property
+    def gives(self) -> tuple[Spec, ...]:
+        """How its results then lie."""
+        results = zip(self._operation.outputs, self._operation.results, strict=True)
+        return tuple(self._spec(*result, [*self._passing, *self._reducing]) for result in results)
+
+    @property
+    def least_moved(self) -> int:
+        """No worker can keep more of an operand than fits both its old shard and its new one."""
+        total, ranks = 0, math.prod(self._mesh)
+        for labels, (layout, dtype) in zip(self._operation.inputs, self._operands):
+            needed, kept = ranks * layout.size, ranks
+            for label, old in zip(labels, layout.dims):
+                new = self._dims.get(label) or Dim.whole(old.size)
+                needed, kept = needed // new.parts, kept * min(old.longest, new.longest)
+            total += max(0, needed - kept) * dtype.itemsize
+        return total
+
+    def _spec(self, labels: Labels, x: Spec | ShapeDtype, partial: list[int]) -> Spec:
+        sides = zip(labels, x.shape, strict=True)
+        dims = [self._dims.get(label) or Dim.whole(size) for label, size in sides]
+        return Spec(Layout(self._mesh, dims, partial, next(iter(self.monoids), None)), x.dtype)
 
 
 def label_sizes(operation: Operation, operands: Sequence[Spec]) -> dict[Label, int]:
@@ -57,7 +103,8 @@ def choices(operation: Operation, operands: Sequence[Spec], policy: Policy) -> I
             even = _balanced(sizes[label], tuple(axes), mesh)
             options[label] = list(dict.fromkeys([*existing, even]))
         for dims in itertools.product(*options.values()):
-            if choice := _choice(operation, operands, jobs, dict(zip(options, dims, strict=True))):
+            choice = Choice(operation, operands, jobs, dict(zip(options, dims, strict=True)))
+            if len(choice.monoids) <= 1:  # different ones do not commute
                 yield choice
 
 
@@ -70,7 +117,7 @@ def _precedence(x: Spec, policy: Policy) -> tuple[int, bool]:
 
 def _assignments(
     operation: Operation, operands: Sequence[Spec], order: list[int], sizes: dict[Label, int]
-) -> Iterator[tuple[Job, ...]]:
+) -> Iterator[Jobs]:
     mesh = operands[0].layout.mesh
     axes = range(len(mesh))
     through = [[Through(p) for p in may_stay_partial(operation, operands, axis)] for axis in axes]
@@ -96,30 +143,3 @@ def _assignments(
     else:
         for seed, label in itertools.product([*likely, (None,) * len(mesh)], labels):
             yield tuple(label if job is None else job for job in seed)
-
-
-def _choice(
-    operation: Operation, operands: Sequence[Spec], jobs: tuple[Job, ...], dims: dict[Label, Dim]
-) -> Choice | None:
-    mesh = operands[0].layout.mesh
-    passing = {axis: job.operands for axis, job in enumerate(jobs) if isinstance(job, Through)}
-    reducing = [axis for label in operation.reduced if label in dims for axis in dims[label].axes]
-    monoids = {operands[own[0]].layout.monoid for own in passing.values()}
-    monoids |= {operation.monoid} if reducing else set()
-    if len(monoids) > 1:
-        return None
-    monoid = monoids.pop() if monoids else None
-
-    def layout(labels: Labels, shape: tuple[int, ...], partial: list[int]) -> Layout:
-        own = (dims.get(label) or Dim.whole(n) for label, n in zip(labels, shape, strict=True))
-        return Layout(mesh, own, partial, monoid)
-
-    needs = (
-        Spec(layout(labels, x.shape, [axis for axis in passing if i in passing[axis]]), x.dtype)
-        for i, (labels, x) in enumerate(zip(operation.inputs, operands, strict=True))
-    )
-    gives = (
-        Spec(layout(labels, shape, [*passing, *reducing]), dtype)
-        for labels, (shape, dtype) in zip(operation.outputs, operation.results, strict=True)
-    )
-    return Choice(tuple(needs), tuple(gives))

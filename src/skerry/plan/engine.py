@@ -51,21 +51,23 @@ class Candidate:
         self, operation: Operation, operands: Sequence[Spec], choice: Choice, policy: Policy
     ) -> None:
         self.operation, self.operands, self.policy = operation, operands, policy
-        self.needs, self.gives = self.choice = choice
+        self.choice = choice
 
     @cached_property
     def routes(self) -> list[Route]:
-        return [route(x, need.layout, self.policy) for x, need in zip(self.operands, self.needs)]
+        return [
+            route(x, need.layout, self.policy) for x, need in zip(self.operands, self.choice.needs)
+        ]
 
     @property
     def least_cost(self) -> Cost:
         """A bound that needs no routes, which are most of the time that planning takes."""
-        return Cost(False, False, sum(map(_least_moved, self.operands, self.needs)))
+        return Cost(False, False, self.choice.least_moved)
 
     @cached_property
     def cost(self) -> Cost:
         prices = [_price(steps) for steps in self.routes + self.put_off]
-        sizes = [x.nbytes for x in (*self.operands, *self.gives)]
+        sizes = [x.nbytes for x in (*self.operands, *self.choice.gives)]
         largest = max(sizes)
         stays = (
             not self.operation.kernel.accumulates
@@ -79,16 +81,16 @@ class Candidate:
     @property
     def put_off(self) -> list[Route]:
         """The reductions that partial results leave for later, and are charged for."""
-        return [route(x, resolved(x, self.policy), self.policy) for x in self.gives]
+        return [route(x, resolved(x, self.policy), self.policy) for x in self.choice.gives]
 
     @cached_property
     def objection(self) -> str | None:
         """Why this is not allowed, if it is not."""
-        policy, out = self.policy, self.gives[0]
-        large = [x.nbytes > policy.large for x in (*self.operands, *self.gives)]
+        policy, out = self.policy, self.choice.gives[0]
+        large = [x.nbytes > policy.large for x in (*self.operands, *self.choice.gives)]
         asked = any(big and _is_whole(x) for big, x in zip(large, self.operands))
         limit = policy.large_beside(max(x.shard_bytes for x in self.operands))
-        after = (*self.needs, *(self.stream.results if self.stream else self.gives))
+        after = (*self.choice.needs, *(self.stream.results if self.stream else self.choice.gives))
         for index, x in enumerate(after):
             was = _is_whole(self.operands[index]) if index < len(self.operands) else asked
             gathered = _is_whole(x) and not (self.stream and index in self.stream.sliced)
@@ -110,7 +112,7 @@ class Candidate:
     @cached_property
     def stream(self) -> Stream | None:
         """How to work in panels, if the moved operands or the result would take too much room."""
-        fold = self._oversized and bool(self.gives[0].layout.partial)
+        fold = self._oversized and bool(self.choice.gives[0].layout.partial)
         if (not fold and sum(self._copies) <= self._room) or self.operation.kernel.view:
             return None
         return find_stream(self.operation, self.operands, self.choice, fold, self.policy)
@@ -119,7 +121,7 @@ class Candidate:
     def way(self) -> str:
         if not self.stream:
             return "labels"
-        if self.stream.results != self.gives:
+        if self.stream.results != self.choice.gives:
             return "folding panels"
         return "mapped panels" if self.stream.label in self.operation.mapped else "reduced panels"
 
@@ -133,8 +135,10 @@ class Candidate:
             return streamed(self.operation, self.operands, self.choice, self.stream, self.policy)
         plan = Plan(self.operation.name, self.operands)
         slots = [plan.chain(steps, slot) for slot, steps in enumerate(self.routes)]
-        first = plan.add(Compute(self._replacing or self.operation.kernel, self.gives), *slots)
-        return plan.returning(*range(first, first + len(self.gives)))
+        first = plan.add(
+            Compute(self._replacing or self.operation.kernel, self.choice.gives), *slots
+        )
+        return plan.returning(*range(first, first + len(self.choice.gives)))
 
     @cached_property
     def _moved(self) -> list[int]:
@@ -150,10 +154,10 @@ class Candidate:
         moved = self._moved
         if not sum(moved) - max(moved) <= self._room < sum(moved) or self._oversized:
             return None
-        need = self.needs[place := moved.index(max(moved))]
+        need = self.choice.needs[place := moved.index(max(moved))]
         if max(moved) != need.shard_bytes or _is_whole(need):
             return None
-        return self.operation.kernel.replacing(place, self.needs, self.gives)
+        return self.operation.kernel.replacing(place, self.choice.needs, self.choice.gives)
 
     @cached_property
     def _copies(self) -> list[int]:
@@ -165,13 +169,13 @@ class Candidate:
 
     @cached_property
     def _room(self) -> int:
-        shard = max(x.shard_bytes for x in (*self.operands, *self.gives))
+        shard = max(x.shard_bytes for x in (*self.operands, *self.choice.gives))
         return max(int(_ROOM_SHARDS * shard), _ROOM_FLOORS * self.policy.floor)
 
     @cached_property
     def _even(self) -> Layout:
         """The result, spread as well as its labels allow."""
-        labels, (layout, _) = self.operation.outputs[0], self.gives[0]
+        labels, (layout, _) = self.operation.outputs[0], self.choice.gives[0]
         sizes = [size for label, size in zip(labels, layout.shape) if label is not None]
         spread = iter(spread_dims(layout.mesh, range(len(layout.mesh)), sizes))
         dims = [dim if label is None else next(spread) for label, dim in zip(labels, layout.dims)]
@@ -179,10 +183,10 @@ class Candidate:
 
     @cached_property
     def _oversized(self) -> bool:
-        layout = self.gives[0].layout
+        layout = self.choice.gives[0].layout
         share = _TEMPORARY_SHARDS if self.operation.reduced_at_once else 1
         return (
-            self.gives[0].nbytes > self.policy.large
+            self.choice.gives[0].nbytes > self.policy.large
             and layout.largest > share * max(x.layout.largest for x in self.operands)
             and layout.largest > _OVERSIZED * self._even.largest
         )
@@ -190,7 +194,7 @@ class Candidate:
     @property
     def _swollen(self) -> bool:
         """Whether its result would be a temporary partial that is larger than any shard."""
-        out = self.gives[0]
+        out = self.choice.gives[0]
         if not (self.operation.reduced_at_once and out.layout.partial) or self._oversized:
             return False
         shard = max(self._even.largest, *(x.layout.largest for x in self.operands))
@@ -202,7 +206,7 @@ class Candidate:
 
         Later operations inherit its layout, so it is worth moving small operands to get it right.
         """
-        out = self.gives[0]
+        out = self.choice.gives[0]
         grown = out.layout.size > max(x.layout.size for x in self.operands)
         if not grown or out.nbytes <= self.policy.shard_above:
             return 0
@@ -307,12 +311,6 @@ def _price(steps: Route) -> float:
         for step in steps
         if step.moved
     )
-
-
-def _least_moved(x: Spec, need: Spec) -> int:
-    """No worker can keep more of an operand than fits both its old shard and its new one."""
-    kept = math.prod([min(a.longest, b.longest) for a, b in zip(x.layout.dims, need.layout.dims)])
-    return max(0, need.all_bytes - kept * math.prod(x.layout.mesh) * x.dtype.itemsize)
 
 
 def _is_whole(x: Spec) -> bool:

@@ -34,7 +34,7 @@ def _row(candidate: Candidate, verdict: str) -> list[str]:
     gives = [plan.specs[slot] for slot in plan.results]
     needs = (
         placed([new]) + " recut" * (new != old and placed([new]) == placed([old]))
-        for old, new in zip(candidate.operands, candidate.needs, strict=True)
+        for old, new in zip(candidate.operands, candidate.choice.needs, strict=True)
     )
     return [", ".join(needs), placed(gives), names, format_bytes(plan.moved), verdict]
 
