@@ -66,33 +66,32 @@ def swapped_file(folder: str, x: sk.Array, seed: int) -> None:
 
 
 def interrupted_write(folder: str, x: sk.Array, seed: int) -> None:
-    """After Ctrl-C at a random call within a write, an array and its views agree."""
+    """After Ctrl-C at a random line within a write, an array and its views agree."""
     if threading.current_thread() is not threading.main_thread():
         return
     base = x[(slice(4),) * x.ndim] * 0
-    views = [base[...] for _ in range(8)]
 
     def write(signal_at: int) -> int:
-        calls = 0
+        views, lines, tracer = [base[...] for _ in range(100)], 0, sys.gettrace()
 
-        def count(_: Any, event: str, __: Any) -> None:
-            nonlocal calls
-            calls += event == "call"
-            if event == "call" and calls == signal_at:
+        def count(*_: Any) -> Any:
+            nonlocal lines
+            if (lines := lines + 1) == signal_at:
                 signal.raise_signal(signal.SIGINT)
+            return count
 
         with contextlib.suppress(KeyboardInterrupt):
-            sys.setprofile(count)
+            sys.settrace(count)
             try:
                 base.__iadd__(1)
             finally:
-                sys.setprofile(None)
-        return calls
+                sys.settrace(tracer)
+        seen = {float(y.max()) for y in (views[0], views[-1], base)}
+        assert len(seen) == 1, f"views of one array hold {seen}"
+        return lines
 
-    write(0)
+    write(0)  # which fills the caches, so that the next two take the same course
     write(random.Random(seed).randint(1, write(0)))
-    seen = {float(y.max()) for y in (*views, base)}
-    assert len(seen) == 1, f"views of one array hold {seen}"
 
 
 def odd_times(folder: str, x: sk.Array, seed: int) -> None:
