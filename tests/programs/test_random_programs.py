@@ -13,7 +13,10 @@ import skerry as sk
 from tests.support.programs import assert_same_bits, check, generate, run, short_of_memory
 from tests.support.programs.archived import generate_archived
 from tests.support.programs.checks import KINDS, examine_archived, twins
+from tests.support.programs.predictions import Mispredicted
 from tests.support.programs.staged import examine_staged, generate_staged
+
+_MISPREDICTED = pytest.mark.xfail(reason="a real wait sends two batches", raises=Mispredicted)
 
 
 @pytest.mark.parametrize("big", [False, True], ids=["small", "several tiles"])
@@ -87,7 +90,7 @@ def test_files_thin_slices_and_memory_limits_change_no_bit(big, thorough):
 @pytest.mark.parametrize(
     "name",
     [
-        pytest.param("prediction", marks=pytest.mark.xfail(reason="a real wait sends two batches")),
+        pytest.param("prediction", marks=_MISPREDICTED),
         "refusal",
         "more room",
     ],

@@ -69,7 +69,7 @@ def examine_archived(plain: sk.Mesh, fused: sk.Mesh, program: Program) -> None:
         tenth, *limits = predictions.limits_for(trial, fused)[:8]
         rng = random.Random(program.seed)
         drawn = conditions_for(trial.program, tenth, rng.choice([None, *limits]))
-        drawn += [x._replace(limit=rng.choice(limits)) for x in drawn[:2]]
+        drawn += [x._replace(limit=rng.choice(limits)) for x in drawn[1:3]]
         for conditions in drawn:
             assert_unmoved(trial.named(first), rerun, fused, trial.program, conditions)
 

@@ -29,6 +29,7 @@ def conditions_for(program: Program, tenth: int, other_limit: int | None) -> lis
     rng = random.Random(program.seed)
     compiled, counts = rng.sample([True, False], 2), rng.sample([1, rng.choice([2, 3])], 2)
     return [
+        Conditions(None, 1, other_limit),  # A stage's first run may take a way of its own.
         *map(Conditions, compiled, counts, [None, tenth]),
         Conditions(None, 1, other_limit, rng.randrange(max(1, len(program.lines)))),
     ]

@@ -25,7 +25,7 @@ from tests.support.programs.writing import Line, Program
 LIMITS = (0.1, 0.6, 1.2, 1.7, 2.2, 2.7, 3.3, 4.5, 6, 9, 14)  # in shards of the first array
 # A dry run has no values, so it only bounds these lines' shapes, or cannot run them at all.
 _UNFORESEEABLE = re.compile("|".join([r"> \d\][^ ]", r"> \d\]$", "unique", "nonzero", *ACCIDENTS]))
-_run_tiles = _Run.run
+_start_run, _run_tiles = _Run.__init__, _Run.run
 
 
 class Counts(NamedTuple):
@@ -155,13 +155,17 @@ def _counting(mesh: sk.Mesh) -> Iterator[list[tuple[float, int]]]:
 
 
 def _count(worker: Any, _: object, is_on: bool) -> None:
+    def start(self: _Run, runner: Any, form: Any, *more: Any) -> None:
+        self.tile_weight = _weight(runner.stage) / max(1, form.count)
+        _start_run(self, runner, form, *more)
+
     def run(self: _Run, frames: Any) -> None:
-        run.computed += _weight(self._runner.stage) * len(frames) / max(1, self._form.count)
+        run.computed += self.tile_weight * len(frames)
         _run_tiles(self, frames)
 
     worker.reply = math.ceil(getattr(_Run.run, "computed", 0)), memory.usage.peak
     run.computed, memory.usage.peak = 0.0, memory.usage.held
-    _Run.run = run if is_on else _run_tiles
+    _Run.__init__, _Run.run = (start, run) if is_on else (_start_run, _run_tiles)
 
 
 _COUNT = Task(_count, replies=True)
