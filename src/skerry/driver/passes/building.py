@@ -7,7 +7,7 @@ from skerry.driver.passes.batch import Batch, Pick
 from skerry.driver.passes.terms import Term
 from skerry.layout import Spec
 from skerry.plan.steps import Compute, Step
-from skerry.plan.views import Reshape
+from skerry.plan.views import Reshape, Transpose
 
 
 def build(batch: Batch) -> list[Term]:
@@ -20,6 +20,8 @@ def build(batch: Batch) -> list[Term]:
         is_only_pick = type(step) is Pick and picks[call.operands[0]] == 1 and batch.fuse
         if is_only_pick and (single := _only_result(operands[0].step, step)):
             step, origin, operands = single, operands[0].call, operands[0].operands
+        elif operands and (undone := _undone(step, operands[0])):
+            step, operands = _unchanged(undone.spec), [undone]
         # Work that is done once is also kept for longer, which a lean schedule cannot afford.
         is_shared = batch.fuse and not batch.lean
         key = _key(step, operands, batch.calls[origin].arguments) if is_shared else None
@@ -46,6 +48,18 @@ def _but_for_keepdims(step: Step, operands: list[Term], twin: Term) -> tuple[Ste
     return (_relabelled(spec), [twin]) if is_same else (step, operands)
 
 
+def _undone(step: Step | Spec, view: Term) -> Term | None:
+    """The array that a step gives back, if it only reverses a reshape or a transpose."""
+    if type(step) is not Compute or type(view.step) is not Compute or not view.step.view:
+        return None
+    first, second = view.step.kernel, step.kernel
+    if type(first) is Transpose and type(second) is Transpose:
+        is_reversed = [first.order[d] for d in second.order] == sorted(first.order)
+    else:
+        is_reversed = type(first) is type(second) is Reshape
+    return view.operands[0] if is_reversed and view.operands[0].spec == step.results[0] else None
+
+
 def _key(step: Step | Spec, operands: list[Term], arguments: int) -> object:
     if isinstance(step, Spec) or not step.shareable:
         return None
@@ -57,6 +71,11 @@ def _key(step: Step | Spec, operands: list[Term], arguments: int) -> object:
 @lru_cache(maxsize=1024)
 def _relabelled(spec: Spec) -> Compute:
     return Compute(Reshape(), (spec,))
+
+
+@lru_cache(maxsize=1024)
+def _unchanged(spec: Spec) -> Compute:
+    return Compute(Transpose(tuple(range(len(spec.shape)))), (spec,))
 
 
 @lru_cache(maxsize=1024)

@@ -11,6 +11,7 @@ from skerry.driver.passes.terms import NARROW, Kind, Term
 
 _MOST_MEMBERS = 1000  # planning a stage takes time that grows with the square of this
 _MOST_TRIES = 4  # stages that one group is tried with in vain
+_MOST_WAITING = 3  # temporaries that a merged stage may keep waiting, before it or after it
 _SCRATCH = 256  # bytes of scratch that merging may bring, for each element of a usual tile
 
 
@@ -109,11 +110,19 @@ class _Fusion:
         members = sorted({*a.members, *b.members}, key=lambda x: x.index)
         if len(members) > _MOST_MEMBERS or self._meet_through_another(a, b):
             return None
+        if self._waiting(a, b) > max(self._waiting(a), self._waiting(b), _MOST_WAITING):
+            return None
         both = self._stage(members, a.inputs + b.inputs, a.roots + b.roots)
         tiles, apart = both.tiling, (a.tiling, b.tiling)
         is_quicker = tiles.in_order and tiles.cost < sum(x.cost for x in apart)
         has_room = tiles.scratch <= self._room(both, [x.scratch for x in apart])
-        return both if is_quicker and has_room and not _loses_alias(a, b, both) else None
+        is_lean = has_room and not (_loses_alias(a, b, both) or _piles_up(a, b, both))
+        return both if is_quicker and is_lean else None
+
+    def _waiting(self, *units: Unit) -> int:
+        """How many other units make a large temporary for these."""
+        makers = (self._makers.get(x) for unit in units for x in _temporaries(unit, unit.inputs))
+        return len(set(makers).difference(units, [None]))
 
     def _room(self, both: Unit, apart: list[int]) -> int:
         """The scratch that a merged stage may have. No spill could make up for too much."""
@@ -146,6 +155,18 @@ class _Fusion:
                     return True
                 left += before
         return False
+
+
+def _temporaries(unit: Unit, values: list[Term]) -> list[Term]:
+    """Those of a unit's inputs or results that are large, and will not outlive the batch."""
+    largest = max(x.nbytes for x in (*unit.inputs, *unit.roots))
+    return [x for x in values if NARROW * x.nbytes > largest and not x.is_output]
+
+
+def _piles_up(a: Unit, b: Unit, both: Unit) -> bool:
+    """Whether it would store too many temporaries at once. A pass over a file is worth that."""
+    made = [len(_temporaries(unit, unit.results)) for unit in (a, b, both)]
+    return made[2] > max(*made[:2], _MOST_WAITING) and not any(x.step.is_file for x in both.members)
 
 
 def _loses_alias(a: Unit, b: Unit, both: Unit) -> bool:

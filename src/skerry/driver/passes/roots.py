@@ -38,7 +38,7 @@ class Groups(NamedTuple):
 
 
 def group(terms: Sequence[Term], batch: Batch) -> Groups:
-    forced = _piled_up(terms)
+    forced = _piled_up(terms) | {x for x in terms if x.ends_block and not x.rematerialised}
     while True:
         roots = _Roots(terms, batch, forced).roots
         if totals := _running_totals(terms, roots) - forced:
@@ -58,7 +58,7 @@ def _piled_up(terms: Sequence[Term]) -> set[Term]:
     """Views that show too much. A run of assignments would otherwise keep every value assigned."""
     too_high, piles = set[Term](), dict[Term, tuple[int, int]]()
     for term in terms:
-        if term.kind is Kind.VIEW and not term.is_output:
+        if term.kind is Kind.VIEW and not (term.is_output or term.ends_block):
             below = [
                 piles.get(x, (x.elements * (x.kind is Kind.KERNEL and not x.rematerialised), 1))
                 for x in term.data
@@ -72,23 +72,28 @@ def _piled_up(terms: Sequence[Term]) -> set[Term]:
 
 
 def _running_totals(terms: Sequence[Term], roots: set[Term]) -> set[Term]:
-    """Formulas that would keep several arrays waiting for a later collective. A sum over the turns
-    of a loop would otherwise be one formula at the end, which holds every turn's array."""
-    phases: dict[Term, int] = {}  # the collectives that come before each term
-    for term in terms:
-        is_collective = not term.is_staged and bool(term.step.moved)
-        phases[term] = max([0, *(phases[x] for x in term.operands)]) + is_collective
-    totals, beneath = set[Term](), dict[Term, set[Term]]()
-    for term in (x for x in terms if x.is_staged and x not in roots):
+    """Formulas that would keep several temporaries waiting for yet another. A sum over the turns of
+    a loop would otherwise be one formula at the end, which holds every turn's array."""
+    formulas = [x for x in terms if x.is_staged and x not in roots]
+    latest: dict[Term, int] = {}  # the place of the last stored value that each formula reads
+    for term in formulas:
+        latest[term] = max([0, *(latest.get(x, x.index) for x in term.operands)])
+    totals, arrays = set[Term](), dict[Term, set[Term]]()  # the temporaries that each reads
+    for term in formulas:
         large = [x for x in term.data if not (term.dwarfs(x) or x.is_output)]
-        large = [x for x in large if not (x.kind is Kind.HELD and x.live)]
-        arrays = set[Term]().union(*(beneath.get(x, [x]) for x in large))
-        can_be_stored = term.kind is Kind.KERNEL and not term.rematerialised
-        waits = can_be_stored and any(phases[x] > phases[term] for x in term.readers if x.is_staged)
-        if waits and len(arrays) > _FEW_ARRAYS:
+        dying = [x for x in large if not (x.kind is Kind.HELD and x.live)]
+        read = set[Term]().union(*(arrays.get(x, [x]) for x in dying))
+        beside = (x for reader in term.readers if reader.is_staged for x in reader.operands)
+        waits = any(latest.get(x, x.index) > term.index and not term.dwarfs(x) for x in beside)
+        if (
+            waits
+            and len(read) > _FEW_ARRAYS
+            and term.kind is Kind.KERNEL
+            and not term.rematerialised
+        ):
             totals.add(term)
         else:
-            beneath[term] = arrays
+            arrays[term] = read
     return totals
 
 
@@ -198,8 +203,6 @@ class _Roots:
         is_once = not (reader.exchange and reader.exchange.panel)
         takes_boxes = is_once and (reading is Reading.EDGES or SlabExchange.suits(reader.step))
         computed = _beneath(term)
-        if reading is Reading.EDGES and _ends_a_chain(term, computed):
-            return False
         if takes_boxes and computed and all(x.rematerialised for x in computed):
             return True
         if term.kind is not Kind.VIEW:
@@ -221,18 +224,11 @@ class _Roots:
         return True
 
 
-def _ends_a_chain(view: Term, computed: list[Term]) -> bool:
-    """Whether it is the assignment at a cut in a chain of halos. Unless it is stored, every later
-    reader would compute the chain again."""
-    is_assignment = view.exchange is not None and view.exchange.onto and not view.rematerialised
-    return is_assignment and any(x.rematerialised for x in computed)
-
-
 def _beneath(view: Term) -> list[Term]:
     """The computed terms that a view shows."""
     reached, left = {view: None}, [view]
     while left:
-        if (term := left.pop()).kind is Kind.VIEW and not term.is_output:
+        if (term := left.pop()).kind is Kind.VIEW and not (term.is_output or term.ends_block):
             left += (new := [x for x in term.data if x not in reached])
             reached.update(dict.fromkeys(new))
     return [term for term in reached if term.kind is Kind.KERNEL]

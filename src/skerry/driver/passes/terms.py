@@ -30,6 +30,7 @@ class Term:
     # What the passes have decided.
     is_output = False  # it must be stored
     rematerialised = False  # it had better not be
+    ends_block = False  # a chain of halos is cut here, so it is stored unless it cannot be
     is_deferred = False  # it is to be computed when its files are next read through
 
     patches = 1  # at most how many strided boxes a worker needs to address it
@@ -110,6 +111,10 @@ class Term:
         return step.exchange if type(step) is Patches else step if type(step) is Exchange else None
 
     @property
+    def is_assignment(self) -> bool:
+        return self.exchange is not None and self.exchange.onto
+
+    @property
     def regroups(self) -> bool:
         """Whether it merges or splits dimensions, which strides can do only without gaps."""
         return self.kind is Kind.VIEW and any(
@@ -188,6 +193,15 @@ def in_order(roots: Iterable[Term]) -> list[Term]:
         for operand in dict.fromkeys(term.operands):
             operand.readers.append(term)
     return terms
+
+
+def last_collectives(terms: Sequence[Term]) -> dict[Term, int]:
+    """The place of the latest collective that each term must wait for, halos aside."""
+    places: dict[Term, int] = {}
+    for term in terms:
+        is_collective = not term.is_staged and bool(term.step.moved)
+        places[term] = max([term.index * is_collective, *(places[x] for x in term.operands)])
+    return places
 
 
 def shares_needed(

@@ -161,7 +161,11 @@ class _Nest:
             return
         run = abs(sides[place].scale) * math.prod(x.extent for x in sides[place + 1 :])
         usual = loop.length * self._tile / size
-        extent = max(usual * (1 + has_margins), min(self._tile / _ROWS / run, _LARGEST * usual), 1)
+        # Long runs of memory may make a tile large, but less so if an outer loop is yet to be cut.
+        outer = (x.loop.root for x in sides[:place] if x.loop)
+        shrinks = (x.extent / x.margin / _MARGIN_SHARE for x in outer if x.price is Price.MARGINS)
+        most = _LARGEST * usual * max([1, *shrinks])
+        extent = max(usual * (1 + has_margins), min(self._tile / _ROWS / run, most), 1)
         room = loop.length * self._largest / size / _FEWEST_TILES
         extent = max(extent, min(_MARGIN_SHARE * loop.margin, max(2 * loop.margin, room)))
         if loop.price is Price.CARRIED:  # which makes each tile one branch of a sum's tree
