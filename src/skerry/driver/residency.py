@@ -8,7 +8,7 @@ from skerry.driver import interrupts, sites
 from skerry.driver.graph import Graph, Node
 from skerry.driver.ledger import Ledger
 from skerry.driver.passes.batch import Batch
-from skerry.driver.passes.fitting import fit, only_required
+from skerry.driver.passes.fitting import FEW_PASSES, fit, only_required
 from skerry.driver.passes.liveness import Schedule
 from skerry.driver.passes.schedule import forget_stages, schedule
 from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
@@ -35,7 +35,8 @@ def make_room(
     If nothing fits, it raises `PlanError` and has changed nothing."""
     try:
         planned = schedule(batch)
-        if graph.nbytes + planned.peak <= batch.limit or not planned.instructions:
+        fits = graph.nbytes + planned.peak <= batch.limit
+        if (fits and planned.passes <= FEW_PASSES) or not planned.instructions:
             return batch, planned, []
         return _fitted(graph, ledger, batch, nodes)
     finally:

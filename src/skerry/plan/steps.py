@@ -7,6 +7,7 @@ from functools import cached_property, lru_cache
 from typing import Any
 
 from skerry.layout import Spec
+from skerry.layout.chunks import Window
 from skerry.plan.kernel import Kernel
 from skerry.plan.maps import IndexingMap
 from skerry.plan.views import Transpose
@@ -56,6 +57,7 @@ class Step:
     is_file = False  # or they decode it in chunks of shape `grain`, going forward along `flow`
     grain: tuple[int, ...] = ()
     flow = 0
+    window: Window = ()  # its positions in that file
     stays_loaded = False  # it is a saved array, which is kept once it has been read through
     at_once: "Step | None" = None  # a quicker way to make all of it
 

@@ -28,7 +28,8 @@ class Repeated(Deferred):
     def if_bounded(self) -> Value | None:
         """Its value, unless each worker would need too much of the table."""
         program, needs = self.table.program, self.needs
-        gathers = needs.layout.largest == needs.layout.size and needs.nbytes > program.policy.large
+        large = program.policy.large_beside(self.spec.shard_bytes)
+        gathers = needs.layout.largest == needs.layout.size and needs.nbytes > large
         fits = 2 * needs.shard_bytes <= max(self.spec.shard_bytes, 8 * program.policy.floor)
         if gathers or not fits:
             return None

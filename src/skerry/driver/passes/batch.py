@@ -39,6 +39,8 @@ class Batch(NamedTuple):
     on_disk: frozenset[int] = frozenset()  # held values that were spilled by an earlier batch
 
     # What `fitting` has given up, so that the schedule may fit.
+    in_panels: bool = False  # its files are taken a few columns of chunks at a time
+    reordered: bool = False  # the program's order, if another takes less memory
     unkept: frozenset[int] = frozenset()  # live values that stay pending, or become so again
     rematerialised: frozenset[int] = frozenset()  # values that each reader computes for itself
     lean: bool = False  # nothing is stored that could be computed from what stays in any case

@@ -9,18 +9,29 @@ from collections.abc import Collection, Iterator
 
 import numpy as np
 
+from skerry.driver.passes import panels
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.liveness import LiveRange, Schedule
 from skerry.driver.passes.schedule import schedule
+from skerry.driver.passes.spilling import SLACK
 from skerry.layout import Spec
-from skerry.plan.stages import Stage
-from skerry.plan.steps import Reading
+
+FEW_PASSES = 1.5  # over its files, which a batch may take without panels being tried
 
 Planned = tuple[Batch, Schedule]
 
 
 def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
     """A schedule that adds no more than `room`, or failing that the one to spill or to refuse."""
+    ways = [best := _fit(batch, room, rereadable)]
+    is_poor = best[0].spills or best[1].peak > room or best[1].passes > FEW_PASSES
+    if is_poor and panels.are_possible(batch):
+        ways.append(_fit(batch._replace(in_panels=True), room, rereadable))
+    most = room + SLACK * batch.may_spill
+    return min(ways, key=lambda planned: (max(most, planned[1].peak), planned[1].traffic))
+
+
+def _fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
     tried = []
     for planned in _fastest_first(batch, room, rereadable):
         if planned[1].peak <= room:
@@ -28,8 +39,8 @@ def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
         tried.append(planned)
     if not batch.may_spill:
         return min(tried, key=lambda planned: planned[1].peak)
-    spilling = [x._replace(spills=True) for x, _ in tried[-2:]]
-    return min(((x, schedule(x)) for x in spilling), key=lambda planned: _traffic(planned[1]))
+    spilling = [x._replace(spills=True) for x, _ in tried[1:][-2:]]
+    return min(((x, schedule(x)) for x in spilling), key=lambda planned: planned[1].traffic)
 
 
 def only_required(batch: Batch) -> Batch:
@@ -39,6 +50,8 @@ def only_required(batch: Batch) -> Batch:
 
 
 def _fastest_first(batch: Batch, room: int, rereadable: Collection[int]) -> Iterator[Planned]:
+    yield batch, schedule(batch)
+    batch = batch._replace(reordered=True)
     yield batch, (planned := schedule(batch))
     if loaded := {x.call for x in planned.ranges if x.call in rereadable} & _optional(batch):
         batch = batch._replace(unkept=batch.unkept | loaded)
@@ -91,17 +104,6 @@ def _relieved(batch: Batch, planned: Schedule, room: int) -> Batch:
     return batch._replace(
         unkept=batch.unkept | (unkept & optional), rematerialised=batch.rematerialised | again
     )
-
-
-def _traffic(planned: Schedule) -> int:
-    """What is spilled is written and read back, and each takes about as long as decoding it."""
-    edges = {k for x in planned.instructions if x.step.reading is Reading.EDGES for k in x.operands}
-    passes = (
-        x
-        for x in planned.instructions
-        if not (type(x.step) is Stage and x.step.lazy and x.results[0] in edges)
-    )
-    return 2 * planned.written + sum(x.step.decoded for x in passes)
 
 
 def _optional(batch: Batch) -> set[int]:

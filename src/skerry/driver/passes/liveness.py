@@ -67,6 +67,8 @@ class Schedule(NamedTuple):
     spilled: frozenset[int]  # slots that go to disk: beforehand if they are held, or as results
     written: int  # the bytes of those, on all workers
     disk: int  # the most that they add to one worker's disk
+    passes: float  # about how often its files are decoded
+    traffic: float  # what decoding them and spilling cost one worker, in bytes
 
     @property
     def peak(self) -> int:
@@ -116,6 +118,8 @@ class Account:
         live = [k for k, call in enumerate(self._batch.calls) if call.live and k not in kept]
         owners = {calls[k]: k for k in self._kept}
         fullest = units[self.heights.index(max(self.heights))].members[-1].call if units else 0
+        decoded = sum(unit.decoded for unit in units)
+        files = {x.call: x.nbytes for x in computed if x.step.is_file}
         return Schedule(
             instructions=self._instructions,
             held=[(x.call, slot(x)) for x in self._held],
@@ -137,6 +141,9 @@ class Account:
             spilled=frozenset(self._spilled),
             written=self._written,
             disk=self._most_disk,
+            passes=decoded / max(1, sum(files.values())),
+            # What is spilled is written and read back, and each takes about as long as decoding.
+            traffic=decoded + 2 * sum(x.nbytes for x in self._on_disk),
         )
 
     def _foreign(self, computed: set[Term], owners: dict[Term, int]) -> dict[Term, int]:

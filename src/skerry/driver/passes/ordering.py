@@ -11,7 +11,17 @@ from skerry.driver.passes.terms import Term
 
 
 def order(units: Sequence[Unit]) -> list[Unit]:
-    units = sorted(units, key=lambda unit: max(x.index for x in unit.roots))
+    return _ordered(sorted(units, key=lambda unit: max(x.index for x in unit.roots)))
+
+
+def depth_first(units: Sequence[Unit]) -> list[Unit]:
+    """Each final result is finished before the next is begun. A dataset's variables then take
+    turns in memory, where the program took each step for all of them."""
+    read = {x for unit in units for x in unit.inputs}
+    return _ordered(sorted(units, key=lambda unit: not read.isdisjoint(unit.results)))
+
+
+def _ordered(units: Sequence[Unit]) -> list[Unit]:
     makers = {x: unit for unit in units for x in unit.results}
     before = {unit: [makers[x] for x in unit.inputs if x in makers] for unit in units}
     ordered = _operands_first(units, before)

@@ -11,6 +11,7 @@ from skerry.driver.passes import (
     halos,
     ordering,
     outputs,
+    panels,
     relayout,
     rematerialisation,
     roots,
@@ -49,9 +50,13 @@ def schedule(batch: Batch) -> Schedule:
 
 
 def _planned(batch: Batch) -> Schedule:
-    calls, units, cheap = _fused(batch._replace(spills=False, on_disk=frozenset()))
+    calls, units, cheap = _fused(batch._replace(spills=False, reordered=False, on_disk=frozenset()))
     on_disk = {calls[k] for k in batch.on_disk}
     account = Account(batch, calls, units, on_disk)
+    if batch.reordered:
+        other = Account(batch, calls, deep := ordering.depth_first(units), on_disk)
+        if max(other.heights, default=0) < max(account.heights, default=0):
+            account, units = other, deep
     if batch.spills:
         room = batch.limit - sum(x.nbytes for x in account.lives if x.kind is Kind.HELD)
         # What is spilled changes what can be written over, so the count is made again.
@@ -85,6 +90,8 @@ def _fused(batch: Batch) -> _Fused:
     terms = after("outputs", wanted)
     if batch.fuse and relayout.avoid_moves(terms, policy):
         rematerialisation.mark(terms := after("relayout", wanted), batch)
+    if batch.in_panels and panels.split(terms, batch):
+        terms = after("panels", wanted)
     if selections.push_down(terms, policy):
         rematerialisation.mark(terms := after("selections", wanted), batch)
     if batch.fuse and composition.compose(terms, policy):

@@ -40,6 +40,7 @@ class Term:
         self, step: Step | Spec, operands: Sequence["Term"], call: int, small: int
     ) -> None:
         self.call = call  # whose arguments and line it has
+        self.position = call  # in the program's order, unless an operand comes later
         self.readers: list[Term] = []
         self.become(step, operands, small)
 
@@ -186,7 +187,7 @@ def in_order(roots: Iterable[Term]) -> list[Term]:
     # A term that a pass has added has the call of the one that it serves, and comes just before it.
     latest: dict[Term, int] = {}
     for term in reached:
-        latest[term] = max([term.call, *(latest[x] for x in term.operands)])
+        latest[term] = max([term.position, *(latest[x] for x in term.operands)])
     terms = sorted(reached, key=latest.__getitem__)
     for index, term in enumerate(terms):
         term.index, term.readers = index, []

@@ -8,6 +8,7 @@ from skerry.driver.passes import intervals
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.intervals import Box, Loop, Price, elements
 from skerry.driver.passes.terms import NARROW, Kind, Term
+from skerry.layout.chunks import edges
 from skerry.plan.kernel import Pointwise
 from skerry.plan.maps import Along
 from skerry.plan.steps import Compute
@@ -36,6 +37,7 @@ class Tiling(NamedTuple):
     # For each stored sink, the inputs that it could be written over, each with the bytes of the
     # tiles that would have to wait until the input beneath them had been read.
     aliases: dict[Term, dict[Term, int]]
+    decoded: int  # bytes of files, on one worker
     buffers: dict[Term, int]  # the scratch that members take: for a tile, or for a file's chunks
 
     def repeats(self, sink: Term, block: Sequence[int]) -> float:
@@ -121,7 +123,9 @@ class _Nest:
             for sink in self._stored
         }
         extents = tuple(loop.extent for loop in self._loops)
-        return Tiling(extents, by_sink, cost, scratch, self._is_free, in_order, aliases, buffers)
+        decoded = sum(self._chunks(x, None) * x.spec.dtype.itemsize for x in self._files)
+        traits = self._is_free, in_order, aliases, decoded, buffers
+        return Tiling(extents, by_sink, cost, scratch, *traits)
 
     def _weighed(self) -> dict[Box, float]:
         """The work for each element of each box. Most members of a large stage need the same."""
@@ -240,7 +244,11 @@ class _Nest:
         total, sides = 1, zip(self._files[file], file.step.grain, file.spec.layout.dims)
         for d, ((first, *rest), grain, dim) in enumerate(sides):
             size = (first.extent if d == cut else first.size) * math.prod(x.size for x in rest)
-            total *= min(dim.longest, (1 + -(-(size - 1) // grain)) * grain)
+            count, start = 1 + -(-(size - 1) // grain), first.low[0]
+            if d != cut and not (dim.axes or rest) and first.scale == 1 and 0 <= start < dim.size:
+                # It is known where the box lies, which for a panel is on the chunks' edges.
+                count = len(edges(file.step.window[d][int(start) : int(start) + size], grain)) - 1
+            total *= min(dim.longest, count * grain)
         return total
 
     def _is_gathered(self, view: Term) -> bool:

@@ -1,0 +1,73 @@
+"""Batches that are done a few columns of their files' chunks at a time."""
+
+import numpy as np
+import pytest
+import zarr
+
+import skerry as sk
+from skerry.api.grouping import reduce_groups
+from skerry.units import GiB, MiB
+from tests.driver.passes.support import archive
+
+SHAPE, CHUNKS = (360, 151, 205), (15, 60, 70)
+MONTHS = np.arange(SHAPE[0]) // 5 % 12
+
+
+def spread(x):
+    return [x.std(axis=0)]
+
+
+def regression(x):
+    """The index needs no panel, and is computed once for them all."""
+    index = x[:, :50, :60].mean(axis=(1, 2))
+    anomalies = x - x.mean(axis=0)
+    return [(anomalies * (index - index.mean())[:, None, None]).mean(axis=0), index]
+
+
+def by_month(x):
+    last = x.transpose(1, 2, 0)
+    return [reduce_groups(last, MONTHS, 12, statistic) for statistic in ("nanmean", "nanstd")]
+
+
+def coupled(x):
+    """The second pass needs every panel of the first."""
+    return [(abs(x - x.mean(axis=0).max())).max(axis=0)]
+
+
+def shifted(x):
+    """A panel of this needs a column of the next."""
+    return [(np.roll(x, 1, 2) - x).std(axis=0)]
+
+
+@pytest.fixture(scope="module")
+def path(tmp_path_factory):
+    path = tmp_path_factory.mktemp("panels") / "archive"
+    values = np.random.default_rng(0).standard_normal(SHAPE, "f4")
+    zarr.create_array(path, data=values, chunks=CHUNKS, compressors=None)
+    return path
+
+
+def run(analysis, path, **options):
+    with sk.Mesh(2, **options) as mesh:
+        results = analysis(sk.open_zarr(path, placements=(sk.Shard(0),)))
+        mesh._program.compute([x._get() for x in results])
+        return [x.to_numpy() for x in results], mesh.stats()
+
+
+@pytest.mark.parametrize(
+    ("analysis", "passes"),
+    [(spread, 1), (regression, 1.15), (by_month, 1), (coupled, 2), (shifted, 2)],
+)
+def test_panels_spare_a_pass_and_change_no_bit(path, analysis, passes):
+    want, plain = run(analysis, path, fuse=False)
+    got, stats = run(analysis, path, memory_limit=14 * MiB, spill=False)
+    for x, y in zip(got, want, strict=True):
+        np.testing.assert_array_equal(x, y)
+    assert stats.bytes_read <= passes * plain.bytes_read
+
+
+def test_totals_that_are_larger_than_the_limit_need_no_spill(tmp_path):
+    with sk.Mesh((4, 4), memory_limit=4 * GiB, spill=False, dry_run=True) as mesh:
+        x = archive(tmp_path, (3652, 3600, 7200), (5, 1200, 2400)).transpose(1, 2, 0)
+        reduce_groups(x, np.arange(3652) // 7 % 52, 52, "max").persist()
+        assert mesh.stats().bytes_read < 1.01 * x.nbytes
