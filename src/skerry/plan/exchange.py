@@ -117,6 +117,11 @@ class Exchange(Step):
         return max(0, min(self.results[0].shard_bytes, sum(donated.values())) - self._lag)
 
     @property
+    def panel_dim(self) -> int | None:
+        """For a panel, the dimension of which it takes only a stretch."""
+        return next((d for d, m in enumerate(self.sources[0].maps) if m and self.panel), None)
+
+    @property
     def reads_boxes(self) -> bool:
         """Whether every piece is a box of its source, with no gaps."""
         runs = (run for _, maps in self.sources for m in maps if m for run in m.segments)

@@ -1,12 +1,14 @@
 """A stage: a run of steps with no collective between them, which workers take a tile at a time."""
 
+import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import NamedTuple
 
-from skerry.layout import Spec
+from skerry.layout import Dim, DimMap, Spec
+from skerry.layout.overlap import within
 from skerry.plan.exchange import Exchange
 from skerry.plan.maps import WHOLE, IndexingMap, Operand
 from skerry.plan.steps import Compute, Reading, Step
@@ -64,7 +66,8 @@ def is_view(step: Step) -> bool:
 
 def is_tiled(step: Step, operands: tuple[Spec, ...]) -> bool:
     """Whether a stage can compute it a tile at a time."""
-    indexing = map_of(step, operands) if step.produces or type(step) is Compute else None
+    can_be = step.produces or (type(step) is Compute and not step.adds)
+    indexing = map_of(step, operands) if can_be else None
     return indexing is not None and (step.produces or step.view or indexing.has_small_tiles)
 
 
@@ -120,22 +123,37 @@ class SlabExchange(Step):
     reading = Reading.IN_ORDER
 
     def __post_init__(self) -> None:
-        ((source, _),), (result,) = self.exchange.sources, self.exchange.results
+        ((source, maps),), (result,) = self.exchange.sources, self.exchange.results
         self.results, self.moved = self.exchange.results, self.exchange.moved
         old, new = source.dims[self.dim].longest, result.layout.dims[self.dim].longest
-        self.rounds = math.ceil(old / self.rows)
+        span = _span(source.dims[self.dim], maps[self.dim])
+        inner = range(span.start - span.start % self.rows + self.rows, span.stop, self.rows)
+        self.slabs = list(itertools.pairwise([span.start, *inner, span.stop]))
         # A slab is there twice, as it is made and as it is sent, beside a piece from every peer.
         slab = source.largest * result.dtype.itemsize * self.rows // old
-        arriving = self.exchange.most_received * min(1, self.rows / max(1, min(old, new)))
+        arriving = self.exchange.most_received * min(1, self.rows / max(1, min(len(span), new)))
         self.scratch = 2 * slab + math.ceil(2 * arriving)
 
     @staticmethod
     def suits(step: Step) -> bool:
-        """A panel's source would be computed again for every other panel."""
-        if type(step) is not Exchange or len(step.sources) > 1 or step.onto or step.panel:
+        if type(step) is not Exchange or len(step.sources) > 1 or step.onto:
             return False
         return step.reads_boxes and step.results[0].layout.plain
 
     @property
     def name(self) -> str:
         return self.exchange.name
+
+
+def _span(dim: Dim, mapping: DimMap | None) -> range:
+    """The least stretch of each part that holds all that any part has to give."""
+    if mapping is None or not dim.plain:
+        return range(dim.longest)
+    taken = [
+        (run[k] - start)
+        for start, stop in itertools.pairwise(dim.cuts)
+        for source, _ in mapping.near((start, stop), (0, 2**62))
+        if (run := source[(inside := within(source, start, stop)).start : inside.stop])
+        for k in (0, -1)
+    ]
+    return range(min(taken, default=0), max(taken, default=-1) + 1)

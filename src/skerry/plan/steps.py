@@ -9,7 +9,7 @@ from typing import Any
 from skerry.layout import Spec
 from skerry.layout.chunks import Window
 from skerry.plan.kernel import Kernel
-from skerry.plan.maps import IndexingMap
+from skerry.plan.maps import IndexingMap, rearranging
 from skerry.plan.views import Transpose
 from skerry.units import MiB
 
@@ -114,6 +114,7 @@ class Compute(Step):
     kernel: Kernel
     results: tuple[Spec, ...]
     recheck: Recheck = Recheck.NONE
+    adds: bool = False  # its last operand is the total of earlier panels
 
     may_fault = alone = True
 
@@ -141,7 +142,13 @@ class Compute(Step):
         )
 
     def indexing(self, operands: Sequence[Spec]) -> IndexingMap | None:
-        return self.kernel.indexing(operands, *self.results) if len(self.results) == 1 else None
+        if len(self.results) != 1 or (self.adds and not self.kernel.moves_any):
+            return None
+        indexing = self.kernel.indexing(operands[: len(operands) - self.adds], *self.results)
+        if indexing and self.adds:
+            dims = self.results[0].layout.dims
+            return replace(indexing, operands=(*indexing.operands, rearranging(dims, dims)))
+        return indexing
 
     def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
         return replace(self, results=(result,))

@@ -55,7 +55,9 @@ def find_stream(
             per_panel += sum(x.shard_bytes for x in choice.gives)
         if dim.plain and whole < room and sliced and all(x.layout.plain for x in results if fold):
             panels = int(per_panel // (room - whole)) + 1
-            if label in operation.mapped and panels > 1 and per_panel > policy.large:
+            # A product's bits depend on its panels, and its blocks are best long.
+            is_free = label in operation.mapped or operation.kernel.moves_any
+            if is_free and panels > 1 and per_panel > policy.large:
                 panels = max(panels, min(_FINE, dim.longest))
             if 1 < panels <= dim.longest:
                 found.append(Stream(label, dim, panels, tuple(sliced), results))
@@ -99,7 +101,9 @@ def streamed(
                 maps = _maps(labels, label, gather)
                 panel[index] = _add_panel(plan, slots[index], maps, wanted, turn, policy)
         if not mapped:
-            first = plan.add(Compute(operation.kernel, choice.gives), *panel, *results)
+            first = plan.add(
+                Compute(operation.kernel, choice.gives, adds=bool(results)), *panel, *results
+            )
             results = list(range(first, first + len(choice.gives)))
             continue
         gives = [_narrowed(x, own, label, dim) for x, own in zip(choice.gives, operation.outputs)]

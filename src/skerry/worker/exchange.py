@@ -112,16 +112,16 @@ class Exchanger:
         (source,), out, d = shards, memory.empty(self._shape, self._dtype), step.dim
         before = (slice(None),) * d
         with memory.recycling():
-            for start in range(0, step.rounds * step.rows, step.rows):
-                rows = slice(min(start, source.shape[d]), min(start + step.rows, source.shape[d]))
+            for start, stop in step.slabs:
+                rows = slice(min(start, source.shape[d]), min(stop, source.shape[d]))
                 box = (*whole(source.shape[:d]), rows, *whole(source.shape[d + 1 :]))
                 slab, sends, receives, arrivals = read(source, box), [], [], []
                 for _operand, window, peers in self._outgoing:
-                    if (part := window.within(d, start, start + step.rows)[0]).size:
+                    if (part := window.within(d, start, stop)[0]).size:
                         data = np.ascontiguousarray(part.of(slab))
                         sends += [(peer, data) for peer in peers]
                 for piece in self._incoming:
-                    part, taken = piece.source.within(d, start, start + step.rows)
+                    part, taken = piece.source.within(d, start, stop)
                     into = piece.target.of(out)[(*before, taken)]
                     if part.size and piece.peer == self._rank:
                         into[...] = part.of(slab)

@@ -27,7 +27,12 @@ def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
     is_poor = best[0].spills or best[1].peak > room or best[1].passes > FEW_PASSES
     if is_poor and panels.are_possible(batch):
         ways.append(_fit(batch._replace(in_panels=True), room, rereadable))
-    most = room + SLACK * batch.may_spill
+    return _best(ways, room)
+
+
+def _best(ways: list[Planned], room: int) -> Planned:
+    """Of those that would be accepted, the one that reads and spills the least."""
+    most = room + SLACK * ways[0][0].may_spill
     return min(ways, key=lambda planned: (max(most, planned[1].peak), planned[1].traffic))
 
 
@@ -37,10 +42,8 @@ def _fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
         if planned[1].peak <= room:
             return planned
         tried.append(planned)
-    if not batch.may_spill:
-        return min(tried, key=lambda planned: planned[1].peak)
-    spilling = [x._replace(spills=True) for x, _ in tried[1:][-2:]]
-    return min(((x, schedule(x)) for x in spilling), key=lambda planned: planned[1].traffic)
+    spilling = (x._replace(spills=True) for x, _ in tried[1:][-2:])
+    return _best([(x, schedule(x)) for x in spilling] if batch.may_spill else tried, room)
 
 
 def only_required(batch: Batch) -> Batch:

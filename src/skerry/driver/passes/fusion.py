@@ -8,7 +8,6 @@ from skerry.driver.passes.batch import Batch, Pick
 from skerry.driver.passes.roots import Group, Groups
 from skerry.driver.passes.spilling import SLACK
 from skerry.driver.passes.terms import NARROW, Kind, Term
-from skerry.plan.steps import Reading
 
 _MOST_MEMBERS = 1000  # planning a stage takes time that grows with the square of this
 _MOST_TRIES = 4  # stages that one group is tried with in vain
@@ -35,13 +34,6 @@ class Unit:
     def computed(self) -> list[Term]:
         """Its members, and those of its lazy operands."""
         return [*self.members, *(x for group, _ in self.lazy.values() for x in group.members)]
-
-    @property
-    def decoded(self) -> int:
-        """The bytes of files that one worker decodes for it. Those for a halo are few."""
-        step = self.members[-1].step
-        tilings = [self.tiling] if self.is_stage else [tiles for _, tiles in self.lazy.values()]
-        return sum(tiles.decoded for tiles in tilings) * (step.reading is not Reading.EDGES)
 
     @property
     def overwritable(self) -> set[Term]:

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
-from skerry.driver.passes.batch import Batch, Pick
+from skerry.driver.passes.batch import UNLIMITED, Batch, Pick
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.roots import Group
 from skerry.driver.passes.terms import Kind, Term
@@ -90,6 +90,11 @@ class Account:
         self._slots: dict[object, int] = {}
         self._instructions: list[Scheduled] = []
         self._unread: list[int] = []  # results that the next instruction drops
+        self._streams: dict[object, int] = {}  # the scratch of the lazy operands that are set up
+        self._last_panels: dict[object, Unit] = {
+            (x, "panels"): unit for unit in units for x in unit.lazy if _is_panel(unit, x)
+        }
+        self._decoded = 0  # bytes of files on one worker, but for the few that halos take
 
         moved = [x for x in self._held if x in on_disk and x.call not in batch.on_disk]
         self._spilled = set(map(self._slot, moved))
@@ -118,7 +123,7 @@ class Account:
         live = [k for k, call in enumerate(self._batch.calls) if call.live and k not in kept]
         owners = {calls[k]: k for k in self._kept}
         fullest = units[self.heights.index(max(self.heights))].members[-1].call if units else 0
-        decoded = sum(unit.decoded for unit in units)
+        decoded = self._decoded
         files = {x.call: x.nbytes for x in computed if x.step.is_file}
         return Schedule(
             instructions=self._instructions,
@@ -175,6 +180,7 @@ class Account:
     def _add(self, place: int, unit: Unit) -> int:
         """Emit a unit's instructions, and give the level while it runs."""
         on_disk, last, term = self._on_disk, self._last, unit.members[-1]
+        self._decoded += unit.tiling.decoded if unit.is_stage else 0
         spills, needed = not on_disk.isdisjoint(unit.results), self._needed_by(unit)
         dying = [x for x in dict.fromkeys(needed) if last[x] == place and x not in self._staying]
         lent = needed if term.step.borrows else needed[len(unit.inputs) :]
@@ -187,7 +193,7 @@ class Account:
             self._spilled.update(instruction.results)
             self._written += sum(x.all_bytes for x in results)
             self._most_disk = max(self._most_disk, self._disk + sum(x.shard_bytes for x in results))
-        height = self._level + scratch + (0 if spills else added)
+        height = self._level + scratch + sum(self._streams.values()) + (0 if spills else added)
         drops += instruction.drops
         self._instructions.append(instruction._replace(drops=tuple(drops), level=height))
 
@@ -200,7 +206,8 @@ class Account:
 
     def _stage(self, unit: Unit, free: list[Term]) -> tuple[Scheduled, int, int]:
         """The instruction, the bytes that its results add, and its scratch."""
-        aliases = _aliases(unit, free)
+        is_spilled = not self._on_disk.isdisjoint(unit.results)
+        aliases = _aliases(unit, free, self._batch.limit // 4 if is_spilled else UNLIMITED)
         over = tuple(unit.inputs.index(aliases[x]) if x in aliases else None for x in unit.results)
         rings = sum(unit.tiling.aliases[x][given] for x, given in aliases.items())
         stage = _staged(unit.members, unit.inputs, unit.sinks, unit.tiling, over, rings)
@@ -225,11 +232,17 @@ class Account:
             base = x.base if x in lazy else x
             if inputs == [base] and base in free and uses[base] == 1:
                 freed[place] = base.nbytes
-            operands.append(self._slot((term, place) if x in lazy else x))
+            # The panels of one operand read it in turn, so a chunk between two is decoded once.
+            key = x if x not in lazy else (x, "panels") if _is_panel(unit, x) else (term, place)
+            operands.append(self._slot(key))
             if x in lazy:
-                drops.append(operands[-1])
-                scratch += self._set_up(x, *lazy[x], operands[-1])
                 step = _in_slabs(step, x, *lazy[x])
+                if key not in self._streams:
+                    self._streams[key] = self._set_up(x, *lazy[x], operands[-1])
+                    self._decoded += lazy[x][1].decoded * (step.reading is not Reading.EDGES)
+                if self._last_panels.get(key, unit) is unit:
+                    drops.append(operands[-1])
+                    scratch += self._streams.pop(key)
         results = self._results(unit)
         added = 0 if step.borrows else sum(x.shard_bytes for x in step.results)
         added -= step.reuses([None if x in lazy else x.spec for x in term.operands], freed)
@@ -253,17 +266,33 @@ class Account:
         return slots
 
 
+def _is_panel(unit: Unit, source: Term) -> bool:
+    """Whether it sends the next stretch of a lazy operand."""
+    step = unit.members[-1].step
+    return (
+        type(step) is Exchange
+        and step.panel
+        and _is_sent_in_slabs(step, source, unit.lazy[source][0])
+    )
+
+
+def _is_sent_in_slabs(step: Step, source: Term, group: Group) -> bool:
+    is_computed = source.base in group.members and not source.base.step.uniform
+    if not (is_computed and SlabExchange.suits(step)):
+        return False
+    return step.reading is Reading.SHARDS or (
+        getattr(step, "panel", False) and source.rematerialised
+    )
+
+
 def _in_slabs(step: Step, source: Term, group: Group, tiles: Tiling) -> Step:
     """An exchange whose source is not stored sends a few turns of its outermost loop a round."""
-    is_computed = source.base in group.members and not source.base.step.uniform
-    if type(step) is not Exchange or step.reading is not Reading.SHARDS or not is_computed:
+    if type(step) is not Exchange or not _is_sent_in_slabs(step, source, group):
         return step
     dims, loops = source.spec.layout.dims, tiles.loops[source]
-    cut = [
-        (k, d) for d, k in enumerate(loops) if k is not None and tiles.extents[k] < dims[d].longest
-    ]
-    loop, d = min(cut, default=(None, 0))
-    extent = dims[d].longest if loop is None else tiles.extents[loop]
+    d = tiles.outermost(source) if step.panel_dim is None else step.panel_dim
+    extent = dims[d].longest if (loop := loops[d]) is None else tiles.extents[loop]
+    extent = 1 if step.panel and tiles.is_free else extent
     turn = source.nbytes * extent // dims[d].longest
     return _slab_exchange(step, d, min(dims[d].longest, extent * max(1, _SLAB // max(1, turn))))
 
@@ -289,15 +318,15 @@ def _kept(batch: Batch, calls: Sequence[Term], stored: set[Term]) -> tuple[list[
     return kept, staying
 
 
-def _aliases(unit: Unit, dying: list[Term]) -> dict[Term, Term]:
+def _aliases(unit: Unit, dying: list[Term], most: int) -> dict[Term, Term]:
     """The input that each result is written over. An assignment goes over its own target if it can,
-    as then only its window is written."""
+    as then only its window is written. What waits to be written may take at `most` so many bytes."""
     free, chosen = list(dying), {}
     for sink in sorted(unit.results, key=lambda x: type(x.step) is not Patches):
         target, rings = sink, unit.tiling.aliases[sink]
         while type(target.step) is Patches and target in unit.members and target.data:
             target = target.data[-1]
-        if able := [x for x in rings if x in free]:
+        if able := [x for x in rings if x in free and rings[x] <= most]:
             chosen[sink] = target if target in able else min(able, key=rings.__getitem__)
             free.remove(chosen[sink])
     return chosen

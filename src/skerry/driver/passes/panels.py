@@ -11,6 +11,8 @@ import math
 from collections.abc import Sequence
 from functools import lru_cache
 
+import numpy as np
+
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.terms import NARROW, Term
 from skerry.layout import DimMap, Spec, chunks
@@ -123,11 +125,13 @@ def _panels(edges: list[list[int]], wanted: float, most: int) -> list[Panel]:
     sides = []
     for own in edges:
         width = max(
-            1, math.floor((len(own) - 1) / wanted), math.ceil((len(own) - 1) / max(1, most))
+            1,
+            math.floor(own[-1] / wanted / max(np.diff(own))),
+            math.ceil((len(own) - 1) / max(1, most)),
         )
         cuts = [*own[:-1:width], own[-1]]
         sides.append(list(itertools.starmap(range, itertools.pairwise(cuts))))
-        wanted, most = wanted / len(sides[-1]), most // len(sides[-1])
+        wanted, most = wanted * max(map(len, sides[-1])) / own[-1], most // len(sides[-1])
     return list(itertools.product(*sides))
 
 

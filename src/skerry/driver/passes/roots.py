@@ -25,6 +25,7 @@ _MOST_SHOWN = 2.5  # computed elements that one view may keep alive, for each of
 _MOST_PATCHES = 48
 _MOST_REPEATS = 3  # that a value may be computed, to spare storing it
 _SMALL_BUFFERS = 8 * MiB
+_MOST_BUFFERS = 16  # a buffer of under this fraction of a stage's scratch is not to blame for it
 
 
 class Group(NamedTuple):
@@ -109,9 +110,9 @@ def _to_store(root: Term, group: Group, batch: Batch) -> list[Term]:
         return files
     # A tile's buffers may pass a small limit, as they do in any schedule.
     room = batch.limit * 3 // 4 + _SMALL_BUFFERS
-    sizes = sorted((tiles.buffers.get(x, 0) for x in members), reverse=True)
-    if tiles.scratch > batch.limit + SLACK and sum(sizes) > room:  # they are too large together
-        room = min(room, sizes[0] - 1)
+    largest = max((tiles.buffers.get(x, 0) for x in members), default=0)
+    if tiles.scratch > batch.limit + SLACK:  # together they would be refused
+        room = min(room, max(tiles.scratch // _MOST_BUFFERS, largest - 1))
     bulky = [x for x in members if tiles.buffers.get(x, 0) > room]
     return ([x for x in bulky if x.kind is Kind.KERNEL] or bulky)[-1:]
 
@@ -121,12 +122,15 @@ def _suits_readers(term: Term, group: Group, batch: Batch) -> bool:
     files = [x for x in group.members if x.step.is_file]
     kernels = [x.map for x in group.members if x.kind is Kind.KERNEL]
     has_lines = any(x.shifts or any(x.domain[d].size > 1 for d in x.whole) for x in kernels)
-    if not (files or has_lines):
+    if not (files or has_lines or (kernels and any(x.exchange for x in term.readers))):
         return True
     for reader in (x for x in term.readers if not x.is_staged):
         step, tiles = reader.step, tiling.choose_lazy(group.members, reader, batch)
         if files and not (tiles.in_order and step.reading is not Reading.BOXES):
             return False
+        across = reader.exchange.panel_dim if reader.exchange else None
+        if across is not None and (files or not tiles.is_free) and across != tiles.outermost(term):
+            return False  # each panel would compute all of it
         if step.reading in (
             Reading.BOXES,
             Reading.IN_ORDER,
@@ -179,7 +183,8 @@ class _Roots:
         if not self._batch.fuse and view.base is view:
             return True
         if view.rematerialised or not view.is_selection:
-            return False
+            # Part of a file is decoded once, as all of it would be.
+            return is_shared and not view.rematerialised and _is_part_of_file(view)
         is_edge = all(x.kind is Kind.VIEW and x.elements > view.elements for x in view.readers)
         return not is_edge and any(not x.is_output for x in _beneath(view))
 
@@ -199,16 +204,16 @@ class _Roots:
             return False
         if reading in (Reading.BOXES, Reading.IN_ORDER) and self._batch.fuse:
             return True
-        # Each panel of an operation is an exchange of its own, and would compute the value again.
-        is_once = not (reader.exchange and reader.exchange.panel)
-        takes_boxes = is_once and (reading is Reading.EDGES or SlabExchange.suits(reader.step))
+        is_panel = bool(reader.exchange and reader.exchange.panel)
+        takes_boxes = SlabExchange.suits(reader.step) or (reading is Reading.EDGES and not is_panel)
         computed = _beneath(term)
-        if takes_boxes and computed and all(x.rematerialised for x in computed):
+        is_streamed = computed and all(x.rematerialised for x in computed)
+        if takes_boxes and is_streamed and (term.rematerialised or not is_panel):
             return True
         if term.kind is not Kind.VIEW:
             return False
         if reading is Reading.EDGES:
-            return self._shows_edges(term, computed, is_once)
+            return self._shows_edges(term, computed, is_panel)
         base = term.base
         if base.is_staged and not base.step.uniform:
             if base is term or (base.dwarfs(term) and not base.is_output):
@@ -216,12 +221,17 @@ class _Roots:
             self._forced.add(base)
         return True
 
-    def _shows_edges(self, view: Term, computed: list[Term], is_once: bool) -> bool:
+    def _shows_edges(self, view: Term, computed: list[Term], is_panel: bool) -> bool:
         """Whether a halo can be taken through a view, from the `computed` values beneath it."""
         if any(x.dwarfs(view) and not x.is_output for x in computed if x.step.produces):
             return False  # it is a selection, and far smaller than what it is taken from
-        self._forced.update(x for x in computed if not (x.rematerialised and is_once))
+        self._forced.update(x for x in computed if is_panel or not x.rematerialised)
         return True
+
+
+def _is_part_of_file(view: Term) -> bool:
+    is_part = len(view.operands) == 1 and 2 * view.elements <= view.operands[0].elements
+    return is_part and view.operands[0].step.is_file and not view.operands[0].is_output
 
 
 def _beneath(view: Term) -> list[Term]:

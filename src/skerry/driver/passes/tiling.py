@@ -40,6 +40,12 @@ class Tiling(NamedTuple):
     decoded: int  # bytes of files, on one worker
     buffers: dict[Term, int]  # the scratch that members take: for a tile, or for a file's chunks
 
+    def outermost(self, sink: Term) -> int:
+        """The dimension along which the tiles go slowest."""
+        sides = enumerate(zip(self.loops[sink], sink.spec.layout.dims))
+        cut = [(k, d) for d, (k, dim) in sides if k is not None and self.extents[k] < dim.longest]
+        return min(cut, default=(0, 0))[1]
+
     def repeats(self, sink: Term, block: Sequence[int]) -> float:
         """How often each tile is computed for a reader of such blocks, of which it keeps none."""
         sides = zip(sink.spec.layout.dims, self.loops[sink], block, strict=True)
