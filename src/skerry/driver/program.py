@@ -38,6 +38,9 @@ Replies = dict[int, Any]
 
 # The more of the program a batch holds, the more of it can be fused, and the later it starts.
 BATCH_LENGTH = 2048
+# Small work takes less time than planning it does, so its batches are this many times shorter. All
+# but the first few of a long loop's are then alike, and find their schedule ready.
+_HASTE = 4
 _MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
 _MOST_UNREAD = 64  # results of files that are kept in mind, to share a later pass
 _log = logging.getLogger("skerry")
@@ -94,6 +97,7 @@ class Program:
         self.next_name = 0
         self._began = 0  # a serial from the start of the running operation
         self._unread: list[Node] = []
+        self._haste = _HASTE
         self._keys: dict[Step, int] = {}
         self._undigested: dict[int, Node] = {}
         self._idle_at, self._aside = -1, False
@@ -110,7 +114,7 @@ class Program:
             self.before_next.pop()()
         if self.callbacks:
             self._run_callbacks()
-        if len(self.graph.fresh) >= BATCH_LENGTH:
+        if len(self.graph.fresh) * self._haste >= BATCH_LENGTH:
             self._send_older_half()
         self._began = next_serial()
 
@@ -312,7 +316,9 @@ class Program:
         self._collect()
         graph = self.graph
         graph.fresh = [node for node in graph.fresh if node.holds and node.name is None]
-        if len(graph.fresh) >= BATCH_LENGTH // 2:
+        sizes = (x.nbytes for x in graph.fresh if len(x.step.results) == 1)
+        self._haste = _HASTE if max(sizes, default=0) <= self.policy.large else 1
+        if len(graph.fresh) * self._haste >= BATCH_LENGTH // 2:
             cut = quietest_cut(graph.fresh)
             older, graph.fresh = graph.fresh[:cut], graph.fresh[cut:]
             self._flush([], older)
@@ -341,7 +347,7 @@ class Program:
                 self.session.wait_for_room()
             with interrupts.held_back():
                 self._send(nodes, planned, idle, payloads)
-        graph.fresh = later
+        graph.fresh, self._haste = later, self._haste if later else _HASTE
         unread = [nodes[k] for k in planned.deferred]
         self._unread = list(
             dict.fromkeys(x for x in self._unread + unread if x.holds and x.name is None)

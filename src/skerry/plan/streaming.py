@@ -58,7 +58,9 @@ def find_stream(
             # A product's bits depend on its panels, and its blocks are best long.
             is_free = label in operation.mapped or operation.kernel.moves_any
             if is_free and panels > 1 and per_panel > policy.large:
-                panels = max(panels, min(_FINE, dim.longest))
+                # Each adds to all of a total, which may be on disk, so none is far smaller.
+                totals = 1 if label in operation.mapped else choice.gives[0].shard_bytes
+                panels = max(panels, min(_FINE, dim.longest, 2 * per_panel // max(1, totals)))
             if 1 < panels <= dim.longest:
                 found.append(Stream(label, dim, panels, tuple(sliced), results))
     return min(found, key=lambda stream: stream.panels, default=None)

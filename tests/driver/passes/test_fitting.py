@@ -100,3 +100,26 @@ def test_the_main_job_works_in_place_on_inputs_that_are_made_and_not_loaded(is_h
 def test_buffers_that_are_too_large_only_together_are_not_refused(tmp_path, mib):
     with sk.Mesh(2, memory_limit=mib * 2**20, dry_run=True):
         archive(tmp_path, (400, 400, 400), (2, 400, 400)).reshape(8, -1).std(1).persist()
+
+
+def test_more_room_never_makes_a_file_of_large_chunks_fail(tmp_path):
+    for mib in (80, 96, 128, 200, 400, 600, 700, 900):
+        with sk.Mesh(2, memory_limit=mib * 2**20, dry_run=True):
+            archive(tmp_path, (400, 1000, 1000), (8, 1000, 1000)).reshape(8, -1).std(1).persist()
+
+
+def test_a_stage_whose_one_tile_is_the_whole_shard_spills_and_is_not_refused():
+    with sk.Mesh(3, memory_limit="4 MiB", dry_run=True):
+        x = sk.random.default_rng(0).integers(0, 99, (1906, 1031)).redistribute((sk.Shard(0),))
+        x = sk.cumsum((x.persist() + 1) % 7, axis=0) % 7
+        ((sk.roll(x, 1, 0) * 3 + sk.roll(x, -1, 1)) % 7).persist()
+
+
+def test_a_long_loop_of_small_work_is_planned_only_a_few_times(dry, monkeypatch):
+    plans, x = [], stored(dry)
+    monkeypatch.setattr(schedule, "observers", [lambda name, *_: plans.append(name)])
+    with watching(dry) as batches:
+        for k in range(600):
+            x = x + (k + 0.5) / 1e4 * (sk.roll(x, 1, 0) - x)
+        dry.wait()
+    assert len(batches) > 5 and plans.count("liveness") <= 3

@@ -90,3 +90,53 @@ def test_coupled_fields_have_numpys_bits_across_the_cuts(mesh):
     for _ in range(25):
         fields, want = with_a_store(*fields), with_a_store(*want)
     np.testing.assert_array_equal([x.to_numpy() for x in fields], want)
+
+
+def laplacian(x):
+    return sum(np.roll(x, shift, axis) for shift in (1, -1) for axis in (0, 1)) - 4 * x
+
+
+def leapfrog(a, b, c):
+    return b, 2 * b - a + 0.1 * laplacian(b), np.maximum(c, b)
+
+
+def shallow_water(a, b, c):
+    b, c = b - 0.1 * (np.roll(a, -1, 0) - a), c - 0.1 * (np.roll(a, -1, 1) - a)
+    return a - 0.1 * (b - np.roll(b, 1, 0) + c - np.roll(c, 1, 1)), b, c
+
+
+def two_buffers(a, b, c):
+    b[2:-2] = 0.5 * (a[4:] + a[:-4])
+    return b, a, c
+
+
+def through_slices(a, b, c):
+    a[1:-1] += 0.1 * (b[2:] - b[:-2])
+    b[1:-1] += 0.1 * (a[2:] - a[:-2]) * c[1:-1]
+    c += 0.01 * a
+    return a, b, c
+
+
+SCHEMES = [leapfrog, shallow_water, two_buffers, through_slices]
+
+
+@pytest.mark.parametrize("step", SCHEMES)
+@pytest.mark.parametrize("turns", [3, 12, 30])
+def test_a_loop_over_several_fields_works_in_place(step, turns):
+    with sk.Mesh((4, 8), dry_run=True) as mesh:
+        fields = [sk.random.default_rng(k).random((32768, 16384)) for k in range(3)]
+        mesh.wait()
+        for _ in range(turns):
+            fields = step(*fields)
+        mesh.wait()
+        assert mesh.stats().peak_bytes < 3.5 * fields[0].nbytes / 32
+
+
+@pytest.mark.parametrize("step", SCHEMES)
+def test_a_loop_that_is_cut_into_blocks_has_numpys_bits(meshes, step):
+    want = list(np.random.default_rng(0).random((3, 701, 607)))
+    how = {"placements": (sk.Shard(0), sk.Shard(1)), "device": meshes((2, 3))}
+    got = [sk.asarray(x, **how) for x in want]
+    for _ in range(23):
+        got, want = step(*got), step(*want)
+    np.testing.assert_array_equal([x.to_numpy() for x in got], want)

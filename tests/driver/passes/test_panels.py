@@ -60,7 +60,7 @@ def run(analysis, path, **options):
 )
 def test_panels_spare_a_pass_and_change_no_bit(path, analysis, passes):
     want, plain = run(analysis, path, fuse=False)
-    got, stats = run(analysis, path, memory_limit=14 * MiB, spill=False)
+    got, stats = run(analysis, path, memory_limit=16 * MiB, spill=False)
     for x, y in zip(got, want, strict=True):
         np.testing.assert_array_equal(x, y)
     assert stats.bytes_read <= passes * plain.bytes_read

@@ -1,8 +1,10 @@
 """Which values are stored, and which are computed by their readers."""
 
+import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.api.grouping import reduce_groups
 from skerry.driver.passes import schedule
 from skerry.plan.stages import Stage
 from tests.driver.passes.support import SHARD, archive, batch_of, planned, steps, stored, watching
@@ -42,3 +44,22 @@ def test_a_total_over_the_turns_of_a_loop_does_not_hold_every_turn(dry, is_norma
             x = x / x.max() if is_normalised else x
             total = total + x
         assert planned(dry, x, total).peak < 3 * SHARD
+
+
+@pytest.mark.parametrize("is_turned", [False, True])
+def test_nor_does_a_total_over_turns_that_are_independent(dry, is_turned):
+    x, total = stored(dry), stored(dry)
+    with dry._program.lock:
+        for k in range(30):
+            y = sk.sin(x * k)
+            y = sk.sort(y, axis=0).redistribute(x.placements) if is_turned else y - y.mean(axis=0)
+            total = total + y
+        del y
+        assert planned(dry, total).peak < 5 * SHARD
+
+
+def test_the_panels_of_a_group_by_are_sent_straight_from_the_file(tmp_path):
+    with sk.Mesh(16, dry_run=True, memory_limit="3 GiB", spill=False) as mesh:
+        x = archive(tmp_path, (7305, 1534, 3068), (30, 1534, 3068)).transpose(1, 2, 0)
+        reduce_groups(x, np.arange(7305) % 365, 365, "max").persist()
+        assert mesh.stats().bytes_read < 1.01 * x.nbytes

@@ -6,7 +6,7 @@ time or memory, and never an answer.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from enum import IntEnum
 from functools import lru_cache
 from typing import NamedTuple
@@ -52,21 +52,39 @@ class Loop:
         return self.root is other.root
 
 
+# A stage of hundreds of steps has only a few different offsets, so these sums are remembered.
+Offsets = tuple[float, ...]  # one for each part, or one for all
+
+
+@lru_cache(maxsize=4096)
+def _margin(scale: float, low: Offsets, high: Offsets) -> int:
+    return int(max(0, *(b - a for a, b in zip(low, high)))) + (abs(scale) < 1)
+
+
+@lru_cache(maxsize=4096)
+def _shifted(ends: Offsets, step: int, by: Offsets) -> Offsets:
+    pairs = zip(ends * (len(by) // len(ends)), by)
+    return tuple(a * step + b if math.isfinite(b) else b for a, b in pairs)
+
+
+@lru_cache(maxsize=4096)
+def _outer(pick: Callable[[float, float], float], a: Offsets, b: Offsets) -> Offsets:
+    parts = max(len(a), len(b))
+    return tuple(map(pick, a * (parts // len(a)), b * (parts // len(b))))
+
+
 class Interval(NamedTuple):
     """A tile from a to b needs from `a * scale + low` to `b * scale + high`, on each part."""
 
     loop: Loop | None
     size: int  # how much that is if the loop is not cut
     scale: float = 1
-    low: tuple[float, ...] = (0,)
-    high: tuple[float, ...] = (0,)
+    low: Offsets = (0,)
+    high: Offsets = (0,)
 
     @property
     def margin(self) -> int:
-        if self.low is self.high and self.scale >= 1:
-            return 0
-        widest = max(0, *(high - low for high, low in zip(self.high, self.low)))
-        return int(widest) + (abs(self.scale) < 1)
+        return _margin(self.scale, self.low, self.high)
 
     @property
     def extent(self) -> int:
@@ -146,16 +164,14 @@ class _Arithmetic:
         (interval, *more), parts = side, len(low)
         if more or not step or len(interval.low) not in (1, parts):
             return self.whole(old)
-        ends = [end * (parts // len(end)) for end in (interval.low, interval.high)]
-        low, high = (
-            tuple(a * step + b if math.isfinite(b) else b for a, b in zip(*pair))
-            for pair in zip(ends[:: 1 if step > 0 else -1], (low, high))
+        first, last = (interval.low, interval.high)[:: 1 if step > 0 else -1]
+        low, high, scale = (
+            _shifted(first, step, low),
+            _shifted(last, step, high),
+            interval.scale * step,
         )
-        shifted = Interval(
-            interval.loop, 0, interval.scale * step, low, low if low == high else high
-        )
-        size = min(size, (interval.size - 1) * abs(step) + 1 + shifted.margin)
-        return (shifted._replace(size=size),)
+        size = min(size, (interval.size - 1) * abs(step) + 1 + _margin(scale, low, high))
+        return (Interval(interval.loop, size, scale, low, high),)
 
     def regrouped(self, sides: list[Side], new: list[Dim], old: list[Dim]) -> list[Side]:
         intervals, sizes = [x for side in sides for x in side], [dim.longest for dim in old]
@@ -171,9 +187,7 @@ class _Arithmetic:
 
 
 @lru_cache(maxsize=4096)
-def _offsets(
-    old: Dim, new: Dim, mapping: DimMap | None
-) -> tuple[int, tuple[float, ...], tuple[float, ...], int]:
+def _offsets(old: Dim, new: Dim, mapping: DimMap | None) -> tuple[int, Offsets, Offsets, int]:
     """The step from one element to the next, or 0 if it varies; on each part, the least and the
     greatest offset; and the most that any part spans."""
     if old.axes not in ((), new.axes):
@@ -205,10 +219,12 @@ def _joined_side(a: Side, b: Side, dim: Dim) -> Side:
         alike = len(a) == len(b) and x.scale == y.scale and {len(x.low), len(y.low)} <= {1, parts}
         if not alike or not (x.loop.join(y.loop) if x.loop and y.loop else x.loop is y.loop):
             return (Interval(None, dim.longest),)
-        if (x.low, x.high) != (y.low, y.high):
-            low = tuple(map(min, *(z.low * (parts // len(z.low)) for z in (x, y))))
-            high = tuple(map(max, *(z.high * (parts // len(z.high)) for z in (x, y))))
-            x = x._replace(low=low, high=high)
-        size = max(x.size, y.size)
-        joined.append(x._replace(size=min(dim.longest, size + x.margin) if len(a) == 1 else size))
+        low, high, size = (
+            _outer(min, x.low, y.low),
+            _outer(max, x.high, y.high),
+            max(x.size, y.size),
+        )
+        if len(a) == 1:
+            size = min(dim.longest, size + _margin(x.scale, low, high))
+        joined.append(Interval(x.loop, size, x.scale, low, high))
     return tuple(joined)

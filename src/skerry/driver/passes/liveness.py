@@ -320,7 +320,7 @@ def _kept(batch: Batch, calls: Sequence[Term], stored: set[Term]) -> tuple[list[
 
 def _aliases(unit: Unit, dying: list[Term], most: int) -> dict[Term, Term]:
     """The input that each result is written over. An assignment goes over its own target if it can,
-    as then only its window is written. What waits to be written may take at `most` so many bytes."""
+    as then only its window is written. What waits to be written may take at `most` these bytes."""
     free, chosen = list(dying), {}
     for sink in sorted(unit.results, key=lambda x: type(x.step) is not Patches):
         target, rings = sink, unit.tiling.aliases[sink]

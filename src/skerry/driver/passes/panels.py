@@ -50,12 +50,12 @@ def split(terms: Sequence[Term], batch: Batch) -> bool:
 
     small, last = batch.policy.small, max(x.position for x in terms)
     wholes = {x: Term(_allocated(x.spec), (), x.call, small) for x in joined}
-    for position, panel in enumerate(panels, last + 1):
+    for number, panel in enumerate(panels):
         copies: dict[Term, Term] = {}
         for term in copied:
             operands = [copies.get(x, x) for x in term.operands]
             copies[term] = Term(term.step, operands, term.call, small)
-            copies[term].position = position
+            copies[term].position = last + 1 + number * len(terms) + term.index
         for term in joined:
             step = _assignment(term.spec, places[term], panel, batch.policy.floor)
             wholes[term] = Term(step, [copies[term], wholes[term]], term.call, small)

@@ -20,7 +20,8 @@ def mark(terms: Sequence[Term], batch: Batch) -> None:
         return
     cheap, free = recomputable(terms, batch), _from_what_stays(terms) if batch.lean else ()
     for term in terms:
-        is_wanted = term.rematerialised or term.nbytes > batch.limit or term in free
+        is_given_up = term.rematerialised or term.call in batch.rematerialised
+        is_wanted = is_given_up or term.nbytes > batch.limit or term in free
         term.rematerialised = is_wanted and term in cheap and batch.fuse
         if term.rematerialised:
             term.step = rechecked(term.step)

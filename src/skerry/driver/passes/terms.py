@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from enum import Enum
+from functools import cached_property
 
 from skerry.layout import Spec
 from skerry.plan.exchange import Exchange
@@ -47,6 +48,7 @@ class Term:
     def become(self, step: Step | Spec, operands: Sequence["Term"], small: int) -> None:
         """A step on no more than `small` elements costs less alone than it would to plan."""
         self.operands = list(operands)
+        vars(self).pop("indexing", None)
         self.step = _HELD if isinstance(step, Spec) else step
         self.results = (step,) if isinstance(step, Spec) else step.results
         self.elements = self.results[0].layout.largest if len(self.results) == 1 else 0
@@ -69,20 +71,19 @@ class Term:
     def nbytes(self) -> int:
         return self.spec.shard_bytes if len(self.results) == 1 and not self.step.borrows else 0
 
-    @property
-    def _operand_specs(self) -> tuple[Spec, ...]:
-        return tuple([x.results[0] for x in self.operands])
-
-    @property
+    @cached_property
     def indexing(self) -> IndexingMap | None:
         return map_of(self.step, self._operand_specs) if len(self.results) == 1 else None
 
     @property
     def map(self) -> IndexingMap:
         """For a term that is known to have one, as all that are staged do."""
-        indexing = map_of(self.step, self._operand_specs)
-        assert indexing
-        return indexing
+        assert self.indexing
+        return self.indexing
+
+    @property
+    def _operand_specs(self) -> tuple[Spec, ...]:
+        return tuple([x.results[0] for x in self.operands])
 
     @property
     def is_staged(self) -> bool:

@@ -1,8 +1,8 @@
 """How a stage should be cut into tiles, what that would cost, and what it could be written over."""
 
 import math
-from collections.abc import Collection, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Sequence
+from typing import Any, NamedTuple
 
 from skerry.driver.passes import intervals
 from skerry.driver.passes.batch import Batch
@@ -24,6 +24,7 @@ _LARGEST = 8  # unless that would make it more than this many times the usual si
 _MARGIN_SHARE = 8  # a tile is this many times as long as its margins, even if it outgrows the cache
 _FEWEST_TILES = 16  # but not if that would leave fewer than this many in a shard
 _MOST_REPEATS = 8  # of a tile's work, in its margins, for the sake of a reader's small blocks
+_MOST_KNOWN = 256  # tilings that are remembered
 _MOST_BUFFERS = 8  # that are thought to be in use at once
 
 
@@ -40,6 +41,15 @@ class Tiling(NamedTuple):
     decoded: int  # bytes of files, on one worker
     buffers: dict[Term, int]  # the scratch that members take: for a tile, or for a file's chunks
 
+    def renamed(self, new: Callable[[Any], Any]) -> "Tiling":
+        """With terms replaced by their places in a stage, or the reverse."""
+
+        def keyed(old: dict[Term, Any]) -> dict[Term, Any]:
+            return {new(x): value for x, value in old.items()}
+
+        aliases = {new(x): keyed(rings) for x, rings in self.aliases.items()}
+        return self._replace(loops=keyed(self.loops), aliases=aliases, buffers=keyed(self.buffers))
+
     def outermost(self, sink: Term) -> int:
         """The dimension along which the tiles go slowest."""
         sides = enumerate(zip(self.loops[sink], sink.spec.layout.dims))
@@ -53,10 +63,24 @@ class Tiling(NamedTuple):
         return math.prod(max(1, extent / max(1, n)) for extent, n in extents)
 
 
+_known: dict[object, Tiling] = {}
+
+
 def choose(
     members: Sequence[Term], sinks: Sequence[Term], stored: Collection[Term], batch: Batch
 ) -> Tiling:
-    return _Nest(members, sinks, stored, batch).tiling()
+    """The blocks of a long loop are alike, so each is given the tiling that the first one got."""
+    places = {x: k for k, x in enumerate(members)}
+    operands = tuple([places.setdefault(x, len(places)) for term in members for x in term.operands])
+    terms, ends = list(places), (tuple(map(places.get, own)) for own in (sinks, stored))
+    steps = tuple([(x.step, x.kind, x.patches) for x in members])
+    inputs = tuple([(x.spec, x.step.borrows) for x in terms[len(members) :]])
+    key = steps, operands, inputs, *ends, batch.policy.tile, batch.limit
+    if key not in _known:
+        if len(_known) >= _MOST_KNOWN:
+            _known.clear()
+        _known[key] = _Nest(members, sinks, stored, batch).tiling().renamed(places.__getitem__)
+    return _known[key].renamed(terms.__getitem__)
 
 
 def choose_lazy(members: Sequence[Term], reader: Term, batch: Batch) -> Tiling:
