@@ -43,7 +43,7 @@ def split(terms: Sequence[Term], batch: Batch) -> bool:
     places = _follow(terms, files, tuple(_columns(first.step, batch.limit)))
     copied, joined = _copied(terms, places, min(batch.limit, first.nbytes // NARROW))
     most = min(_MOST_PANELS, _MOST_TERMS // max(1, len(copied)))
-    wanted = sum(x.nbytes for x in files) / (_SHARE * batch.limit)
+    wanted = sum(x.nbytes for x in files) / (_SHARE * max(1, batch.limit - first.step.scratch))
     panels = _panels(list(_columns(first.step, batch.limit).values()), wanted, most)
     if len(panels) < 2 or not joined:
         return False
@@ -69,7 +69,7 @@ def _columns(step: Step, limit: int) -> dict[int, list[int]]:
     if not (step.is_file and step.window) or step.results[0].shard_bytes <= _SHARE * limit:
         return {}
     sides = zip(step.results[0].layout.dims, step.window, step.grain, strict=True)
-    edges = {d: chunks.edges(*side) for d, (dim, *side) in enumerate(sides) if not dim.axes}
+    edges = {d: chunks.edges(own, side) for d, (dim, own, side) in enumerate(sides) if not dim.axes}
     return {d: own.tolist() for d, own in edges.items() if len(own) > 2 and d != step.flow}
 
 
@@ -113,8 +113,7 @@ def _place(term: Term, operand: int, d: int) -> int:
     """The result's dimension that has the same indices as an operand's, or -1."""
     indexing = term.map
     relation = indexing.operands[operand].relations[d]
-    is_same = not relation.mapping if type(relation) is Moved else type(relation) is Along
-    if not is_same or len(relation.dims) != 1 or getattr(relation, "extra", 0):
+    if not relation.dims or relation not in (Along(relation.dims[:1]), Moved((relation.dims[0],), None)):
         return -1
     (k,) = relation.dims
     return k if k < indexing.ndim and k not in indexing.whole and indexing.domain[k].plain else -1
