@@ -195,8 +195,10 @@ class Candidate:
     def _swollen(self) -> bool:
         """Whether its result would be a temporary partial that is larger than any shard."""
         out = self.choice.gives[0]
-        if not (self.operation.reduced_at_once and out.layout.partial) or self._oversized:
+        if not (self.operation.reduced_at_once and out.layout.partial):
             return False
+        if self._oversized:  # each of its panels would be one more pass over a file
+            return self.operation.kernel.moves_any
         shard = max(self._even.largest, *(x.layout.largest for x in self.operands))
         return out.nbytes > self.policy.large and out.layout.largest > _SWOLLEN_SHARDS * shard
 

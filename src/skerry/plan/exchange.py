@@ -111,6 +111,11 @@ class Exchange(Step):
         read = [rearranging(new, layout.dims, maps) for layout, maps in self.sources]
         return IndexingMap(new, (*read, *[rearranging(new, new)] * self.onto))
 
+    def resized(self, result: Spec, operands: Sequence[Spec]) -> Step:
+        """Only dimensions that it does not map may have changed."""
+        sources = (old._replace(layout=new.layout) for old, new in zip(self.sources, operands))
+        return replace(self, sources=tuple(sources), results=(result,))
+
     def reuses(self, operands: Sequence[Spec | None], donated: Mapping[int, int]) -> int:
         if self.onto:
             return donated.get(len(self.sources), 0) * (operands[-1] == self.results[0])

@@ -55,11 +55,11 @@ def test_nor_does_a_total_over_turns_that_are_independent(dry, is_turned):
             y = sk.sort(y, axis=0).redistribute(x.placements) if is_turned else y - y.mean(axis=0)
             total = total + y
         del y
-        assert planned(dry, total).peak < 5 * SHARD
+        assert planned(dry, total).peak < 10 * SHARD  # three stages of three turns each
 
 
 def test_the_panels_of_a_group_by_are_sent_straight_from_the_file(tmp_path):
     with sk.Mesh(16, dry_run=True, memory_limit="3 GiB", spill=False) as mesh:
-        x = archive(tmp_path, (7305, 1534, 3068), (30, 1534, 3068)).transpose(1, 2, 0)
+        x = archive(tmp_path, (7305, 1534, 3068), (5, 1534, 3068)).transpose(1, 2, 0)
         reduce_groups(x, np.arange(7305) % 365, 365, "max").persist()
         assert mesh.stats().bytes_read < 1.01 * x.nbytes

@@ -159,7 +159,7 @@ class _Fusion:
 
 def _temporaries(unit: Unit, values: list[Term]) -> list[Term]:
     """Those of a unit's inputs or results that are large, and will not outlive the batch."""
-    largest = max(x.nbytes for x in (*unit.inputs, *unit.roots))
+    largest = max(x.nbytes for x in (*unit.inputs, *unit.members))
     return [x for x in values if NARROW * x.nbytes > largest and not x.is_output]
 
 

@@ -2,29 +2,30 @@
 
 A statistic over time keeps a whole map of totals on every worker, and one of several passes reads
 its archive once for each. But each place on the map is independent of the others. So the work is
-copied for each panel of the map, and `selections` then narrows each copy to its own. A panel's
-totals are small, and its part of the archive may even stay in memory from one pass to the next.
+copied for each panel of the map, and spread evenly over the workers again. A panel's totals are
+small, and its part of the archive may even stay in memory from one pass to the next.
 """
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import lru_cache
 
 import numpy as np
 
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.terms import NARROW, Term
-from skerry.layout import DimMap, Spec, chunks
+from skerry.layout import Dim, DimMap, Spec, chunks
 from skerry.plan.exchange import Exchange, Source
-from skerry.plan.maps import Along, Moved
+from skerry.plan.maps import Along, Moved, Relation
+from skerry.plan.policy import Policy
 from skerry.plan.steps import Allocate, Step
 
 _SHARE = 0.6  # of the limit, that a panel of the files should fit in
-_SLIGHT = 64  # a value so many times smaller than that may as well be whole on every worker
+_SLIGHT = 64  # a value so many times smaller than that costs nothing to store
 _MOST_PANELS, _MOST_TERMS = 64, 4096  # since planning takes as much longer as there are copies
 
-Places = tuple[int, ...]  # where a term has each of the dimensions that the panels cut
+Places = tuple[int | None, ...]  # where a term has each of the dimensions that the panels cut
 Panel = tuple[range, ...]
 
 
@@ -48,20 +49,41 @@ def split(terms: Sequence[Term], batch: Batch) -> bool:
     if len(panels) < 2 or not joined:
         return False
 
-    small, last = batch.policy.small, max(x.position for x in terms)
+    small, floor, last = batch.policy.small, batch.policy.floor, max(x.position for x in terms)
     wholes = {x: Term(_allocated(x.spec), (), x.call, small) for x in joined}
     for number, panel in enumerate(panels):
         copies: dict[Term, Term] = {}
         for term in copied:
-            operands = [copies.get(x, x) for x in term.operands]
-            copies[term] = Term(term.step, operands, term.call, small)
-            copies[term].position = last + 1 + number * len(terms) + term.index
+            if term.step.is_file:  # each panel reads it for itself
+                made = Term(term.step, (), term.call, small)
+                copies[term] = _part_of(made, places[term], panel, batch.policy)
+            else:
+                made = copies[term] = _copy(term, copies, places[term], panel, batch.policy)
+            made.position = last + 1 + number * len(terms) + term.index
         for term in joined:
-            step = _assignment(term.spec, places[term], panel, batch.policy.floor)
+            step = _assignment(term.spec, places[term], panel, floor)
             wholes[term] = Term(step, [copies[term], wholes[term]], term.call, small)
     for term, whole in wholes.items():
         term.become(whole.step, whole.operands, small)
     return True
+
+
+def _copy(
+    term: Term, copies: dict[Term, Term], places: Places, panel: Panel, policy: Policy
+) -> Term:
+    operands = [
+        copies.get(x)
+        or _part_of(x, tuple(_source(own.relations, k) for k in places), panel, policy)
+        for x, own in zip(term.operands, term.map.operands, strict=True)
+    ]
+    step = _resized(term.step, _narrowed(term.spec, places, panel), *(x.spec for x in operands))
+    return Term(step, operands, term.call, policy.small)
+
+
+def _part_of(term: Term, places: Places, panel: Panel, policy: Policy) -> Term:
+    if all(d is None for d in places):
+        return term
+    return Term(_slice(term.spec, places, panel, policy.floor), [term], term.call, policy.small)
 
 
 def _columns(step: Step, limit: int) -> dict[int, list[int]]:
@@ -73,33 +95,49 @@ def _columns(step: Step, limit: int) -> dict[int, list[int]]:
     return {d: own.tolist() for d, own in edges.items() if len(own) > 2 and d != step.flow}
 
 
-def _follow(terms: Sequence[Term], files: list[Term], dims: Places) -> dict[Term, Places]:
+def _follow(
+    terms: Sequence[Term], files: list[Term], dims: tuple[int, ...]
+) -> dict[Term, tuple[int, ...]]:
     """The terms of which a panel needs only the same panel of the files."""
     places = dict.fromkeys(files, dims)
     for term in terms:
         read = [(k, places[x]) for k, x in enumerate(term.operands) if x in places]
         if not read or term.digested or term.step.foreign or not term.indexing:
             continue
-        found = {tuple(_place(term, k, d) for d in before) for k, before in read}
-        if len(found) == 1 and min(after := found.pop()) >= 0:
+        relations = [x.relations for x in term.map.operands]
+        after, *others = {
+            tuple(k for d in own for k in relations[n][d].dims[:1]) for n, own in read
+        }
+        if len(after) == len(dims) and not others and all(_is_independent(term, k) for k in after):
             places[term] = after
     return places
 
 
+def _is_independent(term: Term, k: int) -> bool:
+    """Whether each index along one of a term's dimensions needs only that index of any operand."""
+    indexing = term.map
+    if k >= indexing.ndim or k in indexing.whole or not indexing.domain[k].plain:
+        return False
+    return all(
+        dim.plain and relation in (Along((k,)), Moved((k,), None))
+        for x in indexing.operands
+        for dim, relation in zip(*x)
+        if k in relation.dims
+    )
+
+
+def _source(relations: Sequence[Relation], k: int | None) -> int | None:
+    return next((d for d, relation in enumerate(relations) if relation.dims == (k,)), None)
+
+
 def _copied(
-    terms: Sequence[Term], places: dict[Term, Places], most: int
+    terms: Sequence[Term], places: Collection[Term], most: int
 ) -> tuple[list[Term], list[Term]]:
-    """The terms that each panel has a copy of, and the last of them, whose panels are joined again.
-    Those are stored, so each has at `most` so many bytes, and comes before any all-gather."""
+    """The terms that each panel has a copy of, and the last of them, whose panels are joined."""
     copied, joined, unsplit = set[Term](), list[Term](), set[Term]()
     for term in reversed(terms):
-        layout, is_needed = term.results and term.spec.layout, not unsplit.isdisjoint(term.readers)
-        if term.is_output or is_needed:
-            can_be_joined = term in places and layout and not layout.partial and term.base is term
-            if (
-                can_be_joined
-                and term.nbytes * (_SLIGHT if term.spec.layout.replicas else 1) <= most
-            ):
+        if term.is_output or not unsplit.isdisjoint(term.readers):
+            if term in places and _can_be_joined(term, most):
                 joined.append(term)
                 copied.add(term)
             else:
@@ -109,14 +147,11 @@ def _copied(
     return [x for x in terms if x in copied], joined
 
 
-def _place(term: Term, operand: int, d: int) -> int:
-    """The result's dimension that has the same indices as an operand's, or -1."""
-    indexing = term.map
-    relation = indexing.operands[operand].relations[d]
-    if not relation.dims or relation not in (Along(relation.dims[:1]), Moved((relation.dims[0],), None)):
-        return -1
-    (k,) = relation.dims
-    return k if k < indexing.ndim and k not in indexing.whole and indexing.domain[k].plain else -1
+def _can_be_joined(term: Term, most: int) -> bool:
+    """It will be stored, so it must be small. If a move makes it larger, its operand is better."""
+    grows = term.exchange is not None and term.nbytes > max(x.nbytes for x in term.operands)
+    is_small = term.nbytes * (_SLIGHT if grows else 1) <= most
+    return is_small and term.base is term and not term.spec.layout.partial
 
 
 def _panels(edges: list[list[int]], wanted: float, most: int) -> list[Panel]:
@@ -139,8 +174,32 @@ def _allocated(spec: Spec) -> Allocate:
     return Allocate((spec,))
 
 
+def _narrowed(spec: Spec, places: Places, panel: Panel) -> Spec:
+    layout = spec.layout
+    for d, side in zip(places, panel, strict=True):
+        if d is not None:
+            layout = layout.with_dim(d, Dim.balanced(len(side), layout.dims[d].axes, layout.mesh))
+    return Spec(layout, spec.dtype)
+
+
+@lru_cache(maxsize=4096)
+def _resized(step: Step, result: Spec, *operands: Spec) -> Step:
+    """Panels of one size share their steps."""
+    resized = step.resized(result, operands)
+    assert resized
+    return resized
+
+
+@lru_cache(maxsize=1024)
+def _slice(spec: Spec, places: Places, panel: Panel, floor: int) -> Exchange:
+    maps = {d: DimMap([(side, range(len(side)))]) for d, side in zip(places, panel, strict=True)}
+    source = Source(spec.layout, tuple(map(maps.get, range(len(spec.shape)))))
+    return Exchange((source,), (_narrowed(spec, places, panel),), floor, in_place=True)
+
+
 @lru_cache(maxsize=1024)
 def _assignment(spec: Spec, places: Places, panel: Panel, floor: int) -> Exchange:
-    maps = {d: DimMap([(side, side)]) for d, side in zip(places, panel, strict=True)}
-    source = Source(spec.layout, tuple(map(maps.get, range(len(spec.shape)))))
+    maps = {d: DimMap([(range(len(side)), side)]) for d, side in zip(places, panel, strict=True)}
+    layout = _narrowed(spec, places, panel).layout
+    source = Source(layout, tuple(map(maps.get, range(len(spec.shape)))))
     return Exchange((source,), (spec,), floor, onto=True)

@@ -16,15 +16,21 @@ _LONGEST_RECIPE = 64  # steps
 
 
 def mark(terms: Sequence[Term], batch: Batch) -> None:
-    if not (batch.lean or batch.rematerialised or any(x.nbytes > batch.limit for x in terms)):
+    is_tight = batch.lean or batch.rematerialised or batch.in_panels
+    if not (is_tight or any(x.nbytes > batch.limit for x in terms)):
         return
     cheap, free = recomputable(terms, batch), _from_what_stays(terms) if batch.lean else ()
     for term in terms:
         is_given_up = term.rematerialised or term.call in batch.rematerialised
-        is_wanted = is_given_up or term.nbytes > batch.limit or term in free
+        is_wanted = is_given_up or term.nbytes > _most_stored(term, batch) or term in free
         term.rematerialised = is_wanted and term in cheap and batch.fuse
         if term.rematerialised:
             term.step = rechecked(term.step)
+
+
+def _most_stored(term: Term, batch: Batch) -> int:
+    """A panel of the files takes most of the memory, and all else can be computed from that."""
+    return batch.limit // 8 if batch.in_panels and not term.base.step.is_file else batch.limit
 
 
 def recheck_repeats(members: Iterable[Term]) -> None:

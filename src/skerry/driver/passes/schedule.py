@@ -91,7 +91,7 @@ def _fused(batch: Batch) -> _Fused:
     if batch.fuse and relayout.avoid_moves(terms, policy):
         rematerialisation.mark(terms := after("relayout", wanted), batch)
     if batch.in_panels and panels.split(terms, batch):
-        terms = after("panels", wanted)
+        rematerialisation.mark(terms := after("panels", wanted), batch)
     if selections.push_down(terms, policy):
         rematerialisation.mark(terms := after("selections", wanted), batch)
     if batch.fuse and composition.compose(terms, policy):

@@ -109,6 +109,11 @@ class _Nest:
         self._largest = elements(self._boxes[0])
         every = (x.loop.root for box in self._boxes for side in box for x in side if x.loop)
         loops = list(dict.fromkeys(every))  # outermost first, as the largest member has them
+        # A transposed operand is read along its own rows, so the loop along those goes inside too.
+        large = (box for x, box in self._needs.items() if box and elements(box) == self._largest)
+        if stored and any(x.step.transposes for x in members):
+            along_rows = {x.loop.root for box in large for x in box[-1] if x.loop}
+            loops.sort(key=along_rows.__contains__)
         self._price(loops, [self._needs[x] for x in sinks if x.step.may_raise])
         self._is_free = all(loop.price is Price.FREE for loop in loops)
         flows = (box[x.step.flow][0].loop for x, box in self._files.items())
