@@ -3,11 +3,13 @@
     python benchmarks/archive.py --gib 4 --cores 16 --pin
 
 Both sides run the same lines of xarray. Dask is tried with each of its settings, and the fastest is
-the one compared. Each run is a fresh process; imports and starting workers are not timed.
+the one compared. The settings need bottleneck, zarrs and dask-array.
+Each run is a fresh process; imports and starting workers are not timed.
 """
 
 import argparse
 import contextlib
+import importlib
 import json
 import math
 import os
@@ -18,7 +20,9 @@ import tempfile
 import time
 import warnings
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import numcodecs
 import numpy as np
 import pandas as pd
 import xarray as xr
@@ -43,7 +47,13 @@ ANALYSES = {
     "rolling": (lambda sst: sst.rolling(time=31, center=True).mean(), {"time": CHUNK}),
 }
 # Threads in each of Dask's processes (0: its threaded scheduler), days in a chunk, and extras.
-SETTINGS = [(0, 120, "zarrs"), (0, 120, "flox zarrs"), (1, 120, "flox zarrs"), (1, 370, "flox")]
+SETTINGS = [
+    (0, 120, "zarrs"),
+    (0, 120, "flox zarrs"),
+    (0, 120, "flox zarrs dask-array"),
+    (1, 120, "flox zarrs"),
+    (1, 370, "flox"),
+]
 
 
 def generate(path, gib):
@@ -74,6 +84,8 @@ def write(result, name, target):
 
 
 def with_skerry(name, source, target, cores, limit):
+    import flox.xarray  # noqa: F401
+
     import skerry as sk
 
     with sk.Mesh(cores, memory_limit=limit) as mesh:
@@ -97,6 +109,8 @@ def with_dask(name, source, target, cores, threads, days, extras):
             zarr.config.set({"codec_pipeline.path": "zarrs.ZarrsCodecPipeline"})
 
     configure()
+    if "dask-array" in extras:
+        importlib.import_module("dask_array.xarray").register()
     with contextlib.ExitStack() as stack:
         stack.enter_context(xr.set_options(use_flox="flox" in extras, use_numbagg=False))
         if threads:
@@ -120,6 +134,25 @@ def measured(*arguments):
     if done.returncode:
         return math.inf, f"failed: {done.stderr.strip()[-200:]}"
     return tuple(json.loads(done.stdout.splitlines()[-1]))
+
+
+def floor(source, result, cores):
+    """The seconds that the codec alone takes, on every core, to read one and write the other."""
+    codec = numcodecs.Zstd()
+
+    def seconds(path, is_written):
+        data = path.read_bytes()
+        data = codec.decode(data) if is_written else data
+        start = time.thread_time()
+        (codec.encode if is_written else codec.decode)(data)
+        return time.thread_time() - start
+
+    total = 0
+    with ThreadPoolExecutor(cores) as threads:
+        for store in (source, result):
+            chunks = [path for path in Path(store, "sst/c").rglob("*") if path.is_file()]
+            total += sum(threads.map(seconds, chunks, [store == result] * len(chunks)))
+    return total / cores
 
 
 def difference(ours, theirs):
@@ -152,6 +185,7 @@ def main():
         for name in options.names:
             seconds, note = measured(name, source, ours, options.cores, None)
             line = f"{name}: Skerry {seconds:.2f} s ({note})"
+            line += f"; codec {floor(source, ours, options.cores):.2f} s"
             if options.tight:
                 tight, note = measured(name, source, ours, options.cores, third)
                 line += f"; tight {tight:.2f} s ({note})"
