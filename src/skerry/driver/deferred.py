@@ -40,6 +40,12 @@ class Deferred:
         return None
 
 
+def detached(value: Value) -> Value:
+    """For an operation that needs all of a value and also its edges. A slice of this is taken from
+    what is read anyway, where a slice of a file would decode its chunks again."""
+    return Value(value.program, value.node)
+
+
 def side_by_side(operands: list[Value]) -> list[Value]:
     """An elementwise function's operands, with those that can lie anywhere beside the others."""
     found = list(operands)

@@ -104,6 +104,10 @@ def edges(positions: Positions, grain: int) -> np.ndarray:
     return np.concatenate([[0], inner, [count]])
 
 
+def chunks_in(window: Window, grain: Sequence[int]) -> int:
+    return math.prod(len(edges(*side)) - 1 for side in zip(window, grain, strict=True))
+
+
 def touched(positions: Positions, grain: int) -> np.ndarray:
     """The numbers of the chunks that hold `positions`, in rising order."""
     firsts = edges(positions, grain)[:-1]

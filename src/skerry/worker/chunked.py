@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from skerry.layout.chunks import Window, edges
+from skerry.layout.chunks import Window, chunks_in, edges
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
 from skerry.plan.steps import Task
 from skerry.units import MiB
@@ -28,6 +28,7 @@ class Read(Task):
     alone: bool = True
     window: Window = ()
     grain: tuple[int, ...] = ()
+    hidden: int = 1  # see `Archive`
     locations: tuple[str, ...] = ()  # see `File`; a writer must not overwrite these unawares
 
     produces = is_file = costly = True
@@ -44,9 +45,8 @@ class Read(Task):
             self.flow = slabs.index(min(slabs))
 
     def decoded_for(self, box: Sequence[slice]) -> int:
-        sides = zip(self.window, box, self.grain, strict=True)
-        count = math.prod(len(edges(p[side], size)) - 1 for p, side, size in sides)
-        return count * math.prod(self.grain) * self.results[0].dtype.itemsize
+        count = chunks_in(tuple(p[side] for p, side in zip(self.window, box)), self.grain)
+        return count * self.hidden * math.prod(self.grain) * self.results[0].dtype.itemsize
 
 
 def blocks(window: Window, grain: Sequence[int], itemsize: int) -> Iterator[Box]:

@@ -87,3 +87,23 @@ def test_members_are_stacked_unread(years):
         members = [sk.open_netcdf(path, "sst") for path in [years[4]] * 6]
         assert_array_equal(sk.stack(members)[4, 100].to_numpy(), xr.load_dataarray(years[4])[100])
         assert mesh.stats().bytes_read == 11 * 24 * 32 * 8
+
+
+@pytest.mark.parametrize("dry_run", [False, True])
+def test_a_dropped_dimension_is_counted_in_what_is_read(tmp_path, dry_run):
+    for name in "ab":
+        zarr.create_array(tmp_path / name, data=np.ones((4, 6, 50)), chunks=(2, 3, 50))
+    with sk.Mesh(1, dry_run=dry_run) as mesh:
+        total = sk.concat([sk.open_zarr(tmp_path / name)[:, 1] for name in "ab"]).sum()
+        assert mesh.stats().bytes_read == 2 * 4 * 3 * 50 * total.itemsize
+
+
+@pytest.mark.parametrize(
+    "function", [lambda x: np.gradient(x, axis=1), lambda x: np.pad(x, {1: 2}, "wrap")]
+)
+def test_edges_come_from_what_is_read_anyway(tmp_path, function):
+    data = np.random.default_rng(0).random((400, 30, 200))
+    zarr.create_array(tmp_path, data=data, chunks=(10, 10, 200))
+    with sk.Mesh(2) as mesh:
+        assert_array_equal(function(sk.open_zarr(tmp_path)).to_numpy(), function(data))
+        assert mesh.stats().bytes_read == data.nbytes

@@ -11,67 +11,37 @@ from typing import Any
 
 import numpy as np
 
-from skerry.errors import StoreError
 from skerry.io.formats import packing, plain
-from skerry.io.formats.base import EMPTY, Decoder, File, Key, contiguous_grain, stamp_of_path
+from skerry.io.formats.archives import Watched
+from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, stamp_of_path
 from skerry.io.formats.netcdf import NetcdfFile
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
 
 
 class Wrapped(File):
-    """Any array that can be sliced. It is watched for changes if `origin` or `path` is known."""
+    """Any array that can be sliced. If it comes from a known `source`, each read works out which of
+    that file's parts it used, and checks those. Otherwise it is watched if `path` is known."""
 
-    def __init__(self, array: Any, grain: tuple[int, ...], origin: File | None, path: Any) -> None:
-        self.array, self.grain, self.origin, self.path = array, grain, origin, path
-        self.shape, self.times = tuple(array.shape), array.dtype.kind in "mM"
-        self.dtype = np.dtype(np.int64 if self.times else array.dtype)
-        self.name = origin.name if origin else str(path or type(array).__name__)
-        self.locations = origin.locations if origin else ()
-
-    @property
-    def part_shape(self) -> tuple[int, ...]:
-        return self.origin.part_shape if self.origin else super().part_shape
-
-    def check(self) -> None:
-        if self.origin:
-            self.origin.check()
+    def __init__(self, array: Any, grain: tuple[int, ...], source: File | None, path: Any) -> None:
+        self.array, self.grain, self.shape, self._path = array, grain, tuple(array.shape), path
+        self.dtype = np.dtype(np.int64 if array.dtype.kind in "mM" else array.dtype)
+        self.name = source.name if source else str(path or type(array).__name__)
+        self.locations = source.locations if source else ()
+        self._source = source and Watched(source)
 
     def read(self, key: Key) -> np.ndarray:
-        found = np.array(self.array[key], self.array.dtype)
-        return found.view(np.int64) if self.times else found
+        try:
+            return np.array(self.array[key], self.array.dtype).view(self.dtype)
+        finally:
+            if self._source:
+                positions = [np.arange(side.start, side.stop, side.step) for side in key]
+                for layer, below in itertools.pairwise(_layers(self.array)):
+                    positions = _positions_below(layer, below.shape, positions)
+                self._source.verify(tuple(tuple(np.unique(p).tolist()) for p in positions))
 
     def stamp(self, part: tuple[int, ...]) -> int:
-        if self.origin:
-            return self.origin.stamp(part)
-        return stamp_of_path(self.path) if self.path else 0
-
-    def survey(self) -> np.ndarray:
-        return self.origin.survey() if self.origin else super().survey()
-
-
-class Selection(Wrapped):
-    """Elements that xarray picks from `source`. Their positions are not the source's, so each read
-    works out which of its parts it used, and checks those."""
-
-    def __init__(self, array: Any, grain: tuple[int, ...], source: File) -> None:
-        super().__init__(array, grain, None, None)
-        source.check()
-        self.name, self._source, self._stamps = source.name, source, source.survey()
-        self.locations = source.locations
-
-    def read(self, key: Key) -> np.ndarray:
-        block = super().read(key)
-        positions = [np.arange(side.start, side.stop, side.step) for side in key]
-        for layer, below in itertools.pairwise(_layers(self.array)):
-            positions = _positions_below(layer, below.shape, positions)
-        sides = zip(positions, self._source.part_shape, strict=True)
-        for part in itertools.product(*(np.unique(p // size).tolist() for p, size in sides)):
-            if (stamp := self._source.stamp(part)) != self._stamps[part] or stamp == EMPTY:
-                raise StoreError(
-                    f"its part {part} has changed since it was opened, or is cut short"
-                )
-        return block
+        return stamp_of_path(self._path) if self._path else 0
 
 
 def _positions_below(
@@ -117,11 +87,8 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
     untouched = data.shape == backend.shape and all(
         isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
     )
-    origin, path = file if untouched else None, _path(backend)
-    grain = origin.grain if origin else chunks or contiguous_grain(data.shape)
-    if file and not (origin or path):
-        return Selection(data, grain, file), ...
-    return Wrapped(data, grain, origin, path), ...
+    grain = file.grain if file and untouched else chunks or contiguous_grain(data.shape)
+    return Wrapped(data, grain, file, _path(backend)), ...
 
 
 def _layers(data: Any) -> list[Any]:
@@ -156,7 +123,7 @@ def _decoders(layer: Any) -> list[Decoder] | None:
     kind, function = type(layer).__name__, getattr(layer, "func", None)
     if kind in _TRANSPARENT:
         return []
-    cast = packing.Cast(np.dtype(layer.dtype))
+    cast = packing.cast(dtype := np.dtype(layer.dtype))
     if kind in ("NativeEndiannessArray", "BooleanTypeArray"):
         return [cast]
     if kind != "_ElementwiseFunctionArray" or not isinstance(function, partial) or function.args:
@@ -164,7 +131,7 @@ def _decoders(layer: Any) -> list[Decoder] | None:
     name, given = function.func.__name__, function.keywords
     if name == "_apply_mask":
         fills, replacement = given["encoded_fill_values"], given["decoded_fill_value"]
-        return [cast, packing.Mask.of(fills, cast.dtype, replacement)]
+        return [cast, packing.mask(fills, dtype, replacement)]
     if name == "_scale_offset_decoding":
-        return [cast, packing.Scale(given["scale_factor"], given["add_offset"])]
+        return [cast, partial(packing.scaled, given["scale_factor"], given["add_offset"])]
     return None

@@ -11,12 +11,14 @@ from skerry.api import chunks
 from skerry.api.arguments import Axis, axes_in, one_or_all
 from skerry.api.array import Array, as_array
 from skerry.api.calls import operation, operation_with, publish
+from skerry.api.chunks import alike
 from skerry.api.functions.creation import index_along
 from skerry.api.functions.elementwise import isfinite, unless, where
 from skerry.api.functions.manipulation import atleast_1d, broadcast_to, concat, roll, stretch
 from skerry.api.functions.padding import pad
 from skerry.api.lib.stride_tricks import sliding_window_view
 from skerry.driver import operations
+from skerry.driver.deferred import detached
 
 _ORDERS_AT_ONCE = 4  # each one more doubles the length of the formula
 
@@ -132,7 +134,7 @@ def _derivative(f: Array, axis: int, spacing: Any, edge_order: int) -> Array:
     def terms(*arrays: Array) -> list[Array]:
         return [x if x.dtype.kind == "b" else x.astype(dtype, copy=False) for x in arrays]
 
-    steps = _steps(spacing, f.shape[axis])
+    f, steps = alike(Array(detached(f._get())), f), _steps(spacing, f.shape[axis])
     before, here, after = terms(roll(f, 1, axis), f, roll(f, -1, axis))
     if np.ndim(steps):
         h1, h2 = pad(steps, (1, 0), "edge"), pad(steps, (0, 1), "edge")

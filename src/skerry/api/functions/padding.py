@@ -11,6 +11,7 @@ from skerry.api.calls import operation_with, publish
 from skerry.api.functions.creation import linspace
 from skerry.api.functions.elementwise import rint
 from skerry.api.functions.manipulation import broadcast_to, concat, flip, stretch
+from skerry.driver.deferred import detached
 from skerry.ops import creation
 
 _STATISTICS = {"maximum": np.max, "minimum": np.min, "mean": np.mean, "median": np.median}
@@ -37,6 +38,7 @@ def pad(x: Array, /, pad_width: Any, mode: str = "constant", **options: Any) -> 
             continue
         if not x.shape[axis] and mode not in ("constant", "empty"):
             raise ValueError(f"can't extend empty axis {axis} using mode {mode!r}")
+        x = Array(detached(x._get()))
         if mode in ("reflect", "symmetric") and x.shape[axis] > 1:
             x = _mirrored(x, axis, widths, mode == "reflect", option == "odd")
             continue

@@ -6,11 +6,11 @@ depend on whether the bytes come from the file, or from a part of it that is in 
 """
 
 import math
+import pickle
 import weakref
 from collections.abc import Sequence
-from typing import cast
+from typing import Any, cast
 
-import cloudpickle
 import numpy as np
 
 from skerry.driver import operations
@@ -19,8 +19,7 @@ from skerry.driver.deferred import Deferred, Kept
 from skerry.driver.graph import Value
 from skerry.driver.program import Program
 from skerry.io.formats import blocks
-from skerry.io.formats.base import File
-from skerry.io.formats.joined import Cut, Joined
+from skerry.io.formats.archives import Archive, Cut, Joined
 from skerry.layout import Dim, Layout, Placement, Shard, Spec, chunks
 from skerry.layout.chunks import Positions, Window
 from skerry.layout.defaults import default_layout
@@ -36,18 +35,16 @@ _PASSES = 2  # how often a file is decoded in passing before it is kept, if ther
 class Opened:
     """A file as it was when it was opened, and the windows of it that workers hold."""
 
-    def __init__(self, program: Program, file: File, stamps: np.ndarray) -> None:
+    def __init__(self, program: Program, file: Archive) -> None:
         self.program, self.file = program, file
         self.dtype = operations.checked_dtype(file.dtype)
-        self.stamps, self.pickled = stamps, cloudpickle.dumps(file)
         self.held: weakref.WeakValueDictionary[Window, Value] = weakref.WeakValueDictionary()
         self.everything: Window = tuple(map(range, file.shape))
         self.decoded = 0  # chunks, so far
         self.kept: Value | None = None
 
     def count(self, window: Window) -> int:
-        grain = self.file.grain
-        return math.prod(len(chunks.edges(*side)) - 1 for side in zip(window, grain, strict=True))
+        return chunks.chunks_in(window, self.file.grain)
 
     def holder(self, window: Window) -> tuple[Value, Window] | None:
         """A value in memory that has all of `window`, and the slice of it that does."""
@@ -61,14 +58,13 @@ class Opened:
         """Each worker will decode the chunks that its shard touches."""
         spec, file = Spec(layout, self.dtype), self.file
         self.decoded += self.count(window) * (window != self.everything)
-        parts = map(chunks.touched, window, file.part_shape)
-        stamps = np.asarray(self.stamps[np.ix_(*parts)])
+        chunk = file.hidden * math.prod(file.grain) * self.dtype.itemsize
         # A block is there three times over: compressed, decoded and in its place.
-        block = max(math.prod(file.grain) * self.dtype.itemsize, BLOCK)
-        block = min(block, self.count(window) * math.prod(file.grain) * self.dtype.itemsize)
-        step = Read(blocks.read_shard, (spec,), 0, 3 * block, window=window, grain=file.grain)
-        step.locations = file.locations
-        return self.program.emit(step, (), (spec, self.pickled, window, stamps, step.flow))[0]
+        scratch = 3 * min(max(chunk, BLOCK), self.count(window) * chunk)
+        about: Any = {"grain": file.grain, "hidden": file.hidden, "locations": file.locations}
+        step = Read(blocks.read_shard, (spec,), 0, scratch, window=window, **about)
+        pickled = pickle.dumps(file.narrowed(window))
+        return self.program.emit(step, (), (spec, pickled, window, step.flow))[0]
 
     def has_room_for(self, layout: Layout) -> bool:
         limit = self.program.ledger.limit
@@ -121,21 +117,17 @@ class Source(Deferred):
         # Parts of one file share its chunks, and what is in memory of it, only if they stay apart.
         if len({x.opened for x in sources}) <= len(others):
             return None
-        files, stamps = zip(*(x._as_file() for x in sources), strict=True)
-        if not (file := Joined(files, axis)).is_worthwhile:
-            return None
-        return _whole(Opened(self.opened.program, file, file.stamps_from(stamps)))
+        file = Joined([x._as_file() for x in sources], axis)
+        return _whole(Opened(self.opened.program, file)) if file.is_worthwhile else None
 
     def _is_a_box(self) -> bool:
         return all(isinstance(side, range) and len(side) for side in self.window)
 
-    def _as_file(self) -> tuple[File, np.ndarray]:
-        """This window as a file of its own, and the stamps of that file's parts."""
+    def _as_file(self) -> Archive:
         opened = self.opened
         if self.window == opened.everything and self.kept == tuple(range(len(self.window))):
-            return opened.file, opened.stamps
-        cut = Cut(opened.file, cast(tuple[range, ...], self.window), self.kept)
-        return cut, cut.stamps_from(opened.stamps)
+            return opened.file
+        return Cut(opened.file, cast(tuple[range, ...], self.window), self.kept)
 
     def _derived(self, window: Window, kept: Kept) -> Value:
         box, gone = self.box, set(range(len(window))) - set(kept)
@@ -182,8 +174,8 @@ class Source(Deferred):
         return opened.holder(self.window)
 
 
-def open_file(program: Program, file: File, placements: Sequence[Placement] | None) -> Value:
-    opened = Opened(program, file, file.survey())
+def open_file(program: Program, file: Archive, placements: Sequence[Placement] | None) -> Value:
+    opened = Opened(program, file)
     if placements is None:
         return _whole(opened)
     layout = Layout.of(program.mesh, file.shape, placements)

@@ -31,8 +31,7 @@ class File(ABC):
     name: str
     shape: tuple[int, ...]
     dtype: np.dtype  # once decoded
-    grain: tuple[int, ...]  # the shape of the least that can be decoded; a side may be `Uneven`
-    depth = 0  # of joins within it
+    grain: tuple[int, ...]  # the shape of the least that can be decoded
     decoders: Sequence[Decoder] = ()
     locations: tuple[str, ...] = ()  # of the Zarr arrays that it reads; see `zarrs.location`
 
@@ -62,11 +61,6 @@ class File(ABC):
 
     def read_ahead(self, key: Key) -> None:  # noqa: B027
         """Start fetching the stored bytes of these elements, which will soon be read."""
-
-    def decoded(self, block: np.ndarray) -> np.ndarray:
-        for decoder in self.decoders:
-            block = decoder(block)
-        return block
 
     @abstractmethod
     def stamp(self, part: tuple[int, ...]) -> int: ...

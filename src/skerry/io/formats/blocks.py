@@ -8,10 +8,10 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from skerry.errors import DamagedFileError, StoreError
-from skerry.io.formats.base import EMPTY, File, Key, oriented, span
+from skerry.io.formats.archives import Archive
+from skerry.io.formats.base import Key, oriented, span
 from skerry.layout import Spec
-from skerry.layout.chunks import Window, edges, touched
+from skerry.layout.chunks import Window, chunks_in, edges
 from skerry.layout.tiles import Box, inside, intersect
 from skerry.worker import memory
 from skerry.worker.chunked import Chunked, blocks
@@ -22,22 +22,12 @@ _MOST_AHEAD = 16  # chunks
 
 
 class Unread(Chunked):
-    """A shard of a file. `stamps` are those of the parts that `everything` touches."""
+    """A shard of a file."""
 
-    def __init__(
-        self,
-        worker: Worker,
-        file: File,
-        own: Window,
-        dtype: np.dtype,
-        flow: int,
-        everything: Window,
-        stamps: np.ndarray,
-    ) -> None:
-        super().__init__(own, file.grain, dtype, flow)
-        self._worker, self._file, self._stamps = worker, file, stamps
-        self._parts = list(map(touched, everything, file.part_shape))
-        self._coming = _chunks_along(own, file.grain, flow)
+    def __init__(self, worker: Worker, file: Archive, window: Window, flow: int) -> None:
+        super().__init__(window, file.grain, file.dtype.newbyteorder("="), flow)
+        self._worker, self._file = worker, file
+        self._coming = _chunks_along(window, file.grain, flow)
         self._lead = 0  # how many more chunks have been taken from that than have been read
         self._announced: list[Key] = []
 
@@ -50,26 +40,15 @@ class Unread(Chunked):
             if self._worker.is_cancelled():
                 self._worker.cancellation_point()
                 break
-            self._block(self._file, tuple(p[s] for p, s in zip(window, own)), inside(out, own))
+            self._block(tuple(p[s] for p, s in zip(window, own)), inside(out, own))
 
-    def _block(self, file: File, window: Window, out: np.ndarray) -> None:
-        key = tuple(map(span, window))
-        plain = all(type(p) is range and p.step == 1 for p in window)
-        count = math.prod(len(touched(*side)) for side in zip(window, file.grain, strict=True))
+    def _block(self, window: Window, out: np.ndarray) -> None:
+        file, key = self._file, tuple(map(span, window))
+        is_plain = all(type(p) is range and p.step == 1 for p in window)
+        count = chunks_in(window, file.grain)
         self._read_ahead(key, count)
-        try:
-            block = file.decoded(out if plain and file.read_into(key, out) else file.read(key))
-        except MemoryError:
-            raise
-        except Exception as error:
-            self._check(file, window)
-            where = ", ".join(f"{side.start}:{side.stop}" for side in key)
-            # Decoders raise these two. Any other error may be the storage's, and may pass.
-            kind = DamagedFileError if isinstance(error, ValueError | RuntimeError) else StoreError
-            raise kind(f"{file.name}[{where}] cannot be read: {error!r}") from None
-        self._check(file, window)  # afterwards, so that a change during the read is seen too
-        self._worker.bytes_read += count * math.prod(file.grain) * self.dtype.itemsize
-        block = oriented(block, window)
+        block = oriented(file.read(key, out if is_plain else None), window)
+        self._worker.bytes_read += count * file.hidden * math.prod(file.grain) * out.itemsize
         if block is not out:
             out[...] = block
 
@@ -84,16 +63,6 @@ class Unread(Chunked):
             if self._lead > 0:
                 self._announced.append(chunk)
                 self._file.read_ahead(chunk)
-
-    def _check(self, file: File, window: Window) -> None:
-        own = [touched(*side).tolist() for side in zip(window, file.part_shape, strict=True)]
-        for part in itertools.product(*own):
-            expected = self._stamps[tuple(map(np.searchsorted, self._parts, part))]
-            if (found := file.stamp(part)) != expected:
-                what = "has changed since it was opened" if found else "is gone, in whole or part,"
-                raise StoreError(f"{file.name} {what} as this worker sees it; open it again")
-            if found == EMPTY:  # zarr would take an empty shard for an absent one
-                raise DamagedFileError(f"{file.name} cannot be read: its file {part} is cut short")
 
 
 def _chunks_along(window: Window, grain: Sequence[int], flow: int) -> Iterator[Key]:
@@ -111,16 +80,9 @@ _open: weakref.WeakValueDictionary[object, Unread] = weakref.WeakValueDictionary
 
 
 def read_shard(
-    worker: Worker,
-    _: list[Local],
-    spec: Spec,
-    file: bytes,
-    window: Window,
-    stamps: np.ndarray,
-    flow: int,
+    worker: Worker, _: list[Local], spec: Spec, file: bytes, window: Window, flow: int
 ) -> list[Local]:
     own = tuple(p[side] for p, side in zip(window, spec.layout.box(worker.rank), strict=True))
-    key = file, own, stamps.tobytes()
-    if (found := _open.get(key)) is None:
-        found = Unread(worker, pickle.loads(file), own, spec.dtype, flow, window, stamps)
-    return [_open.setdefault(key, found)]
+    if (shard := _open.get((file, own))) is None:
+        shard = _open[file, own] = Unread(worker, pickle.loads(file), own, flow)
+    return [shard]

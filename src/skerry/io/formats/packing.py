@@ -2,7 +2,8 @@
 
 import contextlib
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from functools import partial
+from operator import methodcaller
 from typing import Any
 
 import numpy as np
@@ -12,43 +13,29 @@ from skerry.io.formats.base import Decoder
 ATTRIBUTES = "_FillValue", "missing_value", "_Unsigned", "scale_factor", "add_offset"
 
 
-@dataclass(frozen=True)
-class Cast:
-    dtype: np.dtype
-
-    def __call__(self, data: np.ndarray) -> np.ndarray:
-        return data.astype(self.dtype, copy=False)
+def cast(dtype: np.dtype) -> Decoder:
+    return methodcaller("astype", dtype, copy=False)
 
 
-@dataclass(frozen=True)
-class Mask:
-    fills: tuple[Any, ...]
-    replacement: Any
-
-    @classmethod
-    def of(cls, fills: Iterable[Any], dtype: np.dtype, replacement: Any = np.nan) -> "Mask":
-        """A fill that no element of `dtype` can equal, as NaN cannot, costs nothing."""
-        with np.errstate(all="ignore"):
-            cast = [(np.asarray(fill).astype(dtype)[()], fill) for fill in fills]
-            return cls(tuple({own for own, fill in cast if own == fill}), replacement)
-
-    def __call__(self, data: np.ndarray) -> np.ndarray:
-        for fill in self.fills:
-            np.copyto(data, self.replacement, "unsafe", where=data == fill)
-        return data
+def mask(fills: Iterable[Any], dtype: np.dtype, replacement: Any = np.nan) -> Decoder:
+    """A fill that no element of `dtype` can equal, as NaN cannot, costs nothing."""
+    with np.errstate(all="ignore"):
+        pairs = [(np.asarray(fill).astype(dtype)[()], fill) for fill in fills]
+        return partial(_masked, tuple({held for held, fill in pairs if held == fill}), replacement)
 
 
-@dataclass(frozen=True)
-class Scale:
-    factor: Any
-    offset: Any
+def _masked(fills: Iterable[Any], replacement: Any, data: np.ndarray) -> np.ndarray:
+    for fill in fills:
+        np.copyto(data, replacement, "unsafe", where=data == fill)
+    return data
 
-    def __call__(self, data: np.ndarray) -> np.ndarray:
-        if self.factor is not None:
-            data *= self.factor
-        if self.offset is not None:
-            data += self.offset
-        return data
+
+def scaled(factor: Any, offset: Any, data: np.ndarray) -> np.ndarray:
+    if factor is not None:
+        data *= factor
+    if offset is not None:
+        data += offset
+    return data
 
 
 def unpacking(stored: np.dtype, attributes: Mapping[str, Any]) -> tuple[np.dtype, list[Decoder]]:
@@ -63,14 +50,14 @@ def unpacking(stored: np.dtype, attributes: Mapping[str, Any]) -> tuple[np.dtype
     if stored.kind not in ("f", kind):
         meant = np.dtype(f"{kind}{stored.itemsize}")
         fills = [x.astype(stored).astype(meant) if _holds(stored, x) else x for x in fills]
-        stored, decoders = meant, [Cast(meant)]
+        stored, decoders = meant, [cast(meant)]
     factor, offset = (_scalar(attributes, name) for name in ("scale_factor", "add_offset"))
     if not fills and factor is None and offset is None:
         return stored, decoders
     dtype = _unpacked_dtype(stored, factor, offset)
     wide = np.result_type(stored, dtype)  # in `dtype`, a fill may be rounded and so be missed
-    masking: list[Decoder] = [Cast(wide), Mask.of(fills, wide)]
-    return dtype, [*decoders, *masking, Cast(dtype), Scale(factor, offset)]
+    decoders += cast(wide), mask(fills, wide), cast(dtype), partial(scaled, factor, offset)
+    return dtype, decoders
 
 
 def _holds(integers: np.dtype, number: Any) -> bool:
