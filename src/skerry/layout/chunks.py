@@ -3,6 +3,7 @@
 import itertools
 import math
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import Any, Self
 
 import numpy as np
@@ -56,10 +57,6 @@ def number_of(positions: Any, side: int) -> Any:
     return positions // side
 
 
-def start_of(numbers: Any, side: int) -> Any:
-    return side.starts[numbers] if isinstance(side, Uneven) else numbers * side
-
-
 def composed(outer: Positions, chosen: Positions) -> Positions:
     """`outer[chosen]`: a range wherever it can be."""
     if not len(chosen):
@@ -98,7 +95,8 @@ def edges(positions: Positions, grain: int) -> np.ndarray:
         inner = np.arange(1, count)
     else:
         first, last = (number_of(positions[k], grain) for k in (0, -1))
-        starts = start_of(np.arange(first + 1, last + 1), grain)
+        later = np.arange(first + 1, last + 1)
+        starts = grain.starts[later] if isinstance(grain, Uneven) else later * grain
         inner = -((positions[0] - starts) // positions.step)
         inner = np.unique(inner) if isinstance(grain, Uneven) else inner  # a step may skip a chunk
     return np.concatenate([[0], inner, [count]])
@@ -116,7 +114,8 @@ def touched(positions: Positions, grain: int) -> np.ndarray:
     return number_of(np.asarray(positions, np.int64)[firsts], grain)
 
 
-def aligned(like: Layout, window: Window, grain: Sequence[int]) -> Layout:
+@lru_cache(maxsize=64)  # the files of one archive are mostly alike
+def aligned(like: Layout, window: Window, grain: tuple[int, ...]) -> Layout:
     """The evenest layout of `window` that cuts no chunk, split as `like` is if that is as good."""
     mesh, bounds = like.mesh, [edges(*side) for side in zip(window, grain, strict=True)]
     splittable = [d for d, starts in enumerate(bounds) if len(starts) > 2]
@@ -134,7 +133,7 @@ def aligned(like: Layout, window: Window, grain: Sequence[int]) -> Layout:
     return next(layout for layout in layouts if layout.largest <= _NEARLY * best)
 
 
-def owned(like: Layout, window: Window, grain: Sequence[int]) -> Layout:
+def owned(like: Layout, window: Window, grain: tuple[int, ...]) -> Layout:
     """As `aligned`, but each chunk is on exactly one worker, even if there is only one chunk."""
     layout = aligned(like, window, grain)
     if not layout.replicas:

@@ -215,11 +215,11 @@ class _Totals:
         """`x` has a row for each of `codes`. Both ways take each group's rows in order."""
         combine, axis = self._combine, self._kernel.axis
         if x.size >= _WIDE * len(codes):
-            totals = np.moveaxis(out, axis, 0)
-            for row, group in zip(np.moveaxis(x, axis, 0), codes.tolist(), strict=True):
+            before: Any = (slice(None),) * axis
+            for row, group in enumerate(codes.tolist()):
                 if group >= 0:
-                    into = totals[group]
-                    combine(into, row, out=into, dtype=out.dtype, casting="unsafe")
+                    into = out[(*before, group)]
+                    combine(into, x[(*before, row)], out=into, dtype=out.dtype, casting="unsafe")
             return
         if codes.min() < 0:
             x, codes = x.compress(codes >= 0, axis), codes[codes >= 0]

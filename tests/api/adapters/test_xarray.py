@@ -330,5 +330,5 @@ def test_a_selection_from_a_file_raises_once_a_chunk_that_it_uses_has_gone(
     (path / "wind/c/9/0/0").unlink()
     np.testing.assert_array_equal(first.to_numpy(), select(plain["wind"]))
     (path / "wind/c/3/0/0").unlink()
-    with pytest.raises(sk.StoreError, match="has changed since it was opened"):
+    with pytest.raises(sk.StoreError, match="is gone, in whole or part"):
         second.to_numpy()

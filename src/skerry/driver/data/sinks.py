@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import cloudpickle
 
 from skerry.driver import operations
+from skerry.driver.data import transfers
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.errors import PlanError, StoreError
 from skerry.io.formats import writers
@@ -17,7 +18,6 @@ from skerry.plan.exchange import Exchange
 from skerry.plan.steps import Reading
 from skerry.units import MiB
 from skerry.worker.chunked import BLOCK
-from skerry.worker.shards import CHECK
 
 _CHUNK, _SLAB = 8 * MiB, 64 * MiB
 
@@ -170,7 +170,5 @@ def start(values: Sequence[Value]) -> None:
 
 def confirm(*values: Value) -> None:
     """Work `values` out, and raise any error that they carry."""
-    program = values[0].program
-    program.compute(values)
-    if program.session:
-        program.ask(CHECK, values)
+    values[0].program.compute(values)
+    transfers.raise_errors_of(values)

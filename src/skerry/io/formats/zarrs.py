@@ -95,7 +95,7 @@ class Stamps:
         if self.kind == "LocalStore":
             top = os.path.join(store.root, prefix, "")
             for folder, below, names in os.walk(top, followlinks=True):
-                below[:] = [name for name in below if not _is_loop(folder, name)]
+                below[:] = [name for name in below if not _is_loop(os.path.join(folder, name))]
                 paths = (os.path.join(folder, name) for name in names)
                 yield from ((path[len(top) :], stamp_of_path(path)) for path in paths)
         elif self.kind == "ObjectStore":
@@ -244,10 +244,9 @@ def _attributes(array: Any) -> dict[str, Any]:
     return found
 
 
-def _is_loop(folder: str, name: str) -> bool:
+def _is_loop(path: str) -> bool:
     """Whether it is a link to a folder above it. Two of those would be followed for ever."""
-    path = Path(folder, name)
-    return path.is_symlink() and any(path.samefile(above) for above in path.parents)
+    return os.path.islink(path) and any(above.samefile(path) for above in Path(path).parents)
 
 
 def _unwrapped(store: Any) -> Any:
