@@ -9,7 +9,7 @@ from skerry.worker.loops import cache
 from skerry.worker.loops.codegen import register_bytes
 from skerry.worker.loops.compiler import compile_loop
 from skerry.worker.memory import address
-from skerry.worker.stages import forms
+from skerry.worker.stages import forms, untiled
 
 _compiled = {}
 
@@ -19,6 +19,7 @@ def both_ways(monkeypatch):
     """Runs something through NumPy and through its compiled loops, and compares the bytes."""
     asked = []
     monkeypatch.setattr(forms, "WORTH_COMPILING", 0)
+    monkeypatch.setattr(untiled, "MOST_TILES", 0)
 
     def find(is_wide, wanted):
         """Any x86-64 processor can run the code that is written for either width of vector."""

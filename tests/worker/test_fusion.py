@@ -58,7 +58,7 @@ def assert_numpys_bits(got, want):
     assert np.array_equal(got != got, want != want)
 
 
-@pytest.mark.parametrize("function", ir._SIMPLE, ids=lambda function: function.__name__)
+@pytest.mark.parametrize("function", ir.SIMPLE, ids=lambda function: function.__name__)
 def test_each_compiled_function_gives_numpys_bits(both_ways, thorough, function):
     mixed = itertools.product(DTYPES, repeat=2) if thorough else [("i1", "f4"), ("?", "u2")]
     for dtypes in {(x, x)[: function.nin] for x in DTYPES} | {x[: function.nin] for x in mixed}:

@@ -30,8 +30,12 @@ class Slot(NamedTuple):
         return False
 
     def write(self, tile: np.ndarray) -> bool:
+        """Through a mapping, since the system lets only one process at a time write to a file."""
+        skipped, flags = self.offset % mmap.PAGESIZE, mmap.MAP_SHARED | mmap.MAP_POPULATE
         with contextlib.suppress(OSError), self._opened() as fd:
-            return os.pwrite(fd, tile.reshape(-1).view(np.uint8).data, self.offset) == tile.nbytes
+            with mmap.mmap(fd, skipped + tile.nbytes, flags, offset=self.offset - skipped) as pages:
+                np.ndarray(tile.shape, tile.dtype, pages, skipped)[...] = tile
+            return True
         return False
 
     @contextlib.contextmanager

@@ -14,13 +14,13 @@ from skerry.plan.exchange import Exchange
 from skerry.plan.stages import SlabExchange
 from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
+from skerry.worker.copying import assign, contiguous
 from skerry.worker.lazy import Lazy, Local, read, writable
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
 from skerry.worker.send_ahead import AHEAD, SendAhead
 from skerry.worker.spill import spill
-
-_SHORT_ROW = 256  # bytes
+from skerry.worker.stages.views import halo_pieces
 
 
 class Exchanger:
@@ -42,10 +42,12 @@ class Exchanger:
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         step = self._step
+        # Freeing a source as it goes saves memory, but the system must then clear fresh pages.
+        is_tight = not memory.pool.has_room(step.results[0].shard_bytes + step.scratch)
         releases = [
             self._release(shards, index)
             for index in range(len(step.sources))
-            if step.rounds.total > 1 and memory.is_donated(shards[index])
+            if is_tight and step.rounds.total > 1 and memory.is_donated(shards[index])
         ]
         growing = bool(releases) and not step.onto
         out = self._result(shards, growing)
@@ -93,16 +95,9 @@ class Exchanger:
 
     def fetch_halo(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         """Receive only the pieces that lie elsewhere, end to end."""
-        out, targets, at = (
-            memory.empty((self._step.most_received // self._dtype.itemsize,), self._dtype),
-            [],
-            0,
-        )
-        for piece in self._incoming:
-            if piece.peer != self._rank:
-                targets.append(
-                    (piece, out[at : (at := at + piece.target.size)].reshape(piece.target.shape))
-                )
+        out = memory.empty((self._step.most_received // self._dtype.itemsize,), self._dtype)
+        arrivals = halo_pieces(self._step, self._rank)
+        targets = [(piece, out[place].reshape(piece.target.shape)) for piece, place in arrivals]
         for index in range(self._step.rounds.total):
             self._round(index, shards, targets)
         return [out]
@@ -118,13 +113,13 @@ class Exchanger:
                 slab, sends, receives, arrivals = read(source, box), [], [], []
                 for _operand, window, peers in self._outgoing:
                     if (part := window.within(d, start, stop)[0]).size:
-                        data = np.ascontiguousarray(part.of(slab))
+                        data = contiguous(part.of(slab))
                         sends += [(peer, data) for peer in peers]
                 for piece in self._incoming:
                     part, taken = piece.source.within(d, start, stop)
                     into = piece.target.of(out)[(*before, taken)]
                     if part.size and piece.peer == self._rank:
-                        into[...] = part.of(slab)
+                        assign(into, part.of(slab))
                     elif part.size:
                         receives.append((piece.peer, memory.empty(into.shape, into.dtype)))
                         arrivals.append(into)
@@ -170,7 +165,7 @@ class Exchanger:
         self._worker.transfer(sends, receives)
         for into, own in copies:
             if own is not into:
-                into[...] = own
+                assign(into, own)
         for parent, child in self._foldings:
             for into, term in zip(terms[parent], terms[child], strict=True):
                 _fold(str(self._step.sources[0].layout.monoid), into, term)
@@ -185,7 +180,7 @@ class Exchanger:
             gone = self._send_ahead.gone.pop(peers[0], 0) if self._send_ahead else 0
             for view in self._to_send(window, shards[operand], index)[gone:]:
                 if not view.flags.c_contiguous:
-                    view = _packed(view)
+                    view = memory.copy(view)
                 sends += [(peer, view) for peer in peers]
         return sends
 
@@ -218,16 +213,6 @@ class Exchanger:
         for own, peer, window in sent + kept:
             if own == operand and self._is_due(peer, index):
                 yield from self._chunk(window.of(shards[operand]), index)
-
-
-def _packed(view: np.ndarray) -> np.ndarray:
-    """A contiguous copy. A halo's short rows go as single elements, since NumPy pays for a row."""
-    out, row = memory.empty(view.shape, view.dtype), view.shape[-1] * view.itemsize
-    if view.strides[-1] == view.itemsize and row <= _SHORT_ROW:
-        out.view(f"V{row}")[...] = view.view(f"V{row}")
-    else:
-        out[...] = view
-    return out
 
 
 def _fold(monoid: str, into: np.ndarray, term: np.ndarray) -> None:

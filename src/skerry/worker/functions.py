@@ -8,14 +8,24 @@ import numpy as np
 
 Function = Callable[..., Any]
 
-# These are correctly rounded on real numbers, so no choice of loop can change their bits.
-_EXACT = {
-    *(np.add, np.subtract, np.multiply, np.divide, np.sqrt, np.square, np.negative, np.absolute),
-    *(np.equal, np.not_equal, np.less, np.less_equal, np.greater, np.greater_equal),
-    *(np.logical_and, np.logical_or, np.logical_xor, np.logical_not, np.isnan, np.isfinite),
-    *(np.bitwise_and, np.bitwise_or, np.bitwise_xor, np.invert, np.where),
-    *(np.floor, np.ceil, np.trunc, np.rint, np.left_shift, np.right_shift, np.isinf),
+FLOATS, _INTEGERS = "fd", "bhilBHIL"
+_NUMBERS = FLOATS + _INTEGERS
+COMPILED = _NUMBERS + "?"
+
+# Functions whose every bit IEEE 754 or two's complement fixes, and the dtypes to compile them for.
+SIMPLE: dict[Any, str] = {
+    **dict.fromkeys((np.add, np.subtract, np.multiply, np.square), _NUMBERS),
+    **dict.fromkeys((np.negative, np.absolute, np.maximum, np.minimum), _NUMBERS),
+    **dict.fromkeys((np.divide, np.sqrt, np.isnan, np.isinf, np.isfinite), FLOATS),
+    **dict.fromkeys((np.floor, np.ceil, np.trunc, np.rint), FLOATS),
+    **dict.fromkeys((np.left_shift, np.right_shift), _INTEGERS),
+    **dict.fromkeys((np.equal, np.not_equal), COMPILED),
+    **dict.fromkeys((np.less, np.less_equal, np.greater, np.greater_equal), _NUMBERS),
+    **dict.fromkeys((np.bitwise_and, np.bitwise_or, np.bitwise_xor, np.invert), _INTEGERS + "?"),
+    **dict.fromkeys((np.logical_and, np.logical_or, np.logical_xor, np.logical_not), COMPILED),
 }
+# On real numbers no choice of NumPy's loops can change these. Its loops differ on max(0.0, -0.0).
+_EXACT = {*SIMPLE, np.where} - {np.maximum, np.minimum}
 
 
 @dataclass(frozen=True)

@@ -11,11 +11,13 @@ from typing import Any
 
 import numpy as np
 
+from skerry.worker.copying import assign
 from skerry.worker.spill import pages_of, spill
 
 PAGE = mmap.PAGESIZE
 HUGE_PAGE = 2**21
 _LARGE = 2**20
+WORTH_RECYCLING = 4 * _LARGE
 _LINE = 64
 _STAGGER, _CACHE_WAY = 17 * _LINE, 2**16
 _MOST_IN_FLIGHT = 128 * _LARGE
@@ -90,6 +92,10 @@ class BufferPool:
             else:
                 del self.pages[0]
 
+    def has_room(self, nbytes: int) -> bool:
+        """Whether so much more could be held without raising the peak since the last rest."""
+        return usage.held + nbytes <= self._high
+
     def clear(self) -> None:
         self.pages.clear()
         self.scratch.clear()
@@ -161,7 +167,7 @@ def untouched(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     """An array that costs memory only as it is written. The caller tells `usage` as it goes."""
     if spill.takes(math.prod(shape) * dtype.itemsize):
         return empty(shape, dtype)
-    pool.clear()
+    pool.pages.clear()
     array, peak = np.empty(shape, dtype), usage.peak
     usage.adjust(usage.count(array), -array.nbytes)
     usage.peak = peak
@@ -169,8 +175,7 @@ def untouched(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
 
 
 def copy(array: np.ndarray) -> np.ndarray:
-    out = empty(array.shape, array.dtype)
-    out[...] = array
+    assign(out := empty(array.shape, array.dtype), array)
     return out
 
 

@@ -101,7 +101,8 @@ def outgoing(sources: Sequence[Source], target: Layout, rank: int) -> list[Outgo
     return sorted(found, key=lambda piece: (piece.operand, (piece.peers[0] - rank) % ranks))
 
 
-def incoming(sources: Sequence[Source], target: Layout, rank: int) -> list[Incoming]:
+@lru_cache(maxsize=256)
+def incoming(sources: tuple[Source, ...], target: Layout, rank: int) -> list[Incoming]:
     """In order of rank."""
     found = []
     for operand, source in enumerate(sources):

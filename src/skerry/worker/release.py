@@ -6,6 +6,7 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
 from skerry.worker import memory
+from skerry.worker.copying import assign
 
 _MOST_GRAINS = 2**16
 _SLABS = 16
@@ -87,7 +88,7 @@ def in_c_order(shard: np.ndarray) -> np.ndarray:
     slabs = np.array_split(shard, count, axis)
     release = Release(shard, [[slab] for slab in slabs])
     for index, into in enumerate(np.array_split(out, count, axis)):
-        into[...] = slabs[index]
+        assign(into, slabs[index])
         memory.usage.adjust(out, into.nbytes)
         release.after_round(index)
     return out

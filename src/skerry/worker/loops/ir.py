@@ -6,37 +6,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.plan.kernel import Typed
-from skerry.worker.functions import Cast, Function
+from skerry.worker.functions import COMPILED, FLOATS, SIMPLE, Cast, Function
 
-_FLOATS, _INTEGERS = "fd", "bhilBHIL"
-_NUMBERS = _FLOATS + _INTEGERS
-COMPILED = _NUMBERS + "?"
-
-# Functions whose every bit IEEE 754 or two's complement fixes, and the dtypes to take them for.
-_SIMPLE: dict[Any, str] = {
-    **dict.fromkeys((np.add, np.subtract, np.multiply, np.square), _NUMBERS),
-    **dict.fromkeys((np.negative, np.absolute, np.maximum, np.minimum), _NUMBERS),
-    **dict.fromkeys((np.divide, np.sqrt, np.isnan, np.isinf, np.isfinite), _FLOATS),
-    **dict.fromkeys((np.floor, np.ceil, np.trunc, np.rint), _FLOATS),
-    **dict.fromkeys((np.left_shift, np.right_shift), _INTEGERS),
-    **dict.fromkeys((np.equal, np.not_equal), COMPILED),
-    **dict.fromkeys((np.less, np.less_equal, np.greater, np.greater_equal), _NUMBERS),
-    **dict.fromkeys((np.bitwise_and, np.bitwise_or, np.bitwise_xor, np.invert), _INTEGERS + "?"),
-    **dict.fromkeys((np.logical_and, np.logical_or, np.logical_xor, np.logical_not), COMPILED),
-}
 # Which NaN these give depends on the order of operands, which compilers feel free to change.
 # So where their result is stored or merely passed on, every NaN is replaced by the usual one.
-_MAKE_NANS = {
-    "add",
-    "subtract",
-    "multiply",
-    "square",
-    "divide",
-    "sqrt",
-    "maximum",
-    "minimum",
-    "cast",
-}
+_ARITHMETIC = np.add, np.subtract, np.multiply, np.square, np.divide, np.sqrt
+_MAKE_NANS = {"maximum", "minimum", "cast", *(function.__name__ for function in _ARITHMETIC)}
 
 
 class Line(NamedTuple):
@@ -63,8 +38,8 @@ def typed(function: Function, kinds: tuple[Any, ...], result: np.dtype) -> Typed
 
 def makes_nans(step: Typed, operands: list[Any], result: np.dtype) -> bool:
     """Whether a loop would replace every NaN in this step's result by the usual one."""
-    is_cast = not step.name and operands[0].dtype != result and operands[0].dtype.char in _FLOATS
-    return result.char in _FLOATS and (is_cast or step.name in _MAKE_NANS)
+    is_cast = not step.name and operands[0].dtype != result and operands[0].dtype.char in FLOATS
+    return result.char in FLOATS and (is_cast or step.name in _MAKE_NANS)
 
 
 def _weak(scalar: type) -> Any:
@@ -75,15 +50,15 @@ def _typed(function: Function, given: tuple[Any, ...], result: np.dtype) -> Type
     if result.char not in COMPILED or any(np.dtype(x).char not in COMPILED for x in given):
         return None
     if isinstance(function, Cast):  # a float out of an integer's range has no agreed result
-        undefined = given[0].char in _FLOATS and result.char in _INTEGERS
+        undefined = given[0].char in FLOATS and result.kind in "iu"
         return None if undefined else Typed("", (result.char,))
     if function is np.where:
         return Typed("where", ("?", result.char, result.char))
-    if function not in _SIMPLE:
+    if function not in SIMPLE:
         return None
     assert isinstance(function, np.ufunc)
     loop = {x.char for x in function.resolve_dtypes((*given, None))[:-1]}
-    if len(loop) > 1 or not loop <= set(_SIMPLE[function]):
+    if len(loop) > 1 or not loop <= set(SIMPLE[function]):
         return None
     common = "?" if function.__name__.startswith("logical") else loop.pop()
     return Typed(function.__name__, (common,) * len(given))
@@ -106,14 +81,14 @@ class Expression:
         ]
         if not step.name:
             return operands[0]
-        if step.name not in _MAKE_NANS and result in _FLOATS:
+        if step.name not in _MAKE_NANS and result in FLOATS:
             operands = [self.tidy(line) for line in operands]
         return self._add(Line(step.name, result, tuple(operands)))
 
     def tidy(self, line: int) -> int:
         name, dtype, operands = self.lines[line]
         source = self.lines[operands[0]].dtype if name == "cast" else dtype
-        makes_nans = name in _MAKE_NANS and dtype in _FLOATS and source in _FLOATS
+        makes_nans = name in _MAKE_NANS and dtype in FLOATS and source in FLOATS
         return self._add(Line("tidy", dtype, (line,))) if makes_nans else line
 
     def _add(self, line: Line) -> int:

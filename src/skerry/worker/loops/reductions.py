@@ -11,8 +11,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from skerry.layout import MONOIDS
+from skerry.worker.functions import COMPILED
 from skerry.worker.loops.codegen import Writer, element, register_bytes
-from skerry.worker.loops.ir import COMPILED
 from skerry.worker.loops.nest import Loops, Stream
 
 _RADIX = 8  # vectors that are combined in registers

@@ -22,6 +22,8 @@ def reduce_axis(combine: np.ufunc, x: np.ndarray, axis: int, out: np.ndarray, ze
 
     `zero` is added to a sum. Either sign changes nothing else, but 0.0 turns -0.0 into 0.0.
     """
+    if combine is np.add and x.dtype.char in "FD" and axis < x.ndim - 1 and _are_dense(x, out):
+        x, out = x.view(x.real.dtype), out.view(x.real.dtype)  # each part is summed on its own
     if combine is np.add and x.dtype.char in "fd":
         if (
             found := _call_for(x.shape, x.strides, out.strides, axis, x.dtype.char, repr(zero))
@@ -42,6 +44,10 @@ def reduce_axis(combine: np.ufunc, x: np.ndarray, axis: int, out: np.ndarray, ze
     if combine is np.add:
         out += zero if x.dtype.kind == "f" else complex(zero, zero)
     tidy(out)
+
+
+def _are_dense(*arrays: np.ndarray) -> bool:
+    return all(x.strides[-1] == x.itemsize for x in arrays)
 
 
 def branches(start: int, stop: int, length: int) -> Iterator[tuple[int, int]]:

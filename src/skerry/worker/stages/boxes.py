@@ -6,18 +6,16 @@ loop that it does not depend on, so they stay small however many tiles there are
 
 import math
 from collections.abc import Sequence
-from functools import lru_cache, reduce
-from typing import Any, NamedTuple
+from functools import reduce
+from typing import Any
 
 import numpy as np
 
 from skerry.layout import Dim, DimMap
-from skerry.layout.layout import parts_by_rank
-from skerry.layout.overlap import overlap
 from skerry.plan.kernel import Shape
 from skerry.plan.maps import IndexingMap
 from skerry.plan.stages import Patches, Stage, is_view, map_of
-from skerry.worker import pieces
+from skerry.worker.stages.views import part_of, staying
 
 _FAR = 2**60  # an empty span goes from here back to minus this, so that joining ignores it
 
@@ -35,28 +33,45 @@ class Span:
 Spans = tuple[Span, ...]
 
 
-class Piece(NamedTuple):
-    """A box of a `Patches` view that comes from one operand."""
+class Shapes:
+    """The sizes of a stage's members on one rank."""
 
-    operand: int
-    sides: tuple[tuple[int, range], ...]  # for each dimension: where it starts, and what it shows
-
-
-class Boxes:
-    """Bounds inference on one rank. It is also the `Arithmetic` of spans, in local indices."""
-
-    def __init__(self, stage: Stage, rank: int, extents: Sequence[int]) -> None:
+    def __init__(self, stage: Stage, rank: int) -> None:
         self._stage, self._rank, self.specs = stage, rank, stage.specs
         self._mesh = self.specs[-1].layout.mesh
-        self.shapes = [x.layout.local_shape(rank) for x in self.specs]
-        self._known: dict[tuple[Any, ...], Span] = {}
+        self.shapes = [tuple(map(self._length, x.layout.dims)) for x in self.specs]
+
+    def indexing(self, slot: int) -> IndexingMap:
+        step, operands = self._stage.members[slot - len(self._stage.inputs)]
+        indexing = map_of(step, tuple([self.specs[k] for k in operands]))
+        assert indexing
+        return indexing
+
+    def domain(self, slot: int) -> Shape:
+        """A member's shape, and the lengths of the dimensions that it reduces."""
+        return tuple(map(self._length, self.indexing(slot).domain))
+
+    def count_tiles(self, extents: Sequence[int]) -> Shape:
+        """Along each loop."""
         counts = [1] * len(extents)
-        for slot, loops in stage.sinks:
+        for slot, loops in self._stage.sinks:
             for length, k in zip(self.domain(slot), loops, strict=True):
                 if k is not None:
                     counts[k] = max(counts[k], -(-length // extents[k]))
-        self.grid = tuple(counts)
-        indices = np.indices(counts, sparse=True)
+        return tuple(counts)
+
+    def _length(self, dim: Dim) -> int:
+        return dim.lengths[part_of(self._mesh, dim.axes, self._rank)]
+
+
+class Boxes(Shapes):
+    """Bounds inference on one rank. It is also the `Arithmetic` of spans, in local indices."""
+
+    def __init__(self, stage: Stage, rank: int, extents: Sequence[int]) -> None:
+        super().__init__(stage, rank)
+        self._known: dict[tuple[Any, ...], Span] = {}
+        self.grid = self.count_tiles(extents)
+        indices = np.indices(self.grid, sparse=True)
 
         def cut(length: int, k: int | None) -> Span:
             if k is None or not length:
@@ -71,16 +86,6 @@ class Boxes:
         for slot in reversed(range(len(stage.inputs), len(self.specs))):
             if slot in self.needed:
                 self._infer(slot)
-
-    def indexing(self, slot: int) -> IndexingMap:
-        step, operands = self._stage.members[slot - len(self._stage.inputs)]
-        indexing = map_of(step, tuple([self.specs[k] for k in operands]))
-        assert indexing
-        return indexing
-
-    def domain(self, slot: int) -> Shape:
-        """A member's shape, and the lengths of the dimensions that it reduces."""
-        return tuple(map(self._length, self.indexing(slot).domain))
 
     def hull(self, slot: int, within: Sequence[tuple[int, int]] | None) -> list[tuple[int, int]]:
         """The box around what is needed of a member: by all tiles, or by those that meet a box of
@@ -123,12 +128,8 @@ class Boxes:
 
     def moved(self, side: Span, mapping: DimMap | None, new: Dim, old: Dim) -> Span:
         """Only what lies on this rank counts, since the rest arrives in a halo."""
-        spans = (
-            self._through(side, to, range(start, start + step * length, step))
-            for (length,), start, (step,), to, _ in overlap(
-                old, self._part(old), new, self._part(new), mapping
-            )
-        )
+        stays = staying(self._mesh, self._rank, old, new, mapping)
+        spans = [self._through(side, start, shown) for start, shown in stays]
         return reduce(self._joined, spans, self._span(0, 0))
 
     def regrouped(self, sides: list[Span], new: list[Dim], old: list[Dim]) -> list[Span]:
@@ -136,12 +137,6 @@ class Boxes:
         if 0 in before or math.prod(after) != math.prod(before):  # the shard is empty
             return list(map(self.whole, old))
         return self._regrouped(sides, after, before)
-
-    def _part(self, dim: Dim) -> int:
-        return int(parts_by_rank(self._mesh, dim.axes)[self._rank]) if dim.axes else 0
-
-    def _length(self, dim: Dim) -> int:
-        return dim.lengths[self._part(dim)]
 
     def _through(self, span: Span, start: int, shown: range) -> Span:
         """What the part of `span` from `start` onwards shows."""
@@ -194,21 +189,3 @@ class Boxes:
         if type(start) is type(stop) is int:
             self._known[start, stop] = found
         return found
-
-
-@lru_cache(maxsize=1024)
-def local_pieces(step: Patches, rank: int) -> list[Piece]:
-    """Later pieces lie over earlier ones."""
-    exchange, layout = step.exchange, step.results[0].layout
-    everything = tuple((0, range(n)) for n in layout.local_shape(rank))
-    found = [Piece(len(exchange.sources), everything)] if exchange.onto else []
-    for piece in pieces.incoming(exchange.sources, layout, rank):
-        if piece.peer == rank:
-            sides = (
-                (to, range(start, start + step * n, step))
-                for (start, (step,), (n,)), (to, _, _) in zip(
-                    piece.source.sides, piece.target.sides
-                )
-            )
-            found.append(Piece(piece.operand, tuple(sides)))
-    return found

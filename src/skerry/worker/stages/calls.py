@@ -9,7 +9,7 @@ import numpy as np
 from skerry.plan.kernel import Shape
 from skerry.worker.stages.boxes import Spans
 from skerry.worker.stages.patches import Patch
-from skerry.worker.stages.writeback import Read
+from skerry.worker.stages.writeback import Read, by_tile
 
 
 class Frames:
@@ -33,10 +33,7 @@ class Frames:
 
     def rows(self, start: int, stop: int) -> np.ndarray:
         if stop - start == math.prod(self.grid):
-            table = np.empty((*self.grid, len(self.columns)), np.int64)
-            for k, column in enumerate(self.columns):
-                table[..., k] = column
-            return table.reshape(stop, -1)
+            return by_tile(self.grid, self.columns)
         index = np.unravel_index(np.arange(start, stop), self.grid)
         table = np.empty((stop - start, len(self.columns)), np.int64)
         for k, column in enumerate(self.columns):

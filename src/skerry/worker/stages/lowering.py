@@ -12,17 +12,17 @@ from skerry.plan.kernel import Pointwise, Shape, Strided, broadcast_labels
 from skerry.plan.stages import Patches, Stage, is_view
 from skerry.plan.steps import Compute, Generate
 from skerry.plan.views import Reshape, Transpose
-from skerry.worker import pieces
 from skerry.worker.loops import reductions
 from skerry.worker.loops.ir import Expression
 from skerry.worker.stages import calls, passes, patches, slices, writeback
-from skerry.worker.stages.boxes import Boxes, Piece, Spans, local_pieces
+from skerry.worker.stages.boxes import Boxes, Spans
 from skerry.worker.stages.calls import Frames, KernelCall
 from skerry.worker.stages.passes import Pass
 from skerry.worker.stages.patches import Block, Patch
 from skerry.worker.stages.reducing import Reducing, Totals
 from skerry.worker.stages.slices import Domain
 from skerry.worker.stages.storage import FIRST_INPUT, Groups, Storage
+from skerry.worker.stages.views import Piece, halo_pieces, local_pieces
 
 _MOST_PATCHES = 128  # a view of more is copied, so that views of it stay simple
 _MOST_LINES, _MOST_STREAMS = 512, 24  # in one loop; more take long to compile, or to prefetch
@@ -97,9 +97,8 @@ class Lowered:
         if stage.lazy:
             slot = stage.sinks[0].slot
             self.view = self._views[slot]
-            self.tile = (
-                self._operand(slot, self._own(slot)) if self.calls or self.storage.buffers else None
-            )
+            if self.calls or self.storage.buffers or len(self.view) > 1:
+                self.tile = self._operand(slot, self._own(slot))
 
     def hazards(self) -> set[int]:
         """The results that are written while the input beneath them has yet to be read."""
@@ -223,9 +222,9 @@ class Lowered:
         number, boxes = slot - len(self._stage.inputs), self._boxes
         (step, operands), shape = self._stage.members[number], boxes.shapes[slot]
         if type(step) is Patches:
-            own = local_pieces(step, self._rank)
-            found = [p for x in own for p in patches.placed(self._of(operands[x.operand]), x)]
-            return found + (self._halo(step, operands[-1]) if step.exchange.moved else [])
+            local = local_pieces(step.exchange, self._rank)
+            view = [p for x in local for p in patches.placed(self._of(operands[x.operand]), x)]
+            return view + self._halo(step, operands[-1])
         if type(step) is not Compute:
             return self.storage.constant(number, None, step.results[0].dtype, shape)
         (operand,), (asked,) = operands, boxes.asked[slot]
@@ -240,15 +239,13 @@ class Lowered:
         return relabelled or patches.reshaped(self._flattened(operand, asked, how[0]), *how) or []
 
     def _halo(self, step: Patches, slot: int) -> list[Patch]:
-        (layout, dtype), found, offset = step.results[0], [], 0
-        for piece in pieces.incoming(step.exchange.sources, layout, self._rank):
-            if piece.peer != self._rank:
-                box = tuple((start, start + n) for start, _, (n,) in piece.target.sides)
-                strides = patches.dense_strides(piece.target.shape, dtype.itemsize)
-                origin = offset - sum(start * step for (start, _), step in zip(box, strides))
-                found.append(Patch(box, Block(FIRST_INPUT + slot), origin, tuple(strides)))
-                offset += piece.target.size * dtype.itemsize
-        return found
+        itemsize, view = step.results[0].dtype.itemsize, []
+        for piece, place in halo_pieces(step.exchange, self._rank):
+            box = tuple((start, start + n) for start, _, (n,) in piece.target.sides)
+            strides = patches.dense_strides(piece.target.shape, itemsize)
+            origin = place.start * itemsize - sum(a * step for (a, _), step in zip(box, strides))
+            view.append(Patch(box, Block(FIRST_INPUT + slot), origin, tuple(strides)))
+        return view
 
     def _join_loop(self, slot: int) -> None:
         number, domain = slot - len(self._stage.inputs), self._domain(slot)

@@ -16,10 +16,11 @@ import numpy as np
 from skerry.ops.reductions import Reduce
 from skerry.ops.thin_products import ShortProduct
 from skerry.plan.kernel import Shape, ShapeDtype
+from skerry.worker.functions import COMPILED
 from skerry.worker.loops import products, reductions
 from skerry.worker.loops.cache import Request
 from skerry.worker.loops.fused import FusedLoop
-from skerry.worker.loops.ir import COMPILED, Line, interpret
+from skerry.worker.loops.ir import Line, interpret
 from skerry.worker.loops.nest import Loops
 from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.calls import Operand
@@ -210,6 +211,8 @@ class Copy(Map):
     def __init__(
         self, shape: Shape, spans: Spans, source: list[Patch], into: list[Patch], dtype: np.dtype
     ) -> None:
+        # Only bits are moved, so a few loops serve most dtypes.
+        dtype = np.dtype(f"u{dtype.itemsize}") if dtype.itemsize <= 8 else dtype
         super().__init__((Line("leaf", dtype.char, (0,)),), (0,), shape, spans, [source, into])
         self.dtypes = [dtype, dtype]
         self.regions = [(patch.box, (k, 0)) for k, patch in enumerate(source)]

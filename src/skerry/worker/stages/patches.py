@@ -8,7 +8,8 @@ import numpy as np
 
 from skerry.layout.overlap import within
 from skerry.plan.kernel import Shape
-from skerry.worker.stages.boxes import Piece, Spans
+from skerry.worker.stages.boxes import Spans
+from skerry.worker.stages.views import Piece
 
 
 class Block(NamedTuple):

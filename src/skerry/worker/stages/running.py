@@ -14,13 +14,13 @@ import numpy as np
 
 from skerry.errors import MeshError
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, sides
-from skerry.plan.kernel import ShapeDtype, TileFunction
+from skerry.plan.kernel import Shape, ShapeDtype, TileFunction
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Compute, Generate, Step
 from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
-from skerry.worker.lazy import Lazy, Local, Patchwork
+from skerry.worker.lazy import Lazy, Local
 from skerry.worker.rechecking import checked
 from skerry.worker.spill import spill
 from skerry.worker.stages import forms
@@ -29,6 +29,7 @@ from skerry.worker.stages.forms import Form
 from skerry.worker.stages.nests import CompiledNest, Interpreted, Nest
 from skerry.worker.stages.reducing import suited_extents
 from skerry.worker.stages.storage import CONSTANT_BYTES
+from skerry.worker.stages.untiled import Untiled
 
 Handler = Callable[[list[Any], Any], Sequence[Local]]
 
@@ -46,17 +47,18 @@ class StageRunner:
         self.wanted = [
             ShapeDtype(x.layout.local_shape(worker.rank), x.dtype) for x in stage.results
         ]
-        self.producers = {
+        self._producers = {
             k: prepare(step, worker) for k, (step, _) in enumerate(stage.members) if step.produces
         }
         self._extents = suited_extents(stage, worker.rank)
+        self._untiled = untiled if (untiled := Untiled(stage, worker.rank)).suits else None
 
     def form(self, extents: tuple[int, ...]) -> Form:
         return forms.form(self.stage, self.worker.rank, extents, self.worker.cores)
 
     def ask_ahead(self) -> None:
         """Have the loops of a large stage compiled while the instructions before it run."""
-        if not self.stage.lazy and forms.is_large(self.stage):
+        if not (self.stage.lazy or self._untiled) and forms.is_large(self.stage):
             # Any error is met again, and reported, when the stage runs.
             with contextlib.suppress(Exception):
                 self.form(self._extents).ask()
@@ -65,11 +67,15 @@ class StageRunner:
         self, shards: list[np.ndarray], arguments: Sequence[Any]
     ) -> tuple[list[np.ndarray], dict[int, Exception]]:
         """The results, and the error of each member that raised. Its elements are then zeros."""
-        form = self.form(self._extents)
         outs = [
             memory.empty(*wanted) if given is None else np.ndarray(*wanted, shards[given])
             for wanted, given in zip(self.wanted, self.stage.over, strict=True)
         ]
+        if results := self._run_untiled(shards, arguments):
+            for out, result in zip(outs, results, strict=True):
+                out[...] = result
+            return outs, {}
+        form = self.form(self._extents)
         lowered, nest = form.lowered, form.nest(self.worker)
         blocks = self.blocks(form, [*shards, *outs], arguments)
         for totals in lowered.totals:
@@ -86,17 +92,37 @@ class StageRunner:
 
     def defer(self, shards: list[np.ndarray], arguments: Sequence[Any]) -> Local:
         """The one result, as a view of the operands if it can be."""
-        (shape, dtype), form = self.wanted[0], self.form(self.stage.extents)
-        if form.lowered.calls or form.lowered.storage.buffers:
+        if results := self._run_untiled(shards, arguments):
+            return results[0]
+        if (form := self.form(self.stage.extents)).lowered.tile:
             return _Streamed(self, shards, arguments)
-        blocks = self.blocks(form, shards, arguments)
-        views = [
-            (tuple(itertools.starmap(slice, patch.box)), patch.array(blocks, dtype))
-            for patch in form.lowered.view
-        ]
-        if len(views) > 1:
-            return Patchwork(shape, dtype, views)
-        return views[0][1] if views else np.empty(shape, dtype)
+        blocks, wanted = self.blocks(form, shards, arguments), self.wanted[0]
+        view = form.lowered.view
+        return view[0].array(blocks, wanted.dtype) if view else np.empty(*wanted)
+
+    def _run_untiled(self, shards: list[np.ndarray], arguments: Sequence[Any]) -> list[np.ndarray]:
+        """No results if it must be lowered, as it must to tell which results an error spoils."""
+        untiled, self._untiled = self._untiled, None
+        if untiled and not spill.mapped:
+            with contextlib.suppress(Exception):
+                return untiled.run(shards, arguments, self.tile_function)
+        return []
+
+    def tile_function(self, member: int, shapes: Sequence[Shape]) -> TileFunction:
+        """What computes a member for one run of the stage, given the shapes of all slots."""
+        step, operands = self.stage.members[member]
+        if type(step) is Compute:
+            wanted = ShapeDtype(shapes[len(self.stage.inputs) + member], step.results[0].dtype)
+            function = step.kernel.tiled([shapes[k] for k in operands], wanted)
+            return checked(function, step.recheck) if step.recheck else function
+        producer, opened = self._producers[member], list[Any]()
+
+        def produce(bounds: Sequence[int], blocks: list[Any], out: np.ndarray) -> None:
+            if not opened:
+                opened.extend(producer(blocks[: len(operands)], tuple(blocks[len(operands) :])))
+            out[...] = opened[0].read(tuple(map(slice, bounds[::2], bounds[1::2])))
+
+        return produce
 
     def blocks(self, form: Form, arrays: list[np.ndarray], arguments: Sequence[Any]) -> list[Any]:
         """All of the stage's memory but its buffers, of which each thread has its own."""
@@ -164,13 +190,13 @@ class _Run:
     def __init__(
         self, runner: StageRunner, form: Form, nest: Nest, blocks: list[Any], arguments: Any
     ) -> None:
-        self._runner, self._form, self._nest, self._arguments = runner, form, nest, arguments
+        self._form, self._nest, self._arguments = form, nest, arguments
         self._scratch, self.memory = memory.Scratch(nest.scratch), list(blocks)
         for k, offset in nest.offsets.items():
             self.memory[k] = self._scratch.bytes[offset:]
         self._addresses = np.array([memory.address(block) for block in self.memory], np.uint64)
         self._functions = {
-            call.member: self._function(call.member)
+            call.member: runner.tile_function(call.member, form.shapes)
             for call in nest.calls
             if type(call) is KernelCall
         }
@@ -214,22 +240,6 @@ class _Run:
             except Exception as error:
                 self.errors[member] = error.with_traceback(None)
         out[...] = 0
-
-    def _function(self, member: int) -> TileFunction:
-        stage, shapes = self._runner.stage, self._form.shapes
-        step, operands = stage.members[member]
-        if type(step) is Compute:
-            wanted = ShapeDtype(shapes[len(stage.inputs) + member], step.results[0].dtype)
-            function = step.kernel.tiled([shapes[k] for k in operands], wanted)
-            return checked(function, step.recheck) if step.recheck else function
-        producer, opened = self._runner.producers[member], list[Any]()
-
-        def produce(bounds: Sequence[int], blocks: list[Any], out: np.ndarray) -> None:
-            if not opened:
-                opened.extend(producer(blocks[: len(operands)], tuple(blocks[len(operands) :])))
-            out[...] = opened[0].read(tuple(map(slice, bounds[::2], bounds[1::2])))
-
-        return produce
 
 
 class _Streamed(Lazy):

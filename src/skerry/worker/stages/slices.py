@@ -10,7 +10,8 @@ from typing import NamedTuple
 from skerry.plan.kernel import Pointwise, Shape
 from skerry.plan.stages import Patches, Stage
 from skerry.plan.steps import Compute, Step
-from skerry.worker.stages.boxes import Boxes, Piece, Spans, local_pieces
+from skerry.worker.stages.boxes import Boxes, Spans
+from skerry.worker.stages.views import Piece, local_pieces
 
 
 class Domain(NamedTuple):
@@ -59,6 +60,6 @@ def move_up(
 
 def _only_piece(step: Patches, rank: int, shape: Shape) -> Piece | None:
     """What the view shows of one operand, if on this rank it shows nothing else."""
-    pieces = [] if step.exchange.onto or 0 in shape else local_pieces(step, rank)
+    pieces = [] if step.exchange.onto or 0 in shape else local_pieces(step.exchange, rank)
     is_whole = len(pieces) == 1 and [len(shown) for _, shown in pieces[0].sides] == list(shape)
     return pieces[0] if is_whole else None

@@ -23,6 +23,7 @@ from skerry.worker.stages.patches import Patch
 WINDOW_BYTES = 16 * KiB  # of each operand: several must fit the first cache together
 LEAST_STRIP = 32  # elements, which is a few vectors
 _WHOLE_ROWS = 2  # a window of whole rows is so many times as large: fewer calls are worth more
+_RINGS_BYTES, _FEWEST_ROWS = 512 * KiB, 2  # all of a sweep's rings should fit the second cache
 _REGIONS_A_CALL = 16
 _FAT = 2  # a loop of which one index has this many windows' bytes is swept only as a last resort
 
@@ -167,9 +168,13 @@ class _Builder:
         step = 1 << max(step, LEAST_STRIP if is_across else 1).bit_length() - 1
         if len(tracks) == 1 or step >= max(x.loop.longest for x in tracks):
             return Sweep([Track(x.call, x.call.loops()) for x in tracks])
-        steps = max(-(-(x.loop.longest + x.lag) // step) for x in tracks)
-        folds = {block: self._fold(block, step) for block in private & self.rows.keys()}
-        return Sweep(tracks, step, steps, {block: fold for block, fold in folds.items() if fold})
+        while True:
+            folds = {k: fold for k in private & self.rows.keys() if (fold := self._fold(k, step))}
+            rings = sum(fold.nbytes or 0 for fold in folds.values() if not fold.is_strip)
+            if is_across or rings <= _RINGS_BYTES or step <= _FEWEST_ROWS:
+                break
+            step //= 2
+        return Sweep(tracks, step, max(-(-(x.loop.longest + x.lag) // step) for x in tracks), folds)
 
     def _fold(self, block: int, step: int) -> Fold | None:
         rows, accesses = self.rows[block], self.accesses[block]

@@ -75,8 +75,8 @@ class Delay:
 
     def left(self) -> Iterator[tuple[int, tuple[tuple[int, int], ...]]]:
         """The tiles whose cells are copied at the end, and their boxes."""
-        starts = _by_tile(self._grid, [span.start for span in self._cells])
-        stops = _by_tile(self._grid, [span.stop for span in self._cells])
+        starts = by_tile(self._grid, [span.start for span in self._cells])
+        stops = by_tile(self._grid, [span.stop for span in self._cells])
         for tile in self._left:
             yield tile, tuple(zip(starts[tile].tolist(), stops[tile].tolist()))
 
@@ -86,8 +86,8 @@ def _uses(
 ) -> tuple[list[int], list[int], list[int]]:
     """The cell that each tile writes, or -1, and the first and the last tile to use each cell."""
     sides = np.array([max(1, span.longest) for span in cells], np.int64)
-    firsts = _by_tile(grid, [span.first for span in cells])
-    writers = np.flatnonzero(_by_tile(grid, [span.length for span in cells]).all(axis=1))
+    firsts = by_tile(grid, [span.first for span in cells])
+    writers = np.flatnonzero(by_tile(grid, [span.length for span in cells]).all(axis=1))
     uses = [(writers, firsts[writers], firsts[writers])]
     uses += [_elements_read(grid, shape, itemsize, read) for read in reads]
     rows = [np.column_stack([tiles, low // sides, high // sides + 1]) for tiles, low, high in uses]
@@ -112,8 +112,8 @@ def _elements_read(
     This goes by addresses, so that both ends of a roll do not count as everything between them.
     """
     (box, _, offset, strides), spans, width = read
-    starts = _by_tile(grid, [np.maximum(span.start, a) for span, (a, _) in zip(spans, box)])
-    stops = _by_tile(grid, [np.minimum(span.stop, b) for span, (_, b) in zip(spans, box)])
+    starts = by_tile(grid, [np.maximum(span.start, a) for span, (a, _) in zip(spans, box)])
+    stops = by_tile(grid, [np.minimum(span.stop, b) for span, (_, b) in zip(spans, box)])
     tiles = np.flatnonzero((starts < stops).all(axis=1))
     starts, moves, steps = starts[tiles], (stops - starts - 1)[tiles], np.array(strides, np.int64)
     # An element's bytes count as one more dimension.
@@ -135,7 +135,7 @@ def _elements_read(
     return tiles, low[:, :-1], high[:, :-1]
 
 
-def _by_tile(grid: Shape, columns: list[np.ndarray]) -> np.ndarray:
+def by_tile(grid: Shape, columns: list[np.ndarray]) -> np.ndarray:
     table = np.empty((*grid, len(columns)), np.int64)
     for k, column in enumerate(columns):
         table[..., k] = column
