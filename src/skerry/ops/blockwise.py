@@ -114,6 +114,7 @@ class WithOptions:
     workspace: int = 0  # bytes that it takes for each element of its longest operand or result
     may_raise: bool = True
     separable: bool = True  # each line's or matrix's bits are the same in any batch
+    block: int = _BLOCK  # elements that it is given at once
 
     def __call__(self, *operands: Any) -> Any:
         return self.function(*operands, **dict(self.options))
@@ -202,7 +203,8 @@ class Blockwise(Filling):
         if not pieces:
             for out in outs:
                 out[...] = MONOIDS[str(self.monoid)].of_nothing(out.dtype)
-        for box, piece in itertools.product(tiles(list(batch.values()), _BLOCK // core), pieces):
+        count = getattr(function, "block", _BLOCK) // core
+        for box, piece in itertools.product(tiles(list(batch.values()), count), pieces):
             sides = dict(zip((*batch, *terms), box + piece, strict=True))
             boxes = [box_of(sides, labels, array) for labels, array in arrays]
             results = function(*map(read_contiguous, shards, boxes))

@@ -19,6 +19,9 @@ _SHORTEST = 16  # a line that is worth splitting
 # fuse a multiplication with an addition, the two could round differently.
 _SAME_IN_LANES = platform.machine() == "x86_64"
 _COMPLEX = 16  # bytes of the widest element
+# NumPy copies a block into doubles. A copy of 1 MiB would come from the system, freshly cleared,
+# and that took twice as long as the transform.
+_BLOCK = 3 * 2**14
 
 
 class Kind(NamedTuple):
@@ -46,7 +49,12 @@ def transform(
     """
     (x,), options = operands, (("n", n), ("norm", norm))
     function = WithOptions(
-        kind.function, options, _workspace(n), may_raise=False, separable=_SAME_IN_LANES
+        kind.function,
+        options,
+        _workspace(n),
+        may_raise=False,
+        separable=_SAME_IN_LANES,
+        block=_BLOCK,
     )
     result = ShapeDtype((n // 2 + 1 if kind.gives_half else n,), dtype)
     lines = batched(operands, policy, kind.function.__name__, function, (1,), (result,))

@@ -16,7 +16,7 @@ from skerry.errors import Cancelled, DiskAwayError, MeshError, misuse
 from skerry.plan.exchange import Exchange
 from skerry.plan.instructions import DIGEST, Batch, Fault, Instruction, Inventory
 from skerry.plan.stages import Stage
-from skerry.plan.steps import Compute, Reading, Step
+from skerry.plan.steps import Reading, Step
 from skerry.worker import footprints, memory
 from skerry.worker.context import Slot, Worker
 from skerry.worker.handlers import prepare
@@ -110,8 +110,6 @@ class Executor:
             run = spill.strided()(run)
         if batch.spilled and not batch.spilled.isdisjoint(names):
             run = partial(self._onto_disk, run)
-        if type(step) in (Stage, Compute) and sum(step.holds) >= memory.WORTH_RECYCLING:
-            run = memory.recycling()(run)
         if worker.spans is not None:
             run = timed(worker, step.name, run)
         try:

@@ -17,7 +17,6 @@ from skerry.worker.spill import pages_of, spill
 PAGE = mmap.PAGESIZE
 HUGE_PAGE = 2**21
 _LARGE = 2**20
-WORTH_RECYCLING = 4 * _LARGE
 _LINE = 64
 _STAGGER, _CACHE_WAY = 17 * _LINE, 2**16
 _MOST_IN_FLIGHT = 128 * _LARGE
