@@ -178,9 +178,9 @@ class Blockwise(Filling):
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         x: Any = shards[0]
-        made = sum(math.prod(shape) * dtype.itemsize for shape, dtype in wanted)
         frees = self.releases and memory.is_donated(x) and x.flags.c_contiguous
-        frees = frees and not memory.pool.has_room(made)
+        sizes = [math.prod(shape) * dtype.itemsize for shape, dtype in wanted]
+        frees = frees and not (len(sizes) == 1 and memory.pool.has_spare(*sizes))
         outs = [(memory.untouched if frees else memory.empty)(*result) for result in wanted]
         self._fill(shards, outs, memory.Releaser(x, outs) if frees else None)
         return outs

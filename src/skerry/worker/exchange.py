@@ -1,6 +1,7 @@
 """Running one exchange: every collective, halo, slice and assignment comes through here."""
 
 import contextlib
+import math
 from collections.abc import Iterator
 from functools import partial
 from typing import Any
@@ -43,7 +44,7 @@ class Exchanger:
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         step = self._step
         # Freeing a source as it goes saves memory, but the system must then clear fresh pages.
-        is_tight = not memory.pool.has_room(step.results[0].shard_bytes + step.scratch)
+        is_tight = not memory.pool.has_spare(math.prod(self._shape) * self._dtype.itemsize)
         releases = [
             self._release(shards, index)
             for index in range(len(step.sources))

@@ -61,7 +61,7 @@ class BufferPool:
     def take(self, nbytes: int) -> _Pages:
         self._high = max(self._high, usage.held + nbytes)
         for pages in reversed(self.pages):
-            if nbytes <= pages.nbytes <= nbytes + nbytes // 64:  # a stream's panels vary a little
+            if _suits(pages, nbytes):
                 self.pages.remove(pages)
                 break
         else:
@@ -91,14 +91,18 @@ class BufferPool:
             else:
                 del self.pages[0]
 
-    def has_room(self, nbytes: int) -> bool:
-        """Whether so much more could be held without raising the peak since the last rest."""
-        return usage.held + nbytes <= self._high
+    def has_spare(self, nbytes: int) -> bool:
+        """Whether an array of this size could have pages that are in memory already."""
+        return any(_suits(pages, nbytes) and pages.kept >= nbytes for pages in self.pages)
 
     def clear(self) -> None:
         self.pages.clear()
         self.scratch.clear()
         self._high = 0
+
+
+def _suits(pages: _Pages, nbytes: int) -> bool:
+    return nbytes <= pages.nbytes <= nbytes + nbytes // 64  # a stream's panels vary a little
 
 
 class MemoryUsage:
@@ -166,7 +170,7 @@ def untouched(shape: Sequence[int], dtype: np.dtype) -> np.ndarray:
     """An array that costs memory only as it is written. The caller tells `usage` as it goes."""
     if spill.takes(math.prod(shape) * dtype.itemsize):
         return empty(shape, dtype)
-    pool.pages.clear()
+    pool.clear()
     array, peak = np.empty(shape, dtype), usage.peak
     usage.adjust(usage.count(array), -array.nbytes)
     usage.peak = peak
