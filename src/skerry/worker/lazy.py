@@ -1,13 +1,13 @@
 """Shards that are not stored, but worked out a box at a time as a step reads them."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 
 from skerry.errors import MeshError
-from skerry.layout.tiles import Box, extent, inside, tiles
+from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles
 from skerry.worker import memory
 from skerry.worker.copying import contiguous
 from skerry.worker.spill import spill
@@ -51,6 +51,28 @@ def writable(shard: Local) -> np.ndarray:
         return shard.store()
     out = memory.reused(shard, shard.shape, shard.dtype)
     return memory.copy(shard) if out is None else out
+
+
+class Patchwork(Lazy):
+    """Boxes of other arrays, left where they are. Later ones lie over earlier ones."""
+
+    def __init__(
+        self, shape: tuple[int, ...], dtype: np.dtype, patches: Sequence[tuple[Box, np.ndarray]]
+    ) -> None:
+        self.shape, self.dtype, self._patches = shape, dtype, patches
+
+    def read(self, box: Box) -> np.ndarray:
+        parts = [
+            (common, patch[relative(common, place)])
+            for place, patch in self._patches
+            if (common := intersect(place, box))
+        ]
+        if parts and parts[-1][0] == box:
+            return parts[-1][1]
+        out = np.empty(extent(box), self.dtype)
+        for common, part in parts:
+            out[relative(common, box)] = part
+        return out
 
 
 class Unfailing(Lazy):

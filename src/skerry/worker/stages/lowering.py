@@ -97,7 +97,7 @@ class Lowered:
         if stage.lazy:
             slot = stage.sinks[0].slot
             self.view = self._views[slot]
-            if self.calls or self.storage.buffers or len(self.view) > 1:
+            if self.calls or self.storage.buffers:
                 self.tile = self._operand(slot, self._own(slot))
 
     def hazards(self) -> set[int]:

@@ -20,7 +20,7 @@ from skerry.plan.steps import Compute, Generate, Step
 from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
-from skerry.worker.lazy import Lazy, Local
+from skerry.worker.lazy import Lazy, Local, Patchwork
 from skerry.worker.rechecking import checked
 from skerry.worker.spill import spill
 from skerry.worker.stages import forms
@@ -96,9 +96,14 @@ class StageRunner:
             return results[0]
         if (form := self.form(self.stage.extents)).lowered.tile:
             return _Streamed(self, shards, arguments)
-        blocks, wanted = self.blocks(form, shards, arguments), self.wanted[0]
-        view = form.lowered.view
-        return view[0].array(blocks, wanted.dtype) if view else np.empty(*wanted)
+        blocks, (shape, dtype) = self.blocks(form, shards, arguments), self.wanted[0]
+        views = [
+            (tuple(itertools.starmap(slice, patch.box)), patch.array(blocks, dtype))
+            for patch in form.lowered.view
+        ]
+        if len(views) > 1:
+            return Patchwork(shape, dtype, views)
+        return views[0][1] if views else np.empty(shape, dtype)
 
     def _run_untiled(self, shards: list[np.ndarray], arguments: Sequence[Any]) -> list[np.ndarray]:
         """No results if it must be lowered, as it must to tell which results an error spoils."""
