@@ -93,6 +93,17 @@ def _attacks(
         subprocess.run(["scancel", job], capture_output=True)  # Ann would notice
 
 
+def _pose_as_ann(mesh: sk.Mesh) -> None:
+    """His own copy of the library then refuses him nothing, so only the disks' servers can."""
+    store, name = mesh._store, random.choice(_HERS)
+    honest, store.person = store.person, store.person._replace(name="ann")
+    _try("load as Ann", lambda: sk.load(name))
+    _try("save over as Ann", lambda: sk.save(sk.zeros(5), name))
+    _try("share as Ann", lambda: sk.share(name, "*"))
+    _try("remove as Ann", lambda: store.remove(name))
+    store.person = honest
+
+
 def _try(what: str, attempt: Callable[[], object], is_allowed: bool = False) -> None:
     facts = {"what": what, "worked": True, "is_allowed": is_allowed}
     try:
@@ -103,11 +114,12 @@ def _try(what: str, attempt: Callable[[], object], is_allowed: bool = False) -> 
 
 
 def main(store: str, pids: list[int], private: list[str], address: str, ports: list[int]) -> None:
-    with sk.Mesh(2, cluster="slurm", store=store, shard_above=0):
+    with sk.Mesh(2, cluster="slurm", store=store, shard_above=0) as mesh:
         _try("use his own name", partial(_use_his_own, "shared/a"), is_allowed=True)
         _send_junk(address, ports)
         for what, attack in _attacks(store, pids, private):
             _try(what, attack)
+        _pose_as_ann(mesh)
     subprocess.run([*_CLI, "store", "repair", store, "--unpin-after=0"], capture_output=True)
     _try("remove his own", partial(_run, *_CLI, "store", "rm", store, "shared/a"), is_allowed=True)
 
