@@ -16,8 +16,7 @@ from skerry.errors import PlanError
 from skerry.layout import Layout, Placement
 from skerry.ops import placing
 from skerry.ops.captured import Captured, WithConstants
-
-Placements = Sequence[Placement] | None
+from skerry.ops.placing import Placements
 
 
 def layout_for(shape: tuple[int, ...], dtype: np.dtype, placements: Placements) -> Layout:

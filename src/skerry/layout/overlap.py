@@ -44,8 +44,8 @@ class DimMap(Interned):
         """The segments that may join the two intervals, found without visiting the rest."""
         if len(self.segments) <= 2:
             return self.segments
-        found = _between(self.segments, 1, *target)
-        return _between(found, 0, *source) if self._ascending else found
+        segments = _between(self.segments, 1, *target)
+        return _between(segments, 0, *source) if self._ascending else segments
 
 
 class Run(NamedTuple):
@@ -134,10 +134,10 @@ class _Side(NamedTuple):
 def _common_strides(source: Dim, target: Dim, mapping: DimMap | None = None) -> list[int]:
     """The radix as descending strides, from the whole size to 1."""
     dims = [dim for dim in (source, target) if mapping is None or not dim.plain]
-    found = {1}
+    strides = {1}
     for dim in dims:
-        found.update(itertools.accumulate((f.size for f in dim.factors[::-1]), int.__mul__))
-    return sorted(found, reverse=True)
+        strides.update(itertools.accumulate((f.size for f in dim.factors[::-1]), int.__mul__))
+    return sorted(strides, reverse=True)
 
 
 def _side(dim: Dim, part: int, strides: list[int]) -> _Side:
@@ -146,20 +146,20 @@ def _side(dim: Dim, part: int, strides: list[int]) -> _Side:
     offset, high, local = 0, dim.size, dim.lengths[part]
     for factor, (start, stop) in zip(dim.factors, dim.spans[part], strict=True):
         low, local = high // factor.size, local // (stop - start)
-        own = [stride // low for stride in strides if low <= stride < high]
-        pieces.append(flat_boxes(start, stop, own))
-        weights += [stride * local for stride in own]
+        inner = [stride // low for stride in strides if low <= stride < high]
+        pieces.append(flat_boxes(start, stop, inner))
+        weights += [stride * local for stride in inner]
         offset, high = offset - start * local, low
     boxes = [tuple(itertools.chain(*choice)) for choice in itertools.product(*pieces)]
     return _Side(boxes, tuple(weights), offset)
 
 
-def _shifted(dim: Dim, part: int, own: range, other: range, strides: list[int]) -> _Side:
+def _shifted(dim: Dim, part: int, run: range, other: range, strides: list[int]) -> _Side:
     """A plain part, seen through a segment in the other side's indices."""
     ((start, stop),) = dim.spans[part]
-    inside = within(own, start, stop)
+    inside = within(run, start, stop)
     boxes = flat_boxes(other.start + inside.start, other.start + inside.stop, strides[1:])
-    return _Side(boxes, tuple(strides[1:]), own.start - other.start - start)
+    return _Side(boxes, tuple(strides[1:]), run.start - other.start - start)
 
 
 def flat_boxes(start: int, stop: int, strides: Sequence[int]) -> list[_Box]:

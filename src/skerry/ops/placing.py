@@ -10,15 +10,14 @@ from skerry.layout import MONOIDS, Dim, Layout, Placement
 from skerry.layout.defaults import default_layout
 from skerry.plan import Draft, Operands, Plan, Policy, rule
 from skerry.plan.exchange import AllReduce, maps_along
+from skerry.plan.kernel import Shape
 from skerry.plan.remapping import Remapping, remapped
+
+Placements = Sequence[Placement] | None
 
 
 def layout_for(
-    mesh: tuple[int, ...],
-    policy: Policy,
-    shape: tuple[int, ...],
-    dtype: np.dtype,
-    placements: Sequence[Placement] | None,
+    mesh: Shape, policy: Policy, shape: Shape, dtype: np.dtype, placements: Placements
 ) -> Layout:
     """The layout that a user's `placements` name, or else the default."""
     if placements is None:

@@ -99,7 +99,7 @@ def choices(operation: Operation, operands: Sequence[Spec], policy: Policy) -> I
         options: dict[Label, list[Dim]] = {}
         for label in dict.fromkeys(j for j in jobs if j is not None and type(j) is not Through):
             axes = [axis for axis, job in enumerate(jobs) if job == label]
-            existing = [dim for own, dim in held if own == label and sorted(dim.axes) == axes]
+            existing = [dim for theirs, dim in held if theirs == label and sorted(dim.axes) == axes]
             even = _balanced(sizes[label], tuple(axes), mesh)
             options[label] = list(dict.fromkeys([*existing, even]))
         for dims in itertools.product(*options.values()):
@@ -131,7 +131,7 @@ def _assignments(
     likely = []
     for lead in order:
         jobs = ((present(i, axis) for i in (lead, *order)) for axis in axes)
-        likely.append(tuple(next((job for job in own if job is not None), None) for own in jobs))
+        likely.append(tuple(next((job for job in row if job is not None), None) for row in jobs))
         yield likely[-1]
     chosen = spread(mesh, axes, [sizes[label] for label in operation.mapped])
     yield tuple(operation.mapped[chosen[axis]] if chosen else None for axis in axes)
