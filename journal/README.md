@@ -52,6 +52,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Arrays between the driver and its own machine's workers](transfers.md)
 - [Patching other packages only on request](patches-on-request.md)
 - [Shrinking the API, the operations and the plans](shrinking-the-api.md)
+
 ## Files and the store
 
 - [The commit protocol](commit-protocol.md)
