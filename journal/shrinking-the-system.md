@@ -3,7 +3,7 @@
 The source had to lose 4,100 lines of code, and 1,300 of them were to come from `cluster`, `net`, `io/store` and the driver's shell, which had about 10,000.
 One person who had written none of it read it all, to find jobs that were done twice, and to try whatever looked like lost data or a hang.
 
-**The figure was missed by far: 174 lines went.** That is after the fixes below. Deleting the successor of a lost machine is [counted apart](mending.md).
+**The figure was missed by far: 170 lines went.** That is after the fixes below. Deleting the successor of a lost machine is [counted apart](mending.md).
 
 ## What was done twice
 
@@ -18,7 +18,8 @@ One person who had written none of it read it all, to find jobs that were done t
 | A launcher that has no engine | Seven empty methods beside a protocol | The defaults of `cluster/launcher.py` |
 | Who waits for whom | In each heartbeat, and again in its readings | The readings |
 
-The renewal of pins keeps the plain clock on purpose, since a driver that wakes from a long sleep must renew them at once.
+The renewal of pins keeps the plain clock on purpose, since a driver that wakes from a long sleep must renew them at once. So does a worker's short wait for
+the compiler, which blames nobody when it ends.
 
 ## What was looked at and left
 
@@ -42,7 +43,7 @@ What is left is features and checks, each with tests, so the next 1,000 lines wo
 Twice an agent or a pilot had ended at start-up with no fault injected, and [nobody knew why](engines.md). **We did not see it again, so its cause is still not known.**
 Ten drivers on one core opened 110 meshes of two machines, and eight drivers sharing two cores with a `skerry node` opened 88, on a computer with a load of 100 to 200.
 Starts took up to a minute and more, and none failed. But reading found why the errors had said nothing, and several ways to such an end.
-Those that are marked have a test in `tests/cluster/test_start_up.py`.
+Those that are marked have a test in `tests/cluster/test_start_up.py`. Four of the fixes were taken out again, and their tests then failed.
 
 | Way | What happened | Now |
 |---|---|---|
@@ -66,3 +67,5 @@ with one disk lost, stale or damaged. Three things were mended from reading alon
 
 Left as they are: a lease's age is the driver's clock less the file's time, so a driver whose clock is a minute ahead of a bucket's would take its own long save for
 abandoned, and that save would fail. And a pin that only one of three disks took can be missed if that disk is then away, which takes two faults and gives a `StoreError`.
+
+After these changes, 45 faults on local, Ray, Slurm and MPI meshes broke no promise. The checker had one complaint, that a kind of write had never succeeded: it was tried once, and met a Ctrl-C.
