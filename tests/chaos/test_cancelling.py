@@ -23,10 +23,11 @@ def gated(x, folder, stubborn=False):
 
     def function(block):
         if block[0, 0] == 0:
+            if stubborn and not (folder / "open").exists():  # before anyone may cancel it
+                signal.signal(signal.SIGURG, signal.SIG_IGN)  # as deaf as a loop in C
             (folder / "reached").touch()
             while not (folder / "open").exists():
-                if stubborn:
-                    signal.signal(signal.SIGURG, signal.SIG_IGN)  # as deaf as a loop in C
+                pass
         return block + 1
 
     return sk.apply_gufunc(function, "(i)->(i)", x, output_dtypes=float)
