@@ -41,6 +41,7 @@ class Node:
     last_name = -1  # under which they were last told to drop it
     holds = 0
     seen = False  # it has been computed, and not kept
+    is_asked = False  # it was required of a batch, and not stored only because there was room
     is_loaded = False  # it comes from the store or a file
     refused = False  # the program has been told that it does not fit
     is_cut = False  # its lineage has been forgotten
@@ -118,8 +119,7 @@ class Value:
 
 
 class Graph:
-    def __init__(self, keeps_lineage: bool) -> None:
-        self.keeps_lineage = keeps_lineage
+    def __init__(self) -> None:
         self.fresh: list[Node] = []  # added since the last batch
         self.pending: dict[Node, None] = {}  # all that are held and not stored
         self.stored: dict[Node, None] = {}
@@ -175,11 +175,8 @@ class Graph:
         node.name, self.stored[node] = name, None
         self.nbytes += node.nbytes
         self.pending.pop(node, None)
-        if node.step.borrows:
-            return
-        self.released += node.operands
-        if not (self.keeps_lineage or node.rereadable):
-            node.operands = node.arguments = ()
+        if not node.step.borrows:
+            self.released += node.operands
 
     def place(self, node: Node, on_disk: bool) -> None:
         """Note where a stored node is."""

@@ -199,7 +199,7 @@ class Mesh:
         has_room = partial(saving.has_room, program)
         program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve, has_room)
         self._time_limit = TimeLimit(program, self._supervisor, program.checkpoints, launcher)
-        program.graph.keeps_lineage, program.retrying = True, self._supervisor.retrying
+        program.retrying = self._supervisor.retrying
         program.cancel = self._supervisor.cancel
         in_background(self._send_when_idle)
         atexit.register(self.close)

@@ -27,7 +27,7 @@ from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
 from skerry.plan.stages import Stage, is_streamed
 from skerry.plan.steps import Compute, Generate, Recheck, Step, rechecked
-from skerry.units import format_bytes
+from skerry.units import MiB, format_bytes
 from skerry.worker.shards import DIGESTS
 
 if TYPE_CHECKING:
@@ -40,7 +40,7 @@ Replies = dict[int, Any]
 BATCH_LENGTH = 2048
 # Small work takes less time than planning it does, so its batches are this many times shorter. All
 # but the first few of a long loop's are then alike, and find their schedule ready.
-_HASTE = 4
+_HASTE, _SMALL_WORK = 4, 8 * MiB
 _MOST_STEPS = 4096  # that workers remember; past it the numbering starts again
 _MOST_UNREAD = 64  # results of files that are kept in mind, to share a later pass
 _log = logging.getLogger("skerry")
@@ -78,7 +78,7 @@ class Program:
 
     def __init__(self, mesh: tuple[int, ...], policy: Policy, ledger: Ledger, fuse: bool) -> None:
         self.mesh, self.policy, self.ledger, self.fuse = mesh, policy, ledger, fuse
-        self.graph = Graph(keeps_lineage=False)
+        self.graph = Graph()
         self.session: Workers | None = None  # a dry run has none
         self.checkpoints: CheckpointPolicy | None = None
         self.retrying: Callable[[Callable[[], Any]], Any] = lambda work: work()
@@ -317,7 +317,7 @@ class Program:
         graph = self.graph
         graph.fresh = [node for node in graph.fresh if node.holds and node.name is None]
         sizes = (x.nbytes for x in graph.fresh if len(x.step.results) == 1)
-        self._haste = _HASTE if max(sizes, default=0) <= self.policy.large else 1
+        self._haste = _HASTE if max(sizes, default=0) <= _SMALL_WORK else 1
         if len(graph.fresh) * self._haste >= BATCH_LENGTH // 2:
             cut = quietest_cut(graph.fresh)
             older, graph.fresh = graph.fresh[:cut], graph.fresh[cut:]
@@ -335,13 +335,14 @@ class Program:
         # What the running operation has made so far may be only a step on its way.
         began = -1 if self._aside else self._began if self.in_operation else math.inf
         optional, later = self._candidates(required, optional, everything, began)
-        required = [node for node in required if node.name is None]
-        optional = [node for node in optional if node.holds and node.name is None]
-        nodes, calls = extract(required + optional, self.policy.tile, began)
-        places = frozenset(map(nodes.index, required))
-        first = passes.Batch(calls, places, self.policy, self.fuse, everything)
-        first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
-        batch, planned, idle = residency.make_room(graph, self.ledger, first, nodes)
+        for node in required:
+            node.is_asked = True
+        try:
+            nodes, first, (batch, planned, idle) = self._plan(required, optional, everything, began)
+        except PlanError:
+            if not residency.evict_unasked(graph, self.ledger.limit or 0):
+                raise
+            nodes, first, (batch, planned, idle) = self._plan(required, optional, everything, began)
         if planned.instructions or graph.drops:
             if self.session:
                 self.session.wait_for_room()
@@ -354,6 +355,17 @@ class Program:
         )[-_MOST_UNREAD:]
         if everything:
             self._report_unfit(nodes, first, batch)
+
+    def _plan(
+        self, required: list[Node], optional: list[Node], everything: bool, began: float
+    ) -> tuple[list[Node], passes.Batch, tuple[passes.Batch, Schedule, list[Node]]]:
+        required = [node for node in required if node.name is None]
+        optional = [node for node in optional if node.holds and node.name is None]
+        nodes, calls = extract(required + optional, self.policy.tile, began)
+        places = frozenset(map(nodes.index, required))
+        first = passes.Batch(calls, places, self.policy, self.fuse, everything)
+        first = residency.with_resources(self.graph, self.ledger, first, nodes, self.has_deferred)
+        return nodes, first, residency.make_room(self.graph, self.ledger, first, nodes)
 
     def _candidates(
         self, required: list[Node], optional: list[Node] | None, everything: bool, began: float

@@ -5,11 +5,12 @@ read again, or else moved to disk.
 """
 
 from skerry.driver import interrupts, sites
-from skerry.driver.graph import Graph, Node
+from skerry.driver.graph import Graph, Node, by_serial
 from skerry.driver.ledger import Ledger
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fitting import FEW_PASSES, fit, only_required
 from skerry.driver.passes.liveness import Schedule
+from skerry.driver.passes.rematerialisation import LONGEST_RECIPE
 from skerry.driver.passes.schedule import forget_stages, schedule
 from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
 from skerry.errors import PlanError
@@ -69,6 +70,31 @@ def _fitted(
             with interrupts.held_back():
                 graph.evict(node)
     return fitted, planned, [node for node in idle if node.name is not None]
+
+
+def evict_unasked(graph: Graph, limit: int) -> bool:
+    """Make pending again whatever was stored only because there was room, and say if anything was.
+    With less room it would have stayed so, and more room must never be why a batch is refused."""
+    evicted = False
+    for node in sorted(graph.stored, key=by_serial, reverse=True):
+        is_in_the_way = node.name is not None and node.nbytes * NEGLIGIBLE > limit
+        if is_in_the_way and not (node.is_asked or node.on_disk) and _is_cheap(node):
+            with interrupts.held_back():
+                graph.evict(node)
+            evicted = True
+    return evicted
+
+
+def _is_cheap(node: Node) -> bool:
+    """Whether a few local steps would make it again. A file will not do, as it may change."""
+    reached, left = {node}, [node]
+    while left and len(reached) <= LONGEST_RECIPE:
+        step = (next_node := left.pop()).step
+        if step.foreign or step.moved or not (step.shareable or step.may_raise):
+            return False
+        left += (new := {x for x in next_node.operands if x.name is None} - reached)
+        reached |= new
+    return not left
 
 
 def _to_disk(

@@ -35,3 +35,16 @@ def test_the_elements_are_numpys(mesh, move):
     data = np.random.default_rng(0).random((1203, 701))
     x = sk.asarray(data, placements=(sk.Shard(0), sk.Shard(0)))
     np.testing.assert_array_equal(move(x).to_numpy(), move(data))
+
+
+def test_a_level_that_was_just_assigned_is_read_from_its_value(meshes):
+    def integrated(xp, rho):
+        total = xp.zeros_like(rho)
+        for k in range(1, 9):
+            total[k] = total[k - 1] + 0.5 * rho[k]
+            total[k, ::2] = total[k, ::-2] - total[k - 1, ::2]
+        return total
+
+    rho = np.random.default_rng(0).random((9, 301, 207))
+    got = integrated(sk, sk.asarray(rho, device=meshes((2, 3))))
+    np.testing.assert_array_equal(got.to_numpy(), integrated(np, rho))

@@ -10,7 +10,16 @@ import skerry as sk
 from skerry.driver.passes import fitting, schedule
 from skerry.plan.stages import Stage
 from skerry.units import GiB
-from tests.driver.passes.support import SHARD, archive, batch_of, planned, steps, stored, watching
+from tests.driver.passes.support import (
+    SHAPE,
+    SHARD,
+    archive,
+    batch_of,
+    planned,
+    steps,
+    stored,
+    watching,
+)
 
 
 def test_fitting_gives_up_what_is_only_live_and_never_what_is_required(dry):
@@ -116,10 +125,23 @@ def test_a_stage_whose_one_tile_is_the_whole_shard_spills_and_is_not_refused():
 
 
 def test_a_long_loop_of_small_work_is_planned_only_a_few_times(dry, monkeypatch):
-    plans, x = [], stored(dry)
+    plans, x = [], stored(dry)[:, :512].copy()
+    dry.wait()
     monkeypatch.setattr(schedule, "observers", [lambda name, *_: plans.append(name)])
     with watching(dry) as batches:
         for k in range(600):
             x = x + (k + 0.5) / 1e4 * (sk.roll(x, 1, 0) - x)
         dry.wait()
     assert len(batches) > 5 and plans.count("liveness") <= 3
+
+
+@pytest.mark.parametrize("dry_run", [True, False])
+def test_an_array_that_was_stored_unasked_makes_way_for_one_that_is_asked_for(dry_run):
+    totals = set()
+    for shards in (0.8, 1.3, 1.8, 2.5):
+        with sk.Mesh(4, memory_limit=int(shards * SHARD), spill=False, dry_run=dry_run) as mesh:
+            x = sk.sin(sk.random.default_rng(0).random(SHAPE))
+            mesh.wait()
+            y = x.astype("f4").persist()
+            totals.add(dry_run or (float(x.sum()), float(y.sum())))
+    assert len(totals) == 1

@@ -21,7 +21,7 @@ def build(batch: Batch) -> list[Term]:
         if is_only_pick and (single := _only_result(operands[0].step, step)):
             step, origin, operands = single, operands[0].call, operands[0].operands
         elif operands and (undone := _undone(step, operands[0])):
-            step, operands = _unchanged(undone.spec), [undone]
+            step, operands = unchanged(undone.spec), [undone]
         # Work that is done once is also kept for longer, which a lean schedule cannot afford.
         is_shared = batch.fuse and not batch.lean
         key = _key(step, operands, batch.calls[origin].arguments) if is_shared else None
@@ -74,7 +74,7 @@ def _relabelled(spec: Spec) -> Compute:
 
 
 @lru_cache(maxsize=1024)
-def _unchanged(spec: Spec) -> Compute:
+def unchanged(spec: Spec) -> Compute:
     return Compute(Transpose(tuple(range(len(spec.shape)))), (spec,))
 
 

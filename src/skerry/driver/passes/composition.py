@@ -10,6 +10,7 @@ import itertools
 from collections.abc import Sequence
 from functools import lru_cache
 
+from skerry.driver.passes.building import unchanged
 from skerry.driver.passes.terms import Kind, Term
 from skerry.layout import DimMap
 from skerry.layout.overlap import within
@@ -22,7 +23,10 @@ def compose(terms: Sequence[Term], policy: Policy) -> bool:
     is_changed = False
     for term in terms:
         step = term.step
-        if term.kind is not Kind.WHOLE or type(step) is not Exchange:
+        if value := _just_assigned(term):
+            term.become(unchanged(term.spec), [value], policy.small)
+            is_changed = True
+        if term.kind is not Kind.WHOLE or type(step) is not Exchange or value:
             continue
         if step.onto:
             if term.nbytes > policy.floor and (copy := _without_target(step)):
@@ -36,6 +40,22 @@ def compose(terms: Sequence[Term], policy: Policy) -> bool:
             term.become(composed, bases[:1], policy.small)
             is_changed = True
     return is_changed
+
+
+def _just_assigned(term: Term) -> Term | None:
+    """The value that was assigned to the very window that `term` selects."""
+    is_slice = term.is_selection and len(term.operands) == 1
+    if not (term.exchange and is_slice and term.operands[0].is_assignment):
+        return None
+    assignment, (value, *_) = term.operands[0].exchange, term.operands[0].operands
+    assert assignment
+    read, written = (x.sources[0].maps for x in (term.exchange, assignment))
+    is_same = len(assignment.sources) == 1 and value.spec == term.spec
+    return value if is_same and all(map(_are_inverse, read, written)) else None
+
+
+def _are_inverse(a: DimMap | None, b: DimMap | None) -> bool:
+    return a is b is None or bool(a and b and [x[::-1] for x in a.segments] == list(b.segments))
 
 
 @lru_cache(maxsize=256)

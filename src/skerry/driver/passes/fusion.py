@@ -10,6 +10,7 @@ from skerry.driver.passes.spilling import SLACK
 from skerry.driver.passes.terms import NARROW, Kind, Term
 
 _MOST_MEMBERS = 1000  # planning a stage takes time that grows with the square of this
+_LONG = 100  # members
 _MOST_TRIES = 4  # stages that one group is tried with in vain
 _MOST_WAITING = 3  # temporaries that a merged stage may keep waiting, before it or after it
 _SCRATCH = 256  # bytes of scratch that merging may bring, for each element of a usual tile
@@ -79,11 +80,14 @@ class _Fusion:
 
     def _add_stage(self, root: Term, inputs: list[Term]) -> None:
         unit = self._makers[root] = self._stage(self._groups.stored[root].members, inputs, [root])
+        # A long stage tries all its neighbours at once, since each merge tiles the whole again.
+        near = set(self._neighbours(unit, inputs)) if len(unit.members) > _LONG else set()
+        parts = sorted(near | {unit}, key=lambda x: x.roots[0].index)
+        if len(parts) > _MOST_TRIES and self._batch.fuse and (merged := self._merged(*parts)):
+            self._makers.update(dict.fromkeys(merged.roots, unit := merged))
         refused: set[Unit] = set()
         while self._batch.fuse and len(refused) < _MOST_TRIES:
-            others = (
-                x for x in self._neighbours(unit, inputs) if x is not unit and x not in refused
-            )
+            others = (x for x in self._neighbours(unit, inputs) if x not in (unit, *refused))
             if (other := next(others, None)) is None:
                 break
             if merged := self._merged(other, unit):
@@ -106,28 +110,29 @@ class _Fusion:
         unit.tiling = tiling.choose(members, unit.sinks, unit.results, self._batch)
         return unit
 
-    def _merged(self, a: Unit, b: Unit) -> Unit | None:
-        members = sorted({*a.members, *b.members}, key=lambda x: x.index)
-        if len(members) > _MOST_MEMBERS or self._meet_through_another(a, b):
+    def _merged(self, *parts: Unit) -> Unit | None:
+        members = sorted({x for unit in parts for x in unit.members}, key=lambda x: x.index)
+        if len(members) > _MOST_MEMBERS or self._meet_through_another(parts):
             return None
-        if self._waiting(a, b) > max(self._waiting(a), self._waiting(b), _MOST_WAITING):
+        if self._waiting(*parts) > max(*map(self._waiting, parts), _MOST_WAITING):
             return None
-        both = self._stage(members, a.inputs + b.inputs, a.roots + b.roots)
-        tiles, apart = both.tiling, (a.tiling, b.tiling)
+        inputs = (x for unit in parts for x in unit.inputs)
+        whole = self._stage(members, inputs, [x for unit in parts for x in unit.roots])
+        tiles, apart = whole.tiling, [unit.tiling for unit in parts]
         is_quicker = tiles.in_order and tiles.cost < sum(x.cost for x in apart)
-        has_room = tiles.scratch <= self._room(both, [x.scratch for x in apart])
-        is_lean = has_room and not (_loses_alias(a, b, both) or _piles_up(a, b, both))
-        return both if is_quicker and is_lean else None
+        has_room = tiles.scratch <= self._room(whole, [x.scratch for x in apart])
+        is_lean = has_room and not (_loses_alias(parts, whole) or _piles_up(parts, whole))
+        return whole if is_quicker and is_lean else None
 
     def _waiting(self, *units: Unit) -> int:
         """How many other units make a large temporary for these."""
         makers = (self._makers.get(x) for unit in units for x in _temporaries(unit, unit.inputs))
         return len(set(makers).difference(units, [None]))
 
-    def _room(self, both: Unit, apart: list[int]) -> int:
+    def _room(self, whole: Unit, apart: list[int]) -> int:
         """The scratch that a merged stage may have. No spill could make up for too much."""
         batch, usual = self._batch, _SCRATCH * self._batch.policy.tile
-        results = sum(x.nbytes for x in both.results if not both.tiling.aliases[x])
+        results = sum(x.nbytes for x in whole.results if not whole.tiling.aliases[x])
         most = (
             batch.limit + SLACK if batch.may_spill else 0 if batch.lean else batch.limit - results
         )
@@ -144,14 +149,14 @@ class _Fusion:
             made = (self._makers[x] for x in roots if x in self._makers)
             yield from (other for other in made if other.is_stage)
 
-    def _meet_through_another(self, a: Unit, b: Unit) -> bool:
-        makers, seen = self._makers, {a, b}
-        left = [makers[x] for x in (*a.inputs, *b.inputs) if x in makers]
+    def _meet_through_another(self, parts: Sequence[Unit]) -> bool:
+        makers, seen = self._makers, set(parts)
+        left = [makers[x] for unit in parts for x in unit.inputs if x in makers]
         while left:
             if (unit := left.pop()) not in seen:
                 seen.add(unit)
                 before = [makers[x] for x in unit.inputs if x in makers]
-                if a in before or b in before:
+                if any(x in parts for x in before):
                     return True
                 left += before
         return False
@@ -163,15 +168,16 @@ def _temporaries(unit: Unit, values: list[Term]) -> list[Term]:
     return [x for x in values if NARROW * x.nbytes > largest and not x.is_output]
 
 
-def _piles_up(a: Unit, b: Unit, both: Unit) -> bool:
+def _piles_up(parts: Sequence[Unit], whole: Unit) -> bool:
     """Whether it would store too many temporaries at once. A pass over a file is worth that."""
-    made = [len(_temporaries(unit, unit.results)) for unit in (a, b, both)]
-    return made[2] > max(*made[:2], _MOST_WAITING) and not any(x.step.is_file for x in both.members)
+    made, *apart = (len(_temporaries(unit, unit.results)) for unit in (whole, *parts))
+    return made > max(*apart, _MOST_WAITING) and not any(x.step.is_file for x in whole.members)
 
 
-def _loses_alias(a: Unit, b: Unit, both: Unit) -> bool:
+def _loses_alias(parts: Sequence[Unit], whole: Unit) -> bool:
     """Whether a result that could have been written over an input would now need new memory."""
-    lost = (a.overwritable | b.overwritable).intersection(both.inputs) - both.overwritable
-    homeless = {x.spec.layout for x in both.results if not both.tiling.aliases[x]}
-    largest = max(x.nbytes for x in both.inputs) if lost else 0
+    before = {x for unit in parts for x in unit.overwritable}
+    lost = before.intersection(whole.inputs) - whole.overwritable
+    homeless = {x.spec.layout for x in whole.results if not whole.tiling.aliases[x]}
+    largest = max(x.nbytes for x in whole.inputs) if lost else 0
     return any(x.spec.layout in homeless and NARROW * x.nbytes > largest for x in lost)

@@ -12,7 +12,7 @@ from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.terms import Kind, Term
 from skerry.plan.steps import Recheck, rechecked
 
-_LONGEST_RECIPE = 64  # steps
+LONGEST_RECIPE = 64  # steps
 
 
 def mark(terms: Sequence[Term], batch: Batch) -> None:
@@ -50,7 +50,7 @@ def recomputable(terms: Sequence[Term], batch: Batch) -> set[Term]:
         recipe = frozenset([term] * batch.may_spill).union(
             *(recipes.get(x, ()) for x in term.operands if not term.dwarfs(x))
         )
-        if len(recipe) <= _LONGEST_RECIPE:
+        if len(recipe) <= LONGEST_RECIPE:
             cheap.add(term)
         if term in cheap or not (term.live or len(term.readers) > 1):
             recipes[term] = recipe

@@ -124,23 +124,22 @@ def _suits_readers(term: Term, group: Group, batch: Batch) -> bool:
     has_lines = any(x.shifts or any(x.domain[d].size > 1 for d in x.whole) for x in kernels)
     if not (files or has_lines or (kernels and any(x.exchange for x in term.readers))):
         return True
-    for reader in (x for x in term.readers if not x.is_staged):
-        step, tiles = reader.step, tiling.choose_lazy(group.members, reader, batch)
-        if files and not (tiles.in_order and step.reading is not Reading.BOXES):
-            return False
-        across = reader.exchange.panel_dim if reader.exchange else None
-        if across is not None and (files or not tiles.is_free) and across != tiles.outermost(term):
-            return False  # each panel would compute all of it
-        if step.reading in (
-            Reading.BOXES,
-            Reading.IN_ORDER,
-        ):  # an exchange takes tiles as they come
-            lengths = tuple(dim.longest for dim in term.spec.layout.dims)
-            rows = extent(next(tiles_of(lengths)))
-            block = step.blocks[reader.operands.index(term)] if step.blocks else rows
-            if any(x.step.flow for x in files) or tiles.repeats(term, block) > _MOST_REPEATS:
-                return False
-    return True
+    readers = (x for x in term.readers if not x.is_staged)
+    return all(_suits_reader(group.members, reader, files, batch) for reader in readers)
+
+
+def _suits_reader(members: list[Term], reader: Term, files: list[Term], batch: Batch) -> bool:
+    term, step, tiles = members[-1], reader.step, tiling.choose_lazy(members, reader, batch)
+    if files and not (tiles.in_order and step.reading is not Reading.BOXES):
+        return False
+    if reader.exchange:  # it takes tiles as they come, but a panel takes only those of its stretch
+        is_free = tiles.is_free and not files
+        return is_free or reader.exchange.panel_dim in (None, tiles.outermost(term))
+    if step.reading not in (Reading.BOXES, Reading.IN_ORDER):
+        return True
+    rows = extent(next(tiles_of(tuple(dim.longest for dim in term.spec.layout.dims))))
+    block = step.blocks[reader.operands.index(term)] if step.blocks else rows
+    return not any(x.step.flow for x in files) and tiles.repeats(term, block) <= _MOST_REPEATS
 
 
 class _Roots:

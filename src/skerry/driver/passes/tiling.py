@@ -107,13 +107,7 @@ class _Nest:
         self._work = self._weighed()
         self._boxes = sorted(self._work, key=elements, reverse=True)
         self._largest = elements(self._boxes[0])
-        every = (x.loop.root for box in self._boxes for side in box for x in side if x.loop)
-        loops = list(dict.fromkeys(every))  # outermost first, as the largest member has them
-        # A transposed operand is read along its own rows, so the loop along those goes inside too.
-        large = (box for x, box in self._needs.items() if box and elements(box) == self._largest)
-        if stored and any(x.step.transposes for x in members):
-            along_rows = {x.loop.root for box in large for x in box[-1] if x.loop}
-            loops.sort(key=along_rows.__contains__)
+        loops = self._outermost_first()
         self._price(loops, [self._needs[x] for x in sinks if x.step.may_raise])
         self._is_free = all(loop.price is Price.FREE for loop in loops)
         flows = (box[x.step.flow][0].loop for x, box in self._files.items())
@@ -161,6 +155,17 @@ class _Nest:
         decoded = sum(self._chunks(x, None) * x.spec.dtype.itemsize for x in self._files)
         traits = self._is_free, in_order, aliases, decoded, buffers
         return Tiling(extents, by_sink, cost, scratch, *traits)
+
+    def _outermost_first(self) -> list[Loop]:
+        """As the largest member has them. But a transposed operand is read along its own rows, so
+        the loop along those goes inside too."""
+        every = (x.loop.root for box in self._boxes for side in box for x in side if x.loop)
+        loops = list(dict.fromkeys(every))
+        if self._stored and any(x.step.transposes for x in self._members):
+            large = (box for box in self._needs.values() if box and elements(box) == self._largest)
+            along_rows = {x.loop.root for box in large for x in box[-1] if x.loop}
+            loops.sort(key=along_rows.__contains__)
+        return loops
 
     def _weighed(self) -> dict[Box, float]:
         """The work for each element of each box. Most members of a large stage need the same."""
