@@ -51,7 +51,10 @@ def _fitted(
     spare = [x for x in graph.stored if x.rereadable and not x.on_disk and x not in inside]
     rereadable = {k for k, node in enumerate(nodes) if node.rereadable}
     room = batch.limit - graph.nbytes + sum(node.nbytes for node in spare)
-    for wished in dict.fromkeys([batch, only_required(batch)]) if batch.may_spill else ():
+    # A step on its own needs the least scratch that there is, whatever the limit. So that is the
+    # last resort, and what spills under one limit is not refused under a larger.
+    wishes = [batch, least := only_required(batch), least._replace(fuse=False)]
+    for wished in dict.fromkeys(wishes) if batch.may_spill else ():
         fitted, planned = fit(wished, room, rereadable)
         idle = _to_disk(graph, nodes, planned, planned.peak - room, batch.limit)
         moved = sum(node.nbytes for node in idle)

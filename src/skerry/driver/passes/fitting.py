@@ -1,8 +1,7 @@
 """The fastest schedule that fits in memory.
 
 Stages are written over their operands whatever the limit, so the first schedule mostly fits. If it
-does not, its live ranges say what must be given up. The steps of that are few and fixed, and the
-first and the last do not depend on the room, so more room never makes a batch fail.
+does not, its live ranges say what must be given up. The steps of that are few and fixed.
 """
 
 from collections.abc import Collection, Iterator
@@ -17,6 +16,8 @@ from skerry.driver.passes.spilling import SLACK
 from skerry.layout import Spec
 
 FEW_PASSES = 1.5  # over its files, which a batch may take without panels being tried
+_FEW_CALLS = 256
+_RELIEFS = 2  # computing a value again keeps its operands alive, so once may not be enough
 
 Planned = tuple[Batch, Schedule]
 
@@ -27,7 +28,18 @@ def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
     is_poor = best[0].spills or best[1].peak > room or best[1].passes > FEW_PASSES
     if is_poor and panels.are_possible(batch):
         ways.append(_fit(batch._replace(in_panels=True), room, rereadable))
-    return _best(ways, room)
+    if (best := _best(ways, room))[0].spills and _can_be_repeated(batch):
+        in_memory = fit(batch._replace(may_spill=False), room, rereadable)
+        is_better = in_memory[1].peak <= room and in_memory[1].traffic <= best[1].traffic
+        return in_memory if is_better else best
+    return best
+
+
+def _can_be_repeated(batch: Batch) -> bool:
+    """Whether it may leave values pending that it could have spilled. That is done once, and not to
+    a long run of calls, or each turn of a loop would compute all the earlier ones again."""
+    is_new = not any(call.seen for call in batch.calls)
+    return is_new and len(batch.calls) <= _FEW_CALLS and not batch.everything
 
 
 def _best(ways: list[Planned], room: int) -> Planned:
@@ -42,7 +54,7 @@ def _fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
         if planned[1].peak <= room:
             return planned
         tried.append(planned)
-    spilling = (x._replace(spills=True) for x, _ in tried[1:][-2:])
+    spilling = (x._replace(spills=True) for x, _ in (tried[1:][-1 - _RELIEFS :]))
     return _best([(x, schedule(x)) for x in spilling] if batch.may_spill else tried, room)
 
 
@@ -59,13 +71,17 @@ def _fastest_first(batch: Batch, room: int, rereadable: Collection[int]) -> Iter
     if loaded := {x.call for x in planned.ranges if x.call in rereadable} & _optional(batch):
         batch = batch._replace(unkept=batch.unkept | loaded)
         yield batch, (planned := schedule(batch))
-    if (relieved := _relieved(batch, planned, room)) != batch:
-        yield relieved, schedule(relieved)
+    yield from _reliefs(batch, planned, room)
     if not batch.may_spill:
-        lean = only_required(batch)._replace(lean=True)
-        yield lean, (planned := schedule(lean))
-        if (relieved := _relieved(lean, planned, room)) != lean:
-            yield relieved, schedule(relieved)
+        batch = only_required(batch)._replace(lean=True)
+        yield batch, (planned := schedule(batch))
+        yield from _reliefs(batch, planned, room)
+
+
+def _reliefs(batch: Batch, planned: Schedule, room: int) -> Iterator[Planned]:
+    for _ in range(_RELIEFS):
+        if batch != (batch := _relieved(batch, planned, room)):
+            yield batch, (planned := schedule(batch))
 
 
 def _relieved(batch: Batch, planned: Schedule, room: int) -> Batch:
@@ -92,6 +108,7 @@ def _relieved(batch: Batch, planned: Schedule, room: int) -> Batch:
         is only kept for later is seldom the link between two others, so it goes first."""
         return x.nbytes, x.is_cheap, x.call in optional and x.last_use < x.stop - 1, x.call
 
+    stored = {x.call for x in planned.ranges}
     while excess[worst := int(excess.argmax())] > 0:
         present = [x for x in left if worst in relief(x)]
         if not present:
@@ -101,7 +118,7 @@ def _relieved(batch: Batch, planned: Schedule, room: int) -> Batch:
         excess[relief(value).start : value.stop] -= value.nbytes
         unkept.add(value.call)
         if value.is_cheap:
-            again |= _recipe(batch, value.call, {x.call for x in planned.ranges})
+            again |= _recipe(batch, value.call, stored)
         elif value.call not in needed:  # whatever is computed from it must wait too
             unkept |= _descendants(batch, value.call)
     return batch._replace(

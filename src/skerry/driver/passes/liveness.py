@@ -20,6 +20,9 @@ from skerry.plan.stages import Member, Patches, Sink, SlabExchange, Stage
 from skerry.plan.steps import Reading, Step
 from skerry.units import MiB
 
+# What is spilled is written and read back, and each takes about as long as decoding it. The price
+# is doubled, since a lab has less local disk than it has patience.
+_SPILL_PRICE = 4
 _SLAB = 4 * MiB  # of an exchange's source, at a time, unless one row has more
 
 # Workers know a step again by its identity.
@@ -147,8 +150,7 @@ class Account:
             written=self._written,
             disk=self._most_disk,
             passes=decoded / max(1, sum(files.values())),
-            # What is spilled is written and read back, and each takes about as long as decoding.
-            traffic=decoded + 2 * sum(x.nbytes for x in self._on_disk),
+            traffic=decoded + _SPILL_PRICE * sum(x.nbytes for x in self._on_disk),
         )
 
     def _foreign(self, computed: set[Term], owners: dict[Term, int]) -> dict[Term, int]:
