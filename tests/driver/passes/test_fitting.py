@@ -145,3 +145,18 @@ def test_an_array_that_was_stored_unasked_makes_way_for_one_that_is_asked_for(dr
             y = x.astype("f4").persist()
             totals.add(dry_run or (float(x.sum()), float(y.sum())))
     assert len(totals) == 1
+
+
+def test_a_file_is_read_again_sooner_than_a_live_array_is_spilled(tmp_path):
+    with sk.Mesh(4, memory_limit="140 MiB", dry_run=True) as mesh:
+        x = sk.sort(archive(tmp_path, (400, 400, 600), (1, 400, 600)), axis=0)
+        y = sk.sort(2 * x, axis=1)
+        y.max(axis=0).persist()
+        assert not mesh._program.ledger.spilled
+
+
+@pytest.mark.parametrize("mib", [12, 20, 32, 45])
+def test_an_exchange_from_a_file_is_not_refused_for_its_buffers(tmp_path, mib):
+    with sk.Mesh(3, memory_limit=mib * 2**20, dry_run=True):
+        x = archive(tmp_path, (400, 400, 600), (10, 400, 600)) * 2
+        x.redistribute((sk.Shard(2),)).std(axis=0).persist()
