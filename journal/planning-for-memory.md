@@ -53,11 +53,27 @@ chain read is now fetched. Peaks in shards for 40 turns, in dry runs on 4x8 with
 | Normalised each turn, with a total | 44.2 | 4.0 |
 | Two fields updated in place through slices | 44.9 | 8.1 |
 
-**Still weak.** A total over turns still holds every turn's array if the turns do not depend on each other, or if each is a
-product that moves its operand in panels: 32 shards for 30 turns, as at b86cd0c. Two buffers that are assigned to in turn take
-5.5 shards where they took 4.1. A stencil written with `pad` takes 2 shards, and one written with `diff` and `prepend` takes 3, as at
-b86cd0c: their results are cut one row away from their operands. More room can still make a program fail, in two ways that we know. Which values are roots depends on the limit, and of 92
-sweeps of it, two (with chunks of 32 MB) were refused at 128 MiB though they ran at 96. With `spill=False`, an array that was stored because there
-was room cannot be given up later unless it comes straight from a file or the store, so a reader found a program that runs
-under 32 and 42 MiB, but not under 34 to 40. `x = x + x.T` takes 2.06 shards, as the transpose is moved whole before the sum begins. There is no
-cheaper plan for a first sight, and a plan is not reused when only sizes change.
+[Blocks of time](blocks-of-time.md) later replaced both of those cures.
+
+## More room must never be worse
+
+The ladder could not make more room worse, but what it climbs did: which values are roots depends on the limit, and so does what earlier
+batches stored. We swept 15 limits over random programs of files, scans, sorts and shifts, in dry runs, with and without spill.
+
+| | Programs | Refused under a larger limit | Spilled what fits with `spill=False` |
+|---|---|---|---|
+| Before these three changes | 100 | 4 | 33 |
+| After | 130 | 0 | 13 |
+
+- Three of the four were a lazy operand whose buffers and its reader's were too large together. We had already patched two such cases, one
+  at a time. Now the last resort is the same batch with every step on its own, whose scratch is the least there is, whatever the limit.
+- The fourth gave up too little, since computing a value again kept its operands alive. That rung is now tried twice.
+- Before a batch spills, it is planned without spill, and that is taken if it reads and writes less. It is done only for a short batch
+  that has not been seen, or a loop would compute all its earlier turns on each.
+
+With `spill=False`, an array that was stored only because there was room is also given up before a batch is refused, if a few local steps
+make it again. The four of the 13 that we looked at spill such an array, or one that an idle driver started on, in place of computing it again.
+
+**Still weak.** With `spill=False` this is evidence and not proof, and an array that came from a file or an exchange is never given up.
+`x = x + x.T` takes 2.06 shards. Neither operand can be released as it is sent, since each element is needed both where it is and across
+the diagonal; only a kernel that swapped square blocks in pairs could do better, and it would serve that one formula.

@@ -95,7 +95,7 @@ def _is_cheap(node: Node) -> bool:
         step = (next_node := left.pop()).step
         if step.foreign or step.moved or not (step.shareable or step.may_raise):
             return False
-        left += (new := {x for x in next_node.operands if x.name is None} - reached)
+        left += (new := {x for x in next_node.operands if x.name is None or x.is_loaded} - reached)
         reached |= new
     return not left
 
