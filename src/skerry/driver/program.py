@@ -337,12 +337,15 @@ class Program:
         optional, later = self._candidates(required, optional, everything, began)
         for node in required:
             node.is_asked = True
-        try:
-            nodes, first, (batch, planned, idle) = self._plan(required, optional, everything, began)
-        except PlanError:
-            if not residency.evict_unasked(graph, self.ledger.limit or 0):
-                raise
-            nodes, first, (batch, planned, idle) = self._plan(required, optional, everything, began)
+        required, fitted = [node for node in required if node.name is None], None
+        while not fitted:
+            optional = [node for node in optional if node.holds and node.name is None]
+            nodes, calls = extract(required + optional, self.policy.tile, began)
+            places = frozenset(map(nodes.index, required))
+            first = passes.Batch(calls, places, self.policy, self.fuse, everything)
+            first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
+            fitted = residency.make_room(graph, self.ledger, first, nodes)
+        batch, planned, idle = fitted
         if planned.instructions or graph.drops:
             if self.session:
                 self.session.wait_for_room()
@@ -355,17 +358,6 @@ class Program:
         )[-_MOST_UNREAD:]
         if everything:
             self._report_unfit(nodes, first, batch)
-
-    def _plan(
-        self, required: list[Node], optional: list[Node], everything: bool, began: float
-    ) -> tuple[list[Node], passes.Batch, tuple[passes.Batch, Schedule, list[Node]]]:
-        required = [node for node in required if node.name is None]
-        optional = [node for node in optional if node.holds and node.name is None]
-        nodes, calls = extract(required + optional, self.policy.tile, began)
-        places = frozenset(map(nodes.index, required))
-        first = passes.Batch(calls, places, self.policy, self.fuse, everything)
-        first = residency.with_resources(self.graph, self.ledger, first, nodes, self.has_deferred)
-        return nodes, first, residency.make_room(self.graph, self.ledger, first, nodes)
 
     def _candidates(
         self, required: list[Node], optional: list[Node] | None, everything: bool, began: float

@@ -31,9 +31,10 @@ def with_resources(
 
 def make_room(
     graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node]
-) -> tuple[Batch, Schedule, list[Node]]:
+) -> tuple[Batch, Schedule, list[Node]] | None:
     """The batch as it will run, its schedule, and the other stored nodes that must go to disk.
-    If nothing fits, it raises `PlanError` and has changed nothing."""
+    None if a value has been given up, so that the batch must be made anew. Raises `PlanError` if
+    nothing fits."""
     try:
         planned = schedule(batch)
         fits = graph.nbytes + planned.peak <= batch.limit
@@ -46,7 +47,7 @@ def make_room(
 
 def _fitted(
     graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node]
-) -> tuple[Batch, Schedule, list[Node]]:
+) -> tuple[Batch, Schedule, list[Node]] | None:
     inside, idle = set(nodes), list[Node]()
     spare = [x for x in graph.stored if x.rereadable and not x.on_disk and x not in inside]
     rereadable = {k for k, node in enumerate(nodes) if node.rereadable}
@@ -64,6 +65,8 @@ def _fitted(
     else:
         (fitted, planned), idle = fit(batch._replace(may_spill=False), room, rereadable), []
         if planned.peak > room and planned.instructions:
+            if _evict_unasked(graph, planned.peak):
+                return None
             node = nodes[planned.fullest]
             error = ledger.refusal(node.step, graph.nbytes + planned.peak, graph.nbytes)
             raise PlanError(f"{error}\n  caused by {sites.describe(node.site)}")
@@ -75,17 +78,19 @@ def _fitted(
     return fitted, planned, [node for node in idle if node.name is not None]
 
 
-def evict_unasked(graph: Graph, limit: int) -> bool:
-    """Make pending again whatever was stored only because there was room, and say if anything was.
-    With less room it would have stayed so, and more room must never be why a batch is refused."""
-    evicted = False
-    for node in sorted(graph.stored, key=by_serial, reverse=True):
-        is_in_the_way = node.name is not None and node.nbytes * NEGLIGIBLE > limit
-        if is_in_the_way and not (node.is_asked or node.on_disk) and _is_cheap(node):
-            with interrupts.held_back():
-                graph.evict(node)
-            evicted = True
-    return evicted
+def _evict_unasked(graph: Graph, needed: int) -> bool:
+    """Make pending again what was stored only because there was room, and say if anything was.
+
+    Under a smaller limit it would have stayed pending, and more room must never be why a batch is
+    refused. The room that it would then have left is less than its size, so this holds only for
+    what is larger than the bytes that are `needed`.
+    """
+    unasked = [x for x in graph.stored if x.nbytes > needed and not (x.is_asked or x.on_disk)]
+    node = max(filter(_is_cheap, unasked), key=by_serial, default=None)
+    if node:
+        with interrupts.held_back():
+            graph.evict(node)
+    return bool(node)
 
 
 def _is_cheap(node: Node) -> bool:
