@@ -61,7 +61,7 @@ test:
 	$(PYTEST) -n $(JOBS)
 
 # The built wheel in a new environment: on the newest Python here with no pins, or on the oldest with
-# the lowest versions allowed. TESTS replaces the sample.
+# the lowest versions allowed. TESTS replaces the sample, as in: make oldest TESTS="tests -n 8"
 .PHONY: newest oldest
 newest oldest: setup
 	$(BIN)/python -m tests.release.installed $@ $(TESTS)

@@ -56,7 +56,9 @@ def peer(arguments: str, seed: int) -> Figures:
 
 def skerry(arguments: str, seed: int, checkout: Path = HERE.parent) -> Figures:
     command = checkout / ".venv/bin/python", checkout / "benchmarks/main_job.py"
-    text = output_of(*command, *arguments.split(), "--seed", seed, seed=seed)
+    with tempfile.TemporaryDirectory() as empty:  # so that a first run compiles its loops
+        cold = "env", f"XDG_CACHE_HOME={empty}"
+        text = output_of(*cold, *command, *arguments.split(), "--seed", seed, seed=seed)
     figures = {phase: float(s) for phase, s in re.findall(r"^(.+) ([\d.]+) s$", text, re.M)}
     for name, pattern in (("peak_gib", r"(\d+) bytes added"), ("idle_gib", r"idle memory (\d+)")):
         if found := re.search(pattern, text):
