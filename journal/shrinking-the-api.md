@@ -74,7 +74,9 @@ meshes and under two policies. Each of these now has a test in `tests/api/test_w
 | `unwrap` lost the sign of a first `-0.0` | It added 0.0 |
 | `fft(x, 2.5)`, a `kth` out of bounds and a misspelt `mode` of `choose` were accepted | No check |
 
-Left as they are: `x.flat[True]` gives element 1, and NumPy's gives element 0. The median or quantile of a
-zero may have the other sign. `intersect1d` and `setxor1d` of `int64` with `uint64` compare exactly, where
-NumPy rounds both to floats first. A few bad arguments that change no answer, such as `sort(kind="bad")`,
-are still accepted.
+Mended later: `x.flat[True]` gave element 1 where NumPy's gives element 0, and is now refused, as NumPy has
+deprecated it. A median of zero has NumPy's sign, and `sort(kind="bad")` raises.
+
+Left as they are: a quantile of zeros may have the other sign, which in NumPy's depends on the length of the line.
+`intersect1d` and `setxor1d` of `int64` with `uint64` compare exactly. NumPy rounds both to floats first, and so
+can give a number that is in neither array. [The page on accuracy](../docs/accuracy.md) lists both.

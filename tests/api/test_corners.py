@@ -55,6 +55,28 @@ def test_a_cumulative_sum_keeps_the_sign_of_zero(mesh, shape):
             assert got.to_numpy().tobytes() == want.tobytes()
 
 
+@pytest.mark.parametrize("line", [[-0.0], [-0.0, -0.0], [-1, -0.0, 1], [-5e-324, 0.0]])
+def test_a_median_of_zero_has_the_sign_of_numpys(mesh, line):
+    for data, axis in ((np.array(line), None), (np.array([line] * 7), 1)):
+        for median in (np.median, np.nanmedian):
+            got = median(sk.asarray(data), axis).to_numpy()
+            assert got.tobytes() == median(data, axis).tobytes()
+
+
+def test_a_single_boolean_cannot_index_flat(mesh):
+    for key in (True, False, np.True_):
+        with pytest.raises(IndexError, match="single boolean"):
+            sk.arange(6).flat[key]
+
+
+def test_a_misspelt_kind_of_sort_is_refused(mesh):
+    x = sk.arange(6)
+    for sort in (x.sort, x.argsort, lambda kind: np.sort(x, kind=kind)):
+        sort(kind="mergesort")
+        with pytest.raises(ValueError, match="sort kind"):
+            sort(kind="bad")
+
+
 def test_sets_of_signed_and_unsigned_integers_are_compared_exactly(mesh):
     """NumPy rounds them to floats first, so here it is no reference."""
     big = 2**60

@@ -168,7 +168,7 @@ class Methods:
         self: Array, axis: int = -1, kind: str | None = None, *, stable: bool | None = None
     ) -> None:
         """Sort in place."""
-        self[...] = sk.sort(self, operator.index(axis))
+        self[...] = sk.sort(self, operator.index(axis), kind)
 
     def partition(self: Array, kth: Any, axis: int = -1) -> None:
         """Partition in place."""

@@ -105,6 +105,7 @@ class Quantiles:
         if low.dtype.kind not in "fc":
             low, high = low.astype(self.dtype), high.astype(self.dtype)
         if self.method == "median":
+            low = low + 0  # NumPy takes a mean, whose sum starts from 0.0 and so is never -0.0
             middle = np.add(low, high, dtype=np.promote_types(self.dtype, np.float32)) / 2
             return np.where(weight > 0, middle, low).astype(self.dtype)
         gap, rest = high - low, (1 - weight).astype(self.dtype)

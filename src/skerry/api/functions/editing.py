@@ -160,6 +160,8 @@ class Flat:
             yield elements[position]
 
     def __getitem__(self, key: Any) -> Array:
+        if isinstance(key, (bool, np.bool_)):  # NumPy has deprecated one, and refuses the other
+            raise IndexError("a single boolean cannot index `flat`; use an integer or a mask")
         if isinstance(key, (int, np.integer)):
             return self.base[np.unravel_index(range(len(self))[key], self.base.shape)]
         return self.base.reshape(-1)[key].copy()

@@ -43,6 +43,7 @@ def _sorted(
     descending: bool = False,
     stable: bool | None = True,
 ) -> Array:
+    np.empty(0).sort(kind=kind)  # type: ignore[arg-type]  # for NumPy's errors
     x, axis = along(x, axis)
     return by_rule(sorting.sort, [x], axis, bool(descending), gives_indices)
 
