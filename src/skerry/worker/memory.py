@@ -130,7 +130,8 @@ class MemoryUsage:
 
     def _freed(self, block: _Block) -> None:
         self.held -= self._blocks.pop(block.key).nbytes
-        if type(block.pages) is _Pages:
+        # Pages that were given back while the array lived are no longer in memory to be reused.
+        if type(block.pages) is _Pages and _suits(block.pages, block.nbytes):
             block.pages.kept = block.pages.nbytes
             pool.pages.append(block.pages)
 
