@@ -207,10 +207,36 @@ class Archive(Draw):
         sink = self.choice(["read", "read", "read", "to_zarr", "to_store"])
         return Line(f"{sink}({text}, np.s_[{self.thin(shape)}])", error)
 
+    def analysis(self) -> list[Line | str]:
+        """A statistic over time, in several passes over a file that has columns of chunks."""
+        steps = self.choice([12, 24, 40])
+        rows = self.choice([5, 20, 50])
+        shape = steps, rows, max(4, math.prod(self.grid) // (steps * rows))
+        x, seed = f"{self.new}_archive", self.randrange(10**6)
+        months = f"np.arange({steps}) // 2 % 4"
+        anomaly = self.choice(
+            [x, f"({x} - xp.mean({x}, axis=0))", f"xp.cumulative_sum({x}, axis=0)"]
+        )
+        statistics = [
+            f"xp.std({anomaly}, axis=0)",
+            f"xp.mean({anomaly} * xp.mean({x}, axis=(1, 2), keepdims=True), axis=0)",
+            f"xp.std(grouped({anomaly}, {months}, 4, 0), axis=0)",
+            f"xp.std({anomaly} - xp.roll({x}, 1, {self.randrange(3)}), axis=0)",
+            f"xp.argmax({x}, axis=0) - xp.mean({anomaly}, axis=0)",
+        ]
+        sink = self.choice(["read", "to_zarr", "to_store"])
+        return [
+            f"{x} = from_columns(whole({seed}, {shape}), {seed})",
+            Line(f"{sink}({self.choice(statistics)}, np.s_[{self.thin(shape[1:])}])", "result"),
+            f"del {x}",
+        ]
+
     def lines(self) -> list[Line | str]:
         x, old = self.subject(), self.array("f", ndim=1)
         at, key = ":, " * self.randrange(self[old].ndim), self.thin(self[old].shape)
-        kind = self.choices(range(7), [14, 3, 3, 3, 3, 1, 2])[0]
+        kind = self.choices(range(8), [14, 3, 3, 3, 3, 1, 2, 1])[0]
+        if kind == 7:
+            return self.analysis()
         if kind == 0:  # the copy is free, and spares us writes that may or may not reach a base
             terms = [self.term, self.rare_term, lambda _: self.cyclic()]
             term = self.choices(terms, [10, 3, 1 * (self[old].ndim > 1)])[0](x)

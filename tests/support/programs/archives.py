@@ -23,7 +23,7 @@ from tests.support.programs.accidents import ACCIDENTS
 from tests.support.programs.writing import NUMPY_ERRORS, Line, Program, execute, numpy_scope
 
 SINKS = ("read", "to_zarr", "to_store")
-_SOURCES = ("sent", "from_zarr", "from_store", "from_netcdf", "from_files")
+_SOURCES = ("sent", "from_zarr", "from_store", "from_netcdf", "from_files", "from_columns")
 _LARGEST_CHUNK = 300_000  # decoding a larger one could pass a limit by more than is allowed
 
 Readings = list[np.ndarray]
@@ -161,6 +161,13 @@ def _sources(mesh: sk.Mesh, folder: str) -> dict[str, Any]:
         paths = [zarr_of(part, seed + k) for k, part in enumerate(np.split(x, cuts, axis))]
         return sk.concat([sk.open_zarr(path) for path in paths], axis=axis)
 
+    def from_columns(x: np.ndarray, seed: int) -> sk.Array:
+        """Maps that are split over time, each in several chunks."""
+        if not os.path.exists(path := f"{folder}/{next(names)}"):
+            chunks = 3, -(-x.shape[1] // (1 + seed % 3)), -(-x.shape[2] // 3)
+            zarr.create_array(path, data=x, chunks=chunks, compressors=None)
+        return sk.open_zarr(path, placements=(sk.Shard(0),) * mesh.ndim)
+
     def from_store(x: np.ndarray, seed: int) -> sk.Array:
         sk.save(sk.asarray(x, placements=placements(seed // 2, x)), name := next(names))
         return sk.load(name, placements=placements(seed, x))
@@ -180,6 +187,7 @@ def _sources(mesh: sk.Mesh, folder: str) -> dict[str, Any]:
     def grouped(x: sk.Array, codes: Any, count: int, axis: int) -> sk.Array:
         return reduce_by_group("sum", x, codes, count, axis)
 
+    defined = from_netcdf, from_files, from_columns, from_store, overlapped, registered, grouped
     return {
         "xp": sk,
         "wait": mesh.wait,
@@ -187,10 +195,7 @@ def _sources(mesh: sk.Mesh, folder: str) -> dict[str, Any]:
         "moved": lambda x, seed: x.redistribute(placements(seed | 1, x)),
         "mapped": lambda f, x: sk.apply_gufunc(f, "()->()", x, output_dtypes=x.dtype),
         "from_zarr": lambda x, seed: sk.open_zarr(zarr_of(x, seed), placements=placements(seed, x)),
-    } | {
-        f.__name__: f
-        for f in (from_netcdf, from_files, from_store, overlapped, registered, grouped)
-    }
+    } | {f.__name__: f for f in defined}
 
 
 def _sinks(mesh: sk.Mesh, folder: str, readings: Readings) -> dict[str, Any]:
