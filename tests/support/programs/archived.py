@@ -102,20 +102,23 @@ class Archive(Draw):
             ]
         )
 
-    def cyclic(self) -> str:
+    def cyclic(self) -> list[Line | str]:
         """A plane with its last row or column joined to its front, as a map's cyclic point is."""
         x = self.array("f", ndim=2)
         picked = self.choice([0, self.randrange(self[x].ndim)])
         axis = self.choice([d for d in range(self[x].ndim) if d != picked])
         place = self.choice([0, -1, self.randrange(self[x].shape[picked])])
 
-        def part(side: str) -> str:
+        def part(side: str, factors: list[str]) -> str:
             sides = {picked: str(place), axis: side}
             key = ", ".join(sides.get(d, ":") for d in range(self[x].ndim))
-            return f"{self.choice(['', '2 * '])}{x}[{key}]"
+            return f"{self.choice(factors)}{x}[{key}]"
 
-        parts = f"{part('-1:')}, {part(self.choice([':', ':-1']))}"
-        return f"xp.concat([{parts}], axis={axis - (axis > picked)})"
+        edge = part("-1:", ["", "", "2 * "])
+        parts = f"{edge}, {part(self.choice([':', ':-1', ':-1']), ['', '2 * ', '2 * '])}"
+        axes = self.choice([picked, picked, axis]), self.randrange(self[x].ndim)
+        splits = [f"{x} = split({x}, {axes})", "wait()"][: self.choice([0, 1, 2])]
+        return [*splits, f"{self.new} = xp.concat([{parts}], axis={axis - (axis > picked)})"]
 
     def rare_term(self, x: str) -> str:
         """An exact use of one of the rules that `term` does not reach."""
@@ -164,7 +167,7 @@ class Archive(Draw):
         values = self.choice(["7", view, f"xp.asarray(whole(2, {view}.shape))"])
         start = self.choice([f"{x}.reshape(-1).copy()", f"xp.zeros({size})", self.field((size,))])
         uses = [
-            f"{self.new} = {table}[{repeated}]",
+            *[f"{self.new} = {table}[{repeated}]"] * 2,
             *[f"{table}[{view}] = {values}; {self.new} = {table}"] * 2,
             f"np.add.at({table}, {view}, {values}); {self.new} = {table}",
         ]
@@ -174,7 +177,7 @@ class Archive(Draw):
             f"{index} = {self.source(f'shuffled({self.randrange(99)}, {size}, {shape})')}",
             *["wait()"] * (self.random() < 0.2),
             self.choice(uses),
-            *(line for line in afterwards if self.random() < 0.3),
+            *(line for line in afterwards if self.random() < 0.4),
             f"del {table}, {index}",
         ]
 
@@ -234,12 +237,11 @@ class Archive(Draw):
     def lines(self) -> list[Line | str]:
         x, old = self.subject(), self.array("f", ndim=1)
         at, key = ":, " * self.randrange(self[old].ndim), self.thin(self[old].shape)
-        kind = self.choices(range(8), [14, 3, 3, 3, 3, 1, 2, 1])[0]
+        kind = self.choices(range(8), [13, 3, 3, 3, 3, 1, 2, 3])[0]
         if kind == 7:
-            return self.analysis()
+            return self.cyclic() if self[old].ndim > 1 and self.random() < 0.7 else self.analysis()
         if kind == 0:  # the copy is free, and spares us writes that may or may not reach a base
-            terms = [self.term, self.rare_term, lambda _: self.cyclic()]
-            term = self.choices(terms, [10, 3, 1 * (self[old].ndim > 1)])[0](x)
+            term = self.choices([self.term, self.rare_term], [10, 3])[0](x)
             return [f"{self.choice([old, self.new, self.new])} = ({term}).copy()"]
         if kind == 1:
             return [*self.indexing()]

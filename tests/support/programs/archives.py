@@ -105,6 +105,7 @@ def numpy_helpers(readings: Readings) -> dict[str, Any]:
     return (
         {"whole": whole, "shuffled": shuffled, "sizes": sizes, "wait": lambda: None}
         | {"grouped": grouped, "overlapped": _neighbours, "registered": np.flip}
+        | {"split": lambda x, _: x.copy()}
         | dict.fromkeys((*_SOURCES, *ACCIDENTS, "noisy"), lambda x, _: x)
         | dict.fromkeys(SINKS, lambda x, key: readings.append(np.array(x[key])))
     )
@@ -187,7 +188,11 @@ def _sources(mesh: sk.Mesh, folder: str) -> dict[str, Any]:
     def grouped(x: sk.Array, codes: Any, count: int, axis: int) -> sk.Array:
         return reduce_by_group("sum", x, codes, count, axis)
 
-    defined = from_netcdf, from_files, from_columns, from_store, overlapped, registered, grouped
+    def split(x: sk.Array, axes: tuple[int, ...]) -> sk.Array:
+        return x.copy().redistribute([*map(sk.Shard, np.resize(axes, mesh.ndim).tolist())])
+
+    defined = from_netcdf, from_files, from_columns, from_store
+    defined += overlapped, registered, grouped, split
     return {
         "xp": sk,
         "wait": mesh.wait,
