@@ -37,6 +37,7 @@ from tests.support.programs.checks import KINDS, Check, twins
 SHAPES = [(2, 3), (3,), (2, 2), (1, 4), (2, 2, 2), (5,), (1,)]
 _MIX = ["archived", "general", "staged", "archived", "general"]
 _CHUNK = 25  # programs that share a pair of meshes
+_ACROSS = ", fused across machines"
 _HUNG = 600  # seconds for one check of one program
 
 if verifier.verify not in schedule.observers:
@@ -75,19 +76,22 @@ def run_chunk(kind: str | None, seeds: range, shrinks: bool, ends: float) -> Rep
     kind = kind or _MIX[seeds.start // _CHUNK % len(_MIX)]
     shape = SHAPES[seeds.start // (_CHUNK * len(_MIX)) % len(SHAPES)]
     programs = (KINDS[kind].generate(seed) for seed in seeds if time.time() < ends)
-    return examine(kind, shape, programs, shrinks) if time.time() < ends else Report()
+    # Each machine is started again after a kill, which is the largest cost of a program.
+    across = seeds.start // _CHUNK % 3 == 0
+    return examine(kind, shape, programs, shrinks, across) if time.time() < ends else Report()
 
 
 def examine(
-    kind: str, shape: tuple[int, ...], programs: Iterable[Program], shrinks: bool
+    kind: str, shape: tuple[int, ...], programs: Iterable[Program], shrinks: bool, across: bool
 ) -> Report:
     logging.getLogger("skerry").setLevel(logging.ERROR)
     report, rules = Report(), set[str]()
+    head = f"# {kind} on {shape}{_ACROSS * across}"
 
     def note_rules(plan: Any, _: Any) -> None:
         rules.update(decision.rule for decision in plan.decisions)
 
-    with twins(shape) as meshes, hooks.setting(hooks.on_plan, note_rules):
+    with twins(shape, across) as meshes, hooks.setting(hooks.on_plan, note_rules):
         for program in programs:
             rules.clear()
             for name, check in KINDS[kind].checks.items():
@@ -98,7 +102,7 @@ def examine(
                     if shrinks and sort not in report.failed:  # the rest are most likely the same
                         short = _shrunk(test, program, error)
                         story = (_failure(test, short) or failure)[1]
-                    text = f"# {kind} on {shape}\n{short}\n\nIt fails {sort}:\n{story}\n"
+                    text = f"{head}\n{short}\n\nIt fails {sort}:\n{story}\n"
                     print(text, flush=True)
                     report.add(Report(failed={sort: 1}, failures=[text]))
             report.add(Report({kind: 1}, dict.fromkeys(rules, 1)))
@@ -140,8 +144,8 @@ def _shrunk(test: Callable[[Program], None], program: Program, error: str) -> Pr
 
 def replay(path: Path, shrinks: bool) -> Report:
     head, text = path.read_text().partition("\n\n")[0].split("\n", 1)
-    kind, *shape = re.findall(r"\w+", head.replace(" on ", " "))
-    return examine(kind, tuple(map(int, shape)), [Program.parse(text)], shrinks)
+    kind, shape = head.split()[1], tuple(map(int, re.findall(r"\d+", head)))
+    return examine(kind, shape, [Program.parse(text)], shrinks, _ACROSS in head)
 
 
 def _options() -> argparse.Namespace:
@@ -163,6 +167,7 @@ def _options() -> argparse.Namespace:
 def main() -> None:
     options, total, start = _options(), Report(), time.time()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    os.environ.pop("PYTHONDONTWRITEBYTECODE", None)  # or each new worker compiles the library again
     # A line with an absurd result must raise, and not take the whole machine's memory.
     resource.setrlimit(resource.RLIMIT_DATA, (2 * GiB, 2 * GiB))
     for path in options.merge:

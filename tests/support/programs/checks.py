@@ -8,6 +8,7 @@ from functools import partial
 from typing import NamedTuple
 
 import skerry as sk
+from tests.support import loops
 from tests.support.programs import predictions
 from tests.support.programs.archived import generate_archived
 from tests.support.programs.archives import Trial
@@ -26,14 +27,17 @@ class Kind(NamedTuple):
 
 
 @contextlib.contextmanager
-def twins(shape: tuple[int, ...]) -> Iterator[tuple[sk.Mesh, sk.Mesh]]:
-    """Two meshes that differ in all that must not change a bit."""
-    options = {"machines": min(2, max(shape)), "on_failure": "recover"}
+def twins(shape: tuple[int, ...], fuses_across: bool = True) -> Iterator[tuple[sk.Mesh, sk.Mesh]]:
+    """Two meshes that differ in all that must not change a bit. One of them spans two machines."""
+    first, second = (1, min(2, max(shape)))[:: 1 if fuses_across else -1]
+    options = {"machines": second, "on_failure": "recover"}
     with (
         tempfile.TemporaryDirectory() as folder,
-        sk.Mesh(shape, fuse=False, store=f"file://{folder}/first") as plain,
+        sk.Mesh(shape, machines=first, fuse=False, store=f"file://{folder}/first") as plain,
         sk.Mesh(shape, store=f"file://{folder}/second", **options) as fused,
     ):
+        # New workers would each import this after every kill.
+        fused._launcher.preload += (loops.__name__,)
         yield plain, fused
 
 
