@@ -142,10 +142,16 @@ def _shrunk(test: Callable[[Program], None], program: Program, error: str) -> Pr
     return program if error == "TimeoutError" else shrink(program, fails_otherwise)
 
 
-def replay(path: Path, shrinks: bool) -> Report:
+def parse(path: Path) -> tuple[str, tuple[int, ...], Program, bool]:
+    """The kind, the mesh's shape, the program, and whether it was fused across machines."""
     head, text = path.read_text().partition("\n\n")[0].split("\n", 1)
-    kind, shape = head.split()[1], tuple(map(int, re.findall(r"\d+", head)))
-    return examine(kind, shape, [Program.parse(text)], shrinks, _ACROSS in head)
+    shape = tuple(map(int, re.findall(r"\d+", head)))
+    return head.split()[1], shape, Program.parse(text), _ACROSS in head
+
+
+def replay(path: Path, shrinks: bool) -> Report:
+    kind, shape, program, across = parse(path)
+    return examine(kind, shape, [program], shrinks, across)
 
 
 def _options() -> argparse.Namespace:

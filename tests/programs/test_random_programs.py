@@ -4,19 +4,21 @@ import os
 import random
 import signal
 import threading
+from pathlib import Path
 
 import pytest
 from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
 import skerry as sk
+from tests.programs import campaign
 from tests.support.programs import assert_same_bits, check, generate, run, short_of_memory
 from tests.support.programs.archived import generate_archived
 from tests.support.programs.checks import KINDS, examine_archived, twins
 from tests.support.programs.predictions import Mispredicted
 from tests.support.programs.staged import examine_staged, generate_staged
 
-_MISPREDICTED = pytest.mark.xfail(reason="a real wait sends two batches", raises=Mispredicted)
+_MISPREDICTED = pytest.mark.xfail(reason="see journal/random-programs.md", raises=Mispredicted)
 
 
 @pytest.mark.parametrize("big", [False, True], ids=["small", "several tiles"])
@@ -99,3 +101,10 @@ def test_dry_runs_of_programs_over_files(name):
     with twins((2, 2)) as meshes:
         for seed in range(6):
             KINDS["archived"].checks[name](*meshes, generate_archived(seed, big=False))
+
+
+@pytest.mark.parametrize("path", sorted(Path(__file__).parent.glob("kept/*")), ids=lambda x: x.stem)
+def test_programs_that_were_once_refused_for_memory(path):
+    kind, shape, program, _ = campaign.parse(path)
+    with sk.Mesh(shape, dry_run=True) as mesh:
+        KINDS[kind].checks["refusal"](mesh, mesh, program)

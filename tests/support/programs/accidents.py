@@ -90,8 +90,13 @@ def interrupted_write(folder: str, x: sk.Array, seed: int) -> None:
         assert len(seen) == 1, f"views of one array hold {seen}"
         return lines
 
-    write(0)  # which fills the caches, so that the next two take the same course
-    write(random.Random(seed).randint(1, write(0)))
+    # A shell starts its background jobs with the signal ignored, and nothing would be interrupted.
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        write(0)  # which fills the caches, so that the next two take the same course
+        write(random.Random(seed).randint(1, write(0)))
+    finally:
+        signal.signal(signal.SIGINT, before)
 
 
 def odd_times(folder: str, x: sk.Array, seed: int) -> None:
