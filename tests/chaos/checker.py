@@ -64,6 +64,7 @@ class Call:
         begin = self.begin
         words = begin["job"], begin.get("way"), begin.get("damage") and "from a damaged source"
         words += (begin.get("change") and "from a changing source",)
+        words += (begin.get("room") and "to a disk that fills",)
         return " ".join(filter(None, (*words, begin.get("big") and "big")))
 
     def __str__(self) -> str:
@@ -312,17 +313,10 @@ def excuse(history: History, call: Call) -> str | None:
         return "a full or damaged spill disk"
     if raised == "MeshError" and "time_out" in harms and "would get no further" in message:
         return "a job that ran out of time with nothing checkpointed"
-    if raised == "MeshError" and "source has gone" in message:
-        struck = _struck_before(history, call) if call.begin["job"] == "recover" else call
-        if f"target-{struck.begin.get('seed')}.changing/" in message:
-            return "a recovery in the middle of a write whose source had changed"
+    is_own_source = f"target-{call.begin.get('seed')}.changing/" in message
+    if raised == "MeshError" and "source has gone" in message and is_own_source:
+        return "a recovery in the middle of a write whose source had changed"
     return None
-
-
-def _struck_before(history: History, recovery: Call) -> Call:
-    """The call whose failure a `recover` follows."""
-    own = (x for x in history.calls if _by(x) == _by(recovery) and x.span[0] < recovery.span[0])
-    return [x for x in own if x.begin["job"] != "read_failed"][-1]
 
 
 def _is_beyond_any_schedule(refusal: Event) -> bool:
@@ -337,7 +331,8 @@ def _spares(fault: Event, call: Call) -> bool:
 
 
 def keeps_its_workers(history: History) -> Iterator[str]:
-    """A link that comes back is waited for, unless another fault strikes the mesh meanwhile."""
+    """A link that comes back is waited for, unless another fault strikes the mesh meanwhile. And a
+    job is kept until shortly before its time limit."""
     for fault in (fault for fault in history.faults if fault["harm"] == "cut_link_for_a_while"):
         begin, end, drivers = fault["time"], fault["until"], fault["troubled"]
         others = (x for x in history.faults if begin < x["time"] < end and x["doomed"] == drivers)
@@ -346,6 +341,9 @@ def keeps_its_workers(history: History) -> Iterator[str]:
             has_failed = event["kind"] == "noticed" or event.get("raised") == "MeshError"
             if event.get("driver") in drivers and has_failed and not event.get("waits"):
                 yield f"a link that came back cost a mesh its workers: {event}"
+    for event in history.events:
+        if event["kind"] == "moved" and event["left"] > event["limit"] / 2 + 1:
+            yield f"a job was given up with most of its time left: {event}"
 
 
 def cancels(history: History) -> Iterator[str]:
@@ -481,7 +479,7 @@ def _summary_of_events(histories: Sequence[History]) -> Iterator[str]:
     yield f"a second user's attacks: {dict(Counter(attacks))}"
     said = [event["message"] for event in events if event["kind"] == "logged"]
     yield f"links that came back: {sum('the link is back' in text for text in said)}"
-    yield f"time limits outlived: {sum('will carry on in another' in text for text in said)}"
+    yield f"time limits outlived: {sum(event['kind'] == 'moved' for event in events)}"
 
 
 def _summary_of_writes(histories: Sequence[History]) -> Iterator[str]:
@@ -501,6 +499,9 @@ def _summary_of_writes(histories: Sequence[History]) -> Iterator[str]:
     changed = [call for call, _ in writes if call.begin.get("change") and call.succeeded]
     seen = sum("saw_damage" in call.end for call in changed)
     yield f"sources that changed during a write: {len(changed)}, and were refused: {seen}"
+    cramped = [call for call, _ in writes if call.begin.get("room") and call.succeeded]
+    seen = sum("saw_damage" in call.end for call in cramped)
+    yield f"targets with little room: {len(cramped)}, and were refused: {seen}"
 
 
 def read(folders: Sequence[Path]) -> dict[str, History]:

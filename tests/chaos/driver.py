@@ -8,6 +8,7 @@ Start several, with one store. On SIGTERM it loads every name once more, and end
 import argparse
 import contextlib
 import faulthandler
+import gc
 import itertools
 import json
 import logging
@@ -35,6 +36,7 @@ from tests.chaos.record import Reader, Writer
 SHARED_NAMES = "shared/a", "shared/b"  # every driver saves over these
 _NEWS = {"noticed": "skerry: recovering the mesh", "replaced": "skerry: replacing the workers of"}
 _LONGEST_REST = 0.5
+_LONGEST_JOB = 60  # minutes, in the tests' Slurm
 _ROOMY = 2**30  # a memory limit under which nothing is spilled
 _PUBLIC_ERRORS = NotSavedError, sk.StoreError, sk.MeshError
 
@@ -68,6 +70,9 @@ class Driver:
         text = record.getMessage()
         kind = next((kind for kind, start in _NEWS.items() if text.startswith(start)), "logged")
         self.write(kind, message=text[:600], waits="to come back" in text)
+        if left := re.search(r"had (\d+) s left.* carry on in another", text):
+            minutes = int(os.environ.get("SBATCH_TIMELIMIT", _LONGEST_JOB))
+            self.write("moved", left=int(left[1]), limit=60 * minutes)
         if "is back" in text:
             self.note_workers()
         return False
@@ -138,6 +143,7 @@ class Driver:
     def look_at(self, write: files.Write) -> None:
         for look in write.looks():
             self.write("file", **look)
+        write.make_room()
         self.changed += [write.source] * bool(write.change)
         if len(self.changed) > 5:  # by when nothing that was opened from it is likely to be alive
             shutil.rmtree(self.changed.pop(0), ignore_errors=True)
@@ -194,6 +200,7 @@ class Driver:
 
         if self.residents and not self.automatic:
             self.call(read_failed)
+        gc.collect()  # the failed job's arrays may lie in a cycle with its exception
         if self.call(recover):
             while self.call(give_up):
                 pass
@@ -230,7 +237,8 @@ class Driver:
         damage = rng.choice([None, None, None, None, "flipped", "short"])
         change = rng.choice([None, None, *["rewritten", "deleted"] * (not damage)])
         written = {"folder": options.files, "seed": seed, "way": rng.choice(files.WAYS)}
-        written |= {"damage": damage, "change": change}
+        room = None if damage or change else rng.choice([None, int(2 ** rng.uniform(10, 24))])
+        written |= {"damage": damage, "change": change, "room": room}
         choices = [
             (10, jobs.random_program, {"seed": seed}),
             (1.5, jobs.random_program, {"seed": seed, "big": True}),

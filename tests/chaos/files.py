@@ -4,8 +4,11 @@ A write's seed decides all about it, so its target can be looked at even if its 
 """
 
 import contextlib
+import errno
+import os
 import random
 import shutil
+import subprocess
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -42,6 +45,7 @@ class Write(NamedTuple):
     way: str
     damage: str | None  # to one chunk of the source
     change: str | None = None  # to one chunk of the source, while the write is under way
+    room: int | None = None  # the bytes that are free on the target's disk
 
     @property
     def source(self) -> Path:
@@ -54,7 +58,8 @@ class Write(NamedTuple):
 
     @property
     def target(self) -> Path:
-        return Path(self.folder, f"target-{self.seed}.zarr")
+        disk = f"disk-{self.seed}" if self.room else ""
+        return Path(self.folder, disk, f"target-{self.seed}.zarr")
 
     @property
     def chunks(self) -> tuple[int, ...]:
@@ -65,7 +70,7 @@ class Write(NamedTuple):
 
     def prepare(self) -> None:
         if not self._original.exists():
-            draft = self.target.with_suffix(".source")
+            draft = Path(self.folder, f"draft-{self.seed}")
             codecs = zarr.codecs.Crc32cCodec() if self.damage == "flipped" else "auto"
             _create(draft, _data(), _CHUNKS[self.seed % len(_CHUNKS)], compressors=codecs)
             if self.damage:
@@ -79,7 +84,20 @@ class Write(NamedTuple):
                 shutil.rmtree(draft)
         if self.change:
             shutil.copytree(self._original, self.source)
+        if self.room:
+            (disk := self.target.parent).mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-osize=64M", "x", disk], check=True)
         self._prepare_target()
+        if self.room:
+            size = shutil.disk_usage(disk).used + self.room
+            subprocess.run(["mount", f"-oremount,size={size}", disk], check=True)
+
+    def make_room(self) -> None:
+        """Put an ordinary folder, with the same files, in the place of the small disk."""
+        if self.room:
+            shutil.copytree(disk := self.target.parent, copy := disk.with_suffix(".copy"))
+            subprocess.run(["umount", "--lazy", disk], check=True)
+            copy.replace(disk)
 
     def _prepare_target(self) -> None:
         old = np.full(_SHAPE, _OLD)
@@ -205,11 +223,20 @@ def write_file(mesh: sk.Mesh, found: dict[str, Any], **arguments: Any) -> None:
     write = Write(**arguments)
     try:
         write.run()
-    except sk.StoreError as error:
-        is_harmed = write.damage or (write.source / _MARK).exists()
-        if not (is_harmed and write.source.name in str(error)):
+    except (OSError, RuntimeError) as error:
+        if not _is_explained(write, error):
             raise
-        found["saw_damage"] = True
+        found |= {"saw_damage": True, "message": repr(error)[:300]}
+
+
+def _is_explained(write: Write, error: Exception) -> bool:
+    """xarray's own part of a write raises what it would with NumPy's arrays."""
+    if isinstance(error, sk.MeshError):
+        return False
+    if write.room:
+        return os.strerror(errno.ENOSPC) in str(error) or "NetCDF: HDF error" in str(error)
+    is_harmed = write.damage or (write.source / _MARK).exists()
+    return bool(is_harmed) and isinstance(error, sk.StoreError) and write.source.name in str(error)
 
 
 def _data() -> np.ndarray:

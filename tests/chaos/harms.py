@@ -406,8 +406,9 @@ def damage_link(at: Target) -> Iterator[Effect]:
 
 
 def time_out(at: Target) -> Iterator[Effect]:
-    """A job's time limit is brought forward to now. Slurm looks at those twice a minute."""
-    workers, job, since = at.world.workers(at.driver), "", time.time()
+    """A job's time limit is brought forward to now. Slurm looks at those twice a minute, and the
+    fault misses if the mesh has by then seen the new limit and moved to another job."""
+    workers, job, since = at.world.workers(at.driver), "", (began := time.time())
     with contextlib.suppress(psutil.Error, LookupError):
         job = workers[0].environ()["SLURM_JOB_ID"]
 
@@ -422,7 +423,10 @@ def time_out(at: Target) -> Iterator[Effect]:
         subprocess.run(["scontrol", "update", f"job={job}", "endtime=now+1"])
         until(has_ended, PATIENCE, pause=0.3)
     said = job and subprocess.run(["scontrol", "show", "job", job], capture_output=True).stdout
+    time.sleep(1)  # a move is logged once the job has been given up
+    moves = (e for e in at.world.reader.events() if e["kind"] == "moved" and e["time"] > began)
     is_hit = bool(said) and b"Reason=TimeLimit" in said
+    is_hit &= all(move["driver"] != at.driver for move in moves)
     yield Effect([job] * is_hit, [at.driver] * is_hit, True, readable=True, since=since)
 
 

@@ -72,6 +72,7 @@ def sound():
         "overwrite, damaged": write("overwrite", 73, ["old"], "short", saw_damage=True),
         "new, failed": write("new", 53.5, None, raised="MeshError"),
         "new, interrupted": write("new", 74, ["right"], raised="KeyboardInterrupt"),
+        "move on": [told("moved", 69, left=30, limit=60)],
         "append, damaged": write("xarray append", 75, ["old"], "short", saw_damage=True),
         "netcdf, damaged": write("netcdf w", 76, ["old"], "short", saw_damage=True),
         "w, damaged": write("xarray w", 77, ["old"], "short", saw_damage=True),
@@ -157,6 +158,7 @@ PLANTS = [
     ("private", "attack", {"worked": True}),
     ("private", "attack", {"is_allowed": True}),
     ("keeps_its_workers", "waiting", {"waits": False}),
+    ("keeps_its_workers", "move on", {"left": 57}),
     ("no_false_alarm", "link", {"troubled": ["a"]}),
     ("saved", "spoilt", {"message": "no sound copy"}),
     ("no_false_alarm", "no room", {"message": "use more workers"}),
@@ -194,9 +196,12 @@ def test_a_source_that_changed_excuses_only_the_recovery_of_its_own_write():
     parts["recover"][1] |= {"raised": "MeshError", "message": message}
     assert broken(parts) == {"recovers"}
     parts["failure"][0] |= {"seed": 7}
-    assert not broken(parts)
+    assert broken(parts) == {"recovers"}, "the write's arrays have gone by then"
+    parts = sound()
     parts["unharmed"][1] |= {"raised": "MeshError", "message": message}
     assert broken(parts) == {"recovers"}
+    parts["unharmed"][0] |= {"seed": 7}
+    assert not broken(parts)
 
 
 def test_a_write_from_a_damaged_source_may_not_return():
