@@ -71,9 +71,22 @@ batches stored. We swept 15 limits over random programs of files, scans, sorts a
 - Before a batch spills, it is planned without spill, and that is taken if it reads and writes less. It is done only for a short batch
   that has not been seen, or a loop would compute all its earlier turns on each.
 
-With `spill=False`, an array that was stored only because there was room is also given up before a batch is refused, if a few local steps
-make it again. The four of the 13 that we looked at spill such an array, or one that an idle driver started on, in place of computing it again.
+That 0 was luck: the next 200 programs had four refusals with `spill=False`. In three, more room meant fewer and wider
+[panels](panels-of-columns.md), which fitted worse. So a batch that would be refused is now planned again as if the limit were a half, and then a
+quarter. We first tried a limit just below the largest stored value, which was too timid a step. And an array that was stored only because
+there was room is given up before a batch is refused, if a few local steps make it again.
 
-**Still weak.** With `spill=False` this is evidence and not proof, and an array that came from a file or an exchange is never given up.
+`python benchmarks/limit_sweep.py 0 1000` draws programs of the same kind, and plans each 30 times:
+
+| Of 1,000 programs | |
+|---|---|
+| Refused under a larger limit, with spill | 0 |
+| The same, with `spill=False` | 2 |
+| Spilled, at one to four of the limits, what is accepted with `spill=False` | 47 |
+
+**Still weak.** Both refusals are of one kind. An array computed from a file was stored since there was room, and then crowded out a later
+batch. We never give such an array up, since its file may have gone by then, and a refusal is better than a loss. The four needless spills that we read
+are of that kind too, or are of a value that an earlier batch had passed through, which we take for the sign of a loop.
+
 `x = x + x.T` takes 2.06 shards. Neither operand can be released as it is sent, since each element is needed both where it is and across
 the diagonal; only a kernel that swapped square blocks in pairs could do better, and it would serve that one formula.

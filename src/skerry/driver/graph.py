@@ -126,6 +126,7 @@ class Graph:
         self.nbytes = self.disk_bytes = 0  # of those, on one worker: in memory, and spilled
         self.drops: list[int] = []  # names that the workers have yet to be told to forget
         self.released: deque[Node] = deque()  # filled by finalisers, from any thread
+        self.waited_at = -1  # a serial; the program has waited for all that is older
         self.cancelled_at = -1  # a serial; older nodes are computed only when they are needed
 
     def add(

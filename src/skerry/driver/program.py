@@ -243,6 +243,7 @@ class Program:
     def compute_all(self) -> None:
         """Start on every live array that fits. Raises if one could never be read."""
         self._collect()
+        self.graph.waited_at = next_serial()
         wanted = [node for node in self.graph.pending if node.serial > self.graph.cancelled_at]
         self._flush([], wanted, everything=True)
 

@@ -5,7 +5,7 @@ read again, or else moved to disk.
 """
 
 from skerry.driver import interrupts, sites
-from skerry.driver.graph import Graph, Node, by_serial
+from skerry.driver.graph import Graph, Node
 from skerry.driver.ledger import Ledger
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fitting import FEW_PASSES, fit, only_required
@@ -81,12 +81,16 @@ def _fitted(
 def _evict_unasked(graph: Graph, needed: int) -> bool:
     """Make pending again what was stored only because there was room, and say if anything was.
 
-    Under a smaller limit it would have stayed pending, and more room must never be why a batch is
-    refused. The room that it would then have left is less than its size, so this holds only for
-    what is larger than the bytes that are `needed`.
+    Under a smaller limit it might have stayed pending, and more room must never be why a batch is
+    refused. But what the program has waited for stays, unless it is larger than the bytes that are
+    `needed`: no limit that left it pending would have had room for more.
     """
-    unasked = [x for x in graph.stored if x.nbytes > needed and not (x.is_asked or x.on_disk)]
-    node = max(filter(_is_cheap, unasked), key=by_serial, default=None)
+    unasked = (x for x in graph.stored if x.nbytes and not (x.is_asked or x.on_disk))
+    unwanted = (x for x in unasked if x.nbytes > needed * (x.serial < graph.waited_at))
+    able = (
+        x for x in unwanted if x.nbytes * NEGLIGIBLE > needed and (x.rereadable or _is_cheap(x))
+    )
+    node = max(able, key=lambda x: (x.nbytes, x.serial), default=None)
     if node:
         with interrupts.held_back():
             graph.evict(node)

@@ -3,6 +3,7 @@
 import inspect
 import types
 
+import limit_sweep
 import pytest
 import reanalysis
 
@@ -160,3 +161,8 @@ def test_an_exchange_from_a_file_is_not_refused_for_its_buffers(tmp_path, mib):
     with sk.Mesh(3, memory_limit=mib * 2**20, dry_run=True):
         x = archive(tmp_path, (400, 400, 600), (10, 400, 600)) * 2
         x.redistribute((sk.Shard(2),)).std(axis=0).persist()
+
+
+@pytest.mark.parametrize("seed", [65, 76, 244, 259, 357])
+def test_random_programs_that_were_once_refused_under_a_larger_limit(tmp_path, seed):
+    assert set(limit_sweep.faults(seed, tmp_path)) <= {"needless spill"}

@@ -17,6 +17,7 @@ from skerry.layout import Spec
 
 FEW_PASSES = 1.5  # over its files, which a batch may take without panels being tried
 _FEW_CALLS = 256
+_LEAST_LIMIT = 4  # a batch is not planned for a limit this many times smaller than its room
 _RELIEFS = 2  # computing a value again keeps its operands alive, so once may not be enough
 
 Planned = tuple[Batch, Schedule]
@@ -32,6 +33,9 @@ def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
         in_memory = fit(batch._replace(may_spill=False), room, rereadable)
         is_better = in_memory[1].peak <= room and in_memory[1].traffic <= best[1].traffic
         return in_memory if is_better else best
+    if best[1].peak > room > 0 and not batch.may_spill and batch.limit * _LEAST_LIMIT > room:
+        # The limit decides what is stored and how wide panels are, so a smaller one may fit.
+        return _best([best, fit(batch._replace(limit=batch.limit // 2), room, rereadable)], room)
     return best
 
 

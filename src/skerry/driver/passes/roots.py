@@ -110,9 +110,8 @@ def _to_store(root: Term, group: Group, batch: Batch) -> list[Term]:
         return files
     # A tile's buffers may pass a small limit, as they do in any schedule.
     room = batch.limit * 3 // 4 + _SMALL_BUFFERS
-    largest = max((tiles.buffers.get(x, 0) for x in members), default=0)
     if tiles.scratch > batch.limit + SLACK:  # together they would be refused
-        room = min(room, max(tiles.scratch // _MOST_BUFFERS, largest - 1))
+        room = min(room, tiles.scratch // _MOST_BUFFERS)
     bulky = [x for x in members if tiles.buffers.get(x, 0) > room]
     return ([x for x in bulky if x.kind is Kind.KERNEL] or bulky)[-1:]
 
