@@ -31,5 +31,19 @@ Three smaller changes came with it. If the program's order does not fit, each re
 set's variables take turns in memory. The panels of a group-by's exchange share one lazy source, so a daily climatology no longer stores
 its file first. And a group-by moves its data sooner than fold partials in panels: each of those sixteen panels decoded the whole file.
 
+**Writing in panels.** At first a result that was written had to be joined first, in memory or on disk. Now each panel has a write of its
+own, if the target's chunks end where the panels do. A token passes from each to the next, so that an error in one stops the rest, and only the last replies.
+Icechunk is left out, since its workers each give one receipt. Archives read and spilled, at the same two sizes:
+
+| Written to Zarr | Before | Now | Real size, before | Now |
+|---|---|---|---|---|
+| Rolling standard deviation | 1.0, 1.0 | 1.0, 0 | spilled 1.0 | 1.0, 0 |
+| Anomaly from a daily climatology | 2.0, 2.0 | 2.0, 1.1 | spilled 2.0 | 2.0, 0 |
+| Smoothed daily climatology | 1.1, 1.1 | 1.1, 1.1 | 1.1, 1.05 | 1.1, 0 |
+| Standardised anomaly | 2.0, 0.05 | 1.0, 0 | 3.0, 0 | 1.0, 0 |
+| Running sum | 1.0, 2.0 | 1.0, 0 | spilled 2.0 | 1.0, 0.89 |
+| Sum over a window of 84 days | 1.0, 1.5 | 1.4, 0 | spilled 1.5 | 1.8, 0.34 |
+
 **Still weak.** A sort, a quantile or a fit along time has panels of its own across the map, which these cannot cut, so its archive is
-still spilled once. Files with one chunk to a map have no columns. A result that is written is joined in memory or on disk first.
+still spilled once. Files with one chunk to a map have no columns. If some step between two passes needs the whole map,
+a panel of the file is spilled from one to the next, and not read again.

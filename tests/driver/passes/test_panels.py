@@ -1,5 +1,7 @@
 """Batches that are done a few columns of their files' chunks at a time."""
 
+import shutil
+
 import numpy as np
 import pytest
 import zarr
@@ -71,3 +73,33 @@ def test_totals_that_are_larger_than_the_limit_need_no_spill(tmp_path):
         x = archive(tmp_path, (3652, 3600, 7200), (5, 1200, 2400)).transpose(1, 2, 0)
         reduce_groups(x, np.arange(3652) // 7 % 52, 52, "max").persist()
         assert mesh.stats().bytes_read < 1.01 * x.nbytes
+
+
+def running_anomaly(path):
+    x = sk.open_zarr(path, placements=(sk.Shard(0),))
+    return np.cumsum(x - x.mean(axis=0), axis=0)
+
+
+@pytest.mark.parametrize(
+    ("chunks", "is_in_panels"), [(CHUNKS, True), ((20, 30, 35), True), ((15, 50, 70), False)]
+)
+def test_a_result_is_written_panel_by_panel_if_no_chunk_lies_in_two(
+    path, tmp_path, chunks, is_in_panels
+):
+    with sk.Mesh(2, fuse=False):
+        want = running_anomaly(path).to_numpy()
+    with sk.Mesh(2, memory_limit=16 * MiB) as mesh:
+        sk.to_zarr(running_anomaly(path), tmp_path / "out", chunks=chunks)
+        assert (not mesh.stats().bytes_spilled) == is_in_panels
+    np.testing.assert_array_equal(zarr.open_array(tmp_path / "out")[:], want)
+
+
+@pytest.mark.parametrize("chunk", ["c/23/0/0", "c/0/1/1", "c/5/2/2"])
+def test_an_error_in_any_panel_fails_the_whole_write(path, tmp_path, chunk):
+    source = shutil.copytree(path, tmp_path / "source")
+    (source / chunk).write_bytes(b"too short")
+    with sk.Mesh(2, memory_limit=16 * MiB, spill=False):
+        with pytest.raises(sk.StoreError):
+            sk.to_zarr(running_anomaly(source), tmp_path / "out", chunks=CHUNKS)
+        assert not (tmp_path / "out/zarr.json").exists()
+        sk.to_zarr(running_anomaly(path), tmp_path / "again", chunks=CHUNKS)

@@ -8,14 +8,16 @@ small, and its part of the archive may even stay in memory from one pass to the 
 
 import itertools
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import lru_cache
 
 import numpy as np
 
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.terms import NARROW, Term
-from skerry.layout import Dim, DimMap, Spec, chunks
+from skerry.io.formats.writers import TOKEN, Write
+from skerry.layout import Dim, DimMap, Layout, Spec, chunks
+from skerry.layout.tiles import Box
 from skerry.plan.exchange import Exchange, Source
 from skerry.plan.maps import Along, Moved, Relation
 from skerry.plan.policy import Policy
@@ -41,16 +43,20 @@ def split(terms: Sequence[Term], batch: Batch) -> bool:
         return False
     first = max(files, key=lambda x: x.nbytes)
     files = [x for x in files if x.spec.layout is first.spec.layout]
-    places = _follow(terms, files, tuple(_columns(first.step, batch.limit)))
-    copied, joined = _copied(terms, places, min(batch.limit, first.nbytes // NARROW))
+    columns = _columns(first.step, batch.limit)
+    places = _follow(terms, files, tuple(columns))
+    writes = [x for x in terms if _can_write_panels(x, places, list(columns.values()))]
+    copied, joined = _copied(terms, places, writes, min(batch.limit, first.nbytes // NARROW))
     most = min(_MOST_PANELS, _MOST_TERMS // max(1, len(copied)))
     wanted = sum(x.nbytes for x in files) / (_SHARE * max(1, batch.limit - first.step.scratch))
-    panels = _panels(list(_columns(first.step, batch.limit).values()), wanted, most)
-    if len(panels) < 2 or not joined:
+    panels = _panels(list(columns.values()), wanted, most)
+    if len(panels) < 2 or not (joined or writes):
         return False
 
     small, floor, last = batch.policy.small, batch.policy.floor, max(x.position for x in terms)
     wholes = {x: Term(_allocated(x.spec), (), x.call, small) for x in joined}
+    token = Spec(Layout.replicated(first.spec.layout.mesh, ()), TOKEN)
+    wholes |= {x: Term(_allocated(token), (), x.call, small) for x in writes}
     for number, panel in enumerate(panels):
         copies: dict[Term, Term] = {}
         for term in copied:
@@ -63,6 +69,14 @@ def split(terms: Sequence[Term], batch: Batch) -> bool:
         for term in joined:
             step = _assignment(term.spec, places[term], panel, floor)
             wholes[term] = Term(step, [copies[term], wholes[term]], term.call, small)
+        for term in writes:
+            parts = [copies[x] for x in term.operands]
+            boxes = [_box(x.spec, places[x], panel) for x in term.operands]
+            assert type(term.step) is Write
+            write = term.step.of_panel(
+                [x.spec for x in parts], boxes, None if panel == panels[-1] else token
+            )
+            wholes[term] = Term(write, [wholes[term], *parts], term.call, small)
     for term, whole in wholes.items():
         term.become(whole.step, whole.operands, small)
     return True
@@ -130,12 +144,25 @@ def _source(relations: Sequence[Relation], k: int | None) -> int | None:
     return next((d for d, relation in enumerate(relations) if relation.dims == (k,)), None)
 
 
+def _can_write_panels(
+    term: Term, places: Mapping[Term, tuple[int, ...]], edges: list[list[int]]
+) -> bool:
+    """Each worker must still write whole chunks, so no dimension that is cut may be split."""
+    if type(term.step) is not Write or not all(x in places for x in term.operands):
+        return False
+    return all(
+        not x.spec.layout.dims[d].axes and term.step.can_be_cut(k, d, own)
+        for k, x in enumerate(term.operands)
+        for d, own in zip(places[x], edges, strict=True)
+    )
+
+
 def _copied(
-    terms: Sequence[Term], places: Collection[Term], most: int
+    terms: Sequence[Term], places: Collection[Term], writes: list[Term], most: int
 ) -> tuple[list[Term], list[Term]]:
     """The terms that each panel has a copy of, and the last of them, whose panels are joined."""
-    copied, joined, unsplit = set[Term](), list[Term](), set[Term]()
-    for term in reversed(terms):
+    copied, joined, unsplit = set(writes), list[Term](), set[Term]()
+    for term in (x for x in reversed(terms) if x not in writes):
         if term.is_output or not unsplit.isdisjoint(term.readers):
             if term in places and _can_be_joined(term, most):
                 joined.append(term)
@@ -144,7 +171,7 @@ def _copied(
                 unsplit.add(term)
         if not copied.isdisjoint(term.readers):
             (copied if term in places else unsplit).add(term)
-    return [x for x in terms if x in copied], joined
+    return [x for x in terms if x in copied and x not in writes], joined
 
 
 def _can_be_joined(term: Term, most: int) -> bool:
@@ -180,6 +207,11 @@ def _narrowed(spec: Spec, places: Places, panel: Panel) -> Spec:
         if d is not None:
             layout = layout.with_dim(d, Dim.balanced(len(side), layout.dims[d].axes, layout.mesh))
     return Spec(layout, spec.dtype)
+
+
+def _box(spec: Spec, places: Places, panel: Panel) -> Box:
+    sides = {d: slice(side.start, side.stop) for d, side in zip(places, panel, strict=True)}
+    return tuple(sides.get(d, slice(0, size)) for d, size in enumerate(spec.shape))
 
 
 @lru_cache(maxsize=4096)

@@ -26,6 +26,7 @@ class Target(ABC):
 
     location: str  # see `zarrs.location`
     grain: tuple[int, ...]  # the shape of the least that only one worker may write
+    has_receipts = False
 
     def offered(self) -> contextlib.AbstractContextManager[None]:
         """What the driver does around the write."""
@@ -66,6 +67,8 @@ class ZarrTarget(Target):
 class IcechunkTarget(Target):
     """Each worker writes through its own fork of a session, whose changes are its receipt. Sessions
     travel as their bytes, so that the driver unpickles nothing from a worker."""
+
+    has_receipts = True
 
     def __init__(self, array: Any, session: bytes) -> None:
         self._path, self._session = array.path, session

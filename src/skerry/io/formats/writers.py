@@ -1,11 +1,13 @@
 """A worker's part in writing files: its shards, in blocks of whole chunks."""
 
 import heapq
+import math
 import pickle
 from collections import deque
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +15,7 @@ import numpy as np
 from skerry.errors import MeshError, StoreError
 from skerry.io.formats.base import span
 from skerry.io.formats.targets import Target
-from skerry.layout import Spec
+from skerry.layout import Spec, chunks
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
 from skerry.plan.steps import Reading, Task
 from skerry.worker import memory
@@ -25,9 +27,38 @@ from skerry.worker.tree import all_agree
 _MOST_BEHIND = 8  # blocks
 
 
+# It stands for the panels that have been written, so that an error in one reaches the next.
+TOKEN = np.dtype(bool)
+
+
 @dataclass(eq=False)
 class Write(Task):
     reading: Reading = Reading.IN_ORDER
+    blocks: tuple[tuple[int, ...], ...] = ()
+    # Each target's region and chunks, if it may be written by several steps.
+    grids: tuple[tuple[tuple[range, ...], tuple[int, ...]], ...] = ()
+    slabs: int = 0  # the part of its scratch that is whole rows of its operands
+
+    def can_be_cut(self, operand: int, d: int, edges: Iterable[int]) -> bool:
+        """Whether no chunk would be written twice, if it stopped at each of these indices."""
+        if not self.grids:
+            return False
+        region, grain = self.grids[operand]
+        return set(edges) <= set(chunks.edges(region[d], grain[d]).tolist())
+
+    def of_panel(self, specs: Sequence[Spec], boxes: Sequence[Box], token: Spec | None) -> "Write":
+        """The step that writes these boxes. Its operands are the token of the panel before, and
+        those boxes. It gives a `token` for the next, or is the last and replies."""
+        share = max(x.layout.size / math.prod(map(len, y[0])) for x, y in zip(specs, self.grids))
+        blocks = [tuple(map(min, x, y.shape)) for x, y in zip(self.blocks, specs)]
+        return replace(
+            self,
+            function=partial(_write_panel, tuple(zip(specs, boxes)), token is None),
+            results=(token,) if token else (),
+            replies=self.replies and not token,
+            scratch=self.scratch - int(self.slabs * (1 - share)),
+            blocks=((), *blocks) if blocks else (),
+        )
 
 
 class Order(NamedTuple):
@@ -66,6 +97,25 @@ def write_shards(worker: Worker, shards: list[Local], *orders: Order) -> None:
             for _ in heapq.merge(*streams):
                 worker.cancellation_point()
         worker.reply = {k: target.receipt() for k, target in targets.items()}
+
+
+def _write_panel(
+    parts: Sequence[tuple[Spec, Box]],
+    is_last: bool,
+    worker: Worker,
+    shards: list[Local],
+    *orders: Order,
+) -> list[np.ndarray]:
+    narrowed = (
+        order._replace(spec=spec, region=tuple(x[side] for x, side in zip(order.region, box)))
+        for order, (spec, box) in zip(orders, parts, strict=True)
+    )
+    before = worker.reply
+    write_shards(worker, shards[1:], *narrowed)
+    if is_last:
+        return []
+    worker.reply = before
+    return [np.zeros((), TOKEN)]
 
 
 def _writing(
