@@ -37,12 +37,12 @@ Icechunk is left out, since its workers each give one receipt. Archives read and
 
 | Written to Zarr | Before | Now | Real size, before | Now |
 |---|---|---|---|---|
-| Rolling standard deviation | 1.0, 1.0 | 1.0, 0 | spilled 1.0 | 1.0, 0 |
-| Anomaly from a daily climatology | 2.0, 2.0 | 2.0, 1.1 | spilled 2.0 | 2.0, 0 |
+| Rolling standard deviation | 1.0, 1.0 | 1.0, 0 | 1.0, 1.0 | 1.0, 0 |
+| Anomaly from a daily climatology | 2.0, 2.0 | 2.0, 1.1 | 2.0, 1.0 | 2.0, 0 |
 | Smoothed daily climatology | 1.1, 1.1 | 1.1, 1.1 | 1.1, 1.05 | 1.1, 0 |
 | Standardised anomaly | 2.0, 0.05 | 1.0, 0 | 3.0, 0 | 1.0, 0 |
-| Running sum | 1.0, 2.0 | 1.0, 0 | spilled 2.0 | 1.0, 0.89 |
-| Sum over a window of 84 days | 1.0, 1.5 | 1.4, 0 | spilled 1.5 | 1.8, 0.34 |
+| Running sum | 1.0, 2.0 | 1.0, 0 | 1.0, 2.0 | 1.0, 0.89 |
+| Sum over a window of 84 days | 1.0, 1.5 | 1.4, 0 | 1.0, 2.1 | 1.8, 0.34 |
 
 **Still weak.** A sort, a quantile or a fit along time has panels of its own across the map, which these cannot cut, so its archive is
 still spilled once. Files with one chunk to a map have no columns. If some step between two passes needs the whole map,
