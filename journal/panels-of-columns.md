@@ -33,7 +33,8 @@ its file first. And a group-by moves its data sooner than fold partials in panel
 
 **Writing in panels.** At first a result that was written had to be joined first, in memory or on disk. Now each panel has a write of its
 own, if the target's chunks end where the panels do. A token passes from each to the next, so that an error in one stops the rest, and only the last replies.
-Icechunk is left out, since its workers each give one receipt. Archives read and spilled, at the same two sizes:
+Icechunk is left out, since its workers each give one receipt. So is NetCDF: review found that its second panel took the first for another
+program's change, and sent the whole result through the driver. Archives read and spilled, at the same two sizes:
 
 | Written to Zarr | Before | Now | Real size, before | Now |
 |---|---|---|---|---|

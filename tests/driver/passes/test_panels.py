@@ -4,6 +4,7 @@ import shutil
 
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 
 import skerry as sk
@@ -103,3 +104,16 @@ def test_an_error_in_any_panel_fails_the_whole_write(path, tmp_path, chunk):
             sk.to_zarr(running_anomaly(source), tmp_path / "out", chunks=CHUNKS)
         assert not (tmp_path / "out/zarr.json").exists()
         sk.to_zarr(running_anomaly(path), tmp_path / "again", chunks=CHUNKS)
+
+
+def test_a_netcdf_file_is_written_by_one_step(tmp_path):
+    """A second would take the first one's changes for another program's."""
+    values = np.random.default_rng(0).integers(0, 9, (24, 512, 4096), "i1").astype("f8")
+    zarr.create_array(tmp_path / "source", data=values, chunks=(1, 128, 4096), compressors=None)
+    with sk.Mesh(2, memory_limit=64 * MiB) as mesh:
+        x = sk.open_zarr(tmp_path / "source", placements=(sk.Shard(0),))
+        totals = xr.Dataset({"v": (("t", "y", "x"), np.cumsum(x - x.max(axis=0), axis=0))})
+        totals.to_netcdf(tmp_path / "out.nc")
+        assert mesh.stats().bytes_read <= 2 * x.nbytes
+    with xr.open_dataset(tmp_path / "out.nc") as written:
+        np.testing.assert_array_equal(written.v, np.cumsum(values - values.max(axis=0), axis=0))

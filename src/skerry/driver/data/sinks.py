@@ -112,7 +112,7 @@ def _write(jobs: Sequence[Job]) -> list[Any]:
     step = writers.Write(writers.write_shards, (), 0, scratch, True, replies, reading=reading)
     step.blocks = tuple(how.block for how in ways if how) if all(ways) else ()
     step.slabs = sum(how.nbytes for how in ways if how)
-    if not any(job.target.has_receipts for job in jobs):
+    if all(job.target.can_be_reopened for job in jobs):
         step.grids = tuple((job.region, job.target.grain) for job in jobs)
     if not program.session:
         program.tell(step, values, tuple(orders))

@@ -26,7 +26,7 @@ class Target(ABC):
 
     location: str  # see `zarrs.location`
     grain: tuple[int, ...]  # the shape of the least that only one worker may write
-    has_receipts = False
+    can_be_reopened = False  # so that several steps may each write a part
 
     def offered(self) -> contextlib.AbstractContextManager[None]:
         """What the driver does around the write."""
@@ -45,6 +45,8 @@ class Target(ABC):
 
 
 class ZarrTarget(Target):
+    can_be_reopened = True
+
     def __init__(self, array: Any) -> None:
         self._array, self.grain = zarrs.portable(array), tuple(array.shards or array.chunks)
         self.location = zarrs.location(array.store_path)
@@ -67,8 +69,6 @@ class ZarrTarget(Target):
 class IcechunkTarget(Target):
     """Each worker writes through its own fork of a session, whose changes are its receipt. Sessions
     travel as their bytes, so that the driver unpickles nothing from a worker."""
-
-    has_receipts = True
 
     def __init__(self, array: Any, session: bytes) -> None:
         self._path, self._session = array.path, session

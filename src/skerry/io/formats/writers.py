@@ -49,7 +49,8 @@ class Write(Task):
     def of_panel(self, specs: Sequence[Spec], boxes: Sequence[Box], token: Spec | None) -> "Write":
         """The step that writes these boxes. Its operands are the token of the panel before, and
         those boxes. It gives a `token` for the next, or is the last and replies."""
-        share = max(x.layout.size / math.prod(map(len, y[0])) for x, y in zip(specs, self.grids))
+        rows = (math.prod(map(len, region[1:])) for region, _ in self.grids)
+        share = max(math.prod(x.shape[1:]) / row for x, row in zip(specs, rows))
         blocks = [tuple(map(min, x, y.shape)) for x, y in zip(self.blocks, specs)]
         return replace(
             self,
