@@ -67,16 +67,12 @@ def split(terms: Sequence[Term], batch: Batch) -> bool:
                 made = copies[term] = _copy(term, copies, places[term], panel, batch.policy)
             made.position = last + 1 + number * len(terms) + term.index
         for term in joined:
-            step = _assignment(term.spec, places[term], panel, floor)
+            step: Step = _assignment(term.spec, places[term], panel, floor)
             wholes[term] = Term(step, [copies[term], wholes[term]], term.call, small)
         for term in writes:
-            parts = [copies[x] for x in term.operands]
-            boxes = [_box(x.spec, places[x], panel) for x in term.operands]
-            assert type(term.step) is Write
-            write = term.step.of_panel(
-                [x.spec for x in parts], boxes, None if panel == panels[-1] else token
-            )
-            wholes[term] = Term(write, [wholes[term], *parts], term.call, small)
+            step = _write(term, places, panel, None if panel == panels[-1] else token)
+            parts = map(copies.__getitem__, term.operands)
+            wholes[term] = Term(step, [wholes[term], *parts], term.call, small)
     for term, whole in wholes.items():
         term.become(whole.step, whole.operands, small)
     return True
@@ -92,6 +88,13 @@ def _copy(
     ]
     step = _resized(term.step, _narrowed(term.spec, places, panel), *(x.spec for x in operands))
     return Term(step, operands, term.call, policy.small)
+
+
+def _write(term: Term, places: Mapping[Term, Places], panel: Panel, token: Spec | None) -> Step:
+    assert type(term.step) is Write
+    specs = [_narrowed(x.spec, places[x], panel) for x in term.operands]
+    boxes = [_box(x.spec, places[x], panel) for x in term.operands]
+    return term.step.of_panel(specs, boxes, token)
 
 
 def _part_of(term: Term, places: Places, panel: Panel, policy: Policy) -> Term:
