@@ -25,6 +25,11 @@ Real memory at the peak, in shards, for 6000x6000 float64 (or half as many compl
 | A permutation | 2.21 | 1.37 | 2.20 |
 | `x + x.T` | 2.16 | 2.13 | 2.13 |
 
+**Both sides of `x @ x.T`.** A covariance of a field that is split by time gathers the same panel for each side. Equal panels of one
+operation are now common subexpressions, so the data moves once. An EOF analysis of 365 maps on four workers went from 1.4 to 1.7 s of
+processor time to 1.0 to 1.1 (four runs each, on a busy machine). A symmetric kernel would halve the arithmetic too, but it has other bits, and
+whether two operands are one array is known only to a pass, which must change no bit.
+
 **Missed.** `x + x.T` reads its source twice, so the source cannot be freed as it is sent. It would need mirrored
 blocks to be exchanged and added in pairs. A permutation whose index is on the workers, or of short rows or of
 columns, still holds two shards, and the memory limit counts two for any permutation. A result much smaller than

@@ -8,6 +8,7 @@ of the label, so that all workers send and compute in every panel.
 import itertools
 from bisect import bisect_left
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 from skerry.layout import Dim, DimMap, Spec
@@ -121,20 +122,22 @@ def streamed(
 def _add_panel(plan: Plan, slot: int, maps: Maps, wanted: Spec, turn: bool, policy: Policy) -> int:
     """With `turn`, a panel of columns is gathered as rows, so that its pieces arrive in place."""
 
-    def gather(x: Spec, maps: Maps, wanted: Spec) -> Exchange:
-        source = Source(x.layout, maps)
-        return Exchange((source,), (wanted,), policy.floor, in_place=True, panel=True)
-
     def turned(x: Spec) -> Spec:
         return x._replace(layout=x.layout.with_dims(x.layout.dims[::-1]))
 
     x = plan.specs[slot]
-    step = gather(x, maps, wanted)
+    step = _gather(x, maps, wanted, policy.floor)
     if not turn or step.view or step.lazy:
         return plan.add(step, slot)
     slot = plan.add(Compute(Transpose((1, 0)), (turned(x),)), slot)
-    slot = plan.add(gather(turned(x), maps[::-1], turned(wanted)), slot)
+    slot = plan.add(_gather(turned(x), maps[::-1], turned(wanted), policy.floor), slot)
     return plan.add(Compute(Transpose((1, 0)), (wanted,)), slot)
+
+
+@lru_cache(maxsize=4)
+def _gather(x: Spec, maps: Maps, wanted: Spec, floor: int) -> Exchange:
+    """Both sides of `x @ x.T` get the same step, so each panel is moved once."""
+    return Exchange((Source(x.layout, maps),), (wanted,), floor, in_place=True, panel=True)
 
 
 def _is_direct(x: Spec, need: Spec, policy: Policy) -> bool:

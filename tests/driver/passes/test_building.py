@@ -56,3 +56,14 @@ def test_a_result_that_nothing_reads_is_not_made(dry):
     )
     del _
     assert planned(dry, low).peak < SHARD / 8
+
+
+def test_both_sides_of_a_gram_matrix_share_their_panels():
+    def moved(second):
+        with sk.Mesh(4, dry_run=True) as mesh:
+            x = sk.random.default_rng(0).random((365, 86400)).redistribute((sk.Shard(0),)).persist()
+            y, before = (x + 1).persist(), mesh.stats().bytes_moved
+            (x @ second(x, y).T).persist()
+            return (mesh.stats().bytes_moved - before) / x.nbytes
+
+    assert moved(lambda x, y: x) < 0.8 and moved(lambda x, y: y) > 1.4

@@ -72,6 +72,7 @@ def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
     specs = {label: _reduced(value) for label, value in values.items()}
     check_names(name, specs)
     if program.checkpoints is None:
+        program.flush()  # as a real save does
         for labels in batches(specs):
             for slab in _slabs(batch := [values[label] for label in labels]):
                 program.tell(*_aligned(batch, slab))

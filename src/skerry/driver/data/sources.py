@@ -165,7 +165,7 @@ class Source(Deferred):
     def _hold_everything(self) -> tuple[Value, Window] | None:
         """Many thin slices of thick chunks would decode each chunk many times."""
         opened = self.opened
-        if opened.is_worn() and opened.program.session:
+        if opened.is_worn():
             layout = _chosen(opened, opened.everything, None)
             wasteful = 2 * self.box.size < opened.count(self.window) * math.prod(opened.file.grain)
             if wasteful and opened.has_room_for(layout):

@@ -6,8 +6,11 @@ from functools import lru_cache
 from skerry.driver.passes.batch import Batch, Pick
 from skerry.driver.passes.terms import Term
 from skerry.layout import Spec
+from skerry.plan.exchange import Exchange
 from skerry.plan.steps import Compute, Step
 from skerry.plan.views import Reshape, Transpose
+
+_ONE_PANEL = 3  # calls, from the move of one operand's panel to the next operand's
 
 
 def build(batch: Batch) -> list[Term]:
@@ -26,7 +29,7 @@ def build(batch: Batch) -> list[Term]:
         is_shared = batch.fuse and not batch.lean
         key = _key(step, operands, batch.calls[origin].arguments) if is_shared else None
         live, required = call.live and number not in batch.unkept, number in batch.required
-        term = known.get(key)
+        term = _twin(known, key, number)
         if term and not isinstance(step, Spec) and term.spec != step.results[0]:
             step, operands, term = *_but_for_keepdims(step, operands, term), None
         if term is None or ((live or required) and (term.live or term.required)):
@@ -39,6 +42,13 @@ def build(batch: Batch) -> list[Term]:
         term.rematerialised |= number in batch.rematerialised
         terms.append(term)
     return terms
+
+
+def _twin(known: dict[object, Term], key: object, number: int) -> Term | None:
+    """Another operation's panel will not do, as it would have to be kept until now."""
+    if (term := known.get(key)) and _is_panel(term.step) and number - term.call > _ONE_PANEL:
+        del known[key]
+    return known.get(key)
 
 
 def _but_for_keepdims(step: Step, operands: list[Term], twin: Term) -> tuple[Step, list[Term]]:
@@ -60,9 +70,15 @@ def _undone(step: Step | Spec, view: Term) -> Term | None:
     return view.operands[0] if is_reversed and view.operands[0].spec == step.results[0] else None
 
 
+def _is_panel(step: Step | Spec) -> bool:
+    return type(step) is Exchange and step.panel
+
+
 def _key(step: Step | Spec, operands: list[Term], arguments: int) -> object:
-    if isinstance(step, Spec) or not step.shareable:
+    if isinstance(step, Spec) or not (step.shareable or _is_panel(step)):
         return None
+    if type(step) is Compute and type(step.kernel) is Transpose:
+        return step.kernel, *step.results, *operands
     if type(step) is Compute and step.kernel.reduces and len(operands) == 1:
         return step.kernel, *operands
     return step, *operands, arguments

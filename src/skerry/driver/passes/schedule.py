@@ -24,6 +24,7 @@ from skerry.driver.passes.liveness import Account, Schedule
 from skerry.driver.passes.terms import Kind, Term, in_order
 
 MOST_CALLS = 16_384  # in the batches that are remembered, which bounds the driver's memory
+_OVERHEAD = 32  # calls that each counts for beyond its own, which bounds the time to count them
 
 known: dict[Batch, Schedule] = {}  # the most recently used is last
 # Each is shown the name of every pass and what it made: terms, units or a schedule.
@@ -40,10 +41,10 @@ def schedule(batch: Batch) -> Schedule:
     planned = known.pop(batch, None)
     if planned is None:
         planned = _planned(batch)
-        excess = sum(len(other.calls) + 1 for other in [*known, batch]) - MOST_CALLS
+        excess = sum(len(other.calls) + _OVERHEAD for other in [*known, batch]) - MOST_CALLS
         for oldest in list(known):
             if excess > 0:
-                excess -= len(oldest.calls) + 1
+                excess -= len(oldest.calls) + _OVERHEAD
                 known.pop(oldest, None)
     known[batch] = planned
     return planned
