@@ -26,6 +26,7 @@ _LONG = 256  # elements along the long side, at the least
 _SHORT = 64  # terms and rows that a compiled loop takes. It is slower than BLAS on more
 _PADDED_COLUMNS, _PADDED_ROWS = 1024, 128  # the same for BLAS, by which side is the long one
 _FEW_SUMS, _FEW_MAPS = 4, 16  # results for each line, or for each map, that are summed one by one
+_TOGETHER = 4  # of those sums, which share a call
 
 
 def kernel_for(
@@ -212,8 +213,12 @@ class WeightedSums(_ThinProduct):
         _, sets, _, inner = groups(short, long, self.result)
         reduced = groups(self.left, self.right, self.result)[3]  # as the map's domain has them
         axes = tuple(d for d, x in enumerate(long) if x in inner)
-        kernel, shape = Reduce("sum", axes), shapes[not self.is_left_long]
-        places = list(np.ndindex(*(wanted.shape[self.result.index(x)] for x in sets)))
+        # A few sets are summed in one call, along a new first dimension.
+        *outer, last = [wanted.shape[self.result.index(x)] for x in sets] or [1]
+        kernel = Reduce("sum", tuple(d + 1 for d in axes))
+        shape = (_TOGETHER, *shapes[not self.is_left_long])
+        batches = (slice(k, k + _TOGETHER) for k in range(0, last, _TOGETHER))
+        places = [(*index, batch) for batch in batches for index in np.ndindex(*outer)]
         sums = [kernel.tiled([shape], wanted) for _ in places]
 
         def run(bounds: Sequence[int], blocks: list[Any], out: np.ndarray) -> None:
@@ -222,10 +227,12 @@ class WeightedSums(_ThinProduct):
             ends = dict(zip((*self.result, *reduced), zip(bounds[::2], bounds[1::2])))
             place = [end for x in long if x not in inner for end in ends.get(x, (0, 1))]
             place += [end for d in axes for end in ends[long[d]]]
-            room = np.empty(terms.shape, out.dtype)
+            weights, totals = (weights, totals) if sets else (weights[None], totals[None])
+            room = np.empty((min(last, _TOGETHER), *terms.shape), out.dtype)
             for index, add in zip(places, sums):
-                np.multiply(terms, weights[index], out=room, dtype=out.dtype)
-                add(place, [room], totals[index])
+                weighted = room[: len(weights[index])]
+                np.multiply(terms, weights[index], out=weighted, dtype=out.dtype)
+                add(place, [weighted], totals[index])
 
         return run
 

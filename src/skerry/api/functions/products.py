@@ -27,6 +27,7 @@ from skerry.plan.operation import Labels
 
 _Labels = tuple[str, ...]
 _LETTERS = string.ascii_uppercase + string.ascii_lowercase
+_MANY_MAPS = 64
 
 
 @operation_with(order=memory_order.c_unless_batched)
@@ -68,13 +69,24 @@ def _batch(count: int) -> Labels:
 
 
 def labelled_product(x1: Array, x2: Array, left: Labels, right: Labels, output: Labels) -> Array:
-    a, b = x1._get(), x2._get()
+    a, ours = _weights_in_maps(x1, left, output, x2.size)
+    b, theirs = _weights_in_maps(x2, right, output, x1.size)
     dtype = np.result_type(a.dtype, b.dtype)
     if dtype == np.float16:  # half-precision terms would lose too much between blocks
         a = operations.cast(a, np.dtype(np.float32))
     turned = a.is_transposed, b.is_transposed
-    (result,) = operations.apply(products.product, [a, b], left, right, output, turned)
+    (result,) = operations.apply(products.product, [a, b], ours, theirs, output, turned)
     return with_chunks(operations.cast(result, dtype), (x1, x2), (left, right), output)
+
+
+def _weights_in_maps(x: Array, labels: Labels, output: Labels, other: int) -> tuple[Value, Labels]:
+    """Small weights for every map of a long series are copied so that each set of them is one map.
+    Masks of regions come with the regions last, and would be read with a stride."""
+    has_maps = sum(label not in output for label in labels) > 1 and labels[-1] in output
+    if not has_maps or x.size * _MANY_MAPS > other:
+        return x._get(), labels
+    order = sorted(range(x.ndim), key=lambda d: labels[d] not in output)
+    return operations.copy(permute_dims(x, order)._get()), tuple(labels[d] for d in order)
 
 
 class _Factor(NamedTuple):
