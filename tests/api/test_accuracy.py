@@ -57,3 +57,15 @@ def test_products(mesh, placements, dtype):
     x, exact = sk.asarray(data, placements=placements), data.astype(np.longdouble).cumprod(0)
     assert_within(x.prod(0), exact[-1], len(data), exact[-1])
     assert_within(x.cumprod(0), exact, len(data), exact)
+
+
+@pytest.mark.parametrize("spread", [sk.std, sk.nanstd])
+def test_a_spread_is_as_good_as_its_mean_and_a_constant_has_none(mesh, placements, dtype, spread):
+    noise = np.random.default_rng(1).normal(size=(999, 6)) * [1e3, 10, 1, 0.1, 0.01, 0]
+    data = (101325.1 + noise).astype(dtype)
+    got = spread(sk.asarray(data, placements=placements), 0)
+    assert_within(got, data.astype(np.longdouble).std(0), 2, np.full(6, 101325.1))
+    is_split = (
+        dtype == "f4" and Shard(0) in placements and mesh.shape[placements.index(Shard(0))] > 1
+    )
+    assert not is_split or got.to_numpy()[-1] == 0

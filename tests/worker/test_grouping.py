@@ -53,3 +53,14 @@ def test_a_file_larger_than_memory_is_resampled_in_one_pass(tmp_path):
         means = (sums / counts).to_numpy()
         assert mesh.stats().bytes_read == data.nbytes
     np.testing.assert_allclose(means, [np.nanmean(data[codes == k], 0) for k in range(9)])
+
+
+@pytest.mark.parametrize("axis", [0, (0, 1)])
+def test_the_spread_of_large_maps_takes_one_pass_and_few_totals(tmp_path, axis):
+    data = 280 + np.random.default_rng(0).normal(size=(33, 2, 270_000)).astype("f4")
+    data[5:9, :, 3], data[..., 4] = np.nan, 271.35
+    zarr.create_array(tmp_path, data=data, chunks=(1, 2, 270_000), compressors=None)
+    with sk.Mesh(2, memory_limit="40 MiB", spill=False) as mesh:
+        spread = sk.nanstd(sk.open_zarr(tmp_path), axis, ddof=1).to_numpy()
+        assert mesh.stats().bytes_read == data.nbytes
+    np.testing.assert_allclose(spread, np.nanstd(data.astype("f8"), axis, ddof=1), rtol=2e-7)

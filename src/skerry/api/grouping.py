@@ -7,7 +7,13 @@ import numpy as np
 from skerry.api import namespace
 from skerry.api.array import Array
 from skerry.api.calls import operation
-from skerry.api.functions.reducing import largest_group, reduce_by_group, sum_and_count_by_group
+from skerry.api.functions.reducing import (
+    are_single,
+    largest_group,
+    reduce_by_group,
+    scatter_from_sums,
+    sum_and_count_by_group,
+)
 
 sk: Any = namespace
 
@@ -66,6 +72,10 @@ def _statistic(
     mean = totals / number
     if name == "mean":
         return mean
-    squares = abs(x - sk.take(mean, np.maximum(codes, 0), axis=axis)) ** 2
-    variance = sk.where(number > ddof, total("sum", squares, 0) / (number - ddof), np.nan)
+    if are_single(x.dtype, np.dtype(dtype or x.dtype)):
+        squares = total("sum", x.astype(wide) ** 2, 0)
+        scatter = scatter_from_sums(totals, squares, number)
+    else:
+        scatter = total("sum", abs(x - sk.take(mean, np.maximum(codes, 0), axis=axis)) ** 2, 0)
+    variance = sk.where(number > ddof, scatter / (number - ddof), np.nan)
     return variance if name == "var" else sk.sqrt(variance)

@@ -26,7 +26,7 @@ from skerry.worker.loops import trees
 
 Starts = tuple[int, ...]  # of each group, or none if they are not consecutive stretches
 
-_BLOCK = 4096  # terms that are taken one after another. Blocks are then combined pairwise
+BLOCK = 4096  # terms that are taken one after another. Blocks are then combined pairwise
 _TERMS_PER_GROUP = 8  # a block has at least so many, so that its own result costs little
 _WIDE = 512  # from this many elements, a row is worth a call of its own
 
@@ -56,7 +56,7 @@ def group_reduction(
 
 def runs_long(longest: int, count: int) -> bool:
     """Whether a group of `longest` terms among `count` groups could fill an oversized block."""
-    return min(longest, _TERMS_PER_GROUP * count) > _BLOCK
+    return min(longest, _TERMS_PER_GROUP * count) > BLOCK
 
 
 def _in_place(
@@ -91,7 +91,7 @@ def _in_place(
         return range(index, index + 1)
 
     bounds = sorted([*rows.cuts, *starts[1:]])
-    is_short = max(b - a for a, b in itertools.pairwise(bounds)) <= _BLOCK
+    is_short = max(b - a for a, b in itertools.pairwise(bounds)) <= BLOCK
     kernel = replace(kernel, numbered=True, starts=tuple(bounds) * is_short, in_blocks=not is_short)
     local = plan.compute(kernel, slots, spec(met))
     rests, later = Dim.cut(rows.axes, (*range(rows.parts), rows.parts - 1)), met.cuts[1:-1]
@@ -142,7 +142,7 @@ class GroupReduce(Kernel):
         return indexing and replace(indexing, whole=(*indexing.whole, place), segments=segments)
 
     def totals_held(self, stretches: int, terms: int, dtype: np.dtype) -> int:
-        blocks = -(-terms // max(_BLOCK, _TERMS_PER_GROUP * self.count))
+        blocks = -(-terms // max(BLOCK, _TERMS_PER_GROUP * self.count))
         return (2 * blocks).bit_length() if self.in_blocks and blocks > 1 else 0
 
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
@@ -174,7 +174,7 @@ class _Totals:
     def __init__(self, kernel: GroupReduce, codes: Shape, is_fresh: bool) -> None:
         self._kernel, self._is_fresh, self._rows = kernel, is_fresh, codes[0]
         self._combine = MONOIDS[kernel.monoid].combine
-        length = max(_BLOCK, _TERMS_PER_GROUP * kernel.count) if kernel.in_blocks else 2**62
+        length = max(BLOCK, _TERMS_PER_GROUP * kernel.count) if kernel.in_blocks else 2**62
         self._blocks = list(tiles(codes, length))
         self._stops = [block[0].stop for block in self._blocks]
         self._trees: dict[tuple[int, ...], trees.Tree] = {}

@@ -8,7 +8,7 @@ from tests.driver.passes.support import SHAPE, SHARD, archive, steps, watching
 def test_a_file_is_read_twice_rather_than_spilled(tmp_path):
     with sk.Mesh(4, dry_run=True, memory_limit="64 MiB") as mesh:
         x = archive(tmp_path, (4000, 300, 400), (5, 300, 400))
-        mesh._program.compute([sk.exp(x).std(axis=0)._value])
+        mesh._program.compute([sk.exp(x).std(axis=0, dtype="f8")._value])
         stats = mesh.stats()
     assert (stats.bytes_read, stats.bytes_spilled) == (2 * x.nbytes, 0)
 

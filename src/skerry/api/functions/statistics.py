@@ -22,6 +22,8 @@ from skerry.layout import MONOIDS
 from skerry.ops import creation, scans
 from skerry.ops.windows import Rolling, RollingMoment
 
+_LARGE_MAP = 2**18  # elements
+
 
 class _Kind(NamedTuple):
     monoid: str
@@ -147,7 +149,7 @@ def _spread(
     where: Any = True,
     mean: Any = None,
 ) -> Array:
-    """Two passes, since the mean of the squares less the square of the mean can cancel."""
+    """Mostly two passes, since the mean of the squares less the square of the mean can cancel."""
     if correction and ddof:
         raise ValueError("ddof and correction can't be provided simultaneously.")
     if dtype is not None and np.dtype(dtype).kind not in "fc":
@@ -164,6 +166,10 @@ def _spread(
     moment = RollingMoment, False, ddof
     plain = where is True and mean is None
     if plain and (variance := over_windows(value, axis, keepdims, final, *moment)) is not None:
+        return sqrt(variance) if is_root else variance
+    if plain and _takes_one_pass(value, axis, final):
+        total = _scatter(value, axis, keepdims, count := reducing.count_along(value, axis))
+        variance = (total / float(builtins.max(count - ddof, 0))).astype(final)
         return sqrt(variance) if is_root else variance
     if mean is None:
         mean = _mean(value, axis, work, keepdims=True, where=where)
@@ -203,9 +209,12 @@ def _nan_spread(
     if (variance := over_windows(x, axis, keepdims, final, *moment)) is not None:
         return sqrt(variance) if is_root else variance
     work, count = widened(np.result_type(final, x.dtype)), reduced_once(_count(x, axis, keepdims))
-    mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
-    gap = x - (mean if keepdims else expand_dims(mean, axes_of(x, axis)))
-    total = elementwise.where(isnan(x), 0, reducing.squared(gap)).sum(axis, keepdims=keepdims)
+    if _takes_one_pass(x, axis, final):
+        total = _scatter(_filled(0)(x), axis, keepdims, count)
+    else:
+        mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
+        gap = x - (mean if keepdims else expand_dims(mean, axes_of(x, axis)))
+        total = elementwise.where(isnan(x), 0, reducing.squared(gap)).sum(axis, keepdims=keepdims)
     freedom = count - (correction or ddof)
     variance = _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
     return sqrt(variance) if is_root else variance
@@ -213,6 +222,25 @@ def _nan_spread(
 
 nanvar = variant("nanvar", _nan_spread, False, chunks=chunks.reduced)
 nanstd = variant("nanstd", _nan_spread, True, chunks=chunks.reduced)
+
+
+def _takes_one_pass(x: Array, axis: Axis, final: np.dtype) -> bool:
+    """Along a split dimension the mean needs a collective, so two passes would read all twice."""
+    dims = x._spec.layout.dims
+    is_split = builtins.any(dims[d].parts > 1 for d in axes_of(x, axis))
+    return is_split and bool(x.size) and reducing.are_single(x.dtype, final)
+
+
+def _scatter(x: Array, axis: Axis, keepdims: bool, count: Any) -> Array:
+    """A pairwise sum holds a copy of its result for each level of its tree. So large maps are added
+    one after another, as a single group, which double precision can afford."""
+    axes, wide = axes_of(x, axis), x.astype(np.float64)
+    sums = [wide, wide * wide]
+    if x.size > _LARGE_MAP * reducing.count_along(x, axis):
+        codes = np.zeros(x.shape[first := builtins.max(axes, key=x.shape.__getitem__)], np.int8)
+        sums = [reducing.reduce_by_group("sum", terms, codes, 1, first) for terms in sums]
+    total, squares = (sum(terms, axes, keepdims=keepdims) for terms in sums)
+    return reducing.scatter_from_sums(total, squares, count)
 
 
 def _index(monoid: str, x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
