@@ -14,7 +14,7 @@ import numpy as np
 import xarray
 from xarray.core import indexing
 
-from skerry.api import times
+from skerry.api import times, trends
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.black_boxes import place_by_place
@@ -343,6 +343,8 @@ def _fit(
         curve = sk.tensordot(sk.asarray(design, device=x.mesh), terms, 1)
         residuals = (abs(x - curve) ** 2).sum(axis=0)
         return terms, residuals if has_residuals else residuals * np.nan
+    if has_residuals and trends.suits(design, x):
+        return trends.fit_with_gaps(design, x)
 
     def fit(lines: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Each line's sums are its own, so no bit depends on which others come with it."""
