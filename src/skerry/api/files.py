@@ -154,8 +154,9 @@ def chunks_to_write(x: Array) -> tuple[int, ...]:
     """Zarr's chunks are all alike, so uneven labels give way to their longest."""
     if not any(labels := labels_of(x)):
         return sinks.default_chunks(x._spec)
-    found = normalized([own or "auto" for own in labels], x.shape, x.itemsize)
-    return tuple(max(1, *own or ()) for own in found)
+    asked = [own or "auto" for own in labels]
+    filled = normalized(asked, x.shape, x.itemsize, limit=sinks.chunk_bytes(x._spec))
+    return tuple(max(1, *own or ()) for own in filled)
 
 
 @operation

@@ -128,7 +128,9 @@ def _by_our_rule(x: Array, codes: Any, reduced: int, count: int, func: str, opti
     least = options["min_count"]
     needs_valid = least > 1 or (all_nan is not None and not _comes_naturally(func, all_nan))
     if needs_valid:
-        valid = reduce_groups(x, codes, total, "count")
+        # Whether a group has any number at all takes an eighth of the memory of a count.
+        terms, statistic = (x, "count") if least > 1 else (x == x, "any")
+        valid = reduce_groups(terms, codes, total, statistic)
         result = result if all_nan is None else sk.where(valid == 0, all_nan, result)
     sizes = _sizes(codes, total)
     short = (sizes == 0) | (valid < least) if needs_valid else sizes == 0

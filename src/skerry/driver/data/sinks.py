@@ -20,6 +20,7 @@ from skerry.units import MiB
 from skerry.worker.chunked import BLOCK
 
 _CHUNK, _SLAB = 8 * MiB, 64 * MiB
+_CHUNKS_PER_SHARD = 8
 
 
 class Job(NamedTuple):
@@ -36,6 +37,12 @@ def default_chunks(spec: Spec) -> tuple[int, ...]:
     if spec.nbytes <= MiB:
         return tuple(max(1, size) for size in spec.shape)
     return chunks.fitting_chunks(layout, _CHUNK // spec.dtype.itemsize)
+
+
+def chunk_bytes(spec: Spec) -> int:
+    """For chunks of which only some sides are given. Several to a shard can be shared out evenly,
+    with only a few rows moved."""
+    return min(_CHUNK, max(MiB, spec.shard_bytes // _CHUNKS_PER_SHARD))
 
 
 def write(*jobs: Job) -> list[Any]:
