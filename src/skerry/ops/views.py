@@ -52,7 +52,7 @@ def reshape(operands: Operands, policy: Policy, shape: tuple[int, ...]) -> Plan:
         slot = plan.align(0, layout.with_dims(map(Dim.whole, layout.shape)))
         return plan.returning(relabel(slot, layout.with_dims(map(Dim.whole, shape))))
     merged, ready, result = reshaping(layout, shape)
-    slot = 0 if merged is ready else plan.redistribute(relabel(0, merged), ready)
+    slot = 0 if merged is ready else plan.align(relabel(0, merged), ready)
     return plan.returning(relabel(slot, result))
 
 

@@ -17,6 +17,7 @@ def test_results_of_one_file_share_a_pass(tmp_path):
         x = archive(tmp_path, (4000, 300, 400), (5, 300, 400))
         weights = sk.ones((300, 400, 6), dtype="f4")
         wanted = [(x * x).mean(axis=0), x.max(axis=0), sk.tensordot(x, weights, 2), x[:, [5, 9, 3]]]
+        wanted.append(sk.tensordot(x, sk.ones((6, 300, 400), dtype="f4") * 2, ((1, 2), (1, 2))))
         mesh._program.compute([y._value for y in wanted])
         assert mesh.stats().bytes_read == x.nbytes
 

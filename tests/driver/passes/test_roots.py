@@ -63,3 +63,12 @@ def test_the_panels_of_a_group_by_are_sent_straight_from_the_file(tmp_path):
         x = archive(tmp_path, (7305, 1534, 3068), (5, 1534, 3068)).transpose(1, 2, 0)
         reduce_groups(x, np.arange(7305) % 365, 365, "max").persist()
         assert mesh.stats().bytes_read < 1.01 * x.nbytes
+
+
+def test_maps_that_must_be_stored_are_not_stored_as_time_series(tmp_path):
+    """Each map then touched every page of the spill, and a percentile took ten times as long."""
+    with sk.Mesh(4, memory_limit="50 MiB", dry_run=True) as mesh, watching(mesh) as seen:
+        series = sk.moveaxis(archive(tmp_path, (3650, 180, 360), (10, 180, 360)), 0, -1)
+        sk.to_zarr(sk.quantile(series, 0.9, axis=-1), tmp_path / "out")
+    spilled = [x for each in seen for x in each.instructions if each.spilled & {*x.results}]
+    assert [x.step.results[0].shape for x in spilled] == [(3650, 180, 360)]

@@ -49,6 +49,12 @@ def anomaly(sst):
         (lambda x: {"most": x.rolling(time=5).max(), "sum": x.rolling(time=5).sum()}, EDGES),
         (lambda x: {"gaps": x.rolling(time=5, min_periods=2).mean()}, EDGES),
         (anomaly, 2),
+        (lambda x: {"spread": x.std("time"), "of all": x.var("time", skipna=False)}, 1),
+        (lambda x: {"monthly": x.resample(time="MS").std()}, 1),
+        (lambda x: {"spread": x.groupby("time.month").var(ddof=1)}, 1),
+        (lambda x: {"highest": x.resample(time="MS").max()}, 1),
+        (lambda x: {"coarse": x.coarsen(time=7, y=5, x=3, boundary="trim").mean()}, EDGES),
+        (lambda x: {"trend": x.polyfit("time", 1).polyfit_coefficients}, 1),
     ],
 )
 def test_few_passes(limited, archive, tmp_path, analysis, most):
@@ -58,7 +64,7 @@ def test_few_passes(limited, archive, tmp_path, analysis, most):
     sst = xr.open_zarr(path, chunks={}, **options).sst
     xr.Dataset(analysis(sst)).to_zarr(tmp_path / "out")
     assert SIZE <= limited.stats().bytes_read - before <= most * SIZE
-    assert most != EDGES or limited.stats().bytes_spilled - spilled < SIZE / 2
+    assert most == 2 or limited.stats().bytes_spilled - spilled < SIZE / 2
     with xr.set_options(use_bottleneck=False, use_numbagg=False):
         wanted = xr.Dataset(analysis(expected))
     xr.testing.assert_allclose(xr.open_zarr(tmp_path / "out").compute(), wanted, atol=1e-5)

@@ -161,8 +161,8 @@ class _Arithmetic:
 
     def moved(self, side: Side, mapping: DimMap | None, new: Dim, old: Dim) -> Side:
         step, low, high, size = _offsets(old, new, mapping)
-        (interval, *more), parts = side, len(low)
-        if more or not step or len(interval.low) not in (1, parts):
+        interval, parts = _in_whole_rows(side), len(low)
+        if not step or len(interval.low) not in (1, parts):
             return self.whole(old)
         first, last = (interval.low, interval.high)[:: 1 if step > 0 else -1]
         low, high, scale = (
@@ -184,6 +184,16 @@ class _Arithmetic:
         inner = math.prod(x.size for x in intervals[1:])
         scale = intervals[0].scale * inner / max(1, math.prod(sizes[1:]))
         return [(Interval(intervals[0].loop, sizes[0], scale),), *map(self.whole, old[1:])]
+
+
+def _in_whole_rows(side: Side) -> Interval:
+    """A side that is a reshape of several, as one interval: only its outermost may then be cut."""
+    outer, *inner = side
+    if not inner:
+        return outer
+    row = math.prod(x.size for x in inner)
+    low, high = (_shifted(ends, row, (0,) * len(ends)) for ends in (outer.low, outer.high))
+    return Interval(outer.loop, outer.size * row, outer.scale * row, low, high)
 
 
 @lru_cache(maxsize=4096)

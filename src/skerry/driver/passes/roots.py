@@ -49,10 +49,17 @@ def group(terms: Sequence[Term], batch: Batch) -> Groups:
         more = {x for root, own in groups.stored.items() for x in _to_store(root, own, batch)}
         for term, own in groups.lazy.items():
             is_suited = _suits_readers(term, own, batch)
-            more.update(_to_store(term, own, batch) if is_suited else [term])
+            more.update(_to_store(term, own, batch) if is_suited else [_as_it_lies(term)])
         if more <= forced:
             return groups
         forced |= more
+
+
+def _as_it_lies(term: Term) -> Term:
+    """What to store for a view of all of an array. Maps that were stored as time series, one map at
+    a time, would each touch every page."""
+    base = term.base
+    return base if base.is_staged and base.elements == term.elements else term
 
 
 def _piled_up(terms: Sequence[Term]) -> set[Term]:

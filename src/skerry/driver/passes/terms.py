@@ -148,7 +148,8 @@ class Term:
 
     def broadcasts(self, operand: "Term") -> bool:
         """Whether it uses each of the operand's elements many times over."""
-        return self.is_staged and not self.exchange and self.elements >= 2 * operand.elements
+        uses = max([self.elements, *(x.elements for x in self.operands if self.is_reduction)])
+        return self.is_staged and not self.exchange and uses >= 2 * operand.elements
 
     def dwarfs(self, other: "Term") -> bool:
         return self.elements >= NARROW * other.elements
