@@ -12,7 +12,7 @@ import numpy as np
 from skerry.api import namespace
 from skerry.api.array import Array
 from skerry.api.calls import operation
-from skerry.api.functions.reducing import reduced_once
+from skerry.api.functions.reducing import is_split, reduced_once
 
 sk: Any = namespace
 
@@ -23,10 +23,8 @@ _WORST_CONDITION = 1e6  # beyond it, NumPy may take two neighbouring rows for on
 
 def suits(design: np.ndarray, x: Array) -> bool:
     """Whether the series are split among workers, and any two rows fix a line well."""
-    is_split = x.ndim > 1 and x._spec.layout.dims[0].parts > 1
-    if not (
-        is_split and x.dtype.kind == "f" and design.shape[1] == 2 and np.ptp(design[:, 1]) == 0
-    ):
+    is_line = design.shape[1] == 2 and np.ptp(design[:, 1]) == 0
+    if not (is_line and x.ndim > 1 and x.dtype.kind == "f" and is_split(x, 0)):
         return False
     closest = np.diff(np.sort(design[:, 0])).min()
     is_even = np.ptp(design[:, 0]) <= _MOST_STEPS * closest

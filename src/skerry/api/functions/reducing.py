@@ -18,7 +18,7 @@ from skerry.api.functions.keys import Selection
 from skerry.api.functions.manipulation import expand_dims
 from skerry.driver import operations
 from skerry.driver.graph import Value
-from skerry.layout import MONOIDS
+from skerry.layout import MONOIDS, Shard
 from skerry.ops import reductions, views
 from skerry.ops.grouping import BLOCK, GroupReduce, group_reduction, runs_long
 from skerry.ops.windows import Rolled, Rolling, window_reduction
@@ -206,6 +206,12 @@ def masked(x: Value, mask: Any, fill: Any) -> Value:
 
 def axes_of(x: Array, axis: Axis) -> tuple[int, ...]:
     return tuple(sorted(axes_in(x.ndim, axis)))
+
+
+def is_split(x: Array, axis: Axis) -> bool:
+    """Whether the lines along these axes are shared among workers."""
+    shards = {Shard(d) for d in axes_of(x, axis)}
+    return any(ways > 1 and own in shards for ways, own in zip(x.mesh.shape, x.placements))
 
 
 def lenient(x: Array, axis: Any) -> Any:

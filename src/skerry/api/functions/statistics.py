@@ -226,9 +226,7 @@ nanstd = variant("nanstd", _nan_spread, True, chunks=chunks.reduced)
 
 def _takes_one_pass(x: Array, axis: Axis, final: np.dtype) -> bool:
     """Along a split dimension the mean needs a collective, so two passes would read all twice."""
-    dims = x._spec.layout.dims
-    is_split = builtins.any(dims[d].parts > 1 for d in axes_of(x, axis))
-    return is_split and bool(x.size) and reducing.are_single(x.dtype, final)
+    return reducing.is_split(x, axis) and bool(x.size) and reducing.are_single(x.dtype, final)
 
 
 def _scatter(x: Array, axis: Axis, keepdims: bool, count: Any) -> Array:
