@@ -2,6 +2,7 @@
 is quicker, and takes no more memory."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
 
 from skerry.driver.passes import tiling
 from skerry.driver.passes.batch import Batch, Pick
@@ -31,6 +32,10 @@ class Unit:
     def is_stage(self) -> bool:
         return self.members[-1].is_staged
 
+    @cached_property
+    def largest(self) -> int:
+        return max(x.nbytes for x in (*self.inputs, *self.members))
+
     @property
     def computed(self) -> list[Term]:
         """Its members, and those of its lazy operands."""
@@ -54,6 +59,8 @@ class _Fusion:
         self._readers: dict[Term, list[Term]] = {}  # of each value, those among the same
         self._decoders: dict[Term, list[Term]] = {}  # of each file, the roots that read it unstored
         self._makers: dict[Term, Unit] = {}
+        self._queues: dict[Unit, list[Unit]] = {}  # for each long stage, those waiting to join it
+        self._heads: dict[Term, Unit] = {}  # the reverse, by their roots
         for term in terms:
             if term in groups.stored:
                 members, self._inputs[term] = groups.stored[term]
@@ -68,7 +75,7 @@ class _Fusion:
     def units(self) -> list[Unit]:
         for term, inputs in self._inputs.items():
             if term.is_staged:
-                self._add_stage(term, inputs)
+                self._add_stage(term)
                 continue
             picks = [x for x in term.readers if type(x.step) is Pick]
             unit = Unit([term], inputs, picks or [term])
@@ -76,11 +83,37 @@ class _Fusion:
                 if lazy := self._groups.lazy.get(x):
                     unit.lazy[x] = lazy, tiling.choose_lazy(lazy.members, term, self._batch)
             self._makers.update(dict.fromkeys([term, *picks], unit))
+        for head in list(self._queues):
+            self._admit(head)
         return list(dict.fromkeys(self._makers.values()))
 
-    def _add_stage(self, root: Term, inputs: list[Term]) -> None:
-        unit = self._makers[root] = self._stage(self._groups.stored[root].members, inputs, [root])
-        # A long stage tries all its neighbours at once, since each merge tiles the whole again.
+    def _add_stage(self, root: Term) -> None:
+        """Each merge tiles the whole stage again. So those who would join a long one queue up, and
+        try together once they would make it half as long again."""
+        unit = self._makers[root] = self._alone(root)
+        near = self._neighbours(unit, unit.inputs) if self._batch.fuse else ()
+        heads = (self._heads.get(x.roots[0], x) for x in near if x is not unit)
+        head = next((x for x in heads if len(x.members) > _LONG), None)
+        if head is None:
+            return self._join_neighbours(root)
+        self._heads[root] = head
+        (queue := self._queues.setdefault(head, [])).append(unit)
+        if 2 * sum(len(x.members) for x in queue) > len(head.members):
+            self._admit(head)
+
+    def _admit(self, head: Unit) -> None:
+        roots = [x.roots[0] for x in self._queues.pop(head)]
+        for root in roots:
+            del self._heads[root]
+        parts = dict.fromkeys(self._makers[x] for x in (head.roots[0], *roots))
+        if merged := self._merged(*parts):
+            self._makers.update(dict.fromkeys(merged.roots, merged))
+        for root in roots[-1:] if merged else roots:
+            self._join_neighbours(root)
+
+    def _join_neighbours(self, root: Term) -> None:
+        unit, inputs = self._makers[root], self._inputs[root]
+        # A long stage tries all its neighbours at once, for the same reason.
         near = set(self._neighbours(unit, inputs)) if len(unit.members) > _LONG else set()
         parts = sorted(near | {unit}, key=lambda x: x.roots[0].index)
         if len(parts) > _MOST_TRIES and self._batch.fuse and (merged := self._merged(*parts)):
@@ -94,6 +127,9 @@ class _Fusion:
                 self._makers.update(dict.fromkeys(merged.roots, unit := merged))
             else:
                 refused.add(other)
+
+    def _alone(self, root: Term) -> Unit:
+        return self._stage(self._groups.stored[root].members, self._inputs[root], [root])
 
     def _stage(self, members: list[Term], given: Iterable[Term], roots: list[Term]) -> Unit:
         inside, is_root = set(members), set(roots)
@@ -150,22 +186,24 @@ class _Fusion:
             yield from (other for other in made if other.is_stage)
 
     def _meet_through_another(self, parts: Sequence[Unit]) -> bool:
-        makers, seen = self._makers, set(parts)
-        left = [makers[x] for unit in parts for x in unit.inputs if x in makers]
+        """It looks forward, since units are made in order and few come after these."""
+        seen, left = set(parts), [x for unit in parts for x in self._followers(unit)]
         while left:
             if (unit := left.pop()) not in seen:
                 seen.add(unit)
-                before = [makers[x] for x in unit.inputs if x in makers]
-                if any(x in parts for x in before):
+                if not (after := self._followers(unit)).isdisjoint(parts):
                     return True
-                left += before
+                left += after
         return False
+
+    def _followers(self, unit: Unit) -> set[Unit]:
+        readers = (y for x in unit.roots for y in self._readers.get(x, ()))
+        return {self._makers[x] for x in readers if x in self._makers}
 
 
 def _temporaries(unit: Unit, values: list[Term]) -> list[Term]:
     """Those of a unit's inputs or results that are large, and will not outlive the batch."""
-    largest = max(x.nbytes for x in (*unit.inputs, *unit.members))
-    return [x for x in values if NARROW * x.nbytes > largest and not x.is_output]
+    return [x for x in values if NARROW * x.nbytes > unit.largest and not x.is_output]
 
 
 def _piles_up(parts: Sequence[Unit], whole: Unit) -> bool:
