@@ -55,6 +55,19 @@ chain read is now fetched. Peaks in shards for 40 turns, in dry runs on 4x8 with
 
 [Blocks of time](blocks-of-time.md) later replaced both of those cures.
 
+## Sums of a few terms
+
+No reduction could be computed again, since a reader would go through all its terms for every tile. But a vertical integral or a coarser grid has
+a large result and few terms, and the whole of it was spilled on its way to a file: half an archive for `coarsen(lat=2, lon=2).mean()`. Such a sum of up to
+512 terms may now be computed as it is read. Doing that always was worse: two integrals over 37 levels then read a third more, to spare spilling a hundredth. So
+it is done only in the schedule without spill, which wins if it has less traffic.
+
+## Planning a loop over levels
+
+Each root that joined a stage had the whole stage tiled again, so the time grew with the square of the levels. Roots now queue to join a stage
+of over 100 steps, and try together once they would make it half as long again. Processor time to plan, in dry runs, with the same schedules:
+convective adjustment over 30 levels went from 0.77 s to 0.28, and a running mean over 120 from 0.41 to 0.21. A tridiagonal solver did not gain (0.26, then 0.30), as its stages are short.
+
 ## More room must never be worse
 
 The ladder could not make more room worse, but what it climbs did: which values are roots depends on the limit, and so does what earlier

@@ -1,5 +1,9 @@
 """What is computed again, in place of being stored."""
 
+import numpy as np
+import pytest
+import zarr
+
 import skerry as sk
 from skerry.plan.stages import Stage
 from tests.driver.passes.support import SHAPE, SHARD, archive, steps, watching
@@ -20,3 +24,24 @@ def test_a_loop_is_not_computed_from_its_start_on_every_turn():
             x = sk.tanh(x) * 3 - 1
             mesh._program.compute([x.sum()._value])
     assert max(len(stage.members) for each in seen for stage in steps(each, Stage)) < 100
+
+
+@pytest.mark.parametrize(
+    "formula",
+    [
+        lambda x: x.sum(axis=1),
+        lambda x: np.nanmean(x, axis=1),
+        lambda x: x.max(axis=1) - np.roll(x, 1, 3).min(axis=1),
+        lambda x: x.reshape(-1, 3, 75, 2, 101, 2).mean(axis=(3, 5)),
+    ],
+)
+def test_a_large_sum_of_few_terms_is_written_as_it_is_computed(tmp_path, formula):
+    values = np.random.default_rng(0).standard_normal((481, 3, 150, 202), "f4")
+    zarr.create_array(tmp_path / "in", data=values, chunks=(2, 3, 150, 202), compressors=None)
+    with sk.Mesh(2, fuse=False):
+        want = formula(sk.open_zarr(tmp_path / "in")).to_numpy()
+    with sk.Mesh(2, memory_limit="20 MiB") as mesh:
+        result = formula(sk.open_zarr(tmp_path / "in"))
+        sk.to_zarr(result, tmp_path / "out", chunks=(2, *result.shape[1:]))
+        assert not mesh.stats().bytes_spilled and mesh.stats().bytes_read < 1.1 * values.nbytes
+    np.testing.assert_array_equal(zarr.open_array(tmp_path / "out")[:], want)

@@ -9,7 +9,8 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from skerry.driver.passes.batch import Batch
-from skerry.driver.passes.terms import Kind, Term
+from skerry.driver.passes.building import unchanged
+from skerry.driver.passes.terms import NARROW, Kind, Term
 from skerry.plan.steps import Recheck, rechecked
 
 LONGEST_RECIPE = 64  # steps
@@ -33,6 +34,16 @@ def _most_stored(term: Term, batch: Batch) -> int:
     return batch.limit // 8 if batch.in_panels and not term.base.step.is_file else batch.limit
 
 
+def finish_reductions(terms: Sequence[Term], small: int) -> None:
+    """A stage carries the reduction that it ends with from tile to tile, so none of it could be
+    read until the last. Behind a view, each tile has to finish its own part."""
+    for reader in (x for x in terms if not x.is_staged):
+        for k, x in enumerate(reader.operands):
+            if x.rematerialised and x.is_reduction:
+                view = reader.operands[k] = Term(unchanged(x.spec), [x], x.call, small)
+                view.rematerialised = True
+
+
 def recheck_repeats(members: Iterable[Term]) -> None:
     """A user's function that is a member of two stages runs twice within this one batch."""
     for term, count in Counter(x for x in members if x.step.foreign).items():
@@ -41,11 +52,14 @@ def recheck_repeats(members: Iterable[Term]) -> None:
 
 
 def recomputable(terms: Sequence[Term], batch: Batch) -> set[Term]:
-    """A reduction is left out, since a reader would go through all its terms for every tile."""
+    """A reduction costs all its terms each time, so it counts only if it is short, takes much room,
+    and cannot be spilled. `fitting` then sets that beside the schedule that spills it."""
     recipes: dict[Term, frozenset[Term]] = {}  # the large values from which each is computed
     cheap = {x for x in terms if x.step.stays_loaded and not x.required}
     for term in terms:
-        if not term.is_staged or term.required or term.digested or term.is_reduction:
+        if not term.is_staged or term.required or term.digested or term.is_long_reduction:
+            continue
+        if term.is_reduction and (batch.may_spill or NARROW * term.nbytes <= batch.limit):
             continue
         recipe = frozenset([term] * batch.may_spill).union(
             *(recipes.get(x, ()) for x in term.operands if not term.dwarfs(x))

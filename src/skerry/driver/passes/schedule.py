@@ -101,6 +101,7 @@ def _fused(batch: Batch) -> _Fused:
         halos.deepen(terms, policy)
         terms = after("halos", wanted)
     halos.split_off(terms, policy)
+    rematerialisation.finish_reductions(terms, policy.small)
     terms = after("views", wanted)
     units = ordering.order(fusion.fuse(terms, roots.group(terms, batch), batch))
     rematerialisation.recheck_repeats(x for unit in units for x in unit.computed)

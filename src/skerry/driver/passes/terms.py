@@ -1,5 +1,6 @@
 """The one form that a batch has between passes: a graph of terms, which the passes edit."""
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 from enum import Enum
 from functools import cached_property
@@ -13,6 +14,7 @@ from skerry.plan.steps import Compute, Step
 
 NARROW = 4  # a value with under this fraction of another's elements is small beside it
 _MOST_PATCHES = 1024  # in a view of views. Each shift of a shift may double them
+_FEW_TERMS = 512
 _HELD = Step()
 
 
@@ -101,6 +103,15 @@ class Term:
     @property
     def is_reduction(self) -> bool:
         return self.kind is Kind.KERNEL and bool(self.map.reduced)
+
+    @property
+    def is_long_reduction(self) -> bool:
+        """Whether it must be carried from tile to tile. One tile can hold all the terms of a sum
+        over levels, or of a coarser grid's cells."""
+        if not self.is_reduction:
+            return False
+        terms = math.prod(dim.longest for dim in self.map.domain[self.map.ndim :])
+        return terms > _FEW_TERMS or bool(self.spec.layout.partial or self.map.whole)
 
     @property
     def is_selection(self) -> bool:
