@@ -43,5 +43,6 @@ def test_a_large_sum_of_few_terms_is_written_as_it_is_computed(tmp_path, formula
     with sk.Mesh(2, memory_limit="20 MiB") as mesh:
         result = formula(sk.open_zarr(tmp_path / "in"))
         sk.to_zarr(result, tmp_path / "out", chunks=(2, *result.shape[1:]))
+        del result
         assert not mesh.stats().bytes_spilled and mesh.stats().bytes_read < 1.1 * values.nbytes
     np.testing.assert_array_equal(zarr.open_array(tmp_path / "out")[:], want)

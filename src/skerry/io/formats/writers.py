@@ -3,6 +3,7 @@
 import heapq
 import math
 import pickle
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -125,11 +126,14 @@ def _writing(
     """Before each read, it yields how far along the first dimension it has come."""
     window = tuple(p[side] for p, side in zip(order.region, place, strict=True))
     held: tuple[Box, np.ndarray] | None = None
-    for box in blocks(window, target.grain, shard.dtype.itemsize):
+    boxes = list(blocks(window, target.grain, shard.dtype.itemsize))
+    # A slab ends where a block does, or the next would go back and decode some rows again.
+    stops = sorted({side.stop for box in boxes for side in box[:1]})
+    for box in boxes:
         if not (held and intersect(held[0], box) == box):
             held, wanted = None, box  # so that two are never in memory at once
             if order.slab and isinstance(shard, Lazy):
-                stop = min(max(box[0].stop, box[0].start + order.slab), shard.shape[0])
+                stop = stops[bisect_right(stops, max(box[0].stop, box[0].start + order.slab)) - 1]
                 wanted = slice(box[0].start, stop), *whole(shard.shape[1:])
             held = wanted, (yield from _gathered(shard, wanted, in_step, order.rows))
         block = inside(held[1], relative(box, held[0]))
