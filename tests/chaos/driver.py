@@ -28,7 +28,7 @@ from typing import Any
 
 import skerry as sk
 from skerry.errors import NotSavedError
-from tests.chaos import files, jobs, spilling
+from tests.chaos import analyses, files, jobs, spilling
 from tests.chaos.checker import History
 from tests.chaos.model import Model
 from tests.chaos.record import Reader, Writer
@@ -58,6 +58,9 @@ class Driver:
         saves = History(Reader(options.folder).events()).of("save")
         self.lasting = [x.begin["name"] for x in saves if x.succeeded and self.is_lasting(x.begin)]
         self.opened = 0.0
+        self.archive = options.files and f"{options.files}/archive-{options.name}.zarr"
+        if self.archive:
+            analyses.make_archive(Path(self.archive))
         with socket.socket(type=socket.SOCK_DGRAM) as route:
             near = options.near or self.settings.get("cluster", "127.0.0.1")
             route.connect((re.split("[,:]", near)[0], 9))
@@ -236,6 +239,7 @@ class Driver:
         has_field, is_roomy = self.model.has_field, self.settings["memory_limit"] == _ROOMY
         damage = rng.choice([None, None, None, None, "flipped", "short"])
         change = rng.choice([None, None, *["rewritten", "deleted"] * (not damage)])
+        opened = {"path": self.archive, "seed": seed}
         written = {"folder": options.files, "seed": seed, "way": rng.choice(files.WAYS)}
         room = None if damage or change else rng.choice([None, int(2 ** rng.uniform(10, 24))])
         written |= {"damage": damage, "change": change, "room": room}
@@ -255,6 +259,8 @@ class Driver:
             (3, jobs.select, {"name": rng.choice([shared, jobs.FIELD]), "seed": seed}),
             (options.writes * bool(options.files), files.write_file, written),
             (0.4, jobs.main_job, {"seed": options.seed % 10**6 + seed % 2, "owner": options.name}),
+            (1, analyses.diffuse, {}),
+            (bool(self.archive) * (3 - 2.5 * is_roomy), analyses.statistic, opened),
             (0.6, jobs.cancel, {"seed": seed}),
             (40 * ("spill" in self.settings), self.hoard.churn, {"seed": seed}),
             (2 * options.large, spilling.within_limit, {"seed": seed, "address": self.address}),

@@ -27,7 +27,7 @@ def _start(xp: Any, seed: int, nbytes: int) -> Any:
     return xp.cumsum(jobs.pattern(xp, seed, shape) % _PRIME, axis=0) % _PRIME
 
 
-def _digest(xp: Any, *arrays: Any) -> str:
+def totals(xp: Any, *arrays: Any) -> str:
     """One wrong element changes its row's sum and its column's, so little need be fetched."""
     return jobs.digest(
         {f"{k} {d}": xp.sum(x, axis=d) for k, x in enumerate(arrays) for d in (0, 1)}
@@ -43,7 +43,7 @@ def within_limit(mesh: sk.Mesh, found: Found, seed: int, address: str) -> None:
         arrays += (step(xp, arrays[-1]) % _PRIME for step in steps)
         if xp is sk:
             mesh.wait()
-        return _digest(xp, *arrays)
+        return totals(xp, *arrays)
 
     mesh.wait()
     before, recoveries = jobs.memory(mesh, "VmRSS", address), mesh.recoveries
@@ -70,4 +70,4 @@ class Hoard:
 
     def count(self, mesh: sk.Mesh, found: Found) -> None:
         if self._pair:
-            found |= {"got": _digest(sk, self._pair[0]), "want": _digest(np, self._pair[1])}
+            found |= {"got": totals(sk, self._pair[0]), "want": totals(np, self._pair[1])}

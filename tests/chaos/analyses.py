@@ -1,0 +1,70 @@
+"""Work that is large or regular enough to take the scheduler's and the compiler's special paths.
+
+Bugs that were planted in those paths showed that the other jobs never reached them.
+"""
+
+import functools
+import random
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import zarr
+
+import skerry as sk
+from tests.chaos import jobs, spilling
+from tests.chaos.jobs import Found
+
+_PRIME = 1_000_003
+_ARCHIVE, _CHUNKS = (12, 600, 650), (2, 50, 65)
+_STATISTICS = (
+    lambda xp, x: xp.max(xp.abs(x * 12 - xp.sum(x, axis=0)), axis=0),
+    lambda xp, x: xp.sum(x * 12 > xp.sum(x, axis=0), axis=0),
+    lambda xp, x: xp.sum((x - xp.min(x, axis=0)) % 1009, axis=0),
+)
+
+
+def _smoothed(xp: Any, x: Any) -> Any:
+    """It overflows, as NumPy's does."""
+    return xp.roll(x, 1, axis=0) + xp.roll(x, -1, axis=0) * 3 + xp.roll(x, 1, axis=1)
+
+
+def _diffused(xp: Any, workers: int) -> str:
+    x = xp.cumsum(jobs.pattern(xp, 1, (workers * 2000 + 3, 512)), axis=1)
+    for _ in range(12):
+        x = _smoothed(xp, _smoothed(xp, x))
+        if xp is sk:
+            x.mesh.wait()
+    return spilling.totals(xp, x.T.redistribute(x.placements) if xp is sk else x.T)
+
+
+_by_numpy = functools.cache(functools.partial(_diffused, np))
+
+
+def diffuse(mesh: sk.Mesh, found: Found) -> None:
+    """Chained stencils over their own operand, until they are compiled and swept. Then a transpose
+    of rows whose length is a power of two."""
+    found["got"], found["want"] = _diffused(sk, mesh.size), _by_numpy(mesh.size)
+
+
+def _archive() -> np.ndarray:
+    return np.arange(np.prod(_ARCHIVE)).reshape(_ARCHIVE) ** 2 % _PRIME
+
+
+def make_archive(path: Path) -> None:
+    if not (path / "zarr.json").exists():
+        zarr.create_array(path, data=_archive(), chunks=_CHUNKS)
+
+
+@functools.cache
+def _expected(number: int) -> str:
+    return jobs.digest({"": _STATISTICS[number](np, _archive())})
+
+
+def statistic(mesh: sk.Mesh, found: Found, path: str, seed: int) -> None:
+    """Two passes over time. Under the least memory limit, some go a panel of the map at a time."""
+    rng = random.Random(seed)
+    placements = sk.Shard(0), rng.choice([sk.Shard(0), sk.Replicate()])
+    x = sk.open_zarr(path, placements=placements)
+    number = rng.randrange(len(_STATISTICS))
+    found["got"], found["want"] = jobs.digest({"": _STATISTICS[number](sk, x)}), _expected(number)
