@@ -248,6 +248,7 @@ def report(events: list[Event], began: float, seconds: float) -> bool:
     """A wait is from calling `Mesh` to having workers. Those that outlast the run count too."""
     jobs = [event for event in events if event["event"] == "job"]
     right = [job for job in jobs if job.get("right")]
+    in_time = [job for job in right if job["time"] < began + seconds]
     small, large = ([j["wait"] for j in right if j["kind"] == kind] for kind in ("small", "large"))
     misdeeds = [event for event in events if event["event"] == "misdeed"]
     for event in misdeeds + [job for job in jobs if not job.get("right")]:
@@ -257,7 +258,8 @@ def report(events: list[Event], began: float, seconds: float) -> bool:
         jobs=len(jobs),
         right=len(right),
         recovered=sum(job["recoveries"] > 0 for job in right),
-        jobs_per_hour=round(3600 * sum(job["time"] < began + seconds for job in right) / seconds),
+        jobs_per_hour=round(3600 * len(in_time) / seconds),
+        workers_per_hour=round(3600 * sum(job["cores"] for job in in_time) / seconds),
         small_wait_median_p95_worst=np.percentile(small, [50, 95, 100]).round(1).tolist(),
         large_waits=sorted(round(wait, 1) for wait in large),
     )

@@ -194,7 +194,8 @@ def save_after_an_abandoned_draft():
 
 
 @pytest.mark.parametrize(
-    ("ranks", "machines", "disks"), [(32, 8, 8), (512, 512, 512), (512, 512, 560), (30, 3, 3)]
+    ("ranks", "machines", "disks"),
+    [(32, 8, 8), (512, 512, 512), (512, 512, 560), (30, 3, 3), (16, 16, 19)],
 )
 def test_copies_are_spread_evenly(ranks, machines, disks):
     names = [f"disk-{k}" for k in range(disks)]
@@ -204,6 +205,7 @@ def test_copies_are_spread_evenly(ranks, machines, disks):
         homes = Homes(dict.fromkeys(names, math.inf), own, 2, turn).place("x", spec).homes
         assert all(first == own[rank] != second for rank, (first, second) in enumerate(homes))
         counts = Counter(disk for pair in homes for disk in pair)
+        assert max(Counter(second for _, second in homes).values()) <= math.ceil(ranks / disks)
         mean = 2 * ranks / disks
         assert all(mean - 1 <= counts[disk] <= mean + 1 for disk in names)
 

@@ -156,14 +156,18 @@ class Draft:
 
 
 class Homes:
-    """Gives each block its writer's own disk, and then whichever has been given least. Pure."""
+    """Gives each block its writer's own disk, and then whichever has been sent least. Pure.
+
+    A save goes at the pace of the busiest link. So the idle disk of a spare or the head is sent no
+    more than the others are, though it then holds less.
+    """
 
     def __init__(
         self, room: Mapping[str, float], own: Mapping[int, str], copies: int, turn: int
     ) -> None:
         self._room, self._own, self._copies = room, own, copies
         self._disks, self._turn = sorted(room), turn  # so that small saves do not all choose alike
-        self.load = Counter[str]()
+        self.load, self._sent = Counter[str](), Counter[str]()  # bytes in all, and from others
 
     def place(self, folder: str, spec: Spec) -> Saved:
         layout, chunk, block = grid_for(spec)
@@ -182,6 +186,7 @@ class Homes:
             while len(homes) < self._copies:
                 homes.append(disk := self._least_loaded(homes, size))
                 self.load[disk] += size
+                self._sent[disk] += size
         return saved._replace(homes=tuple(tuple(blocks[k][0]) for k in range(len(blocks))))
 
     def _fits(self, disk: str, size: int) -> bool:
@@ -194,7 +199,7 @@ class Homes:
         others = [disk for disk in self._disks[start:] + self._disks[:start] if disk not in taken]
         skip = self._turn % len(others)
         if roomy := [disk for disk in others[skip:] + others[:skip] if self._fits(disk, size)]:
-            return min(roomy, key=self.load.__getitem__)
+            return min(roomy, key=lambda disk: (self._sent[disk], self.load[disk]))
         return max(others, key=lambda disk: self._room[disk] - self.load[disk])
 
 
