@@ -35,6 +35,18 @@ def test_bundles(slots, cores, more, bundles, strategy):
     assert (found.bundles, found.strategy, found.shortage) == (bundles, strategy, "")
 
 
+def test_a_machine_with_too_little_memory_is_taken_only_if_it_is_needed():
+    nodes = [RayNode("head", 1, GiB), *cluster(1, 1, 1)]
+
+    def excluded(slots, **more):
+        found = shape(slots, nodes, memory=2 * GiB, **more)
+        assert not found.shortage
+        return found.excluded
+
+    assert excluded(3) == excluded(2, machines=2, spares=1) == ("head",)
+    assert excluded(4) == excluded(3, machines=3, spares=1) == ()
+
+
 def test_a_cluster_that_is_too_small_is_waited_for():
     assert "needs 9 cores, and the cluster has only 8 on 2" in shape(9, cluster(4, 4)).shortage
     assert "on 3 machines" in shape(8, cluster(4, 4), spares=1).shortage

@@ -41,6 +41,7 @@ def shape_for(request: Request, nodes: Sequence[RayNode], waited: float) -> Shap
     avoid = request.avoid if waited < _FORGIVE else ()
     usable = [node for node in suited if node.id not in avoid] or suited
     width = _cores_per_slot(request, usable)
+    usable = _with_enough_memory(request, usable, width)
     room = sorted((node.cores // width for node in usable if node.cores >= width), reverse=True)
     slots, machines, spares = _settled_for(request, room, waited)
     bundles, strategy = _bundles(slots, machines, spares, room)
@@ -100,6 +101,14 @@ def _cores_per_slot(request: Request, nodes: Sequence[RayNode]) -> int:
     largest = max(nodes, key=lambda node: node.memory, default=None)
     able = [need for need, n in zip(needs, nodes) if n.memory >= request.memory or n is largest]
     return max([1, *able])
+
+
+def _with_enough_memory(request: Request, nodes: list[RayNode], width: int) -> list[RayNode]:
+    """One small machine would lower every worker's limit, so it is taken only if it is needed."""
+    large = [node for node in nodes if node.memory >= request.memory]
+    slots = request.slots + request.spares * -(-request.slots // request.machines)
+    has_cores = sum(node.cores // width for node in large) >= slots
+    return large if has_cores and len(large) >= request.machines + request.spares else nodes
 
 
 def _bundles(slots: int, machines: int, spares: int, room: list[int]) -> tuple[list[int], str]:
