@@ -1,68 +1,100 @@
-"""What the head's `skerry node` spends on its followers, which are stood in for by threads.
+"""How a head of one core copes with a crowd of followers that all start when it does.
 
     python benchmarks/head_load.py 128 512 1000
 
-Each stand-in makes a real follower's calls, at its pace, but runs no Ray and no disk.
+The followers are threads. Each runs a real node's code for finding and calling its head, but no Ray
+and no disk. A driver asks for the machines all the while, and must not be misled.
 """
 
 import multiprocessing
 import os
-import random
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+from collections import Counter
+from pathlib import Path
 
 import psutil
 
+import skerry as sk
 from skerry.cluster.remote import finding, secret
-from skerry.cluster.remote.protocol import Machine, NodeCall, NodeStatus
+from skerry.net import watchdog
 from skerry.node import daemon
+from skerry.node.config import Config
 
-HEAD, SECONDS, PROCESSES = ("127.0.0.1", 11400), 20, 4
+HEAD, SECONDS, PROCESSES, PATIENCE = ("127.0.0.1", 11400), 20, 4, 150
+
+
+class NoRay:
+    def __init__(self, config: Config, key: bytes, head: object, term: str) -> None:
+        self.head, self.term, self.ready = head, term, True
+
+    def trouble(self, elapsed: float) -> None:
+        return None
 
 
 def follow(number: int) -> None:
-    call = NodeCall(Machine(f"m{number}", "127.0.0.1", 2, 2**33, "", "", 20000 + number), True)
-    link = finding.NodeLink(HEAD, secret.read(secret.location()))
-    time.sleep(5 * random.random())
+    ports = range(20000 + number, 20100 + number)
+    resources = Path(), 2, 2**33, secret.location()
+    node = daemon.Node(Config((HEAD,), f"m{number}", "127.0.0.1", ports, *resources, 20, 60))
+    ticker = watchdog.Ticker()
     while True:
-        answer = link.ask(call)
-        time.sleep(max(1, daemon._interval(answer.followers) if type(answer) is NodeStatus else 1))
+        if node._membership is None:
+            node._join()
+        elif node._trouble(node._membership, ticker.tick()):
+            node._membership = None
+        time.sleep(ticker.remaining() if node._membership else daemon._STARTING)
 
 
 def stand_in(numbers: range) -> None:
+    daemon.Membership = NoRay
     for number in numbers:
         threading.Thread(target=follow, args=(number,)).start()
 
 
-def measure(node: psutil.Process, count: int) -> None:
+def await_machines(count: int) -> tuple[int, Counter[str]]:
+    """How many the head listed in the end, and what the driver was told meanwhile."""
+    give_up, listed, errors = time.monotonic() + PATIENCE, 0, Counter[str]()
+    while listed < count and time.monotonic() < give_up:
+        time.sleep(1)
+        try:
+            machines = finding.Finder("{}:{}".format(*HEAD)).status(60).machines
+            listed = sum(not machine.silent for machine in machines)
+        except sk.MeshError as error:
+            errors[str(error)] += 1
+    return listed, errors
+
+
+def measure(count: int, folder: str) -> None:
+    words = "--head={}:{}".format(*HEAD), f"--ports={HEAD[1]}-{HEAD[1] + 99}", f"--data={folder}"
+    core, *others = sorted(os.sched_getaffinity(0))
+    command = "taskset", "-c", str(core), sys.executable, "-m", "skerry", "node", *words
     shares = (range(k, count, PROCESSES) for k in range(PROCESSES))
     crowd = [multiprocessing.Process(target=stand_in, args=(share,)) for share in shares]
     for process in crowd:
         process.start()
-    time.sleep(10)
-    share, memory = node.cpu_percent(SECONDS), node.memory_info().rss >> 20
-    listed = sum(not m.silent for m in finding.Finder("{}:{}".format(*HEAD)).status().machines)
-    print(f"{count} followers: {share}% of a core, {memory} MiB, {listed} machines listed")
-    for process in crowd:
-        process.kill()
+        os.sched_setaffinity(process.pid, others or [core])
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+        try:
+            began, node = time.monotonic(), psutil.Process(process.pid)
+            listed, errors = await_machines(count + 1)
+            print(f"{count} followers: {listed} listed after {time.monotonic() - began:.0f} s")
+            share, memory = node.cpu_percent(SECONDS), node.memory_info().rss >> 20
+            print(f"  then {share}% of a core and {memory} MiB; the driver met {dict(errors)}")
+        finally:
+            for follower in crowd:
+                follower.kill()
+            process.terminate()
 
 
 def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         os.environ[secret.VARIABLE] = f"{folder}/secret"
-        words = "--head={}:{}".format(*HEAD), f"--ports={HEAD[1]}-{HEAD[1] + 99}"
-        command = sys.executable, "-m", "skerry", "node", *words, f"--data={folder}/disk"
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as node:
-            try:
-                next(line for line in node.stderr or () if "has joined" in line)
-                threading.Thread(target=list, args=(node.stderr,), daemon=True).start()
-                for count in sys.argv[1:]:
-                    measure(psutil.Process(node.pid), int(count))
-            finally:
-                node.terminate()
+        secret.read_or_create(secret.location())
+        for count in sys.argv[1:]:
+            measure(int(count), f"{folder}/{count}")
 
 
 if __name__ == "__main__":

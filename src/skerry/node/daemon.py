@@ -13,11 +13,12 @@ import time
 from skerry.booting import python_command
 from skerry.cluster import numerics
 from skerry.cluster.remote import secret
-from skerry.cluster.remote.finding import NodeLink, ask_nodes, best_head
-from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus
+from skerry.cluster.remote.finding import CROWDED, NodeLink, ask_nodes, best_head
+from skerry.cluster.remote.protocol import NODE, Machine, NodeCall, NodeStatus, Place
 from skerry.linux import adopt_orphans, allow_many_files, is_readable
 from skerry.net import connections, tls, watchdog
 from skerry.net.channel import Channel
+from skerry.net.threads import in_parallel
 from skerry.node import processes
 from skerry.node.config import Config, Port
 from skerry.node.membership import Membership
@@ -31,12 +32,16 @@ _CALLS_A_SECOND = 200  # that the head gets from all its followers together
 _SELDOM = 30.0  # seconds between calls, however many the followers
 _AFTER_FAILURE = 3.0  # seconds before Ray is tried again, if it never started
 _WORTH_SAYING = 5.0  # seconds of silence from the head
-_ANSWER = 2.0  # seconds for a caller to speak, or to listen
+_ANSWER = 2.0  # seconds for a node to answer or to listen, unless it has a crowd
 _STARTING = 0.2  # seconds between looks until the machine has joined
 
 
 def _interval(followers: int) -> float:
     return min(followers / _CALLS_A_SECOND, _SELDOM)
+
+
+def _wait_among(followers: int) -> float:
+    return min(_ANSWER + 2 * _interval(followers), CROWDED)
 
 
 class Followers:
@@ -82,14 +87,16 @@ class Node:
         )
         self._membership: Membership | None = None
         self._followers = Followers()
-        self._head = NodeLink(config.heads[0], self._key)
+        self._links = {place: NodeLink(place, self._key) for place in config.heads}
         self._head_silent, self._next_call, self._said = 0.0, 0.0, ""
+        # A crowd that gave up on a busy head too soon would call again, and keep it busy.
+        self._wait = _ANSWER
 
     def run(self) -> None:
         """Until an exception, such as `KeyboardInterrupt`, ends it."""
         config = self._config
         allow_many_files()  # A head keeps a link to every follower.
-        listener = socket.create_server(config.place(Port.NODE), backlog=1024)
+        listener = socket.create_server(config.place(Port.NODE), backlog=4096)
         connections.serve_each(listener, tls.issue(self._key, NODE), self._answer)
         adopt_orphans()
         ticker, disk = watchdog.Ticker(), self._serve_disk()
@@ -125,16 +132,14 @@ class Node:
 
     def _join(self) -> None:
         config = self._config
-        answers = ask_nodes(config.heads, self._key)
+        answers = self._ask_heads()
         alive = [place for place, answer in answers.items() if isinstance(answer, NodeStatus)]
         refused = [
             place for place, answer in answers.items() if isinstance(answer, PermissionError)
         ]
         if head := best_head(answers):
             place, status = head
-            self._head.close()
-            self._head = NodeLink(place, self._key)
-            self._head.ask(NodeCall(self._machine))  # so that it knows to expect us
+            self._links[place].ask(NodeCall(self._machine), self._wait)  # so that it expects us
             if status.gateway:
                 self._membership = Membership(config, self._key, place, status.term)
             else:  # a thousand callers must not keep it from starting
@@ -152,6 +157,15 @@ class Node:
             self._say(f"waiting for a head at {self._heads}")
         self._head_silent = 0.0
 
+    def _ask_heads(self) -> dict[Place, NodeStatus | OSError]:
+        links = self._links
+        answers = in_parallel(lambda place: links[place].ask(NodeCall(), self._wait), list(links))
+        if crowds := [x.followers for x in answers if isinstance(x, NodeStatus)]:
+            self._wait = _wait_among(max(crowds))
+        elif any(isinstance(x, (TimeoutError, *connections.DROPPED)) for x in answers):
+            self._wait = min(2 * self._wait, CROWDED)
+        return dict(zip(links, answers, strict=True))
+
     def _trouble(self, membership: Membership, elapsed: float) -> str | None:
         if reason := membership.trouble(elapsed):
             return reason
@@ -162,16 +176,18 @@ class Node:
                 self._say(f"{config.name} has joined {head} as its head")
             best = best_head(ask_nodes(config.heads, self._key))
             return f"{best[0][0]} is the head now" if best and best[0] != self._own else None
-        if time.monotonic() < self._next_call:
+        if (asked := time.monotonic()) < self._next_call:
             return None
-        answer = self._head.ask(NodeCall(self._machine, membership.ready))
+        call = NodeCall(self._machine, membership.ready)
+        answer = self._links[membership.head].ask(call, self._wait)
         if isinstance(answer, NodeStatus):
             if membership.ready and answer.term == membership.term:
                 self._say("{} has joined {}:{}".format(config.name, *membership.head))
             self._head_silent = 0.0
+            self._wait = _wait_among(answer.followers)
             self._next_call = time.monotonic() + _interval(answer.followers)
             return None if answer.term == membership.term else "the head has started again"
-        self._head_silent += elapsed
+        self._head_silent += max(elapsed, min(time.monotonic() - asked, self._wait))
         if self._head_silent >= _WORTH_SAYING:
             _log.info("the head has not answered for %.0f s", self._head_silent)
         if isinstance(answer, ConnectionRefusedError) or self._head_silent >= config.patience:
@@ -186,9 +202,9 @@ class Node:
 
     def _answer(self, caller: Channel) -> None:
         while True:
-            call = caller.take(NodeCall, _ANSWER)
+            call = caller.take(NodeCall, CROWDED)
             caller.put(self._status(call), _ANSWER)
-            if not (call.follower and is_readable(caller.sock, 2 * _SELDOM)):
+            if not is_readable(caller.sock, 2 * _SELDOM):
                 return
 
     def _status(self, call: NodeCall) -> NodeStatus:

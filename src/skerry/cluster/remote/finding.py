@@ -31,6 +31,7 @@ AUTO = "auto"  # as Ray has it: whichever cluster this machine is in
 _ANSWER = 2.0  # seconds for one node
 _NOBODY = 10.0  # seconds to keep calling an address where nothing answers
 _NO_HEAD = 60.0  # seconds to let nodes that do answer choose a head
+CROWDED = 16.0  # seconds for a node that a thousand others are calling
 _JOINING = 15.0
 _HELLO, _MACHINES = NodeCall(), NodeCall(ask_machines=True)
 
@@ -48,17 +49,17 @@ class NodeLink:
         self._place, self._key = place, key
         self._channel: Channel | None = None
 
-    def ask(self, call: NodeCall) -> NodeStatus | OSError:
+    def ask(self, call: NodeCall, patience: float = _ANSWER) -> NodeStatus | OSError:
         is_new = self._channel is None
         try:
             host, port = self._place
-            self._channel = self._channel or connect((host, port + 1), self._key, NODE, _ANSWER)
-            self._channel.put(call, _ANSWER)
-            status: NodeStatus = self._channel.take(NodeStatus, _ANSWER)
+            self._channel = self._channel or connect((host, port + 1), self._key, NODE, patience)
+            self._channel.put(call, patience)
+            status: NodeStatus = self._channel.take(NodeStatus, patience)
         except OSError as error:
             self.close()
             # An old link that was closed says nothing of whether the node is there now.
-            return error if is_new or isinstance(error, TimeoutError) else self.ask(call)
+            return error if is_new or isinstance(error, TimeoutError) else self.ask(call, patience)
         return status
 
     def close(self) -> None:
@@ -156,7 +157,7 @@ class Finder:
             if (head := best_head(answers)) and head[1].gateway:
                 self._last = head[0]
                 return head[1]
-            if not nodes and not self._last and self._is_plain_ray(answers):
+            if not nodes and not self._last and self._is_plain_ray():
                 return None
             waiting.limit = min(patience, _NO_HEAD if nodes else _NOBODY)
             if waiting.expired():
@@ -164,12 +165,17 @@ class Finder:
                 raise MeshError(f"no cluster answers at {self.address}: {why}")
             time.sleep(0.25)
 
-    def _is_plain_ray(self, answers: dict[Place, NodeStatus | OSError]) -> bool:
+    def _is_plain_ray(self) -> bool:
         if self.address == AUTO or len(self._places) > 1:
             return self.address == AUTO
-        # A node of ours that was only slow to answer is asked once more.
-        again = [place for place, answer in answers.items() if isinstance(answer, TimeoutError)]
-        stranger = secrets.token_bytes(32)
-        return probes.all_answer(self._places, _ANSWER) and not (
-            again and isinstance(ask_nodes(again, stranger)[again[0]], PermissionError)
-        )
+        return probes.all_answer(self._places, _ANSWER) and not _is_a_node(self._places[0])
+
+
+def _is_a_node(place: Place) -> bool:
+    """One that a crowd keeps busy is slow to refuse a stranger, but its kernel accepts at once."""
+    try:
+        socket.create_connection((place[0], place[1] + 1), _ANSWER).close()
+    except OSError:
+        return False
+    stranger = NodeLink(place, secrets.token_bytes(32))
+    return isinstance(stranger.ask(_HELLO, CROWDED), PermissionError)
