@@ -73,7 +73,8 @@ class TimeLimit:
         supervisor = self._supervisor
         if self._has_tried or supervisor.current is not self._session or supervisor.failure:
             return
-        left = self._launcher.ends - time.monotonic()
+        if (left := self._launcher.ends - time.monotonic()) > self._margin():
+            return  # It was asked for in the last job, while the move to this one was under way.
         is_released = self._checkpoints.release()
         self._has_tried = True  # but not if that was cancelled
         if is_released:

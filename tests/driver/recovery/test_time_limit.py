@@ -1,0 +1,30 @@
+"""When a mesh gives up its job. `tests/cluster/test_slurm.py` has it do so under a real Slurm."""
+
+import time
+from types import SimpleNamespace as Stub
+
+from skerry.driver.recovery.time_limit import TimeLimit
+
+
+def test_a_request_to_move_that_outlasts_its_job_does_not_give_up_the_next():
+    def begin_job(seconds):
+        session = Stub(failure=None, finished=0, busy=False, worked=0.0, secured=0.0)
+        supervisor.newest = supervisor.current = session
+        launcher.ends = time.monotonic() + seconds
+        limit.look()
+
+    def release():
+        released.append(supervisor.current)
+        limit.look()  # as its thread does, while the checkpoint is being written
+        return True
+
+    busy = Stub(acquire=lambda blocking: False)
+    program, released = Stub(lock=busy, before_next=[], graph=Stub(nbytes=0)), []
+    supervisor, launcher = Stub(failure=None), Stub(can_renew=True)
+    limit = TimeLimit(program, supervisor, Stub(release=release), launcher)
+    begin_job(-1)
+    program.before_next.pop()()
+    begin_job(3600)
+    while program.before_next:
+        program.before_next.pop()()
+    assert len(released) == 1
