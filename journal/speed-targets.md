@@ -1,19 +1,42 @@
 # The speed targets, side by side
 
-> These figures are from before [stages](stages.md).
+## Every peer, at `afe3483`
 
-Each ratio comes from one sitting on one idle 32-core AMD EPYC VM, the systems taking turns for
-three rounds, each in a fresh process. Every answer was checked: against NumPy at "small", and
-against the job fused by hand at "medium". Every run is listed, and `benchmarks/results.json` has
-the same figures. `make bench` repeats it all and redraws this chart, which is from before stages.
+One sitting on one idle 32-core AMD EPYC VM, the systems taking turns for three rounds, each in a fresh process. Every answer was
+checked: against NumPy at "small", and against the job fused by hand at "medium". `benchmarks/results.json` has the same figures,
+and `make bench` repeats it all and redraws this chart. A round takes seven minutes.
 
 ![The main job's time on Skerry and its peers](../docs/images/main-job.svg)
 
+    python benchmarks/compare.py small medium --seed 7351
+
+| Seconds for `run` | small | medium | Peak at medium, GiB |
+|---|---|---|---|
+| Skerry, first run, with its loops yet to be compiled | 1.27, 1.21, 1.06 | 3.62, 3.32, 3.07 | 4.9 |
+| Skerry, second run | 0.68, 0.61, 0.51 | 3.14, 2.64, 2.61 | |
+| At `b86cd0c`, first run | 1.23, 1.13, 1.19 | 5.84, 4.42, 4.34 | 4.9 |
+| At `b86cd0c`, second run | 0.78, 0.71, 0.75 | 3.92, 3.73, 3.76 | |
+| Tiled by hand | 0.35, 0.34, 0.42 | 2.95, 2.93, 2.88 | 4.5 |
+| Fused by hand | 0.57, 0.30, 0.28 | 6.62, 6.54, 6.62 | 6.6 |
+| JAX under jit | 2.16, 2.13, 2.28 | 65.2, 62.8, 65.2 | 27 to 37 |
+| Dask, stencil rewritten | 21.8, 18.2, 19.1 | 91.7, 98.8, 94.0 | 23 |
+| DTensor; at medium, extrapolated from 3 cycles of 13 | 6.51, 6.77, 7.15 | 177, 175, 168 | 41 to 44 |
+| NumPy; at medium, extrapolated from 2 cycles | 6.68, 6.03, 6.02 | 195, 204, 194 | 22 |
+
+- A first run at "small" is no faster than it was at `b86cd0c`, and takes over three times as long as the job tiled by hand.
+- JAX's and Numba's compiling is left out, and ours is not.
+- **The peers were tuned on a Xeon, and not again here.** There JAX took 36 to 42 s at "medium", and Dask 53, so expect a smaller lead on one.
+- DTensor at "medium" runs with an allocator that gives pages back, since with its faster setting it does not fit. With that setting
+  it took about 100 s on the Xeon.
+
+## Before stages
+
+The rest of this page is from an earlier sitting of the same kind, before [stages](stages.md).
 
     python benchmarks/compare.py small medium --seed 4171
     python benchmarks/latency.py; .venv-peers/bin/python benchmarks/peers/run.py dtensor dispatch
 
-## The main job's `run`, on 4x8
+### The main job's `run`, on 4x8
 
 Skerry keeps no cache on disk, so its first run on a new mesh is as cold as it can be. JAX's
 compiling (1.3 s at "small", 1.9 s at "medium") is left out, and so is Numba's.
@@ -40,7 +63,7 @@ compiling (1.3 s at "small", 1.9 s at "medium") is left out, and so is Numba's.
 Skerry's peak is the sum of the workers' high-water marks over load, run and save, less their size
 when idle (1.06 GiB, with shared pages counted in each). The peers' is sampled over `run`.
 
-## 512 workers on 32 cores
+### 512 workers on 32 cores
 
 `python benchmarks/compare.py workers --seed 5209`, at "medium", at 6eda889.
 
@@ -50,9 +73,9 @@ when idle (1.06 GiB, with shared pages counted in each). The peers' is sampled o
 | Second `run` | 13.0, 13.1, 12.8 | 4x8: 8.57, 8.51, 8.84 | 2 | 1.45-1.54 | Holds |
 | Start-up | 1.41, 1.33, 1.29 | 512 bare processes: 2.14, 2.08, 1.89 | 2 | 0.64-0.68 | Holds |
 
-The 512 workers' peak is 13 GiB, twice that of 32. These figures are not in `results.json`.
+The 512 workers' peak is 13 GiB, twice that of 32.
 
-## Latency, on 4x8
+### Latency, on 4x8
 
 Microseconds; each figure is the median of three within a round.
 
@@ -65,7 +88,7 @@ Microseconds; each figure is the median of three within a round.
 
 The third row is mostly the round trip to 32 workers, which DTensor's figure does not include.
 
-## What these figures do not show
+### What these figures do not show
 
 - **The peers were tuned on a Xeon, and not again here.** There JAX took 36-42 s at "medium" and
   1.5 s at "small" ([earlier-measurements.md](earlier-measurements.md)), so this machine is hard on
