@@ -9,6 +9,7 @@ import time
 from concurrent.futures import CancelledError
 
 import numpy as np
+import psutil
 import pytest
 
 import skerry as sk
@@ -250,6 +251,29 @@ def test_spilled_arrays_are_cancelled_at_random_moments_too(tmp_path, thorough):
                 assert (kept[k].to_numpy() == (data.T if k % 2 else data) + k).all()
             assert mesh.stats().held_bytes <= mesh.memory_limit
         assert mesh.stats().bytes_spilled and mesh.workers == workers
+
+
+def test_an_array_that_only_some_workers_spilled_can_be_written_over(tmp_path):
+    """The rank at the gate never starts the batch for which `x` had to go to disk."""
+    (folder := tmp_path / "spill").mkdir()
+
+    def has_spilled(worker):
+        mappings = psutil.Process(worker.pid).memory_maps()
+        return any(mapping.path.startswith(str(folder)) for mapping in mappings)
+
+    with sk.Mesh((2,), memory_limit="48 MiB", spill=folder) as mesh:
+        x, program = sk.arange(2**23, dtype=float).persist(), mesh._program
+        (late, early), rows = mesh.workers, sk.asarray(DATA, placements=ROWS)
+        with program.lock:
+            program.compute([gated(rows, tmp_path)._get()])
+            program.compute([(sk.arange(3 * 2**21, dtype=float) * 2)._get()])
+        while not has_spilled(early):
+            time.sleep(0.01)
+        mesh.cancel()
+        assert has_spilled(early) and not has_spilled(late)
+        x += 1
+        mesh.wait()
+        assert (x.to_numpy() == np.arange(1, 2**23 + 1)).all()
 
 
 def test_a_local_map_is_never_given_blanks(tmp_path):

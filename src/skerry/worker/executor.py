@@ -110,6 +110,8 @@ class Executor:
             run = spill.strided()(run)
         if batch.spilled and not batch.spilled.isdisjoint(names):
             run = partial(self._onto_disk, run)
+        elif donated:
+            run = partial(_resealing, run)
         if worker.spans is not None:
             run = timed(worker, step.name, run)
         try:
@@ -286,6 +288,15 @@ def _sealed(result: np.ndarray) -> np.ndarray:
     spill.seal(result)
     spill.nbytes += result.nbytes
     return result
+
+
+def _resealing(run: Any, *given: Any) -> tuple[Sequence[Any], Sequence[Fault | None]]:
+    """A cancellation may leave an array spilled on only some ranks. The driver then takes it to be
+    in memory, so a result that is written over it may be on disk unasked."""
+    results, faults = run(*given)
+    for result in results if spill.mapped else ():
+        spill.seal(result)
+    return results, faults
 
 
 def _earliest(faults: Sequence[Fault | None]) -> Fault | None:
