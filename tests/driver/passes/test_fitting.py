@@ -166,3 +166,15 @@ def test_an_exchange_from_a_file_is_not_refused_for_its_buffers(tmp_path, mib):
 @pytest.mark.parametrize("seed", [65, 76, 244, 259, 357])
 def test_random_programs_that_were_once_refused_under_a_larger_limit(tmp_path, seed):
     assert set(limit_sweep.faults(seed, tmp_path)) <= {"needless spill"}
+
+
+def test_an_array_stays_pending_once_small_ones_have_passed_the_limit():
+    """None of them is worth a file, so they take some of the slack."""
+    with sk.Mesh(2, memory_limit="8 MiB") as mesh:
+        small = [sk.arange(1000.0) + k for k in range(1100)]
+        for x in small:
+            x.persist()
+        assert mesh.stats().held_bytes > mesh.memory_limit
+        y = sk.arange(2**19, dtype=float) * 2
+        mesh.wait()
+        assert float(y.max()) == 2**20 - 2

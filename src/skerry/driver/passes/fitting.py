@@ -113,7 +113,7 @@ def _relieved(batch: Batch, planned: Schedule, room: int) -> Batch:
         return x.nbytes, x.is_cheap, x.call in optional and x.last_use < x.stop - 1, x.call
 
     stored = {x.call for x in planned.ranges}
-    while excess[worst := int(excess.argmax())] > 0:
+    while len(excess) and excess[worst := int(excess.argmax())] > 0:
         present = [x for x in left if worst in relief(x)]
         if not present:
             excess[worst] = 0
