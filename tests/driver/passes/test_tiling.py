@@ -5,6 +5,7 @@ import pytest
 
 import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
+from skerry.driver.passes import tiling
 from skerry.plan.stages import Stage
 from tests.driver.passes.support import SHARD, archive, planned, steps, stored, watching
 
@@ -40,3 +41,13 @@ def test_a_group_by_takes_tiles_as_large_with_many_groups_as_with_few(dry, tmp_p
         return max(stages, key=lambda stage: stage.decoded).extents
 
     assert tile(2) == tile(12)
+
+
+def test_another_thread_may_clear_the_remembered_tilings_at_any_moment(dry, monkeypatch):
+    class ClearedAtOnce(dict):
+        def __setitem__(self, key, value):
+            asked.append(key)
+
+    asked, x = [], stored(dry)
+    monkeypatch.setattr(tiling, "_known", ClearedAtOnce())
+    assert steps(planned(dry, (x[3:] * 2 + 1).max(axis=1)), Stage) and asked

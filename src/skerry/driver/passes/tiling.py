@@ -76,11 +76,12 @@ def choose(
     steps = tuple([(x.step, x.kind, x.patches) for x in members])
     inputs = tuple([(x.spec, x.step.borrows) for x in terms[len(members) :]])
     key = steps, operands, inputs, *ends, batch.policy.tile, batch.limit
-    if key not in _known:
+    if not (tiling := _known.get(key)):  # another mesh's thread may clear them at any moment
         if len(_known) >= _MOST_KNOWN:
             _known.clear()
-        _known[key] = _Nest(members, sinks, stored, batch).tiling().renamed(places.__getitem__)
-    return _known[key].renamed(terms.__getitem__)
+        tiling = _Nest(members, sinks, stored, batch).tiling().renamed(places.__getitem__)
+        _known[key] = tiling
+    return tiling.renamed(terms.__getitem__)
 
 
 def choose_lazy(members: Sequence[Term], reader: Term, batch: Batch) -> Tiling:
