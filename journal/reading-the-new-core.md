@@ -17,4 +17,24 @@ view of the shard, and left after its batch. The new ordering puts readers befor
 limit `x.to_numpy()` could give the values of `x - x.max()`. The worst slowness came from a new benchmark: a model of four fields ran ten times slower
 than at b86cd0c. Neither was in b86cd0c. Readers, random programs and fresh workloads each found what the other two did not.
 
-The last reading of the scheduler still found faults, so by our own rule another is due.
+## A reading after panels, blocks of time and eviction
+
+A fresh reader took the graph, the passes, residency, recovery, the maps and stages, the executor, spill and the compiler. The rule engine,
+the passes' printed form and the collectives of `local_map` were left out. Suspicions were then tried on two to five workers:
+
+| Tried | Result |
+|---|---|
+| About 2,000 random analyses of archives and saved arrays with lowered thresholds, of which 1,100 were forced into panels | The bits of `fuse=False`. No saved array was split into panels, so that case is untried |
+| About 550 sessions of 50 steps near the limit, with stencils, writes, cancellations, kills and releases | No value differed from NumPy's. They found the first two faults below. Only about 30 arrays were evicted |
+| 40 runs on a file under a limit of 12 MiB, each with a Ctrl-C, a kill or a changed file | The right bits, or a `StoreError` for the file |
+| 18 jobs under two limits, with the workers' real memory measured | The same bits. One passed the limit by more than 64 MiB |
+| Signed zeros and NaNs, on whole shards, on NumPy and compiled | The same bits |
+
+1. **Lost data.** A cancellation could leave an array spilled on only some ranks. The driver took it to be in memory, so `x += 1` wrote over the
+   file and kept its old checksums, and `x` read as damaged from then on. Such a result now gets new checksums. One session met it, and only once.
+2. **A crash.** Arrays too small to spill may pass the limit by its slack. `mesh.wait()` then raised a `ValueError` from the fitting.
+3. **A race.** Two meshes in two threads share the remembered tilings, and one could clear them under the other. It showed only when they were cleared at every turn.
+4. **Memory, not fixed by this reading.** A chain of rolls of a file, with spill, let a worker grow by 104 to 108 MiB under a limit of 32, on a very busy machine.
+   Planned scratch, the spilled pages that a worker may always hold and the pager's lateness all draw on the same 64 MiB.
+
+This reading too found faults, so by our own rule another is due.
