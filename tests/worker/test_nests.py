@@ -142,3 +142,17 @@ def test_a_cancelled_stage_stops_all_of_its_threads():
         del endless
         assert float(x.sum()) == 2**18 * (2**19 - 1)
         assert mesh.workers[0].pid == pid, "a worker that does not stop is replaced"
+
+
+def test_a_stage_of_transforms_uses_two_cores_and_has_the_bits_of_one():
+    watch, data = Task(_watch, replies=True), np.random.default_rng(0).random((4000, 512), "f4")
+    with sk.Mesh((1,), fuse=False):
+        want = np.abs(np.fft.rfft(sk.asarray(data))).to_numpy()
+    with mock.patch("skerry.cluster.local.cores_for", lambda _: 2), sk.Mesh((1,)) as mesh:
+        x = sk.asarray(data)
+        mesh._program.ask(watch, (), (True,))
+        result = np.abs(np.fft.rfft(x))
+        mesh.wait()
+        (seen,) = mesh._program.ask(watch, (), (False,)).values()
+        assert result.to_numpy().tobytes() == want.tobytes()
+    assert [x[3] for x in seen] == [2]

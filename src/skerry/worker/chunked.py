@@ -87,16 +87,16 @@ class Chunked(Lazy):
         if not box or 0 in extent(box):
             return np.empty(extent(box), self.dtype) if box else self.store()
         ranges = [
-            range(bisect_right(own, side.start) - 1, bisect_left(own, side.stop))
-            for own, side in zip(self._bounds, box, strict=True)
+            range(bisect_right(bounds, side.start) - 1, bisect_left(bounds, side.stop))
+            for bounds, side in zip(self._bounds, box, strict=True)
         ]
         if (first := ranges[self._flow].start) != self._passed:
             self._passed = first
-            self._held = {k: own for k, own in self._held.items() if k[self._flow] >= first}
+            self._held = {k: held for k, held in self._held.items() if k[self._flow] >= first}
         wanted = list(itertools.product(*ranges))
         self._fetch([index for index in wanted if index not in self._held])
-        found = {id(own): own for own in map(self._held.__getitem__, wanted)}.values()
-        parts = [(c, block[relative(c, at)]) for at, block in found if (c := intersect(at, box))]
+        distinct = {id(held): held for held in map(self._held.__getitem__, wanted)}.values()
+        parts = [(c, block[relative(c, at)]) for at, block in distinct if (c := intersect(at, box))]
         if len(parts) == 1:
             return parts[0][1]
         out = np.empty(extent(box), self.dtype)
@@ -107,19 +107,19 @@ class Chunked(Lazy):
     def _fetch(self, missing: list[tuple[int, ...]]) -> None:
         if not missing:
             return
-        ranges = [range(min(own), max(own) + 1) for own in zip(*missing)]
+        ranges = [range(min(numbers), max(numbers) + 1) for numbers in zip(*missing)]
         if math.prod(map(len, ranges)) > len(missing):
             self._fetch(missing[: len(missing) // 2])
             self._fetch(missing[len(missing) // 2 :])
             return
-        cover = [slice(own[r.start], own[r.stop]) for own, r in zip(self._bounds, ranges)]
+        cover = [slice(bounds[r.start], bounds[r.stop]) for bounds, r in zip(self._bounds, ranges)]
         window = tuple(p[side] for p, side in zip(self._window, cover))
         for box in blocks(window, self._grain, self.dtype.itemsize):
             place = tuple(slice(c.start + s.start, c.start + s.stop) for c, s in zip(cover, box))
             held = place, memory.empty(extent(place), self.dtype)
             self._decode(*held)
             sides = (
-                range(bisect_left(own, side.start), bisect_left(own, side.stop))
-                for own, side in zip(self._bounds, place)
+                range(bisect_left(bounds, side.start), bisect_left(bounds, side.stop))
+                for bounds, side in zip(self._bounds, place)
             )
             self._held.update(dict.fromkeys(itertools.product(*sides), held))

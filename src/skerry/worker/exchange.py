@@ -73,11 +73,11 @@ class Exchanger:
             rounds = range(self._step.rounds.total)
             return Release(shards[operand], [self._reads(shards, operand, k) for k in rounds])
 
-        found = release()
-        if found.lags and is_permuted(shards[operand]):
+        first = release()
+        if first.lags and is_permuted(shards[operand]):
             shards[operand] = in_c_order(shards[operand])
             return release()
-        return found
+        return first
 
     def _result(self, shards: list[Any], growing: bool) -> np.ndarray:
         if self._step.onto:
@@ -164,9 +164,9 @@ class Exchanger:
             terms.append(data if piece.term else intos)
             copies += () if piece.term else zip(intos, data, strict=True)
         self._worker.transfer(sends, receives)
-        for into, own in copies:
-            if own is not into:
-                assign(into, own)
+        for into, part in copies:
+            if part is not into:
+                assign(into, part)
         for parent, child in self._foldings:
             for into, term in zip(terms[parent], terms[child], strict=True):
                 _fold(str(self._step.sources[0].layout.monoid), into, term)
@@ -211,8 +211,8 @@ class Exchanger:
     def _reads(self, shards: list[Any], operand: int, index: int) -> Iterator[np.ndarray]:
         sent = [(p.operand, p.peers[0], p.window) for p in self._outgoing]
         kept = [(p.operand, p.peer, p.source) for p in self._incoming if p.peer == self._rank]
-        for own, peer, window in sent + kept:
-            if own == operand and self._is_due(peer, index):
+        for place, peer, window in sent + kept:
+            if place == operand and self._is_due(peer, index):
                 yield from self._chunk(window.of(shards[operand]), index)
 
 

@@ -117,16 +117,16 @@ class Executor:
         try:
             if step.alone:
                 worker.go_on_alone()
-            results, found = run(step, handler, shards, arguments, carried)
+            results, spoilt = run(step, handler, shards, arguments, carried)
         except Cancelled:
             worker.has_abandoned = True
-            results, found = self._blanks(step), ()
+            results, spoilt = self._blanks(step), ()
         board[_ALONE] = 0
         values.update(zip(names, results, strict=True))
         if worker.has_abandoned:
             self._void += names
-        if any(found):
-            faults.update((name, own) for name, own in zip(names, found) if own)
+        if any(spoilt):
+            faults.update((name, fault) for name, fault in zip(names, spoilt) if fault)
         for name in names if batch.digests and not worker.has_abandoned else ():
             if name in batch.digests:
                 self._check(name, batch.digests[name])
@@ -186,11 +186,11 @@ class Executor:
             known[len(shards) + member] = Fault(
                 self._worker.sequence, sites[member], _detached(raised)
             )
-        found = [
+        spoilt = [
             _earliest([known.get(k) for k in sorted(runner.ancestors(n))])
             for n in range(len(results))
         ]
-        return list(map(_kept, results)), found
+        return list(map(_kept, results)), spoilt
 
     def _look_for_damage(
         self, step: Step, operands: list[int], arguments: Any, donated: tuple[int, ...]
@@ -211,12 +211,12 @@ class Executor:
         rank = self._worker.rank
         sizes = [math.prod(x.layout.local_shape(rank)) * x.dtype.itemsize for x in step.results]
         with spill.results_of(sizes, step.may_fault or type(step) is Exchange):
-            results, found = run(step, handler, shards, *rest)
+            results, spoilt = run(step, handler, shards, *rest)
             results = list(map(_sealed, results))
             if spill.error:
                 fault = Fault(self._worker.sequence, self._worker.board[_SITE], spill.error)
-                found = [own or fault for own in found or [None] * len(results)]
-        return results, found
+                spoilt = [earlier or fault for earlier in spoilt or [None] * len(results)]
+        return results, spoilt
 
     def _move_to_disk(self, name: int) -> None:
         old = self._values[name]
@@ -233,14 +233,14 @@ class Executor:
         memory.pool.clear()
 
     def _check(self, name: int, digests: bytes | None) -> None:
-        found, worker = (
+        digest, worker = (
             DIGEST.pack(zlib.crc32(self._values[name].reshape(-1).view(np.uint8))),
             self._worker,
         )
         is_spoilt = name in self._faults and isinstance(self._faults[name].error, DiskAwayError)
         if digests is None:
-            worker.digests[name] = b"" if is_spoilt else found
-        elif not is_spoilt and not digests.startswith(found, worker.rank * DIGEST.size):
+            worker.digests[name] = b"" if is_spoilt else digest
+        elif not is_spoilt and not digests.startswith(digest, worker.rank * DIGEST.size):
             raise misuse(
                 "a function gave another result when it was run again, so the arrays cannot be "
                 "recomputed. Make it deterministic and leave its source as it was, or save its "

@@ -80,7 +80,7 @@ class Incoming(NamedTuple):
 
 def outgoing(sources: Sequence[Source], target: Layout, rank: int) -> list[Outgoing]:
     """Each distinct piece once, in the order in which each of its receivers expects it."""
-    found = []
+    pieces = []
     for operand, source in enumerate(sources):
         runs = [
             _runs_from(old, source.layout.part(d, rank), new, mapping)
@@ -94,17 +94,19 @@ def outgoing(sources: Sequence[Source], target: Layout, rank: int) -> list[Outgo
         for peer, parts in _matches(target, runs, allowed):
             receivers.setdefault(parts, []).append(peer)
         for parts, peers in receivers.items():
-            for piece in itertools.product(*(own[p] for own, p in zip(runs, parts, strict=True))):
-                found.append(Outgoing(operand, _source_window(piece), peers))
+            for piece in itertools.product(
+                *(by_part[p] for by_part, p in zip(runs, parts, strict=True))
+            ):
+                pieces.append(Outgoing(operand, _source_window(piece), peers))
     # Starting just after oneself keeps everyone from sending to rank 0 first. The sort is stable.
     ranks = math.prod(target.mesh)
-    return sorted(found, key=lambda piece: (piece.operand, (piece.peers[0] - rank) % ranks))
+    return sorted(pieces, key=lambda piece: (piece.operand, (piece.peers[0] - rank) % ranks))
 
 
 @lru_cache(maxsize=256)
 def incoming(sources: tuple[Source, ...], target: Layout, rank: int) -> list[Incoming]:
     """In order of rank."""
-    found = []
+    pieces = []
     for operand, source in enumerate(sources):
         if not _takes_part(source, target)[rank]:
             continue
@@ -116,10 +118,14 @@ def incoming(sources: tuple[Source, ...], target: Layout, rank: int) -> list[Inc
         ]
         terms = parts_by_rank(target.mesh, source.folded(target))
         for peer, parts in _matches(source.layout, runs, _tied(source, target, rank)):
-            for piece in itertools.product(*(own[p] for own, p in zip(runs, parts, strict=True))):
+            for piece in itertools.product(
+                *(by_part[p] for by_part, p in zip(runs, parts, strict=True))
+            ):
                 into = Window([(run.target_start, run.target_steps, run.shape) for run in piece])
-                found.append(Incoming(operand, peer, _source_window(piece), into, int(terms[peer])))
-    return found
+                pieces.append(
+                    Incoming(operand, peer, _source_window(piece), into, int(terms[peer]))
+                )
+    return pieces
 
 
 def foldings(pieces: Sequence[Incoming], ways: Sequence[int]) -> list[tuple[int, int]]:
@@ -160,17 +166,17 @@ def _matches(
 ) -> Iterator[tuple[int, tuple[int, ...]]]:
     """The allowed ranks whose part of every dimension has runs, and those parts."""
     tables = [parts_by_rank(layout.mesh, dim.axes) for dim in layout.dims]
-    for dim, table, own in zip(layout.dims, tables, runs, strict=True):
-        if len(own) < dim.parts:
+    for dim, table, by_part in zip(layout.dims, tables, runs, strict=True):
+        if len(by_part) < dim.parts:
             wanted = np.zeros(dim.parts, bool)
-            wanted[list(own)] = True
+            wanted[list(by_part)] = True
             allowed = allowed & wanted[table]
     for peer in np.flatnonzero(allowed).tolist():
         yield peer, tuple([int(table[peer]) for table in tables])
 
 
 def _nonempty(parts: int, runs: Callable[[int], list[Run]]) -> dict[int, list[Run]]:
-    return {part: found for part in range(parts) if (found := runs(part))}
+    return {part: shared for part in range(parts) if (shared := runs(part))}
 
 
 @lru_cache(maxsize=4096)

@@ -34,8 +34,8 @@ class Tree:
             transfer([] if self._parent is None else [(self._parent, total)], ())
             return [total]
         if self._parent is not None:
-            own, total = total, np.empty_like(total)
-            transfer([(self._parent, own)], [(self._parent, total)])
+            subtotal, total = total, np.empty_like(total)
+            transfer([(self._parent, subtotal)], [(self._parent, total)])
         transfer([(child, total) for level in reversed(self._levels) for child in level], ())
         return [total]
 
@@ -62,7 +62,7 @@ class Gatherer:
         )
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[np.ndarray]:
-        own = np.zeros(self._shape, self._dtype)
-        own[self._box] = shards[0]
-        (total,) = self._tree.run([own.reshape(-1).view(np.uint8)], ())
+        padded = np.zeros(self._shape, self._dtype)
+        padded[self._box] = shards[0]
+        (total,) = self._tree.run([padded.reshape(-1).view(np.uint8)], ())
         return [total.view(self._dtype).reshape(self._shape)]

@@ -67,8 +67,8 @@ class Writer:
         name, firsts = f"loop{next(self._names)}", list(map(tuple, carried or ()))
         self._code += [f"br label %{name}", f"{name}:"]
         place, before = len(self._code), self._block
-        for k, own in enumerate(carried or ()):
-            own[1] = f"%{name}.{k}"
+        for k, variable in enumerate(carried or ()):
+            variable[1] = f"%{name}.{k}"
         self._code += [
             f"%{name}.i = phi i64 [{start}, %{before}], [%{name}.next, %{name}.again]",
             f"%{name}.more = icmp slt i64 %{name}.i, {stop}",
@@ -77,10 +77,10 @@ class Writer:
         ]
         self._block = f"{name}.body"
         yield f"%{name}.i"
-        for k, ((kind, first), own) in enumerate(zip(firsts, carried or ())):
-            joined = f"phi {kind} [{first}, %{before}], [{own[1]}, %{name}.again]"
+        for k, ((kind, first), variable) in enumerate(zip(firsts, carried or ())):
+            joined = f"phi {kind} [{first}, %{before}], [{variable[1]}, %{name}.again]"
             self._code.insert(place, f"%{name}.{k} = {joined}")
-            own[1] = f"%{name}.{k}"
+            variable[1] = f"%{name}.{k}"
         self._code += [
             f"br label %{name}.again",
             f"{name}.again:",
@@ -162,10 +162,10 @@ class Writer:
             name, where, on = self._masked(
                 "gather" if stride else "load", place, dtype, mask, stride
             )
-            found = self.call(name, kind, where, ("i32", "1"), on, (kind, "zeroinitializer"))
+            value = self.call(name, kind, where, ("i32", "1"), on, (kind, "zeroinitializer"))
         else:
-            found = self.let(f"load {kind}, ptr {place}, align 1")
-        return self.cast("B", "?", found) if dtype == "?" else found
+            value = self.let(f"load {kind}, ptr {place}, align 1")
+        return self.cast("B", "?", value) if dtype == "?" else value
 
     def store(
         self, value: str, place: str, dtype: str, mask: str | None, stride: str | None = None
@@ -189,8 +189,8 @@ class Writer:
 
     def splat_at(self, pointer: str, dtype: str) -> str:
         kind = element(dtype, in_memory=True)
-        found = self.splat(self.let(f"load {kind}, ptr {pointer}, align 1"), kind)
-        return self.cast("B", "?", found) if dtype == "?" else found
+        value = self.splat(self.let(f"load {kind}, ptr {pointer}, align 1"), kind)
+        return self.cast("B", "?", value) if dtype == "?" else value
 
     def vector(self, dtype: str, in_memory: bool = False) -> str:
         return f"<{self.lanes} x {element(dtype, in_memory)}>"

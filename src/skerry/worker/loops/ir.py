@@ -26,14 +26,14 @@ def typed(function: Function, kinds: tuple[Any, ...], result: np.dtype) -> Typed
     """How a compiled loop runs a function, if it can. Each of `kinds` is an array's dtype, or a
     scalar's type and an example of it."""
     given = tuple(_weak(kind[0]) if type(kind) is tuple else kind for kind in kinds)
-    found = _typed(function, given, result)
+    step = _typed(function, given, result)
     try:
         with np.errstate(all="ignore"):
-            for kind, dtype in zip(kinds, found.operands if found else ()):
+            for kind, dtype in zip(kinds, step.operands if step else ()):
                 np.array(kind[1] if type(kind) is tuple else 0, dtype)
     except OverflowError:  # NumPy compares an integer with one that its dtype cannot hold
         return None
-    return found
+    return step
 
 
 def makes_nans(step: Typed, operands: list[Any], result: np.dtype) -> bool:

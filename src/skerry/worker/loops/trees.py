@@ -26,13 +26,13 @@ def reduce_axis(combine: np.ufunc, x: np.ndarray, axis: int, out: np.ndarray, ze
         x, out = x.view(x.real.dtype), out.view(x.real.dtype)  # each part is summed on its own
     if combine is np.add and x.dtype.char in "fd":
         if (
-            found := _call_for(x.shape, x.strides, out.strides, axis, x.dtype.char, repr(zero))
+            call := _call_for(x.shape, x.strides, out.strides, axis, x.dtype.char, repr(zero))
         ) is None:
             dense = np.empty(out.shape, out.dtype)
             reduce_axis(combine, np.ascontiguousarray(x), axis, dense, zero)
             out[...] = dense
             return
-        if cache.run(*found, x, out):
+        if cache.run(*call, x, out):
             return
     terms = np.moveaxis(x, axis, 0)
     while (count := len(terms)) > 1:

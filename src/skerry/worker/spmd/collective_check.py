@@ -50,14 +50,14 @@ class CollectiveCheck:
         self._worker, self._parent = worker, [] if parent is None else [parent]
         self._children = [child for level in levels for child in level]
 
-    def take(self, own: Call, timeout: float = math.inf) -> Calls:
+    def take(self, intended: Call, timeout: float = math.inf) -> Calls:
         worker, watchdog, greeted = self._worker, Watchdog(timeout), False
 
         def on_wait(peer: int) -> None:
             if watchdog.expired():
                 who = "some rank" if greeted else f"rank {peer}"
                 raise misuse(
-                    f"local_map timed out: rank {worker.rank} {own}, and after {timeout:g} s "
+                    f"local_map timed out: rank {worker.rank} {intended}, and after {timeout:g} s "
                     f"{who} had not reached it. If that rank is only slow, raise timeout="
                 )
 
@@ -67,7 +67,7 @@ class CollectiveCheck:
             # Until neighbours in the tree have greeted, a wait is for one who has not arrived.
             greetings = [(peer, np.zeros(1)) for peer in (*self._parent, *self._children)]
             worker.transfer(greetings, [(peer, np.empty(1)) for peer, _ in greetings])
-            greeted, calls = True, {own: [worker.rank]}
+            greeted, calls = True, {intended: [worker.rank]}
             watchdog.slack = _SLACK
             for below in self._receive(self._children):
                 for call, ranks in below.items():
@@ -81,7 +81,9 @@ class CollectiveCheck:
         send_messages(self._worker.transfer, peers, [_Tally(list(calls.items()))] * len(peers))
 
     def _receive(self, peers: Sequence[int]) -> list[Calls]:
-        return [dict(own.calls) for own in receive_messages(self._worker.transfer, peers, _Tally)]
+        return [
+            dict(tally.calls) for tally in receive_messages(self._worker.transfer, peers, _Tally)
+        ]
 
 
 def require_same(calls: Calls, key: Callable[[Call], object], what: str) -> None:

@@ -47,9 +47,9 @@ class Comm:
         out, ways = np.empty_like(data), len(members)
         cuts = [0] + [data.size] * ways if data.nbytes <= _TINY else _even(data.size, ways)
         totals = _pieces(out.reshape(-1), 0, cuts)
-        own = totals[members.index(self.rank)]
-        self._fold(members, _pieces(data.reshape(-1), 0, cuts), own, op)
-        self._swap(members, [own] * ways, totals)
+        total = totals[members.index(self.rank)]
+        self._fold(members, _pieces(data.reshape(-1), 0, cuts), total, op)
+        self._swap(members, [total] * ways, totals)
         return out
 
     def reduce_scatter(
@@ -79,9 +79,11 @@ class Comm:
         split, concat = (normalize_axis_index(d, data.ndim) for d in (split_dim, concat_dim))
         options = f"split_dim={split}, concat_dim={concat}"
         members, shapes = self._agree("all_to_all", data, axis, options, free=concat)
-        own, ways = members.index(self.rank), len(members)
+        place, ways = members.index(self.rank), len(members)
         arriving = [
-            _resized(shape, split, (own + 1) * shape[split] // ways - own * shape[split] // ways)
+            _resized(
+                shape, split, (place + 1) * shape[split] // ways - place * shape[split] // ways
+            )
             for shape in shapes
         ]
         parts = _pieces(data, split, _even(data.shape[split], ways))

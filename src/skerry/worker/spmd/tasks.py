@@ -73,9 +73,9 @@ def run(
 def adopt(worker: Worker, shards: list[Any], digests: bytes) -> list[np.ndarray]:
     """`digests` are each rank's from the first run, so a replay cannot bring other bits."""
     (held,) = shards
-    own = b"".join(outcome.digest for outcome in held.outcomes)
+    ours = b"".join(outcome.digest for outcome in held.outcomes)
     ranks = math.prod(worker.mesh)
-    if len(digests) != ranks * len(own) or not digests.startswith(own, worker.rank * len(own)):
+    if len(digests) != ranks * len(ours) or not digests.startswith(ours, worker.rank * len(ours)):
         raise misuse(
             "a local_map function gave another result when it was run again, so the arrays "
             "cannot be recomputed. Make it deterministic, or save its result"

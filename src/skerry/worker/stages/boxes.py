@@ -79,8 +79,10 @@ class Boxes(Shapes):
             start = indices[k] * extents[k]
             return self._span(start, np.minimum(start + extents[k], length))
 
-        self.own = {slot: tuple(map(cut, self.domain(slot), loops)) for slot, loops in stage.sinks}
-        self.needed = {slot: own[: len(self.shapes[slot])] for slot, own in self.own.items()}
+        self.cells = {
+            slot: tuple(map(cut, self.domain(slot), loops)) for slot, loops in stage.sinks
+        }
+        self.needed = {slot: cell[: len(self.shapes[slot])] for slot, cell in self.cells.items()}
         self.reduced: dict[int, Spans] = {}
         self.asked: dict[int, list[Spans]] = {}  # by each member, of its operands
         for slot in reversed(range(len(stage.inputs), len(self.specs))):
@@ -90,7 +92,7 @@ class Boxes(Shapes):
     def hull(self, slot: int, within: Sequence[tuple[int, int]] | None) -> list[tuple[int, int]]:
         """The box around what is needed of a member: by all tiles, or by those that meet a box of
         the first sink. It has no sides if nothing is needed."""
-        spans, cells = self.needed.get(slot, ()), self.own[self._stage.sinks[0].slot]
+        spans, cells = self.needed.get(slot, ()), self.cells[self._stage.sinks[0].slot]
         meets = [(cell.start < b) & (a < cell.stop) for cell, (a, b) in zip(cells, within or ())]
         chosen = np.broadcast_to(
             reduce(np.logical_and, [x.length > 0 for x in spans] + meets, True), self.grid
@@ -109,7 +111,7 @@ class Boxes(Shapes):
                 for d, span in enumerate(box)
             )
             to_the_end = tuple(map(self.whole, indexing.domain[len(box) :]))
-            self.reduced[slot] = self.own[slot][len(box) :] if slot in self.own else to_the_end
+            self.reduced[slot] = self.cells[slot][len(box) :] if slot in self.cells else to_the_end
             box += self.reduced[slot]
         self.asked[slot] = indexing.pull(box, self)
         for operand, spans in zip(operands, self.asked[slot]):
@@ -158,14 +160,14 @@ class Boxes(Shapes):
         last: Any = 0
         for span, length in zip(need, after, strict=True):
             first, last = first * length + span.first, last * length + span.first + span.length - 1
-        some, alone, found = math.prod(span.length > 0 for span in need), np.True_, []
+        some, alone, box = math.prod(span.length > 0 for span in need), np.True_, []
         for d, length in enumerate(before):
             inner = math.prod(before[d + 1 :])
             low, high = first // inner % length, last // inner % length
             stop = np.where(some, np.where(alone, high + 1, length), 0)
-            found.append(self._span(np.where(alone, low, 0), stop))
+            box.append(self._span(np.where(alone, low, 0), stop))
             alone = alone & (low == high)
-        return found
+        return box
 
     def _joined(self, a: Span, b: Span) -> Span:
         if a is b or not a.longest:
@@ -175,8 +177,8 @@ class Boxes(Shapes):
         return self._known[a, b]
 
     def _span(self, start: Any, stop: Any) -> Span:
-        if type(start) is type(stop) is int and (found := self._known.get((start, stop))):
-            return found
+        if type(start) is type(stop) is int and (known := self._known.get((start, stop))):
+            return known
         some = np.less(start, stop)
         ends = np.array([np.where(some, start, _FAR), np.where(some, stop, -_FAR)], np.int64)
         if ends.ndim == 1:
@@ -185,7 +187,7 @@ class Boxes(Shapes):
             if ends.shape[k] > 1 and (ends == (head := ends.take([0], k))).all():
                 ends = head
         key = ends.shape, ends.tobytes()
-        found = self._known.get(key) or self._known.setdefault(key, Span(*ends))
+        known = self._known.get(key) or self._known.setdefault(key, Span(*ends))
         if type(start) is type(stop) is int:
-            self._known[start, stop] = found
-        return found
+            self._known[start, stop] = known
+        return known

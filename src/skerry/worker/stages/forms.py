@@ -89,7 +89,7 @@ class Form:
     def shares(self, nest: Nest) -> list[range]:
         """The tiles that each thread takes: whole parts, among as many as there is room for."""
         parts = self.lowered.parts
-        count = min(len(parts), 1 + self._spare // max(1, nest.scratch))
+        count = min(len(parts), 1 + self._spare // max(1, nest.scratch + self.lowered.temporaries))
         # Each thread would keep pages of a spilled array in memory.
         count = count if self.lowered.is_parallel and not spill.mapped else 1
         starts = [parts[k * len(parts) // count].start for k in range(count)]

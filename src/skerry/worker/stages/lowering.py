@@ -6,12 +6,14 @@ from typing import cast
 
 import numpy as np
 
+from skerry.ops.blockwise import Blockwise
 from skerry.ops.reductions import Reduce
 from skerry.ops.thin_products import ShortProduct
 from skerry.plan.kernel import Pointwise, Shape, Strided, broadcast_labels
 from skerry.plan.stages import Patches, Stage, is_view
 from skerry.plan.steps import Compute, Generate
 from skerry.plan.views import Reshape, Transpose
+from skerry.units import MiB
 from skerry.worker.loops import reductions
 from skerry.worker.loops.ir import Expression
 from skerry.worker.stages import calls, passes, patches, slices, writeback
@@ -24,6 +26,8 @@ from skerry.worker.stages.slices import Domain
 from skerry.worker.stages.storage import FIRST_INPUT, Groups, Storage
 from skerry.worker.stages.views import Piece, halo_pieces, local_pieces
 
+_STATELESS = Pointwise, Reduce, ShortProduct, Blockwise
+_BLOCKWISE_BYTES = 2 * MiB  # a block of its operand, and one of its result
 _MOST_PATCHES = 128  # a view of more is copied, so that views of it stay simple
 _MOST_LINES, _MOST_STREAMS = 512, 24  # in one loop; more take long to compile, or to prefetch
 
@@ -63,8 +67,8 @@ class Lowered:
         self._stage, self._rank, self._boxes, self._delayed = stage, rank, boxes, delayed
         self.frames, count, first = Frames(boxes.grid), math.prod(boxes.grid), len(stage.inputs)
         self.parts = [range(k * count // parts, (k + 1) * count // parts) for k in range(parts)]
-        self.is_parallel = all(_is_cut_by_every_loop(boxes, x) for x in boxes.own.values())
-        self.storage = Storage(self.frames)
+        self.is_parallel = all(_is_cut_by_every_loop(boxes, x) for x in boxes.cells.values())
+        self.storage, self.temporaries = Storage(self.frames), 0  # bytes that a kernel may take
         self.calls: list[KernelCall | Pass] = []
         self.totals: list[Totals] = []
         self.last_copies: list[tuple[Patch, Patch, np.dtype]] = []  # from and to, after all tiles
@@ -98,7 +102,7 @@ class Lowered:
             slot = stage.sinks[0].slot
             self.view = self._views[slot]
             if self.calls or self.storage.buffers:
-                self.tile = self._operand(slot, self._own(slot))
+                self.tile = self._operand(slot, self._cells(slot))
 
     def hazards(self) -> set[int]:
         """The results that are written while the input beneath them has yet to be read."""
@@ -118,7 +122,7 @@ class Lowered:
 
     def _target(self, slot: int) -> list[Patch]:
         if slot not in self._targets:
-            place = *self._kind(slot), self._own(slot)
+            place = *self._kind(slot), self._cells(slot)
             if slot not in self._delayed:
                 self._targets[slot] = self._outs[slot]
             elif _keeps_to_its_cell(self._boxes, slot, self._over[slot]):
@@ -132,16 +136,16 @@ class Lowered:
             if (view := self._views[slot]) and view is not self._target(slot):
                 if slot in self._over and slot not in self._delayed:
                     view = _changed(view, out[0], FIRST_INPUT + self._over[slot])
-                self._copy(view, self._target(slot), slot, self._own(slot))
+                self._copy(view, self._target(slot), slot, self._cells(slot))
         for slot in sorted(self._delayed & self._targets.keys()):
             if self._targets[slot][0].block.number in self.storage.buffers:
-                self._copy(self._targets[slot], self._outs[slot], slot, self._own(slot))
+                self._copy(self._targets[slot], self._outs[slot], slot, self._cells(slot))
             else:
                 self._write_back(slot)
 
     def _write_back(self, slot: int) -> None:
         """Give each tile's cell its slot in the ring, and end each tile with a copy out of it."""
-        (ring,), (out,), cells = self._targets[slot], self._outs[slot], self._own(slot)
+        (ring,), (out,), cells = self._targets[slot], self._outs[slot], self._cells(slot)
         (shape, dtype), beneath = self._kind(slot), FIRST_INPUT + self._over[slot]
         reads = {x for call in self.calls for x in call.reads if x.patch.block.number == beneath}
         delay = writeback.Delay(self._boxes.grid, self.parts, shape, dtype.itemsize, cells, reads)
@@ -164,7 +168,7 @@ class Lowered:
             self._views[slot] = self._view(slot)
             where = self._boxes.shapes[slot], self._boxes.needed[slot]
             patches.check_covered(self._views[slot], *where, step.name)
-            if len(self._views[slot]) > _MOST_PATCHES and slot not in self._boxes.own:
+            if len(self._views[slot]) > _MOST_PATCHES and slot not in self._boxes.cells:
                 self._views[slot] = self._flattened(slot, self._boxes.needed[slot])
         elif not (type(kernel) is Reduce and self._add_reduction(slot, kernel, operands[0])):
             self._add_kernel(slot)
@@ -189,9 +193,10 @@ class Lowered:
         column = self.frames.add(busy, *ends) + 1
         self.calls.append(KernelCall(number, slice(column, column + len(ends)), blocks, result))
         # Other kernels may keep state from tile to tile, or use what belongs to the main thread.
-        is_plain = type(step) is Generate or isinstance(kernel, (Pointwise, Reduce, ShortProduct))
+        is_plain = type(step) is Generate or (isinstance(kernel, _STATELESS) and not step.scratch)
         lengths = boxes.domain(slot)[len(boxes.shapes[slot]) :]
         is_carried = any(x.longest < n for x, n in zip(boxes.reduced[slot], lengths))
+        self.temporaries = _BLOCKWISE_BYTES if type(kernel) is Blockwise else self.temporaries
         self.is_parallel &= is_plain and not (step.foreign or is_carried)
 
     def _add_reduction(self, slot: int, kernel: Reduce, operand: int) -> bool:
@@ -200,7 +205,7 @@ class Lowered:
             return False
         (spans,) = boxes.asked[slot]
         reducing = Reducing(kernel, shape, spans, dtype, len(self.parts))
-        is_once = slot in self._outs and _is_cut_by_every_loop(boxes, boxes.own[slot])
+        is_once = slot in self._outs and _is_cut_by_every_loop(boxes, boxes.cells[slot])
         if not reducing.is_possible or (reducing.cut and not is_once):
             return False
         (terms,) = self._single(operand, spans)
@@ -232,8 +237,8 @@ class Lowered:
         if isinstance(step.kernel, Strided):
             sources = step.kernel.sources(old, new)
             overlaps = any(sources.count(d) > 1 for d in sources if d is not None)
-            found = self._single(operand, asked) if overlaps else self._of(operand)
-            return patches.strided(found, sources, shape)
+            view = self._single(operand, asked) if overlaps else self._of(operand)
+            return patches.strided(view, sources, shape)
         how = Reshape.groups(old, new), boxes.shapes[operand], shape
         relabelled = patches.reshaped(self._of(operand), *how)
         return relabelled or patches.reshaped(self._flattened(operand, asked, how[0]), *how) or []
@@ -300,7 +305,7 @@ class Lowered:
         inside, results, outs = set(loop.members), [], []
         for slot in loop.members:
             del self._waiting[slot]
-            if slot in self._boxes.own or not self._readers[slot] <= inside:
+            if slot in self._boxes.cells or not self._readers[slot] <= inside:
                 results.append(loop.expression.tidy(loop.lines[slot, ()]))
                 self._views[slot] = self._room_for(slot)
                 outs.append(self._views[slot])
@@ -319,8 +324,8 @@ class Lowered:
         return self._views[slot]
 
     def _single(self, slot: int, spans: Spans) -> list[Patch]:
-        found = self._of(slot)
-        return found if len(found) == 1 else self._flattened(slot, spans)
+        view = self._of(slot)
+        return view if len(view) == 1 else self._flattened(slot, spans)
 
     def _operand(self, slot: int, spans: Spans) -> calls.Operand:
         (patch,) = self._single(slot, spans)
@@ -333,7 +338,7 @@ class Lowered:
 
     def _room_for(self, slot: int) -> list[Patch]:
         shape, needed, _ = self._domain(slot)
-        if slot in self._outs and self._own(slot) == needed:
+        if slot in self._outs and self._cells(slot) == needed:
             return self._target(slot)
         return self.storage.buffer(shape, self._boxes.specs[slot].dtype, needed)
 
@@ -341,7 +346,7 @@ class Lowered:
         """A product can be made in any order, so it takes that of a transpose that reads it."""
         boxes, (reader, *others) = self._boxes, self._readers[slot] or [slot]
         kernel = getattr(self._stage.members[reader - len(self._stage.inputs)].step, "kernel", None)
-        if others or slot in boxes.own or type(kernel) is not Transpose:
+        if others or slot in boxes.cells or type(kernel) is not Transpose:
             return []
         shape, dtype = self._kind(slot)
         spans = tuple(boxes.needed[slot][d] for d in kernel.order)
@@ -354,8 +359,8 @@ class Lowered:
     def _kind(self, slot: int) -> tuple[Shape, np.dtype]:
         return self._boxes.shapes[slot], self._boxes.specs[slot].dtype
 
-    def _own(self, slot: int) -> Spans:
-        return self._boxes.own[slot][: len(self._boxes.shapes[slot])]
+    def _cells(self, slot: int) -> Spans:
+        return self._boxes.cells[slot][: len(self._boxes.shapes[slot])]
 
 
 def lower(stage: Stage, rank: int, boxes: Boxes, parts: int) -> Lowered:
@@ -371,7 +376,7 @@ def lower(stage: Stage, rank: int, boxes: Boxes, parts: int) -> Lowered:
 
 def _keeps_to_its_cell(boxes: Boxes, slot: int, given: int) -> bool:
     """Whether each tile writes a box of its own, and reads no other part of the input beneath."""
-    cells = boxes.own[slot][: len(boxes.shapes[slot])]
+    cells = boxes.cells[slot][: len(boxes.shapes[slot])]
     return (
         _is_cut_by_every_loop(boxes, cells)
         and boxes.shapes[slot] == boxes.shapes[given]

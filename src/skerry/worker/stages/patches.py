@@ -71,7 +71,7 @@ def dense_strides(shape: Shape, itemsize: int) -> list[int]:
 
 
 def placed(patches: Sequence[Patch], piece: Piece) -> list[Patch]:
-    found = []
+    view = []
     for box, block, offset, strides in patches:
         sides, steps = [], []
         for (start, shown), held, stride in zip(piece.sides, box, strides, strict=True):
@@ -80,8 +80,8 @@ def placed(patches: Sequence[Patch], piece: Piece) -> list[Patch]:
             steps.append(shown.step * stride)
             offset += (shown.start - start * shown.step) * stride
         if all(a < b for a, b in sides):
-            found.append(Patch(tuple(sides), block, offset, tuple(steps)))
-    return found
+            view.append(Patch(tuple(sides), block, offset, tuple(steps)))
+    return view
 
 
 def strided(patches: Sequence[Patch], sources: Sequence[int | None], shape: Shape) -> list[Patch]:
@@ -102,7 +102,7 @@ def reshaped(
     patches: Sequence[Patch], groups: Sequence[tuple[list[int], list[int]]], old: Shape, new: Shape
 ) -> list[Patch] | None:
     """None if strides cannot express it."""
-    found = []
+    view = []
     for box, block, offset, strides in patches:
         sides, steps = [(0, n) for n in new], [0] * len(new)
         for before, after in groups:
@@ -116,5 +116,5 @@ def reshaped(
                 return None
             for d, step in zip(after, dense_strides(tuple(new[d] for d in after), unit)):
                 steps[d] = step
-        found.append(Patch(tuple(sides), block, offset, tuple(steps)))
-    return found
+        view.append(Patch(tuple(sides), block, offset, tuple(steps)))
+    return view

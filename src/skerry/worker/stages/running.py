@@ -177,11 +177,11 @@ class StageRunner:
 
     def ancestors(self, result: int) -> set[int]:
         """The slots that a result is computed from."""
-        found, first = {self.stage.sinks[result].slot}, len(self.stage.inputs)
+        slots, first = {self.stage.sinks[result].slot}, len(self.stage.inputs)
         for slot in reversed(range(first, first + len(self.stage.members))):
-            if slot in found:
-                found.update(self.stage.members[slot - first].operands)
-        return found
+            if slot in slots:
+                slots.update(self.stage.members[slot - first].operands)
+        return slots
 
 
 @cache
@@ -298,9 +298,9 @@ class _Streamed(Lazy):
         stage, extents = self._runner.stage, self._runner.stage.extents
         if stage.any_tiles:
             suited = list(extents)
-            for k, own in zip(stage.sinks[0].loops, sides(first, 2 * math.prod(extents))):
+            for k, cuts in zip(stage.sinks[0].loops, sides(first, 2 * math.prod(extents))):
                 if k is not None:
-                    suited[k] = own[-1].stop - own[-1].start
+                    suited[k] = cuts[-1].stop - cuts[-1].start
             if suited and any(member.step.is_file for member in stage.members):
                 suited[0] = min(suited[0], extents[0])  # a tile holds every chunk that it touches
             extents = tuple(suited)

@@ -46,7 +46,7 @@ def move_up(
         step, operands = stage.members[slot - first]
         if type(step) is Patches and (piece := _only_piece(step, rank, boxes.shapes[slot])):
             slices[slot] = operands[piece.operand], piece
-        if slices and slot not in boxes.own and (slot in slices or is_fused(step)):
+        if slices and slot not in boxes.cells and (slot in slices or is_fused(step)):
             domains = {
                 wanted_by(reader, slot) for reader in readers[slot] if reader in boxes.needed
             }
