@@ -23,9 +23,10 @@ _SLACK = 2  # a member may be sent this many batches' worth at once
 
 
 def budget(policy: Policy, *specs: Spec) -> int:
-    """The bytes that routing may take. Each batch costs messages, so they should be few."""
+    """The bytes that routing may take. Each batch costs messages, so they should be few. But the
+    checked copy of an index may already take half of the one shard that an operation may add."""
     most = max(32 * MiB, 128 * KiB * math.prod(specs[0].layout.mesh))
-    return max(2 * policy.floor, min(max(x.shard_bytes for x in specs) // 3, most))
+    return max(2 * policy.floor, min(max(x.shard_bytes for x in specs) // 6, most))
 
 
 def batch_size(nbytes: int, each: int, members: int) -> int:
