@@ -9,12 +9,13 @@ from typing import Any
 import numpy as np
 
 from skerry.layout import MONOIDS, Spec
-from skerry.layout.tiles import TILE, box_of, extent, tiles
+from skerry.layout.tiles import TILE, box_of, extent, inside, tiles
 from skerry.ops.filling import Filling
 from skerry.plan import Labels, Operands, Operation, Policy, common_shape, rule
 from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, broadcast_labels, lies_over
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read_contiguous
+from skerry.worker.spill import spill
 
 Results = tuple[ShapeDtype, ...]
 
@@ -215,6 +216,8 @@ class Blockwise(Filling):
                     raise ValueError(f"the function returned shape {got}, not {out[place].shape}")
                 if piece is not pieces[0]:
                     result = MONOIDS[str(self.monoid)].combine(out[place], result)
-                out[place] = result
+                for part in spill.parts(into := inside(out, place)):
+                    into[part] = result if part is ... else result[part]
+            del results, result  # which the next block's would otherwise join
             if releaser:
                 releaser.advance(math.prod(extent(boxes[0])))

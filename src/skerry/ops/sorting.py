@@ -21,12 +21,16 @@ from skerry.ops import blockwise
 from skerry.ops.blockwise import lines_fit
 from skerry.ops.group import Group
 from skerry.plan import Draft, Offer, Operands, Plan, Policy, rule
+from skerry.units import MiB
 from skerry.worker import memory
 from skerry.worker.context import Worker
+from skerry.worker.lazy import read
+from skerry.worker.spill import pages_of, spill
 
 _INTP = np.dtype(np.intp)
 # More rounds take less memory. An argsort's buffers are several times the size of a sort's.
 _SORT_ROUNDS, _ARGSORT_ROUNDS = 8, 24
+_PIECE = 4 * MiB  # of a spilled line, that is sorted at once
 
 
 @rule
@@ -116,8 +120,7 @@ class SortLines:
         lines, into = (np.moveaxis(x, self.axis, -1)[..., ::way] for x in (shards[0], out))
         for index in np.ndindex(lines.shape[:-1]):
             line = lines[index]
-            run = line if spare and not self.positions else memory.copy(line)
-            sort_in_place(run)
+            run = _sorted_run(line, spare and not self.positions)
             buckets = Buckets(group, run, lengths, self.rounds)
             if self.positions:
                 marks = buckets.marks(run)
@@ -128,6 +131,40 @@ class SortLines:
                 _send_values(buckets, run, into[index])
                 del run
         return [out]
+
+
+def _sorted_run(line: np.ndarray, is_spare: bool) -> np.ndarray:
+    """One call of NumPy's would bring all of a spilled line into memory, and on a busy machine the
+    pager would be too late. So that is sorted a piece at a time, and merged."""
+    run = line if is_spare else memory.copy(line)
+    if not pages_of(run) or run.nbytes <= _PIECE:
+        sort_in_place(run)
+        return run
+    pieces, samples = [run[box] for box in tiles(run.shape, _PIECE // run.itemsize)], []
+    for piece in pieces:
+        spill.trim()
+        sort_in_place(piece)
+        samples.append(piece[:: 1 + len(piece) // len(pieces)].copy())
+    # Regular sampling leaves under two pieces between any two marks, besides the marks' equals.
+    marks = sorted_copy(np.concatenate(samples))[:: len(pieces)]
+    cuts = [_around(piece, marks) for piece in pieces]
+    merged, stop = np.ndarray(run.shape, run.dtype, spill.allocate(run.nbytes)), 0
+    for k in range(2 * len(marks) + 1):
+        start = stop
+        for piece, ends in zip(pieces, cuts, strict=True):
+            part = read(piece, (slice(ends[k], ends[k + 1]),))
+            merged[stop : (stop := stop + len(part))] = part
+        if k % 2 == 0:
+            sort_in_place(merged[start:stop])
+    return merged
+
+
+def _around(run: np.ndarray, marks: np.ndarray) -> np.ndarray:
+    """The ends of the stretches that are before, at and after each mark."""
+    spill.trim()
+    sides = run.searchsorted(marks, "left"), run.searchsorted(marks, "right")
+    # Of several equal marks the first takes all of their equals.
+    return np.maximum.accumulate(np.r_[0, np.column_stack(sides).ravel(), len(run)])
 
 
 @dataclass(frozen=True)
@@ -145,7 +182,7 @@ class Distinct:
         (x,), group, count = shards, Group(worker, self.axes), 0
         run = memory.untouched((x.size,), x.dtype)
         for box in tiles(x.shape, 2 * TILE):  # few distinct values then cost little memory
-            tile = distinct_numbers(x[box])
+            tile = distinct_numbers(read(x, box))
             run[count : (count := count + len(tile))] = tile
             memory.usage.adjust(run, tile.nbytes)
         run[:count].sort(kind=sort_kind(run))
@@ -192,8 +229,9 @@ class Buckets:
         cuts = self.cuts[index:]
         return list(map(slice, cuts[:: self.rounds].tolist(), cuts[1 :: self.rounds].tolist()))
 
-    def exchange(self, index: int, read: Callable[[slice], np.ndarray], into: np.ndarray) -> None:
+    def exchange(self, index: int, get: Callable[[slice], np.ndarray], into: np.ndarray) -> None:
         """One round. Pairs meet in order of distance, so each may pause where it likes."""
+        spill.trim()
         group, going = self.group, self.going(index)
         coming = np.split(into, np.cumsum(self._incoming[:-1, index]))
         sends: list[Message] = []
@@ -201,7 +239,7 @@ class Buckets:
         held = 0
         for distance in range(group.size):
             taker, giver = ((group.member + way * distance) % group.size for way in (1, -1))
-            sends.append((taker, read(going[taker])))
+            sends.append((taker, get(going[taker])))
             receives.append((giver, coming[giver]))
             held += len(sends[-1][1])
             if held > max(2 * len(into), TILE) or distance == group.size - 1:
@@ -244,7 +282,7 @@ def _grouped(line: np.ndarray, cuts: np.ndarray, marks: np.ndarray, ties: np.nda
     order = memory.empty(line.shape, np.min_scalar_type(len(line)))
     filled = cuts[:-1].copy()
     for (side,) in tiles(line.shape, max(2 * TILE, 4 * len(cuts))):
-        ranking = stable_order(tile := np.ascontiguousarray(line[side]))
+        ranking = stable_order(tile := np.ascontiguousarray(read(line, (side,))))
         tile = tile.take(ranking)
         first = tile.searchsorted(marks)
         taken = np.minimum(ties, tile.searchsorted(marks, "right") - first)

@@ -4,6 +4,8 @@ import itertools
 
 import numpy as np
 
+from skerry.worker.spill import spill
+
 _SMALL = 2**10  # elements
 _SHORT_ROW = 256  # bytes
 _CLASH = 512  # elements that are a multiple of so many bytes apart share a few of a cache's sets
@@ -12,6 +14,15 @@ _SIDE, _BLOCK = 64, 2**14  # elements
 
 def assign(into: np.ndarray, data: np.ndarray) -> None:
     """`into[...] = data`, for arrays of one shape and one dtype that do not overlap."""
+    if not spill.mapped:
+        return _assign(into, data)
+    for outer in spill.parts(data):
+        for inner in spill.parts(into[outer]):
+            _assign(into[outer][inner], data[outer][inner])
+    return None
+
+
+def _assign(into: np.ndarray, data: np.ndarray) -> None:
     if data.size >= _SMALL:
         row, across = data.shape[-1] * data.itemsize, _order(into)[-1]
         # NumPy pays for each row, so a short one goes as a single element.

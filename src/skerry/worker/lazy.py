@@ -9,7 +9,7 @@ import numpy as np
 from skerry.errors import MeshError
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, tiles
 from skerry.worker import memory
-from skerry.worker.copying import contiguous
+from skerry.worker.copying import assign, contiguous
 from skerry.worker.spill import spill
 
 
@@ -71,7 +71,7 @@ class Patchwork(Lazy):
             return parts[-1][1]
         out = np.empty(extent(box), self.dtype)
         for common, part in parts:
-            out[relative(common, box)] = part
+            assign(out[relative(common, box)], part)
         return out
 
 

@@ -15,7 +15,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Collection, Iterator, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import google_crc32c
 import numpy as np
@@ -176,24 +176,28 @@ class Spill:
                 self._others = self._resident()[1]
 
     def gathered(self, view: np.ndarray) -> np.ndarray:
-        """`view`, or a copy if it is small but lies on more pages than may be held at once. One
-        call of NumPy's would map them all before the pager could look."""
-        if view.nbytes > _FEW or not isinstance(file := pages_of(view), _File):
+        """`view`, or a copy if it is small but lies on more pages than may be held at once."""
+        if view.nbytes > _FEW or not pages_of(view) or _paged(view) <= max(_FEW, self._allowance()):
             return view
-        reach, repeats = _stretches(view, mmap.PAGESIZE)
-        if (reach + mmap.PAGESIZE) * math.prod(n for _, n in repeats) <= max(
-            _FEW, self._allowance()
-        ):
-            return view
-        dim = max(range(view.ndim), key=lambda d: abs(view.strides[d]) * (view.shape[d] > 1))
-        out, step = np.empty_like(view), max(1, _FEW // max(1, abs(view.strides[dim])))
-        self._map_singly(file, False)  # they will be gone before their next use in any case
-        for start in range(0, view.shape[dim], step):
-            part = (*[slice(None)] * dim, slice(start, start + step))
+        out = np.empty_like(view)
+        for part in self.parts(view):
             out[part] = view[part]
-            self.trim()
-        self._map_singly(file, self._is_strided)
         return out
+
+    def parts(self, view: np.ndarray) -> Iterator[Any]:
+        """Indices that cover a view, each on few spilled pages. One call of NumPy's over all of it
+        could map them all before the pager had looked, as it does on a busy machine."""
+        if not isinstance(file := pages_of(view), _File) or (paged := _paged(view)) <= _FEW:
+            yield ...
+            return
+        dim = max(range(view.ndim), key=lambda d: abs(view.strides[d]) * (view.shape[d] > 1))
+        step = max(1, _FEW // max(1, abs(view.strides[dim])))
+        # If they will be gone before their next use in any case, they are best mapped in runs.
+        self._map_singly(file, self._is_strided and paged <= self._allowance())
+        for start in range(0, view.shape[dim], step):
+            self.trim()
+            yield (*[slice(None)] * dim, slice(start, start + step))
+        self._map_singly(file, self._is_strided)
 
     def _allowance(self) -> int:
         """The spilled bytes that may be resident. Other libraries' code and buffers take from the
@@ -279,6 +283,12 @@ def _stretches(view: np.ndarray, gap: int) -> tuple[int, list[tuple[int, int]]]:
         else:
             repeats.append((stride, length))
     return reach, repeats
+
+
+def _paged(view: np.ndarray) -> int:
+    """The bytes of the pages that a view lies on."""
+    reach, repeats = _stretches(view, mmap.PAGESIZE)
+    return (reach + mmap.PAGESIZE) * math.prod(n for _, n in repeats)
 
 
 def _runs_of(file: _File, views: Sequence[np.ndarray]) -> np.ndarray:

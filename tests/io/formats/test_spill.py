@@ -11,7 +11,9 @@ import zarr
 
 import skerry as sk
 from skerry import linux
+from skerry.plan.steps import Task
 from skerry.units import GiB, MiB
+from skerry.worker.spill import Spill
 
 DAYS = np.arange(730) % 365
 ANALYSES = {
@@ -79,6 +81,27 @@ def test_real_memory_stays_within_the_limit():
         assert stats.bytes_spilled >= x.nbytes
         assert stats.peak_bytes <= 16 * MiB
         assert status(mesh, "VmHWM") - before <= (16 + 64) * MiB
+
+
+def _stop_the_pager(worker, shards):
+    Spill._page_out = lambda *_: None
+
+
+@pytest.mark.parametrize("columns", [1, 16])
+def test_a_sort_keeps_to_the_limit_however_late_the_pager_is(columns):
+    """On a busy machine that thread may not run during one long call of NumPy's."""
+    rng = np.random.default_rng(4)
+    data = rng.standard_normal((68 * 2**18 // columns, columns))
+    for common in (0.0, -0.0, np.nan, 1.5):
+        data[rng.random(data.shape) < 0.1] = common
+    with sk.Mesh(2, memory_limit="4 MiB") as mesh:
+        mesh._program.tell(Task(_stop_the_pager))
+        before = status(mesh, "VmRSS")
+        got = sk.sort(sk.asarray(data), axis=0).to_numpy()
+        assert status(mesh, "VmHWM") - before <= (4 + 64) * MiB
+    want = np.sort(data, axis=0, stable=True)
+    np.testing.assert_array_equal(got, want)
+    assert (np.signbit(got[got == 0]) == np.signbit(want[want == 0])).all()
 
 
 def test_stored_arrays_make_way_and_the_first_spill_is_logged(tmp_path, caplog):
