@@ -22,6 +22,7 @@ Maps = tuple[DimMap | None, ...]  # one for each dimension; None leaves it as it
 _BUFFERS_PER_SHARD = 16
 _LARGEST_BUFFER = 64 * MiB
 _MOST_PATCHES = 8
+_MOST_PAIRS = 2**15  # of a rank and a segment, that are compared at once
 
 
 def maps_along(layout: Layout, axis: int, runs: Iterable[tuple[range, range]]) -> Maps:
@@ -232,6 +233,9 @@ def _counts(source: Source, target: Layout) -> np.ndarray:
 @lru_cache(maxsize=8192)
 def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | None) -> np.ndarray:
     """Along one dimension, for each rank: indices wanted, already held, and held for anyone."""
+    is_shift = old.plain and new.plain and (mapping is None or mapping.unit_steps)
+    if is_shift and (mapping is None or len(mapping.segments) * math.prod(mesh) <= _MOST_PAIRS):
+        return _shift_counts(mesh, old, new, mapping)
 
     def shared(source: Dim, i: int, target: Dim, j: int) -> int:
         return sum(math.prod(run.shape) for run in overlap(source, i, target, j, mapping))
@@ -244,3 +248,20 @@ def _dim_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | Non
         offered = [shared(old, i, all_new, 0) for i in range(old.parts)]
         wanted = [shared(all_old, 0, new, j) for j in range(new.parts)]
     return np.array([(wanted[j], kept[i, j], offered[i]) for i, j in pairs]).T
+
+
+def _shift_counts(mesh: tuple[int, ...], old: Dim, new: Dim, mapping: DimMap | None) -> np.ndarray:
+    """The same for all ranks and segments at once. A new stencil has hundreds of these."""
+    segments = mapping.segments if mapping else [(range(old.size), range(new.size))]
+    ends = [(source.start, source.stop, source.start - target.start) for source, target in segments]
+    start, stop, shift = np.array(ends, np.int64).reshape(-1, 3).T
+    held, wanted = _bounds_by_rank(mesh, old), _bounds_by_rank(mesh, new) + shift
+    # Each of these is a start and a stop in the source, for each rank and segment.
+    held, wanted = (np.minimum(np.maximum(x, start), stop) for x in (held, wanted))
+    kept = np.minimum(np.maximum(wanted, held[0]), held[1])
+    return np.array([b - a for a, b in (wanted, kept, held)]).sum(2)
+
+
+@lru_cache(maxsize=1024)
+def _bounds_by_rank(mesh: tuple[int, ...], dim: Dim) -> np.ndarray:
+    return np.array(dim.cuts)[parts_by_rank(mesh, dim.axes) + [[0], [1]], None]

@@ -54,6 +54,7 @@ class Term:
         self.step = _HELD if isinstance(step, Spec) else step
         self.results = (step,) if isinstance(step, Spec) else step.results
         self.elements = self.results[0].layout.largest if len(self.results) == 1 else 0
+        self.nbytes = self.spec.shard_bytes if self.elements and not self.step.borrows else 0
         self.kind = Kind.HELD if isinstance(step, Spec) else Kind.WHOLE
         if isinstance(step, Spec) or max([self.elements, *(x.elements for x in operands)]) <= small:
             return
@@ -68,10 +69,6 @@ class Term:
     @property
     def spec(self) -> Spec:
         return self.results[0]
-
-    @property
-    def nbytes(self) -> int:
-        return self.spec.shard_bytes if len(self.results) == 1 and not self.step.borrows else 0
 
     @cached_property
     def indexing(self) -> IndexingMap | None:
