@@ -204,7 +204,7 @@ class Spill:
         same margin over the limit. If they have taken it all, thrashing would not win it back."""
         usual = _LEAST_RESIDENT + self.room() // 2
         left = self.limit + _MARGIN - (self._resident()[0] + self._others - self._at_start)
-        return min(usual, max(3 * _FEW, left)) if left > 0 else usual
+        return min(usual, max(_FEW, left)) if left > -2 * _FEW else usual
 
     def _resident(self) -> tuple[int, int]:
         """This process's bytes that are its own, and those that are pages of files."""
