@@ -31,6 +31,7 @@ _INTP = np.dtype(np.intp)
 # More rounds take less memory. An argsort's buffers are several times the size of a sort's.
 _SORT_ROUNDS, _ARGSORT_ROUNDS = 8, 24
 _PIECE = 4 * MiB  # of a spilled line, that is sorted at once
+_MOST_PIECES = 64  # the merge takes a turn for each pair. Two pieces fit well within the scratch
 
 
 @rule
@@ -140,7 +141,8 @@ def _sorted_run(line: np.ndarray, is_spare: bool) -> np.ndarray:
     if not pages_of(run) or run.nbytes <= _PIECE:
         sort_in_place(run)
         return run
-    pieces, samples = [run[box] for box in tiles(run.shape, _PIECE // run.itemsize)], []
+    length = max(_PIECE // run.itemsize, len(run) // _MOST_PIECES)
+    pieces, samples = [run[box] for box in tiles(run.shape, length)], []
     for piece in pieces:
         spill.trim()
         sort_in_place(piece)
