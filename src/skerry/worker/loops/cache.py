@@ -11,7 +11,8 @@ import pickle
 import socket
 import struct
 import threading
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from typing import Protocol
 
 import numpy as np
@@ -83,6 +84,11 @@ def find(wanted: Request) -> Loop | None:
 def is_coming(wanted: Request) -> bool:
     """Whether the compiler has yet to answer a request for a loop."""
     return bool(_caches) and _cache_of(wanted).is_coming(wanted)
+
+
+def longest_queue(coming: Iterable[Request]) -> int:
+    """How many of these loops the busiest compiler has to make."""
+    return max(Counter(map(_cache_of, coming)).values(), default=0)
 
 
 def _cache_of(wanted: Request) -> _Cache:

@@ -24,14 +24,14 @@ from skerry.worker.loops.linking import link
 _log = logging.getLogger(__name__)
 
 # The cores of workers that wait for a loop are idle, so a large machine has several compilers.
-_WORKERS_EACH, _MOST_COMPILERS = 8, 4
+_WORKERS_EACH, _MOST_COMPILERS = 4, 8
 
 
 def start(workers: int = 1) -> set[int]:
     """Fork compilers for the workers that this process will fork. Returns their pids."""
     if platform.machine() != "x86_64":  # `linking` knows no other, so NumPy does the work there
         return set()
-    count = min(_MOST_COMPILERS, -(-workers // _WORKERS_EACH))
+    count = min(_MOST_COMPILERS, max(1, workers // _WORKERS_EACH))
     return set(filter(None, (_fork() for _ in range(count))))
 
 

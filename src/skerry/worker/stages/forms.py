@@ -78,7 +78,7 @@ class Form:
     def _wait(self, wanted: CompiledNest, worker: Worker) -> None:
         """If compiling would take longer than NumPy, wait only as if the code were on disk."""
         coming = set(filter(cache.is_coming, wanted.requests))
-        is_worth_it = self._seconds > _COMPILING * len(coming)
+        is_worth_it = self._seconds > _COMPILING * cache.longest_queue(coming)
         patience = _CROWDED * self._seconds if is_worth_it else _READING * len(coming)
         give_up = time.monotonic() + min(patience, _LONGEST_WAIT)
         while (coming := set(filter(cache.is_coming, coming))) and time.monotonic() < give_up:
