@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.ops.lookups import Position
 from skerry.plan.policy import Policy
 from skerry.units import KiB
 from tests.support.arrays import assert_matches
@@ -248,3 +249,15 @@ def test_more_workers_than_one_hop_reaches(rng):
         x = sk.asarray(data)
         got = x[index], sk.argsort(x), sk.median(x), x[x > 0.9]
         assert_matches(got, (data[index], np.argsort(data), np.median(data), data[data > 0.9]))
+
+
+@pytest.mark.parametrize("side", ["left", "right"])
+@pytest.mark.parametrize("dtypes", ["ff", "df", "fd", "qQ", "bB", "qd", "ee"])
+def test_a_short_table_is_searched_as_numpy_does(side, dtypes):
+    rng = np.random.default_rng(3)
+    table = np.sort(rng.integers(0, 90, 20) / 10).astype(dtypes[0])
+    values = (rng.integers(0, 100, (50, 100)) / 10).astype(dtypes[1])
+    if values.dtype.kind == "f":
+        values[::7, :4] = np.nan, np.inf, -np.inf, -0.0
+    got = Position(side)(table, values)
+    np.testing.assert_array_equal(got, table.searchsorted(values, side), strict=True)

@@ -83,6 +83,10 @@ class Position(Lookup):
 
     def __call__(self, *operands: np.ndarray) -> np.ndarray:
         table, values = operands
+        common = np.result_type(table, values)
+        is_short = 32 * len(table) <= min(values.size, 1024)
+        if is_short and common.kind in "iuf" and not np.isnan(table).any():
+            return self._count(table.astype(common), values.astype(common, copy=False))
         if values.size < 1024 or not _is_even(table):
             return self._search(table, values)
         # Work each position out, and search only for those that this gets wrong.
@@ -95,6 +99,14 @@ class Position(Lookup):
         places += 1
         places[wrong] = self._search(table, flat[wrong])
         return places.reshape(values.shape)
+
+    def _count(self, table: np.ndarray, values: np.ndarray) -> np.ndarray:
+        """A few comparisons in vectors are quicker than a search, whose branches are hard to
+        predict. NaN comes before no entry, and so goes last."""
+        places = np.full(values.shape, len(table), np.uint8)
+        for entry in table:
+            places -= (values <= entry if self.side == "left" else values < entry).view(np.uint8)
+        return places.astype(np.intp)
 
     def _search(self, table: np.ndarray, values: np.ndarray) -> np.ndarray:
         if len(table) <= 64:
