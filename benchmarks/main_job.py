@@ -92,7 +92,7 @@ def measure(options: argparse.Namespace) -> None:
         if options.dashboard:
             subprocess.Popen([sys.executable, "-c", _VIEWER, mesh.dashboard()])
     with mesh:
-        idle = resident(mesh, "VmRSS") if options.cluster is None else 0
+        idle, code = (0 if options.cluster else resident(mesh, x) for x in ("VmRSS", "RssFile"))
         with timed("load"):
             inputs = sk.load(name_of(options, "inputs"))
             mesh.wait()
@@ -103,6 +103,7 @@ def measure(options: argparse.Namespace) -> None:
             sk.save(results, name_of(options, "results"))
         stats = mesh.stats()
         real = resident(mesh, "VmHWM") - idle if options.cluster is None else 0
+        code = resident(mesh, "RssFile") - code if real else 0
         ensemble = 8 * math.prod(shape_of(options.size))
         del inputs, results
         verdict = "not checked"
@@ -127,6 +128,7 @@ def measure(options: argparse.Namespace) -> None:
     print(f"peak memory {stats.peak_bytes} bytes of arrays on one worker")
     if real:
         print(f"peak memory {real} bytes added by all workers, {real / ensemble:.2f} ensembles")
+        print(f"of that, {code} bytes are pages of libraries, which all workers share")
         print(f"idle memory {idle} bytes in all workers, shared pages counted in each")
     for phase, seconds in times.items():
         print(f"{phase} {seconds:.3f} s")
