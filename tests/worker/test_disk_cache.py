@@ -90,5 +90,5 @@ def test_many_workers_get_their_loops_from_several_compilers(folder):
         assert [float(total) for total in totals] == [1, 1, x.size**2]
         agent = psutil.Process(mesh.workers[0].pid).parent()
         children = agent.children()
-        assert len(children) == 17 + 3
+        assert len(children) == 17 + 4
     assert not any(child.is_running() for child in children)
