@@ -117,3 +117,21 @@ def test_a_netcdf_file_is_written_by_one_step(tmp_path):
         assert mesh.stats().bytes_read <= 2 * x.nbytes
     with xr.open_dataset(tmp_path / "out.nc") as written:
         np.testing.assert_array_equal(written.v, np.cumsum(values - values.max(axis=0), axis=0))
+
+
+@pytest.mark.parametrize(("shape", "rows"), [((2,), 1), ((3,), 7), ((2, 2), 4)])
+def test_an_anomaly_of_whole_maps_is_written_stretch_by_stretch(tmp_path, shape, rows):
+    """The climatology is too large to give to every worker, so it is sent once for each day."""
+    values = np.random.default_rng(0).standard_normal((1201, 130, 203), "f4")
+    zarr.create_array(tmp_path / "in", data=values, chunks=(1, 130, 203), compressors=None)
+    days = np.arange(len(values)) % 150
+
+    def anomaly():
+        x = sk.open_zarr(tmp_path / "in")
+        usual = sk.asarray(values[:150]).redistribute([sk.Shard(2)] * len(shape))
+        return x - usual[days].redistribute(x.placements)
+
+    with sk.Mesh(shape, memory_limit=28 * MiB, spill=False) as mesh:
+        sk.to_zarr(anomaly(), tmp_path / "out", chunks=(rows, 130, 203))
+        assert mesh.stats().bytes_read < 1.05 * values.nbytes
+    np.testing.assert_array_equal(zarr.open_array(tmp_path / "out")[:], values - values[days])

@@ -8,7 +8,7 @@ that a pass knows of which elements a step needs comes from its indexing map, in
 2. `rematerialisation` marks the values that are too large to store, and cheap to compute again.
 3. `outputs` chooses which of the program's live values to compute now.
 4. `relayout` computes a formula where it is wanted, in place of moving it there. If the batch is to
-   be done a few columns of its files' chunks at a time, `panels` copies it for each.
+   be done a few columns of chunks or a few rows at a time, `panels` copies it for each.
 5. `selections` narrows each step to what is needed of it, and `halos` widens a chain of shifts so
    that one halo serves them all. Both rewrite the graph by `regions`. Between them, `composition`
    makes one exchange of several slices of one array.

@@ -40,6 +40,7 @@ class Batch(NamedTuple):
 
     # What `fitting` has given up, so that the schedule may fit.
     in_panels: bool = False  # its files are taken a few columns of chunks at a time
+    in_stretches: bool = False  # what it writes is made and written a few rows at a time
     reordered: bool = False  # the program's order, if another takes less memory
     unkept: frozenset[int] = frozenset()  # live values that stay pending, or become so again
     rematerialised: frozenset[int] = frozenset()  # values that each reader computes for itself

@@ -8,9 +8,9 @@ from collections.abc import Collection, Iterator
 
 import numpy as np
 
-from skerry.driver.passes import panels
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.liveness import LiveRange, Schedule
+from skerry.driver.passes.panels import columns, stretches
 from skerry.driver.passes.schedule import schedule
 from skerry.driver.passes.spilling import SLACK
 from skerry.layout import Spec
@@ -26,9 +26,11 @@ Planned = tuple[Batch, Schedule]
 def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
     """A schedule that adds no more than `room`, or failing that the one to spill or to refuse."""
     ways = [best := _fit(batch, room, rereadable)]
-    is_poor = best[0].spills or best[1].peak > room or best[1].passes > FEW_PASSES
-    if is_poor and panels.are_possible(batch):
+    is_poor = not _is_in_memory(best, room) or best[1].passes > FEW_PASSES
+    if is_poor and columns.are_possible(batch):
         ways.append(_fit(batch._replace(in_panels=True), room, rereadable))
+    if not _is_in_memory(_best(ways, room), room) and stretches.are_possible(batch):
+        ways.append(_fit(batch._replace(in_stretches=True), room, rereadable))
     if (best := _best(ways, room))[0].spills and _can_be_repeated(batch):
         in_memory = fit(batch._replace(may_spill=False), room, rereadable)
         is_better = in_memory[1].peak <= room and in_memory[1].traffic <= best[1].traffic
@@ -37,6 +39,10 @@ def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
         # The limit decides what is stored and how wide panels are, so a smaller one may fit.
         return _best([best, fit(batch._replace(limit=batch.limit // 2), room, rereadable)], room)
     return best
+
+
+def _is_in_memory(planned: Planned, room: int) -> bool:
+    return not planned[0].spills and planned[1].peak <= room
 
 
 def _can_be_repeated(batch: Batch) -> bool:

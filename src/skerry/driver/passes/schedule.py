@@ -11,7 +11,6 @@ from skerry.driver.passes import (
     halos,
     ordering,
     outputs,
-    panels,
     relayout,
     rematerialisation,
     roots,
@@ -21,6 +20,7 @@ from skerry.driver.passes import (
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.liveness import Account, Schedule
+from skerry.driver.passes.panels import columns, copying, stretches
 from skerry.driver.passes.terms import Kind, Term, in_order
 
 MOST_CALLS = 16_384  # in the batches that are remembered, which bounds the driver's memory
@@ -91,7 +91,8 @@ def _fused(batch: Batch) -> _Fused:
     terms = after("outputs", wanted)
     if batch.fuse and relayout.avoid_moves(terms, policy):
         rematerialisation.mark(terms := after("relayout", wanted), batch)
-    if batch.in_panels and panels.split(terms, batch):
+    choose = columns.choose if batch.in_panels else batch.in_stretches and stretches.choose
+    if choose and copying.divide(terms, choose(terms, batch), policy):
         rematerialisation.mark(terms := after("panels", wanted), batch)
     if selections.push_down(terms, policy):
         rematerialisation.mark(terms := after("selections", wanted), batch)

@@ -5,7 +5,7 @@ import math
 import pickle
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Generator, Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
@@ -18,6 +18,7 @@ from skerry.io.formats.base import span
 from skerry.io.formats.targets import Target
 from skerry.layout import Spec, chunks
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
+from skerry.plan.exchange import Maps
 from skerry.plan.steps import Reading, Task
 from skerry.worker import memory
 from skerry.worker.chunked import blocks
@@ -40,22 +41,22 @@ class Write(Task):
     grids: tuple[tuple[tuple[range, ...], tuple[int, ...]], ...] = ()
     slabs: int = 0  # the part of its scratch that is whole rows of its operands
 
-    def can_be_cut(self, operand: int, d: int, edges: Iterable[int]) -> bool:
-        """Whether no chunk would be written twice, if it stopped at each of these indices."""
+    def edges(self, operand: int, d: int) -> set[int]:
+        """Where one step may stop and the next go on, with no chunk written twice."""
         if not self.grids:
-            return False
+            return set()
         region, grain = self.grids[operand]
-        return set(edges) <= set(chunks.edges(region[d], grain[d]).tolist())
+        return set(chunks.edges(region[d], grain[d]).tolist())
 
-    def of_panel(self, specs: Sequence[Spec], boxes: Sequence[Box], token: Spec | None) -> "Write":
-        """The step that writes these boxes. Its operands are the token of the panel before, and
-        those boxes. It gives a `token` for the next, or is the last and replies."""
+    def of_panel(self, specs: Sequence[Spec], maps: Sequence[Maps], token: Spec | None) -> "Write":
+        """The step that writes what `maps` take of each operand. It reads the token of the panel
+        before, and then those parts. It gives a `token`, or is the last and replies."""
         rows = (math.prod(map(len, region[1:])) for region, _ in self.grids)
         share = max(math.prod(x.shape[1:]) / row for x, row in zip(specs, rows))
         blocks = [tuple(map(min, x, y.shape)) for x, y in zip(self.blocks, specs)]
         return replace(
             self,
-            function=partial(_write_panel, tuple(zip(specs, boxes)), token is None),
+            function=partial(_write_panel, tuple(zip(specs, maps)), token is None),
             results=(token,) if token else (),
             replies=self.replies and not token,
             scratch=self.scratch - int(self.slabs * (1 - share)),
@@ -102,15 +103,15 @@ def write_shards(worker: Worker, shards: list[Local], *orders: Order) -> None:
 
 
 def _write_panel(
-    parts: Sequence[tuple[Spec, Box]],
+    parts: Sequence[tuple[Spec, Maps]],
     is_last: bool,
     worker: Worker,
     shards: list[Local],
     *orders: Order,
 ) -> list[np.ndarray]:
     narrowed = (
-        order._replace(spec=spec, region=tuple(x[side] for x, side in zip(order.region, box)))
-        for order, (spec, box) in zip(orders, parts, strict=True)
+        order._replace(spec=spec, region=_shifted(order.region, spec.layout.box(worker.rank), maps))
+        for order, (spec, maps) in zip(orders, parts, strict=True)
     )
     before = worker.reply
     write_shards(worker, shards[1:], *narrowed)
@@ -118,6 +119,15 @@ def _write_panel(
         return []
     worker.reply = before
     return [np.zeros((), TOKEN)]
+
+
+def _shifted(region: tuple[range, ...], place: Box, maps: Maps) -> tuple[range, ...]:
+    """A region in which a worker's place in a panel has the positions that it came from."""
+    sides = []
+    for positions, side, mapping in zip(region, place, maps, strict=True):
+        runs = (x for x in (mapping.segments if mapping else ()) if side.start in x.target)
+        sides.append(positions[next((x.source.start - x.target.start for x in runs), 0) :])
+    return tuple(sides)
 
 
 def _writing(
