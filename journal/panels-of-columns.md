@@ -45,6 +45,13 @@ program's change, and sent the whole result through the driver. Archives read an
 | Running sum | 1.0, 2.0 | 1.0, 0 | 1.0, 2.0 | 1.0, 0.89 |
 | Sum over a window of 84 days | 1.0, 1.5 | 1.4, 0 | 1.0, 2.1 | 1.8, 0.34 |
 
+**Stretches of rows.** An archive with one chunk to a map has no columns, and its daily anomaly still spilled all of it: each day's copy of the
+climatology comes through an exchange, whose result is stored. The same copying now serves a second choice of panels, found by going back from the write: a stretch
+of every worker's rows. For 20 years (128 GiB on 16 workers under 2.5 GiB) a dry run spills nothing, where it spilled the archive. At 2 GiB for real, the
+spill went from 2.2 GB to none with the same values, and the time did not fall: 12 and 17 s before, 14 and 15 s after, on a busy machine whose
+spill never left its cache. So the gain is in disk space. Two first tries failed. Every stretch computed the whole climatology again, until that was stored. And where the
+file and the target are cut a few rows apart, a worker had two distant runs and stored its whole file, so the rows round the cuts now have panels of their own.
+
 **Still weak.** A sort, a quantile or a fit along time has panels of its own across the map, which these cannot cut, so its archive is
-still spilled once. Files with one chunk to a map have no columns. If some step between two passes needs the whole map,
+still spilled once. Columns and stretches are never used together. If some step between two passes needs the whole map,
 a panel of the file is spilled from one to the next, and not read again.

@@ -131,7 +131,7 @@ def test_an_anomaly_of_whole_maps_is_written_stretch_by_stretch(tmp_path, shape,
         usual = sk.asarray(values[:150]).redistribute([sk.Shard(2)] * len(shape))
         return x - usual[days].redistribute(x.placements)
 
-    with sk.Mesh(shape, memory_limit=28 * MiB, spill=False) as mesh:
+    with sk.Mesh(shape, memory_limit=28 * MiB) as mesh:
         sk.to_zarr(anomaly(), tmp_path / "out", chunks=(rows, 130, 203))
-        assert mesh.stats().bytes_read < 1.05 * values.nbytes
+        assert mesh.stats().bytes_read < 1.05 * values.nbytes and not mesh.stats().bytes_spilled
     np.testing.assert_array_equal(zarr.open_array(tmp_path / "out")[:], values - values[days])

@@ -17,7 +17,7 @@ LONGEST_RECIPE = 64  # steps
 
 
 def mark(terms: Sequence[Term], batch: Batch) -> None:
-    is_tight = batch.lean or batch.rematerialised or batch.in_panels or batch.in_stretches
+    is_tight = batch.lean or batch.rematerialised or batch.in_panels
     if not (is_tight or any(x.nbytes > batch.limit for x in terms)):
         return
     cheap, free = recomputable(terms, batch), _from_what_stays(terms) if batch.lean else ()
@@ -30,10 +30,7 @@ def mark(terms: Sequence[Term], batch: Batch) -> None:
 
 
 def _most_stored(term: Term, batch: Batch) -> int:
-    """A panel of the files takes most of the memory, and all else can be computed from that.
-    A stretch is about an eighth of the memory, and only what it moves need be stored."""
-    if batch.in_stretches:
-        return batch.limit // 32
+    """A panel of the files takes most of the memory, and all else can be computed from that."""
     return batch.limit // 8 if batch.in_panels and not term.base.step.is_file else batch.limit
 
 

@@ -33,7 +33,7 @@ class Term:
     # What the passes have decided.
     is_output = False  # it must be stored
     rematerialised = False  # it had better not be
-    ends_block = False  # a chain of halos is cut here, so it is stored unless it cannot be
+    ends_block = False  # a chain of halos, or a panel, starts here, so it is stored if it can be
     is_deferred = False  # it is to be computed when its files are next read through
 
     patches = 1  # at most how many strided boxes a worker needs to address it

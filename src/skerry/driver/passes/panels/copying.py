@@ -44,6 +44,7 @@ class Division(NamedTuple):
     copied: list[Term]  # in order
     joined: list[Term]  # those of them whose panels are assigned to one array
     writes: list[Term]  # which take the panels of their operands in turn
+    is_streamed: bool = False  # what would not have been stored whole is not stored in part either
 
 
 def most_panels(copied: Sequence[Term]) -> int:
@@ -72,7 +73,7 @@ def divide(terms: Sequence[Term], division: Division | None, policy: Policy) -> 
     """Edit the terms in place, and say whether any changed. They must then be put in order."""
     if not division or len(division.panels) < 2 or not (division.joined or division.writes):
         return False
-    panels, places, copied, joined, writes = division
+    panels, places, copied, joined, writes, is_streamed = division
     small, last = policy.small, max(x.position for x in terms)
     token = Spec(Layout.replicated(next(iter(places)).spec.layout.mesh, ()), TOKEN)
     wholes = {x: Term(_allocated(x.spec), (), x.call, small) for x in joined}
@@ -85,6 +86,7 @@ def divide(terms: Sequence[Term], division: Division | None, policy: Policy) -> 
                 copies[term] = _part_of(made, places[term], panel, policy)
             else:
                 made = copies[term] = _copy(term, copies, places[term], panel, policy)
+            copies[term].rematerialised = made.rematerialised = is_streamed and term.rematerialised
             made.position = last + 1 + number * len(terms) + term.index
         for term in joined:
             step: Step = _assignment(term.spec, places[term], panel, policy.floor)

@@ -6,7 +6,8 @@ So the work before the write is copied for each stretch, back to where the value
 """
 
 import itertools
-from collections.abc import Sequence
+from bisect import bisect_left, bisect_right
+from collections.abc import Collection, Sequence
 
 from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.panels.copying import (
@@ -17,7 +18,7 @@ from skerry.driver.passes.panels.copying import (
     most_panels,
     source,
 )
-from skerry.driver.passes.terms import Term
+from skerry.driver.passes.terms import Kind, Term
 from skerry.io.formats.writers import Write
 from skerry.layout import Dim
 from skerry.plan.exchange import Exchange
@@ -35,27 +36,33 @@ def are_possible(batch: Batch) -> bool:
 def choose(terms: Sequence[Term], batch: Batch) -> Division | None:
     (write,) = [x for x in terms if type(x.step) is Write]
     assert type(write.step) is Write
-    places, split, edges = dict[Term, int](), set[Dim](), list[set[int]]()
-    for k, x in enumerate(write.operands):
-        dims = x.spec.layout.dims
-        if (d := next((d for d, dim in enumerate(dims) if dim.axes), None)) is None:
-            return None
-        places[x] = d
-        split.add(dims[d])
-        edges.append(write.step.edges(k, d))
-    copied = _follow(terms, places, write, batch.limit)
-    moved = sum(x.nbytes for x in copied if x.step.moved)
-    # A stretch across a file's chunks would have all of it decoded for each.
-    is_across = any(x.step.is_file and x.step.flow != places[x] for x in copied)
-    if len(split) > 1 or is_across or not set(write.operands) <= set(copied):
+    places = {x: _first_split(x) for x in write.operands if x.spec.shape}
+    split = {x.spec.layout.dims[d] for x, d in places.items()}
+    copied, whole = _follow(terms, places, write, batch.limit)
+    if len(split) != 1 or not set(write.operands) <= set(copied):
         return None
+    first, *rest = (write.step.edges(k, places[x]) for k, x in enumerate(write.operands))
+    moved, parts = sum(x.nbytes for x in copied if x.step.moved), split.pop().parts
+    # A stretch across a file's chunks would have all of it decoded for each.
+    if not moved or any(x.step.is_file and x.step.flow != places[x] for x in copied):
+        return None
+    dims = {dim for x in copied if (dim := x.spec.layout.dims[places[x]]).parts == parts}
     count = min(most_panels(copied), -(-_SHARES * moved // batch.limit))
-    panels = _stretches(split.pop(), set.intersection(*edges), count)
-    return Division(panels, {x: (places[x],) for x in copied}, copied, [], [write])
+    panels = _stretches(dims, sorted(first.intersection(*rest)), count)
+    for x in whole if panels else ():  # or else every stretch would compute all of it
+        x.ends_block |= x.base.kind is Kind.KERNEL and not x.base.is_output
+    return Division(panels, {x: (places[x],) for x in copied}, copied, [], [write], True)
 
 
-def _follow(terms: Sequence[Term], places: dict[Term, int], write: Term, limit: int) -> list[Term]:
-    """The terms of which a stretch needs only the same stretch. It adds them to `places`."""
+def _first_split(term: Term) -> int:
+    return next((d for d, dim in enumerate(term.spec.layout.dims) if dim.parts > 1), 0)
+
+
+def _follow(
+    terms: Sequence[Term], places: dict[Term, int], write: Term, limit: int
+) -> tuple[list[Term], set[Term]]:
+    """The terms of which a stretch needs only the same stretch. It adds them to `places`. With
+    them comes what they need whole."""
     copied, whole = list[Term](), set[Term]()
     for term in reversed(terms):
         if term not in places or term in whole or not _can_be_copied(term, places[term]):
@@ -66,7 +73,7 @@ def _follow(terms: Sequence[Term], places: dict[Term, int], write: Term, limit: 
                 d = source(own.relations, places[term])
                 if d is None or places.setdefault(x, d) != d:
                     whole.add(x)
-    return copied[::-1]
+    return copied[::-1], whole
 
 
 def _can_be_copied(term: Term, d: int) -> bool:
@@ -76,11 +83,15 @@ def _can_be_copied(term: Term, d: int) -> bool:
     return bool(term.indexing) and not (by_position or is_needed_whole) and is_independent(term, d)
 
 
-def _stretches(dim: Dim, edges: set[int], count: int) -> list[Panel]:
-    """Each ends where a chunk of the target does."""
-    parts = [
-        sorted({a, b, *(x for x in edges if a < x < b)}) for a, b in itertools.pairwise(dim.cuts)
-    ]
-    count = min(count, max(map(len, parts)) - 1)
-    ends = [[own[k * (len(own) - 1) // count] for own in parts] for k in range(count + 1) if count]
-    return [(Side(tuple(map(range, a, b)), False),) for a, b in itertools.pairwise(ends)]
+def _stretches(dims: Collection[Dim], edges: list[int], count: int) -> list[Panel]:
+    """Runs of whole chunks of the target. A panel has only one for each worker, in any of the ways
+    that `dims` are cut, as a file is decoded from the first row that is needed to the last."""
+    cuts = list(zip(*(dim.cuts for dim in dims), strict=True))
+    borders = [(bisect_right(edges, min(x)) - 1, bisect_left(edges, max(x))) for x in cuts]
+    parts = [(a, b) for (_, a), (b, _) in itertools.pairwise(borders)]
+    if any(a > b for a, b in parts):
+        return []
+    ends = [[a + k * (b - a) // count for a, b in parts] for k in range(count + 1)]
+    panels = [*(list(zip(*x)) for x in itertools.pairwise(ends)), borders[::2], borders[1::2]]
+    runs = (tuple(range(edges[a], edges[b]) for a, b in x if a < b) for x in panels)
+    return [(Side(x, False),) for x in runs if x]
