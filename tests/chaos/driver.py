@@ -243,6 +243,7 @@ class Driver:
         written = {"folder": options.files, "seed": seed, "way": rng.choice(files.WAYS)}
         room = None if damage or change else rng.choice([None, int(2 ** rng.uniform(10, 24))])
         written |= {"damage": damage, "change": change, "room": room}
+        written |= {"is_wide": not is_roomy and rng.random() < 0.4}
         choices = [
             (10, jobs.random_program, {"seed": seed}),
             (1.5, jobs.random_program, {"seed": seed, "big": True}),

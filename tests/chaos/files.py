@@ -27,6 +27,7 @@ WAYS = "new", "overwrite", "xarray new", "xarray r+", *_CONSOLIDATED
 WAYS += "netcdf new", "netcdf w", "netcdf a"
 _SHAPE, _DIMS = (72, 110, 130), ("time", "y", "x")
 _CHUNKS = (3, 110, 130), (12, 40, 130), (72, 20, 30)  # maps, blocks and time series
+_WIDE, _WIDE_CHUNKS = (36, 200, 390), (6, 25, 65)
 _BEFORE = 30  # maps that are there before an append. That ends within most chunks
 _MARK = "changed"  # a file in a source that has been changed
 _OLD = -(2**62)  # no analysis gives this, and it is not the fill value
@@ -46,6 +47,7 @@ class Write(NamedTuple):
     damage: str | None  # to one chunk of the source
     change: str | None = None  # to one chunk of the source, while the write is under way
     room: int | None = None  # the bytes that are free on the target's disk
+    is_wide: bool = False  # under the least memory limit, it may then go a panel at a time
 
     @property
     def source(self) -> Path:
@@ -54,7 +56,15 @@ class Write(NamedTuple):
     @property
     def _original(self) -> Path:
         """Sources are shared and never change, since a recovery may have to read them again."""
-        return Path(self.folder, f"source-{self.seed % len(_CHUNKS)}-{self.damage}.zarr")
+        return Path(self.folder, f"source-{self._source_chunks[0]}-{self.damage}.zarr")
+
+    @property
+    def _source_chunks(self) -> tuple[int, ...]:
+        return _WIDE_CHUNKS if self.is_wide else _CHUNKS[self.seed % len(_CHUNKS)]
+
+    @property
+    def _shape(self) -> tuple[int, ...]:
+        return _WIDE if self.is_wide else _SHAPE
 
     @property
     def target(self) -> Path:
@@ -63,7 +73,7 @@ class Write(NamedTuple):
 
     @property
     def chunks(self) -> tuple[int, ...]:
-        return random.Random(self.seed).choice(_CHUNKS)
+        return _WIDE_CHUNKS if self.is_wide else random.Random(self.seed).choice(_CHUNKS)
 
     def analysis(self, xp: Any, x: Any) -> Any:
         return _ANALYSES[self.seed % len(_ANALYSES)](xp, x) + self.seed
@@ -72,7 +82,7 @@ class Write(NamedTuple):
         if not self._original.exists():
             draft = Path(self.folder, f"draft-{self.seed}")
             codecs = zarr.codecs.Crc32cCodec() if self.damage == "flipped" else "auto"
-            _create(draft, _data(), _CHUNKS[self.seed % len(_CHUNKS)], compressors=codecs)
+            _create(draft, _data(self._shape), self._source_chunks, compressors=codecs)
             if self.damage:
                 chunk = random.Random(self.seed).choice(sorted(draft.glob("sst/c/*/*/*")))
                 content = bytearray(chunk.read_bytes())
@@ -100,14 +110,14 @@ class Write(NamedTuple):
             copy.replace(disk)
 
     def _prepare_target(self) -> None:
-        old = np.full(_SHAPE, _OLD)
+        old = np.full(self._shape, _OLD)
         if self.way == "new in a group":
             zarr.create_array(self.target, name="other", data=np.arange(3))
         if "netcdf" in self.way:
             self.target.mkdir()
         if self.way in ("netcdf w", "netcdf a"):
             with netCDF4.Dataset(self.target / "sst.nc", "w") as file:
-                for dim, length in zip(_DIMS, _SHAPE, strict=True):
+                for dim, length in zip(_DIMS, self._shape, strict=True):
                     file.createDimension(dim, length)
                 file.createVariable("sst", "i8", _DIMS)[...] = old
         elif "new" not in self.way:
@@ -116,7 +126,9 @@ class Write(NamedTuple):
             zarr.consolidate_metadata(self.target)
 
     def run(self) -> None:
-        result = self.analysis(sk, sk.open_zarr(self.source, "sst"))
+        second = sk.Shard(0) if self.seed % 2 else sk.Replicate()
+        placements = (sk.Shard(0), second) if self.is_wide else None
+        result = self.analysis(sk, sk.open_zarr(self.source, "sst", placements=placements))
         with self._changing() if self.change else contextlib.nullcontext():
             self._write(result)
 
@@ -198,9 +210,9 @@ class Write(NamedTuple):
                 return ["wrong"]
             if not len(written):
                 return ["old"]
-        if written.shape != _SHAPE:
+        if written.shape != self._shape:
             return ["wrong"]
-        is_old, is_right = written == _OLD, written == self.analysis(np, _data())
+        is_old, is_right = written == _OLD, written == self.analysis(np, _data(self._shape))
         is_old &= "append" not in self.way
         kinds = {"old": is_old, "right": is_right, "wrong": ~(is_old | is_right)}
         return [kind for kind, where in kinds.items() if where.any()]
@@ -239,8 +251,8 @@ def _is_explained(write: Write, error: Exception) -> bool:
     return bool(is_harmed) and isinstance(error, sk.StoreError) and write.source.name in str(error)
 
 
-def _data() -> np.ndarray:
-    return np.arange(np.prod(_SHAPE)).reshape(_SHAPE) * 7919 + 1
+def _data(shape: tuple[int, ...]) -> np.ndarray:
+    return np.arange(np.prod(shape)).reshape(shape) * 7919 + 1
 
 
 def _create(path: Path, data: np.ndarray, chunks: tuple[int, ...], **options: Any) -> None:
