@@ -17,7 +17,7 @@ import skerry as sk
 from skerry.plan.stages import Sink, Stage
 from skerry.plan.steps import Task
 from skerry.worker.handlers import prepare
-from skerry.worker.stages import forms, sweeps, untiled
+from skerry.worker.stages import forms, reducing, sweeps, untiled
 from skerry.worker.stages.boxes import Boxes
 from skerry.worker.stages.running import StageRunner
 
@@ -51,6 +51,7 @@ def _recut(worker: Any, _: object, times: int, seed: int) -> None:
             with (
                 mock.patch.object(worker, "cores", rng.choice([1, 1, 2, 3])),
                 mock.patch.object(untiled, "MOST_TILES", 0),
+                mock.patch.object(reducing, "FEW_PARTIALS", rng.choice([0, 2**21])),
                 mock.patch.object(forms, "WORTH_A_THREAD", 1),
                 mock.patch.object(sweeps, "WINDOW_BYTES", rng.choice([8, 64, 256, 2048])),
                 mock.patch.object(sweeps, "LEAST_STRIP", rng.choice([1, 4, 16])),

@@ -52,6 +52,14 @@ def totals(x, _):
     return [function(x - x[:, :1], axis=axis) for function in functions for axis in axes]
 
 
+def weighted(x, _):
+    """With one set of weights, of which some have another dtype."""
+    texts = ["mzyx,zx->ym", "x,mzyx->zmy", "mzyx,my->xz", "mzyx,mzx->my", "myx,mzyx->zy"]
+    parts = [x[0, :, 0], x[0, 0, 0].astype("f4"), x[:, 0, :, 0], x[:, :, 0], x[:, 0]]
+    pairs = ((x * 2, w) if text[:4] == "mzyx" else (w, x * 2) for text, w in zip(texts, parts))
+    return [sk.einsum(text, *pair) for text, pair in zip(texts, pairs)]
+
+
 def operands(dtype):
     rng = np.random.default_rng(0)
     data = 3 * rng.standard_normal(SHAPE)
@@ -76,7 +84,7 @@ def tiled(meshes):
 
 
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i2"])
-@pytest.mark.parametrize("program", [stencils, ensemble, products, sliced, totals])
+@pytest.mark.parametrize("program", [stencils, ensemble, products, sliced, totals, weighted])
 def test_any_nest_has_the_bits_of_unfused_numpy(unfused, tiled, program, dtype):
     with unfused.as_default(), compiled_loops(unfused, False):
         want = [x.to_numpy().tobytes() for x in program(*operands(dtype))]
@@ -156,3 +164,21 @@ def test_a_stage_of_transforms_uses_two_cores_and_has_the_bits_of_one():
         (seen,) = mesh._program.ask(watch, (), (False,)).values()
         assert result.to_numpy().tobytes() == want.tobytes()
     assert [x[3] for x in seen] == [2]
+
+
+@pytest.mark.parametrize(
+    "function", [np.mean, np.std, np.max, lambda x, _: x[:, 0, 0] @ x.swapaxes(0, 1)]
+)
+def test_large_maps_are_reduced_over_time_in_one_native_call(function):
+    watch = Task(_watch, replies=True)
+    data = np.random.default_rng(1).random((131, 301, 1010), "f4")
+    with sk.Mesh((1,), fuse=False):
+        want = function(sk.asarray(data), 0).to_numpy()
+    with mock.patch("skerry.cluster.local.cores_for", lambda _: 2), sk.Mesh((1,)) as mesh:
+        x = sk.asarray(data)
+        with compiled_loops(mesh, True, small=False):
+            mesh._program.ask(watch, (), (True,))
+            got = function(x, 0).to_numpy()
+            (seen,) = mesh._program.ask(watch, (), (False,)).values()
+    assert got.tobytes() == want.tobytes()
+    assert {calls for calls, *_ in seen} == {1} and any(x[3] == 2 for x in seen)

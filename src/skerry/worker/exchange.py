@@ -155,9 +155,7 @@ class Exchanger:
                     data = [memory.usage.count(part.copy()) for part in data]
             else:
                 data = [
-                    into
-                    if not piece.term and into.flags.c_contiguous
-                    else memory.empty(into.shape, into.dtype)
+                    into if not piece.term and into.flags.c_contiguous else self._buffer(into)
                     for into in intos
                 ]
                 receives += [(piece.peer, buffer) for buffer in data]
@@ -181,9 +179,15 @@ class Exchanger:
             gone = self._send_ahead.gone.pop(peers[0], 0) if self._send_ahead else 0
             for view in self._to_send(window, shards[operand], index)[gone:]:
                 if not view.flags.c_contiguous:
-                    view = memory.copy(view)
+                    assign(buffer := self._buffer(view), view)
+                    view = buffer
                 sends += [(peer, view) for peer in peers]
         return sends
+
+    def _buffer(self, like: np.ndarray) -> np.ndarray:
+        """Those of several rounds differ in size, which suits the allocator and not the pool."""
+        allocate = np.empty if self._step.rounds.total > 1 else memory.empty
+        return memory.usage.count(allocate(like.shape, like.dtype))
 
     def _messages(self, shard: Any, index: int) -> Iterator[tuple[int, list[np.ndarray]]]:
         for _, window, (peer,) in self._outgoing:

@@ -187,9 +187,15 @@ def round(x: Array, /, decimals: int = 0) -> Array:
 def nan_to_num(
     x: Array, /, copy: bool = True, *, nan: Any = 0.0, posinf: Any = None, neginf: Any = None
 ) -> Array:
-    function = Bound(np.nan_to_num, ("nan", "posinf", "neginf"))
-    fills = (y if y is None or np.isscalar(y) else value_of(y) for y in (nan, posinf, neginf))
-    finite = Array(operations.elementwise(function, [value_of(x), *fills]))
+    given, fills = Array(value_of(x)), (nan, posinf, neginf)
+    if given.dtype.kind == "f" and type(nan) in (int, float) and posinf is neginf is None:
+        # The usual case is spelt out, so that it joins a compiled loop.
+        kind, most = given.dtype.type, np.finfo(given.dtype).max
+        finite = where(isnan(given), kind(nan), minimum(maximum(given, -most), most))
+    else:
+        function = Bound(np.nan_to_num, ("nan", "posinf", "neginf"))
+        values = (y if y is None or np.isscalar(y) else value_of(y) for y in fills)
+        finite = Array(operations.elementwise(function, [value_of(given), *values]))
     if copy or not isinstance(x, Array) or x._is_scalar:
         return finite
     x[...] = finite

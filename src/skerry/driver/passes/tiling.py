@@ -117,6 +117,14 @@ class _Nest:
             self._cut(loop)
             if loop in slabs:
                 self._thin(loop)
+        # Behind a reshape, cutting an inner loop saves nothing until the outer one has been cut.
+        for loop in () if self._files else loops:
+            if (
+                loop.price is Price.FREE
+                and _ROWS * max(map(elements, self._boxes)) < 4 * self._tile
+            ):
+                loop.extent = loop.length
+                self._cut(loop)
         # A lazy stage keeps all its loops, since its reader may want thinner tiles.
         self._loops = [x for x in loops if self._is_free or not stored or x.extent < x.length]
         is_carried = {loop: loop.price is Price.CARRIED and not self._files for loop in loops}

@@ -1,5 +1,6 @@
 """From a stage's members to the calls that one tile takes, on one rank."""
 
+import itertools
 import math
 from functools import reduce
 from typing import cast
@@ -9,7 +10,7 @@ import numpy as np
 from skerry.ops.blockwise import Blockwise
 from skerry.ops.reductions import Reduce
 from skerry.ops.thin_products import ShortProduct
-from skerry.plan.kernel import Pointwise, Shape, Strided, broadcast_labels
+from skerry.plan.kernel import Pointwise, Shape, Strided, Typed, broadcast_labels
 from skerry.plan.stages import Patches, Stage, is_view
 from skerry.plan.steps import Compute, Generate
 from skerry.plan.views import Reshape, Transpose
@@ -21,13 +22,14 @@ from skerry.worker.stages.boxes import Boxes, Spans
 from skerry.worker.stages.calls import Frames, KernelCall
 from skerry.worker.stages.passes import Pass
 from skerry.worker.stages.patches import Block, Patch
-from skerry.worker.stages.reducing import Reducing, Totals
+from skerry.worker.stages.reducing import Reducing, Totals, as_sum
 from skerry.worker.stages.slices import Domain
 from skerry.worker.stages.storage import FIRST_INPUT, Groups, Storage
 from skerry.worker.stages.views import Piece, halo_pieces, local_pieces
 
 _STATELESS = Pointwise, Reduce, ShortProduct, Blockwise
 _BLOCKWISE_BYTES = 2 * MiB  # a block of its operand, and one of its result
+_RUNS_A_PART = 8
 _MOST_PATCHES = 128  # a view of more is copied, so that views of it stay simple
 _MOST_LINES, _MOST_STREAMS = 512, 24  # in one loop; more take long to compile, or to prefetch
 
@@ -65,12 +67,12 @@ class Lowered:
         self, stage: Stage, rank: int, boxes: Boxes, parts: int, delayed: set[int]
     ) -> None:
         self._stage, self._rank, self._boxes, self._delayed = stage, rank, boxes, delayed
-        self.frames, count, first = Frames(boxes.grid), math.prod(boxes.grid), len(stage.inputs)
-        self.parts = [range(k * count // parts, (k + 1) * count // parts) for k in range(parts)]
+        self.frames, self.parts, first = Frames(boxes.grid), _parts(boxes, parts), len(stage.inputs)
         self.is_parallel = all(_is_cut_by_every_loop(boxes, x) for x in boxes.cells.values())
         self.storage, self.temporaries = Storage(self.frames), 0  # bytes that a kernel may take
         self.calls: list[KernelCall | Pass] = []
         self.totals: list[Totals] = []
+        self._finishing: list[passes.Reduction] = []  # last, so as not to part the others' sweep
         self.last_copies: list[tuple[Patch, Patch, np.dtype]] = []  # from and to, after all tiles
         self.tile: calls.Operand | None = None  # of a lazy result
         self._open: dict[tuple[Shape, Spans], _Loop] = {}
@@ -97,6 +99,7 @@ class Lowered:
                 self._views[slot] = []
         for loop in list(self._open.values()):
             self._close(loop)
+        self.calls += self._finishing
         self._store_results()
         if stage.lazy:
             slot = stage.sinks[0].slot
@@ -160,8 +163,7 @@ class Lowered:
             self.last_copies.append((held, out._replace(box=box), dtype))
 
     def _add(self, slot: int) -> None:
-        step, operands = self._stage.members[slot - len(self._stage.inputs)]
-        kernel = step.kernel if type(step) is Compute else None
+        step, _ = self._stage.members[slot - len(self._stage.inputs)]
         if slot in self._passed_on or slices.is_fused(step):
             self._join_loop(slot)
         elif is_view(step):
@@ -170,7 +172,7 @@ class Lowered:
             patches.check_covered(self._views[slot], *where, step.name)
             if len(self._views[slot]) > _MOST_PATCHES and slot not in self._boxes.cells:
                 self._views[slot] = self._flattened(slot, self._boxes.needed[slot])
-        elif not (type(kernel) is Reduce and self._add_reduction(slot, kernel, operands[0])):
+        elif not self._add_reduction(slot):
             self._add_kernel(slot)
 
     def _add_kernel(self, slot: int) -> None:
@@ -199,29 +201,58 @@ class Lowered:
         self.temporaries = _BLOCKWISE_BYTES if type(kernel) is Blockwise else self.temporaries
         self.is_parallel &= is_plain and not (step.foreign or is_carried)
 
-    def _add_reduction(self, slot: int, kernel: Reduce, operand: int) -> bool:
-        boxes, (shape, given), dtype = self._boxes, self._kind(operand), self._kind(slot)[1]
-        if 0 in shape or not (kernel.axes and reductions.compiles(kernel.monoid, given, dtype)):
+    def _add_reduction(self, slot: int) -> bool:
+        """Of a `Reduce`, or of the products of one set of weights. False if it needs its kernel."""
+        boxes, dtype = self._boxes, self._kind(slot)[1]
+        step, operands = self._stage.members[slot - len(self._stage.inputs)]
+        dtypes = [boxes.specs[k].dtype for k in operands]
+        if not (form := as_sum(step, [boxes.shapes[k] for k in operands], boxes.shapes[slot])):
             return False
-        (spans,) = boxes.asked[slot]
+        kernel, place, sources, weighting = form
+        shape, spans = boxes.shapes[operands[place]], boxes.asked[slot][place]
+        if 0 in shape or not all(reductions.compiles(kernel.monoid, x, dtype) for x in dtypes):
+            return False
         reducing = Reducing(kernel, shape, spans, dtype, len(self.parts))
+        if slot not in self._over:  # or its cells would be written before the last tile had run
+            reducing = reducing.folded(boxes.grid, len(self.parts))
         is_once = slot in self._outs and _is_cut_by_every_loop(boxes, boxes.cells[slot])
         if not reducing.is_possible or (reducing.cut and not is_once):
             return False
-        (terms,) = self._single(operand, spans)
+        given, (terms,) = dtypes[place], self._single(operands[place], spans)
+        if weighting is not None:
+            given, terms = dtype, self._weighted(slot, place, terms, weighting)
+        self._views[slot] = [] if reducing.cut else self._room_for(slot)
+        lengths = tuple(1 if d in kernel.axes else n for d, n in enumerate(shape))
+        (out,) = patches.strided(self._views[slot] or self._outs[slot], sources, lengths)
         if reducing.cut:
-            part = np.repeat(range(len(self.parts)), list(map(len, self.parts))).reshape(boxes.grid)
-            partials, out = reducing.partials(self.storage, part, self.frames.add)
-            self.totals.append(Totals(kernel, partials, self._outs[slot][0], dtype))
-            self._views[slot] = []
-        else:
-            self._views[slot] = self._room_for(slot)
-            kept = [d for d in range(len(shape)) if d not in kernel.axes]
-            dims = range(len(shape)) if len(boxes.shapes[slot]) == len(shape) else kept
-            sources = [dims.index(d) if d in kept else None for d in range(len(shape))]
-            (out,) = patches.strided(self._views[slot], sources, shape)
+            out = self._partial_totals(reducing, out)
         self.calls += reducing.passes(self.storage, terms, given, out)
         return True
+
+    def _partial_totals(self, reducing: Reducing, out: Patch) -> Patch:
+        """Where each tile leaves its share of `out`."""
+        grid = self._boxes.grid
+        part = np.repeat(range(len(self.parts)), list(map(len, self.parts))).reshape(grid)
+        if reducing.slots and any(tiles.start % reducing.run_length(grid) for tiles in self.parts):
+            self.is_parallel, part = False, 0 * part
+        partials, share = reducing.partials(self.storage, part, self.frames.add)
+        if reducing.slots:
+            self._finishing += reducing.finishing(self.storage, partials, out, grid)
+        else:
+            self.totals.append(Totals(reducing.kernel, partials, out, reducing.dtype))
+        return share
+
+    def _weighted(self, slot: int, place: int, terms: Patch, sources: list[int | None]) -> Patch:
+        operands, asked = self._stage.members[slot - len(self._stage.inputs)][1], self._boxes.asked
+        shape, spans = self._boxes.shapes[operands[place]], asked[slot][place]
+        weights = self._single(operands[1 - place], asked[slot][1 - place])
+        loop, dtype = _Loop(shape, spans), self._kind(slot)[1]
+        views = {place: [terms], 1 - place: patches.strided(weights, sources, shape)}
+        factors = [loop.leaf(x, self._kind(operands[k])[1].char) for k, x in views.items()]
+        line = loop.expression.apply(Typed("multiply", (dtype.char,) * 2), factors, dtype.char)
+        room, lines = self.storage.buffer(shape, dtype, spans), tuple(loop.expression.lines)
+        self.calls.append(passes.Map(lines, (line,), shape, spans, [*loop.leaves, room]))
+        return room[0]
 
     def _view(self, slot: int) -> list[Patch]:
         number, boxes = slot - len(self._stage.inputs), self._boxes
@@ -372,6 +403,14 @@ def lower(stage: Stage, rank: int, boxes: Boxes, parts: int) -> Lowered:
     while hazards := (lowered := Lowered(stage, rank, boxes, parts, delayed)).hazards() - delayed:
         delayed |= hazards
     return lowered
+
+
+def _parts(boxes: Boxes, count: int) -> list[range]:
+    """If they can be about equal even so, they leave the runs of the innermost loop whole."""
+    tiles, long = math.prod(boxes.grid), [n for n in boxes.grid if n > 1]
+    run = long[-1] if long and tiles // long[-1] >= _RUNS_A_PART * count else 1
+    starts = [k * (tiles // run) // count * run for k in range(count + 1)]
+    return list(itertools.starmap(range, itertools.pairwise(starts)))
 
 
 def _keeps_to_its_cell(boxes: Boxes, slot: int, given: int) -> bool:

@@ -2,6 +2,9 @@
 
 If the tiles cut a reduced axis, each leaves a partial total in a shared array, and the kernel
 reduces that once they have all run. So no tile depends on another, and none needs Python.
+
+The totals of a large result would take too much memory. But if the tiles that share its cells come
+in a *run*, the array is folded onto one run, whose last tile finishes those cells.
 """
 
 import dataclasses
@@ -13,15 +16,27 @@ import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.ops.reductions import Reduce
+from skerry.ops.thin_products import WeightedSums
 from skerry.plan.kernel import Shape, ShapeDtype
 from skerry.plan.stages import Stage
+from skerry.plan.steps import Step
 from skerry.units import MiB
 from skerry.worker.stages.boxes import Span, Spans
 from skerry.worker.stages.passes import Reduction
-from skerry.worker.stages.patches import Patch
+from skerry.worker.stages.patches import Patch, covering
 from skerry.worker.stages.storage import Storage
 
 _MOST_PARTIALS = 2 * MiB
+FEW_PARTIALS = MiB // 2  # more are folded, if they can be
+
+
+class Sum(NamedTuple):
+    """A member as a reduction of one operand, perhaps after another has weighted its terms."""
+
+    kernel: Reduce
+    place: int  # of that operand
+    result: list[int | None]  # for each of its dimensions, the result's
+    weights: list[int | None] | None  # and the other operand's
 
 
 class Totals(NamedTuple):
@@ -45,9 +60,18 @@ class Totals(NamedTuple):
 class Reducing:
     """`spans` are of the operand, whose shard has this `shape`. The tiles are taken in `parts`."""
 
-    def __init__(self, kernel: Reduce, shape: Shape, spans: Spans, dtype: np.dtype, parts: int):
-        self._kernel, self._shape, self._spans, self._dtype = kernel, shape, spans, dtype
-        self._is_ordered = _is_ordered(kernel, dtype)
+    def __init__(
+        self,
+        kernel: Reduce,
+        shape: Shape,
+        spans: Spans,
+        dtype: np.dtype,
+        parts: int,
+        is_folded: bool = False,
+    ) -> None:
+        self.kernel, self._shape, self._spans, self.dtype = kernel, shape, spans, dtype
+        # Folded totals cannot be set to the identity beforehand, so each tile has its own.
+        self._is_ordered, self.slots = is_folded or _is_ordered(kernel, dtype), parts * is_folded
         self.cut = [d for d in sorted(kernel.axes) if spans[d].longest < shape[d]]
         # The axes that the passes reduce, and the shape of the partial totals.
         self._axes = [d for d in sorted(kernel.axes, reverse=True) if spans[d].longest > 1]
@@ -58,26 +82,70 @@ class Reducing:
             extent = 1 if extent & (extent - 1) else extent
             self._axes = [d for d in self._axes if d > last or (d == last and extent > 1)]
             self._lengths[: last + 1] = *shape[:last], -(-shape[last] // extent)
-        elif self.cut:
-            self._lengths[self.cut[0]] = parts
-        elif not self._axes:
-            self._axes = [kernel.axes[0]]
+        else:
+            self._axes = self._axes or [kernel.axes[0]]
+            for d in self.cut[:1]:
+                self._lengths[d] = parts
+        self._kept = [d for d in range(len(shape)) if d not in kernel.axes]
+        self._held = list(self._lengths)
+        for d in self._kept if is_folded else ():
+            self._held[d] = spans[d].longest
 
     @property
     def is_possible(self) -> bool:
-        nbytes = math.prod(self._lengths) * self._dtype.itemsize
-        return bool(self._axes) and not (self.cut and nbytes > _MOST_PARTIALS)
+        return bool(self._axes) and self._nbytes <= _MOST_PARTIALS
+
+    @property
+    def _nbytes(self) -> int:
+        return math.prod(self._held) * self.dtype.itemsize * bool(self.cut)
+
+    def folded(self, grid: Shape, parts: int) -> "Reducing":
+        """Or itself, if that does as well."""
+        if self._nbytes <= FEW_PARTIALS or not self.run_length(grid):
+            return self
+        other = Reducing(self.kernel, self._shape, self._spans, self.dtype, parts, True)
+        return other if other.is_possible else self
+
+    def run_length(self, grid: Shape) -> int:
+        """How many tiles in a row share their cells, or 0 if those that do are not in a row."""
+        kept, cut = (
+            [k for d in dims for k, n in enumerate(self._spans[d].start.shape) if n > 1]
+            for dims in (self._kept, self.cut)
+        )
+        return math.prod(grid[min(cut) :]) if cut and max(kept, default=-1) < min(cut) else 0
 
     def partials(self, storage: Storage, part: Any, add_column: Any) -> tuple[Patch, Patch]:
         """The shared array, and where each tile writes in it. `part` is that of each tile."""
-        (whole,) = storage.shared_array(tuple(self._lengths), self._dtype)
+        (whole,) = storage.shared_array(tuple(self._held), self.dtype)
         strides, d = list(whole.strides), self.cut[-1 if self._is_ordered else 0]
+        origin: Any = 0
+        if self.slots:
+            origin = part * storage.shared[whole.block.number]
+            origin = origin - sum(self._spans[k].first * strides[k] for k in self._kept)
+            storage.shared[whole.block.number] *= self.slots
+            block = whole.block._replace(shift=add_column(origin))
+            (whole,) = covering(tuple(self._lengths), block, 0, strides)
         if not self._is_ordered:
-            shift, strides = part * strides[d], _without(strides, self._kernel.axes)
+            shift, strides = part * strides[d], _without(strides, self.kernel.axes)
         else:
             branch = self._spans[d].first // self._spans[d].longest
             shift, strides = branch * strides[d] * (d in self._axes), _without(strides, self._axes)
-        return whole, Patch((), whole.block._replace(shift=add_column(shift)), 0, tuple(strides))
+        block = whole.block._replace(shift=add_column(origin + shift))
+        return whole, Patch((), block, 0, tuple(strides))
+
+    def finishing(
+        self, storage: Storage, partials: Patch, out: Patch, grid: Shape
+    ) -> list[Reduction]:
+        """The passes over folded totals. They have elements only in the last tile of each run."""
+        run, shape = self.run_length(grid), tuple(self._lengths)
+        inner = [n if math.prod(grid[k:]) <= run else 1 for k, n in enumerate(grid)]
+        is_last = (np.arange(run) == run - 1).reshape(inner)
+        spans = tuple(
+            span if d in self._kept else Span(0 * is_last, shape[d] * is_last)
+            for d, span in enumerate(self._spans)
+        )
+        rest = Reducing(self.kernel, shape, spans, self.dtype, 1)
+        return rest.passes(storage, partials, self.dtype, out)
 
     def passes(
         self, storage: Storage, terms: Patch, given: np.dtype, out: Patch
@@ -103,14 +171,34 @@ class Reducing:
                 Span(span.first * 0, np.minimum(span.length, 1)) if d in axes else span
                 for d, span in enumerate(spans)
             )
-            (totals,) = storage.buffer(lengths, self._dtype, after) if left else [out]
+            (totals,) = storage.buffer(lengths, self.dtype, after) if left else [out]
             box, strides = tuple((0, n) for n in shape), _without(totals.strides, axes)
             operands = [terms, totals._replace(box=box, strides=tuple(strides))]
-            kernel = dataclasses.replace(self._kernel, axes=tuple(axes))
+            kernel = dataclasses.replace(self.kernel, axes=tuple(axes))
             adds = bool(self.cut) and not (left or self._is_ordered)
-            passes.append(Reduction(kernel, shape, spans, operands, (given, self._dtype), adds))
-            shape, spans, terms, given = lengths, after, totals, self._dtype
+            passes.append(Reduction(kernel, shape, spans, operands, (given, self.dtype), adds))
+            shape, spans, terms, given = lengths, after, totals, self.dtype
         return passes
+
+
+def as_sum(step: Step, operands: Sequence[Shape], result: Shape) -> Sum | None:
+    kernel = getattr(step, "kernel", None)
+    if type(kernel) is Reduce and kernel.axes:
+        kept = [d for d in range(len(operands[0])) if d not in kernel.axes]
+        dims = range(len(result)) if len(result) == len(operands[0]) else kept
+        sources = [dims.index(d) if d in kept else None for d in range(len(operands[0]))]
+        return Sum(kernel, 0, sources, None)
+    if type(kernel) is not WeightedSums or len(operands) != 2:
+        return None
+    short, long = kernel.sides
+    if any(x is not None and x not in long for x in short):
+        return None
+    axes = tuple(d for d, x in enumerate(long) if x is not None and x not in kernel.result)
+    sources, weights = (
+        [labels.index(x) if x is not None and x in labels else None for x in long]
+        for labels in (kernel.result, short)
+    )
+    return Sum(Reduce("sum", axes), int(not kernel.is_left_long), sources, weights)
 
 
 def suited_extents(stage: Stage, rank: int) -> tuple[int, ...]:
