@@ -123,8 +123,9 @@ def to_zarr(
     if not running().session:
         sinks.write(job)
     elif replacing.is_vacant(place):
-        with replacing.unfinished(place):
+        with replacing.unfinished(place) as check_is_untouched:
             sinks.write(job)
+            check_is_untouched()
             zarr.create_array(store, **options)
             groups.refresh(parents)
     elif overwrite:
@@ -212,7 +213,7 @@ def ranges_of(region: Box, shape: tuple[int, ...], target: Any) -> tuple[range, 
 def refuse_to_clear_a_source(arrays: Sequence[Array], place: Any) -> None:
     """For a writer that starts by deleting whatever is at `place`, in a Zarr store."""
     sinks.refuse_if_saved(location := zarrs.location(place))
-    if any(_is_read_from(x, location) for x in arrays):
+    if any(_is_read_from(ticks_of(x), location) for x in arrays):
         raise ValueError(
             f"this would delete {place} before the data that comes from it had been read; write "
             f'to another place, or change the values where they are with mode="r+"'

@@ -4,11 +4,12 @@ file that opens."""
 import contextlib
 import functools
 import os
+import queue
 import random
 import sys
 import threading
 import time
-from concurrent.futures import CancelledError
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import cloudpickle
 import netCDF4
@@ -22,6 +23,7 @@ from zarr.storage import LocalStore
 
 import skerry as sk
 from skerry.api.adapters import writing
+from skerry.driver.data import sinks
 from skerry.io.formats.metadata_last import MetadataLast
 from skerry.io.formats.replacing import draft_of_file
 from tests.io.formats.test_replacing import files
@@ -160,6 +162,102 @@ def test_a_draft_that_another_writer_cleared_away_is_not_swapped_in(mesh, tmp_pa
         dataset(2 * MAPS).chunk(**SKERRY).to_zarr(target, mode="w")
     xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(-MAPS))
     assert not list(target.rglob(".skerry*"))
+
+
+@contextlib.contextmanager
+def overlapping(monkeypatch):
+    """`start(ds, ...)` writes the chunks of `ds`, and gives a function that lets its write end."""
+    write_into, turns, wrote = writing.write_into, [], threading.Semaphore(0)
+
+    def held_up(*arguments):
+        turn = turns[-1]
+        write_into(*arguments)
+        wrote.release()
+        if error := turn.get():
+            raise error
+
+    def start(ds, *arguments, **options):
+        turns.append(turn := queue.SimpleQueue())
+        write = threads.submit(ds.chunk(time=2, **SKERRY).to_zarr, *arguments, **options)
+        assert wrote.acquire(timeout=120)
+        return lambda error=None: turn.put(error) or write.exception()
+
+    monkeypatch.setattr(writing, "write_into", held_up)
+    with ThreadPoolExecutor(2) as threads:
+        try:
+            yield start
+        finally:
+            monkeypatch.undo()
+            for turn in turns:
+                turn.put(None)
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_two_appends_at_once_leave_the_old_store(mesh, tmp_path, monkeypatch, version):
+    target = archive(tmp_path / "out", MAPS[:6], zarr_format=version)
+    with overlapping(monkeypatch) as start:
+        ends = [start(dataset(MAPS[k:][:6], k), target, append_dim="time") for k in (6, 12)]
+        assert all("another program" in str(end()) for end in ends)
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(MAPS[:6]))
+    assert not list(target.rglob(".skerry*"))
+
+
+@pytest.mark.parametrize("mode", ["a", "w"])
+def test_a_write_that_was_overtaken_says_so(mesh, tmp_path, monkeypatch, mode):
+    with overlapping(monkeypatch) as start:
+        first, second = (start(dataset(x), tmp_path / "out", mode=mode) for x in (-MAPS, MAPS))
+        assert second() is None
+        assert "another program" in str(first())
+    xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), dataset())
+
+
+@pytest.mark.parametrize("name", ["sst", "other"])
+def test_a_write_whose_chunks_another_cleared_away_says_so(mesh, tmp_path, monkeypatch, name):
+    with overlapping(monkeypatch) as start:
+        first = start(dataset().rename(sst=name), tmp_path / "out", mode="a")
+        second = start(dataset(), tmp_path / "out", mode="a")
+        assert isinstance(first(KeyboardInterrupt), KeyboardInterrupt)
+        assert "another program" in str(second())
+    assert not list(tmp_path.rglob("zarr.json"))
+
+
+def test_two_jobs_may_add_their_own_variables_at_once(mesh, tmp_path, monkeypatch):
+    both = dataset().assign(other=-dataset().sst)
+    with overlapping(monkeypatch) as start:
+        ends = [start(both[[name]], tmp_path / "out", mode="a") for name in both]
+        assert [end() for end in ends] == [None, None]
+    xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), both)
+    assert not list(tmp_path.rglob(".skerry*"))
+
+
+def test_an_append_does_not_hide_one_that_xarray_made_meanwhile(mesh, tmp_path, monkeypatch):
+    target = archive(tmp_path / "out", MAPS[:6])
+    with overlapping(monkeypatch) as start:
+        end = start(dataset(MAPS[12:14], 12), target, append_dim="time")
+        dataset(MAPS[6:12], 6).to_zarr(target, append_dim="time")
+        assert "another program" in str(end())
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(MAPS[:12]))
+
+
+def test_a_new_array_whose_group_was_replaced_meanwhile_does_not_open(mesh, tmp_path, monkeypatch):
+    target, write = archive(tmp_path / "out"), sinks.write
+
+    def overtaken(*jobs):
+        write(*jobs)
+        dataset().to_zarr(target, mode="w")
+
+    monkeypatch.setattr(sinks, "write", overtaken)
+    with pytest.raises(sk.StoreError, match="another program"):
+        sk.to_zarr(sk.ones(9), target, "extra")
+    assert "extra" not in zarr.open_group(target, use_consolidated=False)
+
+
+@pytest.mark.filterwarnings("error:Object at")
+def test_a_store_with_dates_is_replaced(mesh, tmp_path):
+    ds = xr.Dataset({"onset": ("x", np.arange(9).astype("M8[D]").astype("M8[ns]"))})
+    for part in (ds, ds.isel(x=slice(4))):
+        part.chunk(3, **SKERRY).to_zarr(tmp_path / "out", mode="w")
+        xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), part)
 
 
 def test_a_write_after_unify_chunks_is_not_lost(mesh):

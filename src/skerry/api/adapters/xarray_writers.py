@@ -27,9 +27,12 @@ def _by_name(function: Function, *args: Any, **kwargs: Any) -> dict[str, Any]:
     return bound.arguments | extra
 
 
+def _nodes_of(data: Any) -> Any:
+    return data.subtree if isinstance(data, xarray.DataTree) else [data]
+
+
 def _arrays_of(data: Any) -> list[Any]:
-    nodes = data.subtree if isinstance(data, xarray.DataTree) else [data]
-    held = (array_in([variable]) for node in nodes for variable in node.variables.values())
+    held = (array_in([x]) for node in _nodes_of(data) for x in node.variables.values())
     return [x for x in held if x is not None]
 
 
@@ -56,18 +59,19 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
         refuse_to_clear_a_source(arrays, target)
     if not call["compute"]:
         return original(**call)
-    store, call = MetadataLast(place.store), call | {"storage_options": None}
+    coordinates = {name for node in _nodes_of(data) for name in node.coords}
+    store, call = MetadataLast(place.store, coordinates), call | {"storage_options": None}
     if call["mode"] == "w" and not replacing.is_vacant(target):
         return _replace_zarr(original, call, store, place, target)
     try:
         result = original(
             **call | {"store": type(place)(store, place.path) if place.path else store}
         )
+        with interrupts.held_back():
+            store.commit()
     except BaseException:
         store.abandon()
         raise
-    with interrupts.held_back():
-        store.commit()
     return result
 
 

@@ -22,9 +22,9 @@ from skerry.io.formats import groups
 from skerry.io.formats.base import stamp_of_path
 from skerry.io.formats.zarrs import METADATA, Stamps, sync
 
-_OURS = ".skerry-"  # how the names of our temporary files and folders start
-_DRAFT = f"{_OURS}draft-"
-_UNTOUCHED = f"{_OURS}untouched"  # it goes with the draft, if another writer clears that away
+OURS = ".skerry-"  # how the names of our temporary files and folders start
+_DRAFT = f"{OURS}draft-"
+_UNTOUCHED = f"{OURS}untouched"  # it goes with the draft, if another writer clears that away
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
 _METADATA = ".zarray", "zarr.json"  # without which an array cannot be opened
 _AT_ONCE = 64
@@ -35,7 +35,7 @@ def is_vacant(place: Any) -> bool:
 
 
 def temporary_name(purpose: str) -> str:
-    return f"{_OURS}{purpose}-{secrets.token_hex(4)}"
+    return f"{OURS}{purpose}-{secrets.token_hex(4)}"
 
 
 @contextlib.contextmanager
@@ -55,16 +55,23 @@ def marked(key: Any, stays: Callable[[], bool] = lambda: False) -> Iterator[None
                 sync(key.delete())
 
 
-def unfinished(place: Any) -> contextlib.AbstractContextManager[None]:
+@contextlib.contextmanager
+def unfinished(place: Any) -> Iterator[Callable[[], None]]:
     """For a block that fills a vacant place. If it leaves chunks and no metadata, a mark stays to
-    tell a later `draft_for` that they are ours to delete."""
+    tell a later `draft_for` that they are ours to delete. The block calls what it is given just
+    before it writes the metadata, in case that has already happened."""
+
+    def check() -> None:
+        if not sync(mark.exists()):
+            raise StoreError(f"{place} was replaced by another program meanwhile; write it again")
 
     def is_half_written() -> bool:
         return (
             not any(sync((place / name).exists()) for name in _METADATA) and len(_keys(place)) > 1
         )
 
-    return marked(place / temporary_name("unfinished"), is_half_written)
+    with marked(mark := place / temporary_name("unfinished"), is_half_written):
+        yield check
 
 
 @contextlib.contextmanager
@@ -143,14 +150,14 @@ def check_is_one_array(place: Any) -> None:
     import zarr
 
     keys = _keys(place)
-    others = [key for key in keys if not (key.startswith(_OURS) or key in (*_METADATA, ".zattrs"))]
+    others = [key for key in keys if not (key.startswith(OURS) or key in (*_METADATA, ".zattrs"))]
     if strangers := [key for key in others if not re.fullmatch(_CHUNK, key)]:
         raise FileExistsError(f"{place} holds something other than one Zarr array: {strangers[0]}")
     try:
         zarr.open_array(place, mode="r")
     except (FileNotFoundError, ValueError):
         # An interrupted write leaves chunks, no metadata, and a draft or a mark of ours.
-        if set(keys) & set(_METADATA) or (keys and not any(key.startswith(_OURS) for key in keys)):
+        if set(keys) & set(_METADATA) or (keys and not any(key.startswith(OURS) for key in keys)):
             raise FileExistsError(f"{place} holds something other than one Zarr array") from None
 
 
