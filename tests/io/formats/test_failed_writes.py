@@ -117,6 +117,26 @@ def test_a_store_is_replaced_whole_or_not_at_all(damaged, tmp_path, versions, gr
         xr.testing.assert_identical(opened, dataset())
 
 
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("group", [None, "g"])
+def test_a_plain_array_is_replaced_by_a_dataset(damaged, tmp_path, version, group):
+    zarr.create_array(target := tmp_path / "out", name=group, data=MAPS, zarr_format=version)
+    before = files(target)
+    with pytest.raises(sk.StoreError):
+        damaged.to_zarr(target, group=group, mode="w")
+    assert files(target) == before
+    dataset().chunk(**SKERRY).to_zarr(target, group=group, mode="w")
+    xr.testing.assert_identical(xr.open_zarr(target, group, chunks=None), dataset())
+
+
+def test_two_groups_of_one_netcdf_file_are_saved_together(mesh, tmp_path):
+    parts = {"a": dataset(), "b": dataset(-MAPS)}
+    ours = [ds.chunk(**SKERRY) for ds in parts.values()]
+    xr.save_mfdataset(ours, [tmp_path / "a.nc"] * 2, mode="a", groups=list(parts))
+    for group, ds in parts.items():
+        xr.testing.assert_identical(xr.load_dataset(tmp_path / "a.nc", group=group), ds)
+
+
 def test_a_tree_is_replaced_but_not_what_its_links_lead_to(damaged, tmp_path):
     target, kept = archive(tmp_path / "out"), archive(tmp_path / "kept")
     (target / "link").symlink_to(kept)

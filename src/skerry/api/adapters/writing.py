@@ -126,8 +126,9 @@ def _to_netcdf(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
     last = (-1,) * x.ndim
     target[last] = variable[last]  # which changes no element, but has the library make the room
     store.close()  # xarray opens it again when it needs to
-    if extent := netcdf.extent(path, name):
-        with contextlib.suppress(NotShared):
+    # The file is locked if another of its groups is being written through a handle of its own.
+    with contextlib.suppress(NotShared, BlockingIOError):
+        if extent := netcdf.extent(path, name):
             return bool(write_by_workers(x, NetcdfTarget(path, extent, x.shape), ranges))
     return False
 

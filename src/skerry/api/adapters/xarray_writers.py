@@ -81,6 +81,7 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
 
     parents = groups.above(target.store, target.path, None)
     call["zarr_format"] = groups.format_within(parents, call["zarr_format"])
+    store.hide(target.path)
     with replacing.draft_for(target) as draft:
         elsewhere = {"store": type(draft)(store, draft.path), "group": None, "consolidated": False}
         result = original(**call | elsewhere | {"mode": "w-"})

@@ -48,13 +48,17 @@ class MetadataLast(WrapperStore[Any]):
     def __str__(self) -> str:
         return str(self._store)
 
+    def hide(self, folder: str) -> None:
+        """For a node that a draft within it will replace, as zarr makes nothing in an array."""
+        self._held |= {posixpath.join(folder, name): None for name in METADATA}
+
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
         if key in self._held:
             return self._held[key]
         return await self._store.get(key, prototype, byte_range)
 
     async def exists(self, key: str) -> bool:
-        return key in self._held or await self._store.exists(key)
+        return self._held[key] is not None if key in self._held else await self._store.exists(key)
 
     async def set(self, key: str, value: Any) -> None:
         folder, name = posixpath.split(key)
