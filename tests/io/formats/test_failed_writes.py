@@ -1,6 +1,7 @@
 """A write that returns is all there. One that fails leaves each element old or right, and no new
 file that opens."""
 
+import asyncio
 import contextlib
 import functools
 import os
@@ -242,12 +243,32 @@ def test_a_write_whose_chunks_another_cleared_away_says_so(mesh, tmp_path, monke
 
 
 def test_two_jobs_may_add_their_own_variables_at_once(mesh, tmp_path, monkeypatch):
-    both = dataset().assign(other=-dataset().sst)
+    both = dataset().assign(other=-dataset().sst, source="buoys")
     with overlapping(monkeypatch) as start:
-        ends = [start(both[[name]], tmp_path / "out", mode="a") for name in both]
+        ends = [
+            start(both.drop_vars(name), tmp_path / "out", mode="a") for name in ("sst", "other")
+        ]
         assert [end() for end in ends] == [None, None]
     xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), both)
     assert not list(tmp_path.rglob(".skerry*"))
+
+
+def test_nothing_that_zarr_was_still_writing_outlasts_an_interrupt(tmp_path):
+    began = threading.Event()
+
+    class Slow(LocalStore):
+        async def set(self, key, value):
+            began.set()
+            await asyncio.sleep(0.2)
+            await super().set(key, value)
+
+    store = MetadataLast(Slow(tmp_path))
+    interrupted = contextlib.suppress(KeyboardInterrupt)
+    with ThreadPoolExecutor(1) as thread, interrupted, store.abandoned_on_error():
+        thread.submit(zarr.create_array, store, name="sst", data=MAPS)
+        began.wait()
+        raise KeyboardInterrupt
+    assert not files(tmp_path)
 
 
 def test_an_append_does_not_hide_one_that_xarray_made_meanwhile(mesh, tmp_path, monkeypatch):

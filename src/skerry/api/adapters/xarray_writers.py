@@ -36,6 +36,16 @@ def _arrays_of(data: Any) -> list[Any]:
     return [x for x in held if x is not None]
 
 
+def _shared_in(data: Any) -> set[str]:
+    """The variables that other jobs may be writing too: coordinates, and such as their bounds."""
+    return {
+        name
+        for node in _nodes_of(data)
+        for name, x in node.variables.items()
+        if name in node.coords or array_in([x]) is None
+    }
+
+
 @wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     """A template, made with `compute=False`, is meant to open before it has been filled."""
@@ -59,19 +69,15 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
         refuse_to_clear_a_source(arrays, target)
     if not call["compute"]:
         return original(**call)
-    coordinates = {name for node in _nodes_of(data) for name in node.coords}
-    store, call = MetadataLast(place.store, coordinates), call | {"storage_options": None}
+    store, call = MetadataLast(place.store, _shared_in(data)), call | {"storage_options": None}
     if call["mode"] == "w" and not replacing.is_vacant(target):
         return _replace_zarr(original, call, store, place, target)
-    try:
+    with store.abandoned_on_error():
         result = original(
             **call | {"store": type(place)(store, place.path) if place.path else store}
         )
         with interrupts.held_back():
             store.commit()
-    except BaseException:
-        store.abandon()
-        raise
     return result
 
 
@@ -82,7 +88,7 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
     parents = groups.above(target.store, target.path, None)
     call["zarr_format"] = groups.format_within(parents, call["zarr_format"])
     store.hide(target.path)
-    with replacing.draft_for(target) as draft:
+    with replacing.draft_for(target) as draft, store.abandoned_on_error():
         elsewhere = {"store": type(draft)(store, draft.path), "group": None, "consolidated": False}
         result = original(**call | elsewhere | {"mode": "w-"})
         store.commit(draft.path)

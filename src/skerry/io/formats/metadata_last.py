@@ -13,7 +13,8 @@ import json
 import operator
 import posixpath
 import secrets
-from collections.abc import AsyncIterator, Container, Iterable
+import time
+from collections.abc import AsyncIterator, Container, Iterable, Iterator
 from typing import Any
 
 from zarr.buffer import default_buffer_prototype
@@ -29,17 +30,17 @@ _CLAIM = f"{replacing.OURS}claim"
 class MetadataLast(WrapperStore[Any]):
     """Whoever writes through it sees its own changes. Nobody else does until `commit`.
 
-    Jobs that add different variables all write the `coordinates`, so claims on those can coexist.
+    Jobs that add different variables may all write the `shared` ones, so claims on those coexist.
     """
 
-    def __init__(self, store: Any, coordinates: Container[str] = ()) -> None:
+    def __init__(self, store: Any, shared: Container[str] = ()) -> None:
         super().__init__(store)
-        self._coordinates, self._token = coordinates, secrets.token_hex(8)
+        self._shared, self._token = shared, secrets.token_hex(8)
         self._shapes: dict[str, Any] = {}  # as they were stored, by the keys of arrays' metadata
         self._claims: dict[str, str] = {}  # their keys, by their arrays' folders
         self._held: dict[str, Any] = {}
         self._new_arrays: list[str] = []  # the keys of their metadata, in folders that were empty
-        self._is_holding = True
+        self._is_holding, self._is_abandoned, self._writing = True, False, 0
 
     def __reduce__(self) -> Any:
         """Workers write only chunks, so they are sent the store itself."""
@@ -61,6 +62,16 @@ class MetadataLast(WrapperStore[Any]):
         return self._held[key] is not None if key in self._held else await self._store.exists(key)
 
     async def set(self, key: str, value: Any) -> None:
+        """It runs on zarr's own thread, which goes on after its caller has been interrupted."""
+        self._writing += 1
+        try:
+            if self._is_abandoned:
+                raise StoreError(f"the write to {self._store} has been given up")
+            await self._set(key, value)
+        finally:
+            self._writing -= 1
+
+    async def _set(self, key: str, value: Any) -> None:
         folder, name = posixpath.split(key)
         if not self._is_holding or name not in METADATA:
             return await super().set(key, value)
@@ -80,7 +91,10 @@ class MetadataLast(WrapperStore[Any]):
         name = f"{_CLAIM}-{self._token}" if self._is_shared(folder) else _CLAIM
         key = self._claims[folder] = posixpath.join(folder, name)
         token = default_buffer_prototype().buffer.from_bytes(self._token.encode())
-        await self._store.set(key, token)
+        try:
+            await self._store.set(key, token)
+        except OSError as error:
+            raise StoreError(f"{self._store}/{folder} cannot be written: {error!r}") from None
 
     def _check_is_alone(self) -> None:
         """A writer that is not ours leaves no claim, but it does change the shape."""
@@ -101,7 +115,7 @@ class MetadataLast(WrapperStore[Any]):
                 )
 
     def _is_shared(self, folder: str) -> bool:
-        return posixpath.basename(folder) in self._coordinates
+        return posixpath.basename(folder) in self._shared
 
     def _stored(self, key: str) -> Any:
         return sync(self._store.get(key, default_buffer_prototype()))
@@ -149,8 +163,19 @@ class MetadataLast(WrapperStore[Any]):
         if not prefix:  # again, since other jobs may have added arrays meanwhile
             groups.refresh(filter(None, [groups.group_at(StorePath(self._store))]))
 
-    def abandon(self) -> None:
+    @contextlib.contextmanager
+    def abandoned_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except BaseException:
+            self._abandon()
+            raise
+
+    def _abandon(self) -> None:
         """Remove the chunks of new arrays, unless another job has since made the same array."""
+        self._is_abandoned = True
+        while self._writing:
+            time.sleep(0.001)
         self._give_up_claims()
         with contextlib.suppress(Exception):  # chunks without metadata cannot be opened anyway
             for key in self._new_arrays:
