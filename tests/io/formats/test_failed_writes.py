@@ -7,6 +7,7 @@ import functools
 import os
 import queue
 import random
+import signal
 import sys
 import threading
 import time
@@ -269,6 +270,29 @@ def test_nothing_that_zarr_was_still_writing_outlasts_an_interrupt(tmp_path):
         began.wait()
         raise KeyboardInterrupt
     assert not files(tmp_path)
+
+
+class Interrupting(LocalStore):
+    """A worker presses Ctrl-C just as it begins on a chunk, and is slow to finish that."""
+
+    driver = os.getpid()
+
+    async def set(self, key, value):
+        if os.getpid() != self.driver and key == "sst/c/0/0/0":
+            os.kill(self.driver, signal.SIGINT)
+            await asyncio.sleep(0.5)
+        await super().set(key, value)
+
+
+def test_no_worker_is_still_writing_once_an_interrupt_is_raised(mesh, tmp_path):
+    earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            dataset().chunk(time=2, **SKERRY).to_zarr(Interrupting(tmp_path / "out"))
+    finally:
+        signal.signal(signal.SIGINT, earlier)
+    mesh.wait()
+    assert not files(tmp_path / "out")
 
 
 def test_an_append_does_not_hide_one_that_xarray_made_meanwhile(mesh, tmp_path, monkeypatch):

@@ -10,7 +10,8 @@ import cloudpickle
 from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.graph import Node, Value, ancestors
-from skerry.errors import PlanError, StoreError
+from skerry.driver.recovery.supervisor import Supervisor
+from skerry.errors import Cancelled, PlanError, StoreError
 from skerry.io.formats import writers
 from skerry.io.formats.targets import Target
 from skerry.layout import Spec, chunks
@@ -127,7 +128,13 @@ def _write(jobs: Sequence[Job]) -> list[Any]:
     with contextlib.ExitStack() as stack:
         for job in jobs:
             stack.enter_context(job.target.offered())
-        finished = program.ask(step, values, tuple(orders))
+        try:
+            finished = program.ask(step, values, tuple(orders))
+        except (KeyboardInterrupt, Cancelled):
+            # A late chunk would outlast the clearing up, or land on what the user writes next.
+            if isinstance(program.session, Supervisor):
+                program.session.stop_writers()
+            raise
     if len(finished) < math.prod(program.mesh):
         raise StoreError("not every worker finished writing, which is a bug in Skerry")
     return [receipt for reply in finished.values() for receipt in reply.values()]

@@ -178,6 +178,13 @@ class Supervisor:
                 self._program.settle = self._settle
                 self._newest.cancel()  # which may be in the middle of a replay
 
+    def stop_writers(self) -> None:
+        """Cancel, and wait for the workers to leave their work. It is settled later, as usual."""
+        self.cancel()
+        with contextlib.suppress(MeshError):
+            if (session := self.current).is_cancelled:
+                session.inventories(GRACE)
+
     def _settle(self) -> None:
         """Wait for the workers to stop, or end them. Whatever they lack is then pending again."""
         session, left = self.current, None
