@@ -58,3 +58,33 @@ Each was reproduced unless the table says otherwise.
 - `.values` after `unify_chunks()` was a writable copy where NumPy would share the memory, so a write to it was lost. Its results are now views.
 - By reading alone: the planner may count on reusing a donated view that is not contiguous, and a recovery may blame a
   user's function for another result when a disk is away.
+
+## A second reading
+
+Another fresh reader read the file formats, the writers, xarray's writing adapters, `compat`, and the store's catalogue,
+protocol, disks and repair, but not its servers, guard and grids. Of the API, it read the reductions, quantiles, padding,
+differences and transforms. Each fault below was reproduced, and has a test in `tests/io/formats/test_failed_writes.py`.
+
+| Found | Cause | Now |
+|---|---|---|
+| **Two overlapping appends both returned, and one was gone.** Two new stores at one path did likewise | With its metadata held back, neither writer could see the other | A writer claims each array that it makes or lengthens, and commits only if its claim and the old shape are still there |
+| **Ctrl-C in one job deleted another's chunks, and that one returned** with NaN for data and zeros for coordinates | A failed write clears away its new arrays | The other raises. So does `sk.to_zarr` if its group was replaced meanwhile |
+| **Chunks were still being written after Ctrl-C had reached the user.** In 6 of 84 interrupted writes of a new store, the retry raised `FileExistsError` | Nothing waited for the workers, or for zarr's own thread | Both are waited for: none in 218 |
+| `to_zarr(mode="w")` raised for any chunked variable of dates, and over a plain array | The check for a source took no dates, and zarr makes no group inside an array | Both work |
+| `save_mfdataset` of two groups of one file raised | HDF5's lock kept us from finding a variable's bytes | The driver writes it |
+
+A lock would have kept the second writer out, but one that a killed program left could not be told from a live one
+without a lease. So the later writer takes the claim over, and whichever ends first removes it.
+
+What held: 54 random writes under a small limit, 25 of them in panels and 6 onto their own source, with offsets, steps and
+shards; several hundred writes and reads beside Dask's, over stores, modes, encodings, formats and dtypes; and about 18,000
+random calls of 54 functions beside NumPy's. No interrupted write of Zarr left a store that was neither old nor new.
+
+Left as they are:
+
+- A write that begins and ends within another's returns. The slower one raises, but may have written over its chunks.
+- Ctrl-C during `to_netcdf` can leave xarray's own lock held, and then its `close` hangs. Plain xarray hung in the same place.
+- `mode="w"` onto its own source is refused even after `persist()`, in the one case tried. An interrupt or a kill may leave a hidden mark in an array's folder.
+- `nanvar` of complex numbers with a real `dtype` keeps the mean's imaginary part, which NumPy drops with a warning.
+  A variance with no degrees of freedom and a complex `dtype` is `inf`, where NumPy's is `inf+nanj`.
+- Under `compat`, `dask.array.store` ignores `return_stored`, and `to_zarr` of a path ignores `region`. Reductions given `keepdims` by position raise.
