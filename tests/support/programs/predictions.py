@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from unittest import mock
 
 import skerry as sk
+from skerry.driver.passes.spilling import SLACK
 from skerry.driver.program import Program as MeshProgram
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Task
@@ -97,6 +98,7 @@ def assert_as_predicted(trial: Trial, mesh: sk.Mesh) -> None:
     else:
         agree = operator.le if dry.is_bound else operator.eq
         holds = {
+            "limit": real.peak <= limit + spill * SLACK + 4 * memory.PAGE,
             "computed": real.computed <= 2 * dry.computed + MiB,
             "peak": real.peak <= dry.peak + 4 * memory.PAGE,
             "moved": agree(real.moved, dry.moved),
