@@ -86,6 +86,9 @@ def interrupted_write(folder: str, x: sk.Array, seed: int) -> None:
                 base.__iadd__(1)
             finally:
                 sys.settrace(tracer)
+            if 0 < signal_at <= lines:  # it landed in a finaliser, so it must come again shortly
+                time.sleep(30)
+                raise AssertionError("Ctrl-C has been lost")
         seen = {float(y.max()) for y in (views[0], views[-1], base)}
         assert len(seen) == 1, f"views of one array hold {seen}"
         return lines
