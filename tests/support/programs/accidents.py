@@ -9,6 +9,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -66,32 +67,27 @@ def swapped_file(folder: str, x: sk.Array, seed: int) -> None:
 
 
 def interrupted_write(folder: str, x: sk.Array, seed: int) -> None:
-    """After Ctrl-C at a random line within a write, an array and its views agree."""
+    """After Ctrl-C at a random moment within a write, an array and its views agree."""
     if threading.current_thread() is not threading.main_thread():
         return
     base = x[(slice(4),) * x.ndim] * 0
 
     def write(signal_at: int) -> int:
-        views, lines, tracer = [base[...] for _ in range(100)], 0, sys.gettrace()
+        views, moments = [base[...] for _ in range(100)], 0
 
-        def count(*_: Any) -> Any:
-            nonlocal lines
-            if (lines := lines + 1) == signal_at:
+        def count() -> None:
+            nonlocal moments
+            if (moments := moments + 1) == signal_at:
                 signal.raise_signal(signal.SIGINT)
-            return count
 
         with contextlib.suppress(KeyboardInterrupt):
-            sys.settrace(count)
-            try:
-                base.__iadd__(1)
-            finally:
-                sys.settrace(tracer)
-            if 0 < signal_at <= lines:  # it landed in a finaliser, so it must come again shortly
+            _at_each_moment(count, partial(base.__iadd__, 1))
+            if 0 < signal_at <= moments:  # it landed in a finaliser, so it must come again shortly
                 time.sleep(30)
                 raise AssertionError("Ctrl-C has been lost")
         seen = {float(y.max()) for y in (views[0], views[-1], base)}
         assert len(seen) == 1, f"views of one array hold {seen}"
-        return lines
+        return moments
 
     # A shell starts its background jobs with the signal ignored, and nothing would be interrupted.
     before = signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -100,6 +96,33 @@ def interrupted_write(folder: str, x: sk.Array, seed: int) -> None:
         write(random.Random(seed).randint(1, write(0)))
     finally:
         signal.signal(signal.SIGINT, before)
+
+
+def _at_each_moment(action: Callable[[], None], work: Callable[[], object]) -> None:
+    """Act wherever Python would run a signal's handler: as a function starts, as a loop turns, and
+    as a built-in returns. It never does at some other lines, such as the first of a `finally`."""
+
+    def entered(*_: Any) -> Any:
+        offset = -1
+
+        def stepped(frame: Any, event: str, _: Any) -> Any:
+            nonlocal offset
+            offset, before = frame.f_lasti, offset
+            if event == "line" and offset <= before:
+                action()
+            return stepped
+
+        action()
+        return stepped
+
+    tracer, profiler = sys.gettrace(), sys.getprofile()
+    try:
+        sys.settrace(entered)
+        sys.setprofile(lambda _, event, __: event == "c_return" and action())
+        work()
+    finally:
+        sys.setprofile(profiler)
+        sys.settrace(tracer)
 
 
 def odd_times(folder: str, x: sk.Array, seed: int) -> None:
