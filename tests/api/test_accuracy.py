@@ -59,6 +59,13 @@ def test_products(mesh, placements, dtype):
     assert_within(x.cumprod(0), exact, len(data), exact)
 
 
+def test_a_spread_of_a_few_roundings_is_not_taken_for_a_constant(mesh, placements, dtype):
+    data = (1e7 + np.tile([[-3], [3]], (4096, 2))).astype(dtype)
+    assert_within(
+        sk.asarray(data, placements=placements).var(0), np.full(2, 9), 2**16, np.full(2, 9)
+    )
+
+
 @pytest.mark.parametrize("spread", [sk.std, sk.nanstd])
 def test_a_spread_is_as_good_as_its_mean_and_a_constant_has_none(mesh, placements, dtype, spread):
     noise = np.random.default_rng(1).normal(size=(999, 6)) * [1e3, 10, 1, 0.1, 0.01, 0]

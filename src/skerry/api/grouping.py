@@ -7,13 +7,9 @@ import numpy as np
 from skerry.api import namespace
 from skerry.api.array import Array
 from skerry.api.calls import operation
-from skerry.api.functions.reducing import (
-    are_single,
-    largest_group,
-    reduce_by_group,
-    scatter_from_sums,
-    sum_and_count_by_group,
-)
+from skerry.api.functions.reducing import largest_group, reduce_by_group, sum_and_count_by_group
+from skerry.ops.grouping import BLOCK
+from skerry.ops.moments import are_single, scatter_from_sums
 
 sk: Any = namespace
 
@@ -54,7 +50,8 @@ def _statistic(
     def counts() -> Array:
         if skipping:
             return reduce_by_group("sum", ~sk.isnan(x), codes, count, axis, np.intp)
-        sizes = reduce_by_group("sum", sk.ones(codes.shape, np.intp), codes, count)
+        ones = codes >= 0 if isinstance(codes, Array) else sk.ones(codes.shape, bool)
+        sizes = reduce_by_group("sum", ones, codes, count, 0, np.intp)
         return sizes.reshape(count, *[1] * len(after))
 
     if name == "count":
@@ -74,7 +71,7 @@ def _statistic(
         return mean
     if are_single(x.dtype, np.dtype(dtype or x.dtype)):
         squares = total("sum", x.astype(wide) ** 2, 0)
-        scatter = scatter_from_sums(totals, squares, number)
+        scatter = scatter_from_sums(totals, squares, number, np.minimum(number, BLOCK))
     else:
         scatter = total("sum", abs(x - sk.take(mean, np.maximum(codes, 0), axis=axis)) ** 2, 0)
     variance = sk.where(number > ddof, scatter / (number - ddof), np.nan)

@@ -14,6 +14,7 @@ from skerry.layout.defaults import spread
 from skerry.layout.tiles import TILE, Box, tiles
 from skerry.ops.creation import own_positions
 from skerry.ops.filling import Filling
+from skerry.ops.moments import are_single, scatter_from_sums
 from skerry.ops.views import arrangement, sliced
 from skerry.plan import Draft, Operands, Plan, Policy, resolved, rule
 from skerry.plan.exchange import Exchange, Source
@@ -25,6 +26,7 @@ from skerry.worker.lazy import Local, read, read_contiguous, stored
 Windows = tuple[tuple[int, int], ...]  # each window's axis and length
 
 _PASSES = 4  # about how many passes a rolling kernel makes over its source
+_FEW_OFFSETS = 16  # of a window, which a variance may as well visit one by one
 
 
 def reach_of(windows: Windows, ndim: int) -> tuple[int, ...]:
@@ -190,18 +192,28 @@ class RollingMoment(OverWindows):
         if holes := self.skip_nan and (missing := np.isnan(block)).any():
             terms = np.where(missing, 0, block)
             count = _rolled(np.add, (~missing).astype(np.min_scalar_type(count)), self.windows)
-        mean = np.divide(_rolled(np.add, terms, self.windows), count, dtype=block.dtype)
-        return mean if self.ddof is None else self._variance(block, mean, count, holes)
+        if self.ddof is None:
+            return self._mean(terms, count)
+        if are_single(block.dtype) and math.prod(n for _, n in self.windows) > _FEW_OFFSETS:
+            wide = terms.astype(np.float64)
+            total, squares = (_rolled(np.add, x, self.windows) for x in (wide, wide * wide))
+            scatter = scatter_from_sums(total, squares, np.asarray(count, np.float64))
+        else:
+            scatter = self._scatter(block, self._mean(terms, count), holes)
+        freedom = np.asarray(count, scatter.dtype) - self.ddof
+        return scatter / np.where(freedom > 0, freedom, np.nan if self.skip_nan else 0)
 
-    def _variance(self, block: np.ndarray, mean: np.ndarray, count: Any, holes: Any) -> Any:
+    def _mean(self, terms: np.ndarray, count: Any) -> Any:
+        return np.divide(_rolled(np.add, terms, self.windows), count, dtype=terms.dtype)
+
+    def _scatter(self, block: np.ndarray, mean: np.ndarray, holes: Any) -> Any:
         total, gap = mean - mean, np.empty_like(mean)  # NaN where the mean is not finite
         axes, lengths = zip(*self.windows, strict=True)
         view = np.lib.stride_tricks.sliding_window_view(block, lengths, axes)
         for offset in np.ndindex(*lengths):
             np.square(np.subtract(view[(..., *offset)], mean, out=gap), out=gap)
             total += np.fmax(gap, 0, out=gap) if holes else gap
-        freedom = np.asarray(count, total.dtype) - self.ddof
-        return total / np.where(freedom > 0, freedom, np.nan if self.skip_nan else 0)
+        return total
 
 
 @dataclass(frozen=True)

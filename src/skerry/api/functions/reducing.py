@@ -20,7 +20,7 @@ from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.layout import MONOIDS, Shard
 from skerry.ops import reductions, views
-from skerry.ops.grouping import BLOCK, GroupReduce, group_reduction, runs_long
+from skerry.ops.grouping import GroupReduce, group_reduction, runs_long
 from skerry.ops.windows import Rolled, Rolling, window_reduction
 
 Term = Callable[[Array], Array]
@@ -157,22 +157,6 @@ def for_long_runs(monoid: str, dtype: np.dtype) -> np.dtype:
 def squared(x: Array) -> Array:
     """The square of the magnitude."""
     return x.real**2 + x.imag**2 if x.dtype.kind == "c" else x**2
-
-
-def are_single(*dtypes: np.dtype) -> bool:
-    """Whether they are real floats whose squares are exact in double precision."""
-    return all(dtype.kind == "f" and dtype.itemsize <= 4 for dtype in dtypes)
-
-
-def scatter_from_sums(total: Array, squares: Array, count: Any) -> Array:
-    """The sum of the squared distances from the mean, given double sums of singles and of their
-    squares. The difference cancels, but loses less than adding the singles as they are would."""
-    total, squares = reduced_once(total), reduced_once(squares)
-    scatter, mean = squares - total * total / count, total / count
-    # A constant's mean is exact, and what is left of its scatter is only the sums' roundings.
-    noise = (np.minimum(count, BLOCK) / 2 + 8) * 2.0**-53 * squares
-    is_constant = (scatter <= noise) & (mean == mean.astype(np.float32))
-    return elementwise.where(is_constant | (scatter < 0), 0, scatter)
 
 
 def _rolled(x: Array, axes: tuple[int, ...]) -> Rolled | None:

@@ -20,6 +20,8 @@ from skerry.driver import operations
 from skerry.driver.graph import Value
 from skerry.layout import MONOIDS
 from skerry.ops import creation, scans
+from skerry.ops.grouping import BLOCK
+from skerry.ops.moments import are_single, scatter_from_sums
 from skerry.ops.windows import Rolling, RollingMoment
 
 _LARGE_MAP = 2**18  # elements
@@ -226,19 +228,20 @@ nanstd = variant("nanstd", _nan_spread, True, chunks=chunks.reduced)
 
 def _takes_one_pass(x: Array, axis: Axis, final: np.dtype) -> bool:
     """Along a split dimension the mean needs a collective, so two passes would read all twice."""
-    return reducing.is_split(x, axis) and bool(x.size) and reducing.are_single(x.dtype, final)
+    return reducing.is_split(x, axis) and bool(x.size) and are_single(x.dtype, final)
 
 
 def _scatter(x: Array, axis: Axis, keepdims: bool, count: Any) -> Array:
     """A pairwise sum holds a copy of its result for each level of its tree. So large maps are added
     one after another, as a single group, which double precision can afford."""
     axes, wide = axes_of(x, axis), x.astype(np.float64)
-    sums = [wide, wide * wide]
+    sums, run = [wide, wide * wide], 0
     if x.size > _LARGE_MAP * reducing.count_along(x, axis):
         codes = np.zeros(x.shape[first := builtins.max(axes, key=x.shape.__getitem__)], np.int8)
         sums = [reducing.reduce_by_group("sum", terms, codes, 1, first) for terms in sums]
-    total, squares = (sum(terms, axes, keepdims=keepdims) for terms in sums)
-    return reducing.scatter_from_sums(total, squares, count)
+        run = builtins.min(len(codes), BLOCK)
+    total, squares = (reduced_once(sum(terms, axes, keepdims=keepdims)) for terms in sums)
+    return Array(scatter_from_sums(total, squares, count, run)._get())
 
 
 def _index(monoid: str, x: Array, /, axis: int | None = None, *, keepdims: bool = False) -> Array:
