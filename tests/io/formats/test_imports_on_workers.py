@@ -3,18 +3,30 @@
 import sys
 from pathlib import Path
 
-import flox.xarray  # noqa: F401
+import flox.xarray
 import numpy as np
 import pytest
 import xarray as xr
 
 import skerry as sk
 
+BINS = {
+    "expected_groups": np.array([-1, -0.25, 0, 2]),
+    "isbin": True,
+    "func": "mean",
+    "fill_value": 9,
+}
+CLASSES = {"func": "count", "expected_groups": np.array([-2, 0, 1, 7])}
 ANALYSES = {
     "quantile": lambda x: x.groupby("time.month").quantile(0.9, skipna=False),
     "quantiles": lambda x: x.groupby("time.month").quantile([0.1, 0.5, 1]),
     "median": lambda x: x.groupby("time.season").median(),
     "median with gaps": lambda x: x.resample(time="MS").median(skipna=False),
+    "daily quantile": lambda x: x.groupby("time.dayofyear").quantile([0.3, 0.9]),
+    "bins": lambda x: flox.xarray.xarray_reduce(x, x.rename("by"), dim=("lat", "lon"), **BINS),
+    "classes": lambda x: flox.xarray.xarray_reduce(x, x.round().rename("by"), **CLASSES),
+    "parabola": lambda x: x.assign_coords(time=np.arange(400)).polyfit("time", 2, skipna=True),
+    "in time": lambda x: x.resample(time="17h").interpolate("linear"),
     "regrid": lambda x: x.interp(lat=[-99, -60, -3.3, 0, 60, np.nan], lon=np.arange(0.5, 12)),
     "section": lambda x: x.interp(lat=xr.DataArray([20.0, -7.0], dims="station")),
 }

@@ -101,12 +101,34 @@ def _present(labels: Any, sort: bool) -> Any:
 
 def _codes(labels: Any, groups: Any) -> Any:
     if isinstance(labels, Array):
+        if (codes := _codes_by_search(labels, groups)) is not None:
+            return codes
         lookup = functools.partial(_codes, groups=groups)
         return times.apply_gufunc(lookup, "()->()", labels, output_dtypes=np.intp)
     if isinstance(groups, pd.RangeIndex) and labels.dtype.kind in "iu" and not groups.start:
         return np.where((labels >= 0) & (labels < len(groups)), labels.astype(np.intp), -1)
     flat = labels.astype(np.intp if labels.dtype == bool != groups.dtype else labels.dtype).ravel()
     return np.where(pd.isnull(flat), -1, groups.get_indexer(flat)).reshape(labels.shape)
+
+
+def _codes_by_search(labels: Array, groups: Any) -> Any:
+    """For rising numbers, or bins that touch. The workers then need neither pandas nor flox."""
+    are_bins = isinstance(groups, pd.IntervalIndex)
+    if are_bins and (
+        groups.closed in ("both", "neither") or any(groups.left[1:] != groups.right[:-1])
+    ):
+        return None
+    table = (groups.left[:1].append(groups.right) if are_bins else groups).to_numpy()
+    kinds = {labels.dtype.kind, table.dtype.kind}
+    if not (len(table) > 1 and kinds <= set("iuf") and (table[1:] > table[:-1]).all()):
+        return None
+    if kinds == {"i", "u"} and np.result_type(labels.dtype, table).kind == "f":
+        return None  # they would be compared as floats
+    table = sk.asarray(table, device=labels.mesh)
+    if not are_bins:
+        return sk.where(sk.isin(labels, table), sk.searchsorted(table, labels), -1)
+    codes = sk.searchsorted(table, labels, side="left" if groups.closed_right else "right") - 1
+    return sk.where(codes < len(groups), codes, -1)
 
 
 @wraps("flox.core:_get_expected_groups")
@@ -211,10 +233,14 @@ def _quantiles_of_groups(
         return None
     q, method = np.asarray(more.get("q", 0.5), float), "linear" if name == "quantile" else name
     kernel = Quantiles(tuple(q.ravel().tolist()), q.dtype, method, name != func, (-1,), dtype)
-    members = [np.flatnonzero(codes == group) for group in range(count)]
+    # Groups of one size share a call, since a year has 366 of them and only two or three sizes.
+    sizes = _sizes(codes, count)
+    classes = [np.flatnonzero(sizes == size) for size in np.unique(sizes)]
+    members = [np.stack([np.flatnonzero(codes == group) for group in own]) for own in classes]
+    order = np.concatenate(classes).argsort()
 
     def quantiles(lines: np.ndarray, _: np.ndarray) -> np.ndarray:
-        each = np.stack([kernel(lines[..., chosen]) for chosen in members], axis=-1)
+        each = np.concatenate([kernel(lines.take(own, -1)) for own in members], -1)[..., order]
         return np.moveaxis(each, 0, -1) if q.ndim else each[0]
 
     return quantiles

@@ -18,9 +18,13 @@ from skerry.api import times, trends
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, mesh_of, sk, wraps
 from skerry.api.array import Array
 from skerry.api.black_boxes import place_by_place
-from skerry.api.chunks import labels_of
+from skerry.api.chunks import labels_of, set_labels
 from skerry.api.files import chunks_to_write
+from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse, is_wrapper
+
+_OVER_WINDOWS = "mean", "sum", "min", "max", "std", "var"
+_FEW_SHIFTS = 32  # steps, up to which a gap is filled where it lies
 
 # Set while a package gives `apply_ufunc` a `dask=` that does not suit our arrays.
 dask_mode: ContextVar[str | None] = ContextVar("dask_mode", default=None)
@@ -164,17 +168,20 @@ def _arrays_first(x: Array, key: tuple[Any, ...]) -> tuple[Array, tuple[Any, ...
 @wraps("xarray.computation.rolling:DataArrayRolling._array_reduce", always=True)
 def _rolling(original: Function, self: Any, **options: Any) -> Any:
     """xarray sums each window, and counts its gaps twice over. But if any gap makes the result
-    NaN, as it does by default, then one pass that does not skip NaN gives the same."""
+    NaN, as it does by default, then one pass that does not skip NaN gives the same. So does one
+    that skips it, if a single number is enough."""
     name = (options["rolling_agg_func"] or options["array_agg_func"]).__name__.lstrip("_")
     usual = ("keep_attrs", "fillna", "sliding_window_view_kwargs")
     is_plain = all(key.endswith("_func") or key in usual for key in options)
     x, is_strict = self.obj._variable._data, self.min_periods == math.prod(self.window)
     is_ours = isinstance(x, Array) and x.dtype.kind == "f"
-    if not (is_ours and is_plain and is_strict and name in ("mean", "sum", "min", "max")):
+    is_same = is_strict if name == "sum" else is_strict or self.min_periods == 1
+    if not (is_ours and is_plain and is_same and name in _OVER_WINDOWS):
         return original(self, **options)
     dims = {d: xarray.core.utils.get_temp_dimname(self.obj.dims, f"_{d}") for d in self.dim}
     keep = {"keep_attrs": options["keep_attrs"]}
-    return getattr(self.construct(dims, **keep), name)(list(dims.values()), skipna=False, **keep)
+    reduce = getattr(self.construct(dims, **keep), name)
+    return reduce(list(dims.values()), skipna=not is_strict, **keep)
 
 
 @wraps("xarray.core.duck_array_ops:push")
@@ -182,6 +189,8 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
     """`ffill` and `bfill` would gather the array for bottleneck."""
     if not isinstance(x := array, Array):
         return original(x, n, axis, **kwargs)
+    if n is not None and 0 < n < min(_FEW_SHIFTS, x.shape[axis]) and is_split(x, axis):
+        return _filled_by_shifts(x, n, axis % x.ndim)
 
     def fill(lines: np.ndarray) -> np.ndarray:
         steps = np.arange(lines.shape[-1])
@@ -191,6 +200,16 @@ def _fill_forward(original: Function, array: Any, n: int | None, axis: int, **kw
 
     filled: Array = times.apply_gufunc(fill, "(n)->(n)", x, axis=axis, output_dtypes=x.dtype)
     return filled
+
+
+def _filled_by_shifts(x: Array, n: int, axis: int) -> Array:
+    """Each shift doubles how far a value is carried, and only halos move."""
+    reach, before, filled = 0, (slice(None),) * axis, x
+    while reach < n:
+        shift = min(reach + 1, n - reach)
+        earlier = sk.concat([filled[*before, :shift], filled[*before, :-shift]], axis=axis)
+        filled, reach = sk.where(filled == filled, filled, earlier), reach + shift
+    return set_labels(filled, labels_of(x))
 
 
 @wraps("xarray.core.dtypes:result_type")
@@ -353,8 +372,9 @@ def _fit(
         residuals = np.array((abs(lines - curve) ** 2).sum(-1) * (1 if has_residuals else np.nan))
         gaps = np.isnan(lines)
         for place in map(tuple, np.argwhere(gaps.any(-1) & ~gaps.all(-1))):
-            fitted = nputils._nanpolyfit_1d(lines[place], design)
-            terms[place], residuals[place] = fitted[:-1], fitted[-1]
+            present = ~gaps[place]
+            terms[place], left, *_ = np.linalg.lstsq(design[present], lines[place][present])
+            residuals[place] = left[0] if left.size else np.nan
         return terms, residuals
 
     dtype = np.result_type(design.dtype, x.dtype)

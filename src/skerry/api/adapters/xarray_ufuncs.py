@@ -10,11 +10,12 @@ from typing import Any
 import numpy as np
 import xarray.core.missing
 
-from skerry.api.adapters.wrapping import Function
+from skerry.api.adapters.wrapping import Function, sk
 from skerry.api.array import Array
 from skerry.api.black_boxes import by_chunks, has_chunks, is_ufunc, place_by_place
 from skerry.api.calls import running
 from skerry.api.functions import applying
+from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
 from skerry.errors import PlanError
 from skerry.ops.captured import Guarded, Restored, WithConstants
@@ -60,7 +61,9 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
     call.kwargs = {key: options.pop(key) for key in list(options) if key not in ours}
     apply = functools.partial(applying.apply_gufunc, call, signature, *arrays, **options)
     stated = options.get("output_dtypes")
-    if options.get("vectorize") or is_ufunc(func):
+    # Chunks mean nothing to an interpolation, and one that spans the archive may not fit.
+    is_long = _is_interpolation(func) and isinstance(args[0], Array) and is_split(args[0], -1)
+    if options.get("vectorize") or is_ufunc(func) or is_long:
         call.dtypes = stated if options.get("vectorize") else None
         return apply()
     if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
@@ -71,28 +74,43 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
     return apply(runner=_as_dask_would)
 
 
+def _is_interpolation(func: Any) -> bool:
+    return getattr(func, "func", None) is getattr(xarray.core.missing, "_interpnd", ...)
+
+
 def _is_linear_interpolation(func: Any, x: Any, *coordinates: Any) -> bool:
     """Whether this is the call that xarray's `interp` makes for one plain dimension."""
-    if getattr(func, "func", None) is not getattr(xarray.core.missing, "_interpnd", ...):
+    if not _is_interpolation(func):
         return False
     options = {"bounds_error": False, **func.keywords["interp_kwargs"]}
     is_usual = options == {"bounds_error": False, "method": "linear"}
-    are_plain = all(
-        type(c) is np.ndarray and c.ndim == 1 and c.dtype.kind in "if" for c in coordinates
-    )
+    are_plain = all(type(c) is np.ndarray and c.ndim == 1 for c in coordinates)
     if not (is_usual and are_plain and len(coordinates) == 2 and x.dtype.kind == "f"):
         return False
+    kinds = {c.dtype.kind for c in coordinates}
     known, is_own_dimension = coordinates[0], bool(func.keywords["result_coord_core_dims"][0])
-    return is_own_dimension and len(known) > 1 and bool((known[1:] > known[:-1]).all())
+    if not (is_own_dimension and (kinds <= {"i", "f"} or kinds == {"M"})):
+        return False
+    return len(known) > 1 and bool((known[1:] > known[:-1]).all())
 
 
 def _interpolated(x: Array, known: np.ndarray, wanted: np.ndarray) -> Any:
     """Along the last dimension, by SciPy's formula. Importing SciPy and xarray would cost each
     worker 200 MiB, which no plan counts."""
+    if known.dtype.kind == "M":
+        known, wanted = ((dates - known[0]) / np.timedelta64(1, "s") for dates in (known, wanted))
     known, wanted = known.astype(float), wanted.astype(float)
     above = np.searchsorted(known, wanted).clip(1, len(known) - 1)
     width, offset = known[above] - known[above - 1], wanted - known[above - 1]
     offset[(wanted < known[0]) | (wanted > known[-1])] = np.nan
+
+    if is_split(x, -1):  # only the maps on either side of each new one are read, and few move
+        needed = np.union1d(above - 1, above)
+        # Without the `+`, each side would be read from the file for itself.
+        maps, places = +sk.moveaxis(x, -1, 0)[needed], needed.searchsorted(above)
+        low, high, column = maps[places - 1], maps[places], (-1, *[1] * (x.ndim - 1))
+        between = (high - low) / width.reshape(column) * offset.reshape(column) + low
+        return sk.moveaxis(between.astype(x.dtype), 0, -1)
 
     def interp(lines: np.ndarray) -> np.ndarray:
         low, high = lines.take(above - 1, -1), lines.take(above, -1)
