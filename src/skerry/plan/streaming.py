@@ -95,6 +95,8 @@ def streamed(
     results = [plan.add(Allocate((x,))) for x in stream.results if mapped]
     ends = zip((*operation.inputs, *operation.outputs), (*operands, *stream.results), strict=True)
     others = [x.layout.dims[labels.index(label)] for labels, x in ends if label in labels]
+    # A group-by's source is mostly a file, of which every worker should decode some for each panel.
+    others = others if stream.dim.parts == 1 or operation.kernel.moves_any else []
     for dim, gather in _panels(stream.dim, others, stream.panels):
         panel = list(slots)
         for index, (labels, need) in enumerate(zip(operation.inputs, choice.needs, strict=True)):
@@ -151,10 +153,7 @@ def _is_direct(x: Spec, need: Spec, policy: Policy) -> bool:
 
 def _panels(dim: Dim, others: Sequence[Dim], count: int) -> list[tuple[Dim, DimMap]]:
     """Each panel as a compact dimension, and the map that fills it."""
-    cuts = set(dim.cuts)
-    if dim.parts == 1:
-        cuts.update(cut for other in others if other.plain for cut in other.cuts)
-    ordered = sorted(cuts)
+    ordered = sorted({*dim.cuts, *(cut for other in others if other.plain for cut in other.cuts)})
     panels = []
     for k in range(count):
         # Staggering by `i` spreads the remainders of short stretches over the panels.

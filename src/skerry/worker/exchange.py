@@ -106,10 +106,11 @@ class Exchanger:
     def in_slabs(self, step: SlabExchange, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         """Both ends of a piece work out which of its rows lie in each slab of the source."""
         (source,), out, d = shards, memory.empty(self._shape, self._dtype), step.dim
-        before = (slice(None),) * d
+        before, given = (slice(None),) * d, self._rows_given(d)
         with memory.recycling():
-            for start, stop in step.slabs:
-                rows = slice(min(start, source.shape[d]), min(stop, source.shape[d]))
+            for ends in step.slabs:
+                start, stop = (min(max(end, given.start), given.stop) for end in ends)
+                rows = slice(start, stop)
                 box = (*whole(source.shape[:d]), rows, *whole(source.shape[d + 1 :]))
                 slab, sends, receives, arrivals = read(source, box), [], [], []
                 for _operand, window, peers in self._outgoing:
@@ -117,7 +118,8 @@ class Exchanger:
                         data = contiguous(part.of(slab))
                         sends += [(peer, data) for peer in peers]
                 for piece in self._incoming:
-                    part, taken = piece.source.within(d, start, stop)
+                    theirs = (start, stop) if piece.peer == self._rank else ends
+                    part, taken = piece.source.within(d, *theirs)
                     into = piece.target.of(out)[(*before, taken)]
                     if part.size and piece.peer == self._rank:
                         assign(into, part.of(slab))
@@ -128,6 +130,14 @@ class Exchanger:
                 for into, (_peer, data) in zip(arrivals, receives, strict=True):
                     into[...] = data
         return [out]
+
+    def _rows_given(self, d: int) -> range:
+        """A panel's slabs span what any rank gives to it. To read the rest of them would go back
+        and forth in a file, and decode its chunks again."""
+        kept = (piece.source for piece in self._incoming if piece.peer == self._rank)
+        sides = [window.sides[d] for window in (*(x.window for x in self._outgoing), *kept)]
+        ends = [start + step * k for start, (step,), (n,) in sides if n for k in (0, n - 1)]
+        return range(min(ends, default=0), max(ends, default=-1) + 1)
 
     def _round(
         self,

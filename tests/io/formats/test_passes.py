@@ -54,6 +54,12 @@ def anomaly(sst):
         (lambda x: {"spread": x.groupby("time.month").var(ddof=1)}, 1),
         (lambda x: {"highest": x.resample(time="MS").max()}, 1),
         (lambda x: {"coarse": x.coarsen(time=7, y=5, x=3, boundary="trim").mean()}, EDGES),
+        (lambda x: {"filled": x.where(x < 0.5).ffill("time", limit=6)}, EDGES),
+        (lambda x: {"filled": x.where(x < 0.5).bfill("time", limit=2)}, 2),
+        (lambda x: {"spread": x.rolling(time=20, min_periods=1).std()}, EDGES),
+        (lambda x: {"spread": x.rolling(time=20).var()}, EDGES),
+        (lambda x: {"least": x.rolling(time=3, center=True, min_periods=1).min()}, EDGES),
+        (lambda x: {"few": x.interp(time=pd.date_range("2000-12-30", "2003", freq="239h"))}, EDGES),
         (lambda x: {"trend": x.polyfit("time", 1).polyfit_coefficients}, 1),
     ],
 )
@@ -62,10 +68,10 @@ def test_few_passes(limited, archive, tmp_path, analysis, most):
     before, spilled = limited.stats().bytes_read, limited.stats().bytes_spilled
     options = {"chunked_array_type": "skerry", "from_array_kwargs": {"mesh": limited}}
     sst = xr.open_zarr(path, chunks={}, **options).sst
-    xr.Dataset(analysis(sst)).to_zarr(tmp_path / "out")
+    (result := xr.Dataset(analysis(sst))).to_zarr(tmp_path / "out")
     assert SIZE <= limited.stats().bytes_read - before <= most * SIZE
     assert most == 2 or limited.stats().bytes_spilled - spilled < SIZE / 2
-    with xr.set_options(use_bottleneck=False, use_numbagg=False):
+    with xr.set_options(use_bottleneck=False, use_numbagg="filled" in result):
         wanted = xr.Dataset(analysis(expected))
     xr.testing.assert_allclose(xr.open_zarr(tmp_path / "out").compute(), wanted, atol=1e-5)
 
@@ -90,6 +96,27 @@ def test_a_selection_of_a_formula_decodes_only_its_chunks(tmp_path, chunks, sele
         stats = mesh.stats()
     assert stats.bytes_read == explained.bytes_read == count * 4 * np.prod(chunks)
     assert stats.bytes_spilled == 0
+
+
+def test_a_histogram_is_streamed(archive):
+    path, sst = archive
+    with sk.Mesh(2, memory_limit=SIZE // 4, spill=False) as mesh:
+        counts, edges = np.histogram(sk.open_zarr(path, "sst"), 9, (0, 1))
+        assert (counts.to_numpy() == np.histogram(sst, edges.to_numpy())[0]).all()
+        assert mesh.stats().bytes_read == SIZE
+
+
+@pytest.mark.parametrize(("groups", "rows"), [("time.dayofyear", 60), ("time.month", 720)])
+def test_the_panels_of_a_group_by_decode_each_chunk_once(tmp_path, groups, rows):
+    """Shards of unequal lengths went back for chunks. And if a panel was split over only one mesh
+    axis, four workers decoded its rows where one would do."""
+    shape, time = (740, rows, 1024), pd.date_range("2001", periods=740)
+    chunks = (40 if rows < 100 else 1, *shape[1:])
+    zarr.create_array(tmp_path, shape=shape, chunks=chunks, dtype="f4", fill_value=2)
+    with sk.Mesh((2, 4), memory_limit="20 MiB" if rows < 100 else "200 MiB") as mesh:
+        sst = xr.DataArray(sk.open_zarr(tmp_path), {"time": time}, ("time", "y", "x"))
+        assert (sst.groupby(groups).mean().data == 2).all()
+        assert mesh.stats().bytes_read < 1.05 * sst.nbytes
 
 
 def test_time_series_chunks_are_streamed(tmp_path):

@@ -14,7 +14,7 @@ from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import Cancelled, PlanError, StoreError
 from skerry.io.formats import writers
 from skerry.io.formats.targets import Target
-from skerry.layout import Spec, chunks
+from skerry.layout import Dim, Layout, Spec, chunks
 from skerry.plan.exchange import Exchange
 from skerry.plan.steps import Reading
 from skerry.units import MiB
@@ -106,7 +106,7 @@ def _write(jobs: Sequence[Job]) -> list[Any]:
         value, grain = operations.resolve(given), target.grain
         layout = value.layout
         if not layout.plain or chunks.visits(layout, region, grain) > 1:
-            layout = chunks.owned(layout.rebalanced(), region, grain)
+            layout = chunks.owned(_like(layout.rebalanced(), region, grain), region, grain)
             value = operations.align(value, layout)
         block = max(math.prod(grain) * value.dtype.itemsize, min(BLOCK, value.spec.shard_bytes))
         how = _reading(value, grain, len(jobs) > 1)
@@ -138,6 +138,16 @@ def _write(jobs: Sequence[Job]) -> list[Any]:
     if len(finished) < math.prod(program.mesh):
         raise StoreError("not every worker finished writing, which is a bug in Skerry")
     return [receipt for reply in finished.values() for receipt in reply.values()]
+
+
+def _like(layout: Layout, region: Sequence[range], grain: Sequence[int]) -> Layout:
+    """How the writers had best lie. A chunk of time series takes a little from every row of its
+    shard, so those rows should be short, or it would touch a page of the spill for each."""
+    are_series = len(grain) > 1 and len(region[0]) <= grain[0] and len(region[-1]) > grain[-1]
+    if not (are_series and layout.dims[0].axes):
+        return layout
+    last = Dim.balanced(layout.shape[-1], range(len(layout.mesh)), layout.mesh)
+    return Layout(layout.mesh, [*map(Dim.whole, layout.shape[:-1]), last])
 
 
 class _Reading(NamedTuple):
