@@ -61,9 +61,7 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
     call.kwargs = {key: options.pop(key) for key in list(options) if key not in ours}
     apply = functools.partial(applying.apply_gufunc, call, signature, *arrays, **options)
     stated = options.get("output_dtypes")
-    # Chunks mean nothing to an interpolation, and one that spans the archive may not fit.
-    is_long = _is_interpolation(func) and isinstance(args[0], Array) and is_split(args[0], -1)
-    if options.get("vectorize") or is_ufunc(func) or is_long:
+    if options.get("vectorize") or _ignores_chunks(func, *args):
         call.dtypes = stated if options.get("vectorize") else None
         return apply()
     if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
@@ -76,6 +74,11 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
 
 def _is_interpolation(func: Any) -> bool:
     return getattr(func, "func", None) is getattr(xarray.core.missing, "_interpnd", ...)
+
+
+def _ignores_chunks(func: Any, x: Any, *_: Any) -> bool:
+    """They mean nothing to an interpolation either, and one that spans the archive may not fit."""
+    return is_ufunc(func) or (_is_interpolation(func) and isinstance(x, Array) and is_split(x, -1))
 
 
 def _is_linear_interpolation(func: Any, x: Any, *coordinates: Any) -> bool:
