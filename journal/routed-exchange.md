@@ -39,3 +39,10 @@ both kinds of assignment, `nonzero`, `repeat`, `ufunc.at` and `bincount`. Look-u
 - A scalar on the mesh was first taken as an index array, to save a wait. Random programs showed that
   `x[x.argmax()]` is a view in NumPy and had become a copy. They also found that an empty mask with split
   dimensions divided by zero.
+
+## Wide rows go by a plain exchange
+
+A bootstrap draws a hundred maps at a time by an index that the driver can see. Routing packs, receives and unpacks each, and took ten times NumPy's
+processor time. With rows of over 512 KiB on a worker, such an index is now an exchange with one segment for each row. On four workers of a busy machine, 15 draws of
+100 maps of 675 KiB went from 1.8 and 2.2 s of processor time to 0.8 and 1.0. We first drew the line at 128 KiB. There, planning 900 segments cost more than it saved (0.50 s
+against 0.38), and an index of one row repeated was five times slower, as routing sends a repeat only once. Both keep the old way.

@@ -261,3 +261,15 @@ def test_a_short_table_is_searched_as_numpy_does(side, dtypes):
         values[::7, :4] = np.nan, np.inf, -np.inf, -0.0
     got = Position(side)(table, values)
     np.testing.assert_array_equal(got, table.searchsorted(values, side), strict=True)
+
+
+def test_a_bootstrap_of_wide_rows_sends_only_those_that_change_worker():
+    rng = np.random.default_rng(0)
+    values, index = rng.standard_normal((41, 259, 257)), rng.integers(0, 41, 30)
+    with sk.Mesh(3) as mesh:
+        x = sk.asarray(values).redistribute((sk.Shard(0),)).persist()
+        before, drawn = mesh.stats().bytes_moved, (x + 1)[index]
+        np.testing.assert_array_equal(drawn.to_numpy(), values[index] + 1)
+        owners = np.searchsorted(x._get().layout.dims[0].cuts, index, "right") - 1
+        crossing = np.count_nonzero(owners != np.arange(30) // 10)
+        assert mesh.stats().bytes_moved - before == crossing * values[0].nbytes

@@ -96,7 +96,7 @@ def sliced(x: Layout, key: tuple[range, ...]) -> Remapping:
 
 @index_map
 def picking(operands: Sequence[Spec], axis: int, runs: tuple[range, ...]) -> Remapping:
-    """take, by an index that is a few stretches of one dimension."""
+    """take, by an index that is a few stretches of one dimension, or some wide rows."""
     ((x, _),) = operands
     ends = list(itertools.accumulate(map(len, runs), initial=0))
     maps = maps_along(x, axis, zip(runs, map(range, ends, ends[1:])))

@@ -35,6 +35,7 @@ _INLINE = 16 * KiB  # arrays up to this size travel inside their instruction
 _IN_FLIGHT = 64 * MiB
 _COPIERS = 4  # threads
 _Turn = list[tuple[list[int], Box, np.ndarray]]  # a tile for each shard, and the ranks that hold it
+_WIDE_ROW, _MOST_ROWS = 512 * KiB, 1024
 _FEW_RUNS = 8
 
 
@@ -77,6 +78,16 @@ def take(
     return apply_to_data(indexing.gather, [x, *indices], dims, place, cuts, once)
 
 
+def _shuffles_wide_rows(x: Value, dims: tuple[int, ...], index: np.ndarray) -> bool:
+    """An exchange copies each row once, where routing copies it three times. But it must be planned
+    for these very rows, sends every repeat, and cannot free a source as a permutation sends it."""
+    dim = x.layout.dims[dims[0]]
+    is_wide = x.spec.shard_bytes >= _WIDE_ROW * dim.longest and len(index) <= _MOST_ROWS
+    is_shuffled = dim.plain and dim.parts > 1 and bool((index[1:] < index[:-1]).any())
+    is_varied = is_wide and is_shuffled and 2 * len(np.unique(index)) > len(index)
+    return is_varied and not indexing.is_permutation(x.spec, dims, [index])
+
+
 def _few_runs(
     x: Value, dims: tuple[int, ...], indices: Sequence[Value | np.ndarray]
 ) -> tuple[range, ...]:
@@ -90,7 +101,8 @@ def _few_runs(
     ):
         return ()
     starts = np.flatnonzero(np.diff(index) != 1) + 1
-    if not index.size or len(starts) >= _FEW_RUNS or (dim.axes and 4 * index.size > dim.size):
+    is_few = len(starts) < _FEW_RUNS and not (dim.axes and 4 * index.size > dim.size)
+    if not (index.size and (is_few or _shuffles_wide_rows(x, dims, index))):
         return ()
     return tuple(range(run[0], run[-1] + 1) for run in np.split(index, starts))
 
