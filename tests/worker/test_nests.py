@@ -53,9 +53,9 @@ def totals(x, _):
 
 
 def weighted(x, _):
-    """With one set of weights, of which some have another dtype."""
-    texts = ["mzyx,zx->ym", "x,mzyx->zmy", "mzyx,my->xz", "mzyx,mzx->my", "myx,mzyx->zy"]
-    parts = [x[0, :, 0], x[0, 0, 0].astype("f4"), x[:, 0, :, 0], x[:, :, 0], x[:, 0]]
+    """With one set of weights or three, of which some have another dtype."""
+    texts = ["mzyx,zx->ym", "kx,mzyx->zkmy", "mzyx,my->xz", "mzyx,mzx->my", "myx,mzyx->zy"]
+    parts = [x[0, :, 0], x[0, :, 0].astype("f4"), x[:, 0, :, 0], x[:, :, 0], x[:, 0]]
     pairs = ((x * 2, w) if text[:4] == "mzyx" else (w, x * 2) for text, w in zip(texts, parts))
     return [sk.einsum(text, *pair) for text, pair in zip(texts, pairs)]
 

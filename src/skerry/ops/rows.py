@@ -118,7 +118,8 @@ class Route:
         if self.local:
             batches = (batch._replace(owner=None) for batch in batches)
         group = Group(worker, () if self.local else self.there.axes)
-        return rounds(group, batches, self.limit, np.dtype(np.intp), merge)
+        with memory.recycling():  # long rows make buffers that the system would clear each time
+            yield from rounds(group, batches, self.limit, np.dtype(np.intp), merge)
 
 
 def route_for(

@@ -26,7 +26,7 @@ _LONG = 256  # elements along the long side, at the least
 _SHORT = 64  # terms and rows that a compiled loop takes. It is slower than BLAS on more
 _PADDED_COLUMNS, _PADDED_ROWS = 1024, 128  # the same for BLAS, by which side is the long one
 _FEW_SUMS, _FEW_MAPS = 4, 16  # results for each line, or for each map, that are summed one by one
-_TOGETHER = 4  # of those sums, which share a call
+TOGETHER = 4  # of those sums, which share a call
 
 
 def kernel_for(
@@ -216,8 +216,8 @@ class WeightedSums(_ThinProduct):
         # A few sets are summed in one call, along a new first dimension.
         *outer, last = [wanted.shape[self.result.index(x)] for x in sets] or [1]
         kernel = Reduce("sum", tuple(d + 1 for d in axes))
-        shape = (_TOGETHER, *shapes[not self.is_left_long])
-        batches = (slice(k, k + _TOGETHER) for k in range(0, last, _TOGETHER))
+        shape = (TOGETHER, *shapes[not self.is_left_long])
+        batches = (slice(k, k + TOGETHER) for k in range(0, last, TOGETHER))
         places = [(*index, batch) for batch in batches for index in np.ndindex(*outer)]
         sums = [kernel.tiled([shape], wanted) for _ in places]
 
@@ -228,7 +228,7 @@ class WeightedSums(_ThinProduct):
             place = [end for x in long if x not in inner for end in ends.get(x, (0, 1))]
             place += [end for d in axes for end in ends[long[d]]]
             weights, totals = (weights, totals) if sets else (weights[None], totals[None])
-            room = np.empty((min(last, _TOGETHER), *terms.shape), out.dtype)
+            room = np.empty((min(last, TOGETHER), *terms.shape), out.dtype)
             for index, add in zip(places, sums):
                 weighted = room[: len(weights[index])]
                 np.multiply(terms, weights[index], out=weighted, dtype=out.dtype)

@@ -51,3 +51,11 @@ def test_another_thread_may_clear_the_remembered_tilings_at_any_moment(dry, monk
     asked, x = [], stored(dry)
     monkeypatch.setattr(tiling, "_known", ClearedAtOnce())
     assert steps(planned(dry, (x[3:] * 2 + 1).max(axis=1)), Stage) and asked
+
+
+@pytest.mark.parametrize("columns", [3, 16, 360])
+def test_the_totals_of_a_tall_matrix_are_not_taken_a_column_at_a_time(dry, columns):
+    x = sk.random.default_rng(0).random((2**23 // columns, columns))
+    dry.wait()
+    (stage,) = (y.step for y in planned(dry, x.sum(0)).instructions if type(y.step) is Stage)
+    assert stage.sinks[0].loops[0] is None

@@ -188,6 +188,7 @@ class _Nest:
                     box = tuple(intervals.extended(x, extra.get(d, 0)) for d, x in enumerate(box))
                 if term.is_reduction:  # its tiles are sized by their terms, and not by its groups
                     box = tuple(() if d in term.map.whole else x for d, x in enumerate(box))
+                    box = box if self._files or step.may_raise else _as_its_terms_lie(term, box)
                 weight = _COSTLY_STEP if step.costly and not step.is_file else _STEP
                 work[box] = work.get(box, 0) + weight
         return work
@@ -215,8 +216,10 @@ class _Nest:
         run = abs(sides[place].scale) * math.prod(x.extent for x in sides[place + 1 :])
         usual = loop.length * self._tile / size
         # Long runs of memory may make a tile large, but less so if an outer loop is yet to be cut.
-        outer = (x.loop.root for x in sides[:place] if x.loop)
-        shrinks = (x.extent / x.margin / _MARGIN_SHARE for x in outer if x.price is Price.MARGINS)
+        outer = [x.loop.root for x in sides[:place] if x.loop]
+        shrinks = [x.extent / x.margin / _MARGIN_SHARE for x in outer if x.price is Price.MARGINS]
+        if not self._files:  # or the totals of a tall matrix would be taken a column at a time
+            shrinks += [x.extent / _ROWS / _LARGEST for x in outer if x.price is Price.CARRIED]
         most = _LARGEST * usual * max([1, *shrinks])
         extent = max(usual * (1 + has_margins), min(self._tile / _ROWS / run, most), 1)
         room = loop.length * self._largest / size / _FEWEST_TILES
@@ -344,3 +347,11 @@ class _Nest:
 def _is_compiled(term: Term) -> bool:
     step = term.step
     return type(step) is Compute and isinstance(step.kernel, Pointwise) and bool(step.kernel.typed)
+
+
+def _as_its_terms_lie(reduction: Term, box: Box) -> Box:
+    """A reduction's box ends with the dimensions that it reduces, wherever those are in memory."""
+    sizes = [x.elements for x in reduction.data]
+    relations = reduction.map.operands[sizes.index(max(sizes))].relations
+    places = {k: d for d, relation in enumerate(relations) for k in relation.dims}
+    return tuple(box[k] for k in sorted(range(len(box)), key=lambda k: places.get(k, -1)))

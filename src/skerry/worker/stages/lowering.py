@@ -202,14 +202,13 @@ class Lowered:
         self.is_parallel &= is_plain and not (step.foreign or is_carried)
 
     def _add_reduction(self, slot: int) -> bool:
-        """Of a `Reduce`, or of the products of one set of weights. False if it needs its kernel."""
+        """A `Reduce`, or a sum with a few sets of weights. False if it needs its kernel."""
         boxes, dtype = self._boxes, self._kind(slot)[1]
         step, operands = self._stage.members[slot - len(self._stage.inputs)]
-        dtypes = [boxes.specs[k].dtype for k in operands]
-        if not (form := as_sum(step, [boxes.shapes[k] for k in operands], boxes.shapes[slot])):
+        shapes, dtypes = [boxes.shapes[k] for k in operands], [self._kind(k)[1] for k in operands]
+        if not (form := as_sum(step, shapes, boxes.shapes[slot])):
             return False
-        kernel, place, sources, weighting = form
-        shape, spans = boxes.shapes[operands[place]], boxes.asked[slot][place]
+        kernel, shape, spans = form.kernel, form.of(shapes), form.of(boxes.asked[slot])
         if 0 in shape or not all(reductions.compiles(kernel.monoid, x, dtype) for x in dtypes):
             return False
         reducing = Reducing(kernel, shape, spans, dtype, len(self.parts))
@@ -218,12 +217,16 @@ class Lowered:
         is_once = slot in self._outs and _is_cut_by_every_loop(boxes, boxes.cells[slot])
         if not reducing.is_possible or (reducing.cut and not is_once):
             return False
-        given, (terms,) = dtypes[place], self._single(operands[place], spans)
-        if weighting is not None:
-            given, terms = dtype, self._weighted(slot, place, terms, weighting)
+        factors = [
+            patches.strided(self._single(k, asked), dims, shape)
+            for k, asked, dims in zip(operands, boxes.asked[slot], form.operands)
+        ]
+        given, (terms,) = dtypes[0], factors[0]
+        if len(factors) > 1:
+            given, terms = dtype, self._products(_Loop(shape, spans), factors, dtypes, dtype)
         self._views[slot] = [] if reducing.cut else self._room_for(slot)
         lengths = tuple(1 if d in kernel.axes else n for d, n in enumerate(shape))
-        (out,) = patches.strided(self._views[slot] or self._outs[slot], sources, lengths)
+        (out,) = patches.strided(self._views[slot] or self._outs[slot], form.result, lengths)
         if reducing.cut:
             out = self._partial_totals(reducing, out)
         self.calls += reducing.passes(self.storage, terms, given, out)
@@ -242,16 +245,15 @@ class Lowered:
             self.totals.append(Totals(reducing.kernel, partials, out, reducing.dtype))
         return share
 
-    def _weighted(self, slot: int, place: int, terms: Patch, sources: list[int | None]) -> Patch:
-        operands, asked = self._stage.members[slot - len(self._stage.inputs)][1], self._boxes.asked
-        shape, spans = self._boxes.shapes[operands[place]], asked[slot][place]
-        weights = self._single(operands[1 - place], asked[slot][1 - place])
-        loop, dtype = _Loop(shape, spans), self._kind(slot)[1]
-        views = {place: [terms], 1 - place: patches.strided(weights, sources, shape)}
-        factors = [loop.leaf(x, self._kind(operands[k])[1].char) for k, x in views.items()]
-        line = loop.expression.apply(Typed("multiply", (dtype.char,) * 2), factors, dtype.char)
-        room, lines = self.storage.buffer(shape, dtype, spans), tuple(loop.expression.lines)
-        self.calls.append(passes.Map(lines, (line,), shape, spans, [*loop.leaves, room]))
+    def _products(
+        self, loop: _Loop, factors: list[list[Patch]], given: list[np.dtype], dtype: np.dtype
+    ) -> Patch:
+        leaves = [loop.leaf(view, own.char) for view, own in zip(factors, given)]
+        line = loop.expression.apply(Typed("multiply", (dtype.char,) * 2), leaves, dtype.char)
+        room, lines = self.storage.buffer(loop.shape, dtype, loop.spans), loop.expression.lines
+        self.calls.append(
+            passes.Map(tuple(lines), (line,), loop.shape, loop.spans, [*factors, room])
+        )
         return room[0]
 
     def _view(self, slot: int) -> list[Patch]:

@@ -10,13 +10,13 @@ in a *run*, the array is folded onto one run, whose last tile finishes those cel
 import dataclasses
 import math
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
 from skerry.layout import MONOIDS
 from skerry.ops.reductions import Reduce
-from skerry.ops.thin_products import WeightedSums
+from skerry.ops.thin_products import TOGETHER, WeightedSums
 from skerry.plan.kernel import Shape, ShapeDtype
 from skerry.plan.stages import Stage
 from skerry.plan.steps import Step
@@ -28,15 +28,23 @@ from skerry.worker.stages.storage import Storage
 
 _MOST_PARTIALS = 2 * MiB
 FEW_PARTIALS = MiB // 2  # more are folded, if they can be
+_Side = TypeVar("_Side")
 
 
 class Sum(NamedTuple):
-    """A member as a reduction of one operand, perhaps after another has weighted its terms."""
+    """A member as a reduction of one operand, or of the products of two. For each dimension of the
+    terms, `operands` and `result` have their own, if they have one."""
 
     kernel: Reduce
-    place: int  # of that operand
-    result: list[int | None]  # for each of its dimensions, the result's
-    weights: list[int | None] | None  # and the other operand's
+    operands: list[list[int | None]]
+    result: list[int | None]
+
+    def of(self, sides: Sequence[Sequence[_Side]]) -> tuple[_Side, ...]:
+        """The lengths or the spans of the terms, from those of the operands."""
+        return tuple(
+            next(own[d] for own, d in zip(sides, dims) if d is not None)
+            for dims in zip(*self.operands)
+        )
 
 
 class Totals(NamedTuple):
@@ -184,21 +192,22 @@ class Reducing:
 def as_sum(step: Step, operands: Sequence[Shape], result: Shape) -> Sum | None:
     kernel = getattr(step, "kernel", None)
     if type(kernel) is Reduce and kernel.axes:
-        kept = [d for d in range(len(operands[0])) if d not in kernel.axes]
-        dims = range(len(result)) if len(result) == len(operands[0]) else kept
-        sources = [dims.index(d) if d in kept else None for d in range(len(operands[0]))]
-        return Sum(kernel, 0, sources, None)
+        dims = range(len(operands[0]))
+        kept = [d for d in dims if d not in kernel.axes]
+        held = dims if len(result) == len(dims) else kept
+        return Sum(kernel, [list(dims)], [held.index(d) if d in kept else None for d in dims])
     if type(kernel) is not WeightedSums or len(operands) != 2:
         return None
     short, long = kernel.sides
-    if any(x is not None and x not in long for x in short):
+    sets = [x for x in short if x is not None and x not in long]
+    if math.prod(result[kernel.result.index(x)] for x in sets) > TOGETHER:
         return None
-    axes = tuple(d for d, x in enumerate(long) if x is not None and x not in kernel.result)
-    sources, weights = (
-        [labels.index(x) if x is not None and x in labels else None for x in long]
-        for labels in (kernel.result, short)
+    labels = [*sets, *(x for x in long if x is not None)]
+    left, right, out = (
+        [names.index(x) if x in names else None for x in labels]
+        for names in (kernel.left, kernel.right, kernel.result)
     )
-    return Sum(Reduce("sum", axes), int(not kernel.is_left_long), sources, weights)
+    return Sum(Reduce("sum", tuple(d for d, x in enumerate(out) if x is None)), [left, right], out)
 
 
 def suited_extents(stage: Stage, rank: int) -> tuple[int, ...]:
