@@ -47,6 +47,16 @@ def test_a_call_is_overdue_only_by_the_time_in_which_both_ends_took_turns():
     assert [is_overdue(20, k, k) for k in range(29, 32)] == [False, False, True]
 
 
+@pytest.mark.parametrize("turns", [[0, 0, 2, 2, 4], [0, 50, 100, 150, 200]])
+def test_a_call_is_overdue_on_time_however_the_turns_fall_between_looks(turns):
+    deadlocks, overdue = Deadlocks(4.0), []
+    for look, count in enumerate(turns):
+        caller = reading(0, 1, 0)._replace(turns=10 * look, callee=1, call=1)
+        callee = reading(1, "works", 0)._replace(turns=count)
+        overdue.append(deadlocks.find_unanswered([caller, callee], 1.0) == caller)
+    assert overdue == [False, False, False, False, True]
+
+
 def test_a_wait_cycle_is_named_before_the_calls_that_it_leaves_unanswered():
     """Rank 1's host reports a look later than rank 0's, which calls after its first."""
     deadlocks = Deadlocks(3.0)

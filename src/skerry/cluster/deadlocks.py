@@ -16,7 +16,8 @@ class Deadlocks:
         self._patience = patience
         self._still: dict[tuple[object, ...], float] = {}  # seconds, by all that work would change
         self._turns: dict[int, int] = {}
-        self._unanswered: dict[tuple[int, int], float] = {}  # seconds, by rank and call
+        # By rank and call: the seconds for which both ends have listened, and the seconds in all.
+        self._unanswered: dict[tuple[int, int], tuple[float, float]] = {}
 
     def look(self, readings: Sequence[Reading], elapsed: float) -> Failed | None:
         if cycle := self.find(readings, elapsed):
@@ -37,16 +38,21 @@ class Deadlocks:
     def find_unanswered(self, readings: Sequence[Reading], elapsed: float) -> Reading | None:
         """A rank whose ping has long had no answer. Time counts only while both ends take turns,
         and from the second look, so that a wait cycle that began with the ping is found first."""
-        turned = {x.rank for x in readings if x.turns != self._turns.get(x.rank, 0)}
+        turns = {x.rank: x.turns - self._turns.get(x.rank, 0) for x in readings}
         self._turns = {x.rank: x.turns for x in readings}
         calls = {(x.rank, x.call): x for x in readings if x.call}
-        self._unanswered = {
-            key: self._unanswered[key] + elapsed * ({x.rank, x.callee} <= turned)
-            if key in self._unanswered
-            else 0.0
-            for key, x in calls.items()
-        }
-        return next((calls[key] for key in calls if self._unanswered[key] >= self._patience), None)
+        before, self._unanswered = self._unanswered, dict.fromkeys(calls, (0.0, 0.0))
+        for key in calls.keys() & before.keys():
+            # A busy rank has one turn a tick, by its agent's clock. So one of our looks may show
+            # none and the next two, which then make up for it.
+            both = min(turns[calls[key].rank], turns.get(calls[key].callee, 0), 2)
+            listened, waited = before[key]
+            self._unanswered[key] = (
+                min(listened + both * elapsed, waited + elapsed),
+                waited + elapsed,
+            )
+        overdue = (key for key in calls if self._unanswered[key][0] >= self._patience)
+        return next(map(calls.__getitem__, overdue), None)
 
     def find(self, readings: Sequence[Reading], elapsed: float) -> list[Reading]:
         """The waiting ranks of one such cycle, if it has lasted long enough."""
