@@ -196,7 +196,7 @@ class CheckpointPolicy:
     def _bound(self) -> None:
         own = self.lineage
         self._measure()
-        if own.fullness > 1:
+        if own.fullness > 0.75:  # the count that led here was an estimate, and a little too high
             self._cut_small()
         if own.fullness <= 1:
             return
