@@ -291,7 +291,8 @@ class _Streamed(Lazy):
         stage = self._runner.stage
         extents = (n if k is None else form.extents[k] for k, n in zip(stage.sinks[0].loops, asked))
         computed = math.prod(map(max, extents, asked))
-        return stage.any_tiles and computed > 8 * math.prod(asked) + math.prod(stage.extents)
+        # One tile, of the most that `_start` allows, is never too much to compute.
+        return stage.any_tiles and computed > 8 * math.prod(asked) + 2 * math.prod(stage.extents)
 
     def _start(self, first: tuple[int, ...]) -> tuple[Form, Nest, _Run]:
         """Readers mostly ask for blocks of one shape, so tiles are cut to suit the first."""
