@@ -74,11 +74,12 @@ def make(store, gib):
     ds.to_zarr(store, mode="w", encoding={"sst": {"chunks": chunks}})
 
 
-def analyse(name, source, target, on_dask):
+def analyse(name, source, target, merged):
+    """On Dask if it is told how many of the file's chunks to put in one of its own."""
     sst = xr.open_zarr(source, chunks=None).sst
     chunks = chunks_of(name, sst.sizes["lat"])
-    if on_dask:  # each of its chunks holds whole ones of the file's
-        days = sst.encoding["chunks"][0] * (DASK_CHUNK_BYTES // CHUNK_BYTES)
+    if merged:
+        days = sst.encoding["chunks"][0] * merged
         result = ANALYSES[name](xr.open_zarr(source, chunks={"time": days}).sst)
         rows = max(1, DASK_CHUNK_BYTES // (4 * DAYS * sst.sizes["lon"]))
         result = result.chunk({"time": -1, "lat": rows} if name == "rechunk" else {"time": days})
@@ -126,6 +127,7 @@ def main():
     engine.add_argument("--skerry", metavar="ADDRESS")
     engine.add_argument("--dask", metavar="ADDRESS")
     parser.add_argument("--gib", type=float, default=128, help="of the archive that is made")
+    parser.add_argument("--merge", type=int, default=8, help="file's chunks in one of Dask's")
     parser.add_argument("--mesh", type=int, default=16, help="workers")
     parser.add_argument("--memory-limit", help="of each of Skerry's workers")
     parser.add_argument("--spill", help="a folder on each of Skerry's machines")
@@ -143,7 +145,7 @@ def main():
             if options.what == "make":
                 make(source, options.gib)
             else:
-                analyse(options.what, source, target, bool(options.dask))
+                analyse(options.what, source, target, options.dask and options.merge)
             report["seconds"] = round(time.perf_counter() - start, 2)
             size = zarr.open_array(source, path="sst", mode="r").nbytes
             report["GiB"] = round(size / 2**30, 2)
