@@ -114,11 +114,12 @@ class Halo(Step):
 @dataclass(eq=False)
 class SlabExchange(Step):
     """An exchange whose source is never stored. Each round computes `rows` more of it along the
-    dimension `dim`, and sends them."""
+    dimension `dim`, and sends them. It does so in as many places as it has `lanes`."""
 
     exchange: Exchange
     dim: int
     rows: int
+    lanes: int
 
     reading = Reading.IN_ORDER
 
@@ -128,11 +129,13 @@ class SlabExchange(Step):
         old, new = source.dims[self.dim].longest, result.layout.dims[self.dim].longest
         span = _span(source.dims[self.dim], maps[self.dim])
         inner = range(span.start - span.start % self.rows + self.rows, span.stop, self.rows)
-        self.slabs = list(itertools.pairwise([span.start, *inner, span.stop]))
+        slabs = list(itertools.pairwise([span.start, *inner, span.stop]))
+        count = math.ceil(len(slabs) / self.lanes)
+        self.slabs = [slabs[k::count] for k in range(count)]  # those of each round
         # A slab is there twice, as it is made and as it is sent, beside a piece from every peer.
         slab = source.largest * result.dtype.itemsize * self.rows // old
         arriving = self.exchange.most_received * min(1, self.rows / max(1, min(len(span), new)))
-        self.scratch = 2 * slab + math.ceil(2 * arriving)
+        self.scratch = (len(self.slabs[0]) + 1) * slab + math.ceil(2 * arriving)
 
     @staticmethod
     def suits(step: Step) -> bool:

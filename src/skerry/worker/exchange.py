@@ -107,25 +107,34 @@ class Exchanger:
         """Both ends of a piece work out which of its rows lie in each slab of the source."""
         (source,), out, d = shards, memory.empty(self._shape, self._dtype), step.dim
         before, given = (slice(None),) * d, self._rows_given(d)
+
+        def add(ends: tuple[int, int]) -> None:
+            start, stop = (min(max(end, given.start), given.stop) for end in ends)
+            rows = slice(start, stop)
+            slab = read(source, (*whole(source.shape[:d]), rows, *whole(source.shape[d + 1 :])))
+            for _operand, window, peers in self._outgoing:
+                if (part := window.within(d, start, stop)[0]).size:
+                    data = contiguous(part.of(slab))
+                    sends.extend((peer, data) for peer in peers)
+            for piece in self._incoming:
+                theirs = (start, stop) if piece.peer == self._rank else ends
+                part, taken = piece.source.within(d, *theirs)
+                if not part.size:
+                    continue
+                into = piece.target.of(out)[(*before, taken)]
+                if piece.peer == self._rank:
+                    assign(into, part.of(slab))
+                else:
+                    receives.append((piece.peer, memory.empty(into.shape, into.dtype)))
+                    arrivals.append(into)
+
         with memory.recycling():
-            for ends in step.slabs:
-                start, stop = (min(max(end, given.start), given.stop) for end in ends)
-                rows = slice(start, stop)
-                box = (*whole(source.shape[:d]), rows, *whole(source.shape[d + 1 :]))
-                slab, sends, receives, arrivals = read(source, box), [], [], []
-                for _operand, window, peers in self._outgoing:
-                    if (part := window.within(d, start, stop)[0]).size:
-                        data = contiguous(part.of(slab))
-                        sends += [(peer, data) for peer in peers]
-                for piece in self._incoming:
-                    theirs = (start, stop) if piece.peer == self._rank else ends
-                    part, taken = piece.source.within(d, *theirs)
-                    into = piece.target.of(out)[(*before, taken)]
-                    if part.size and piece.peer == self._rank:
-                        assign(into, part.of(slab))
-                    elif part.size:
-                        receives.append((piece.peer, memory.empty(into.shape, into.dtype)))
-                        arrivals.append(into)
+            for slabs in step.slabs:
+                sends: list[tuple[int, np.ndarray]] = []
+                receives: list[tuple[int, np.ndarray]] = []
+                arrivals: list[np.ndarray] = []
+                for ends in slabs:
+                    add(ends)
                 self._worker.transfer(sends, receives)
                 for into, (_peer, data) in zip(arrivals, receives, strict=True):
                     into[...] = data

@@ -32,6 +32,21 @@ def test_an_exchange_of_a_file_that_does_not_fit_stores_only_its_result(tmp_path
     assert (stats.bytes_read, stats.bytes_spilled) == (data.nbytes, data.nbytes)
 
 
+@pytest.mark.parametrize("shape", [(3,), (2, 3)])
+def test_slabs_that_each_go_to_one_rank_keep_all_the_ranks_receiving(shape):
+    data = np.random.default_rng(1).random((203, 130, 301))
+    before = (sk.Shard(1), sk.Shard(2))[-len(shape) :]
+    with sk.Mesh(shape, memory_limit="6 MiB") as mesh, watching(mesh) as seen:
+        x = sk.asarray(data, placements=before)
+        mesh.wait()
+        maps = (x * 2).redistribute((*before[:-1], sk.Shard(0)))
+        np.testing.assert_array_equal(maps.to_numpy(), data * 2)
+    (step,) = (step for each in seen for step in steps(each, SlabExchange))
+    cuts = step.results[0].layout.dims[0].cuts
+    assert step.dim == 0
+    assert np.digitize([start for start, _ in step.slabs[1]], cuts[1:]).tolist() == [0, 1, 2]
+
+
 def test_a_damaged_chunk_under_an_exchange_costs_its_result_and_not_the_mesh(tmp_path):
     data = np.ones((203, 130, 301), np.float32)
     zarr.create_array(tmp_path / "maps", data=data, chunks=(7, 130, 301))

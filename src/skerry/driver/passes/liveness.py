@@ -295,8 +295,14 @@ def _in_slabs(step: Step, source: Term, group: Group, tiles: Tiling) -> Step:
     d = tiles.outermost(source) if step.panel_dim is None else step.panel_dim
     extent = dims[d].longest if (loop := loops[d]) is None else tiles.extents[loop]
     extent = 1 if step.panel and tiles.is_free else extent
-    turn = source.nbytes * extent // dims[d].longest
-    return _slab_exchange(step, d, min(dims[d].longest, extent * max(1, _SLAB // max(1, turn))))
+    # If only the result is cut along the loop, a slab goes to one rank while the others wait. So
+    # each part gets a slab in every round, where the source can be computed in any order.
+    in_order = step.panel or not tiles.is_free or any(x.step.is_file for x in group.members)
+    is_turned = step.moved and dims[d].parts == 1 and not in_order
+    lanes = step.results[0].layout.dims[d].parts if is_turned else 1
+    turn = lanes * source.nbytes * extent // dims[d].longest
+    rows = min(dims[d].longest, extent * max(1, _SLAB // max(1, turn)))
+    return _slab_exchange(step, d, rows, lanes)
 
 
 def _kept(batch: Batch, calls: Sequence[Term], stored: set[Term]) -> tuple[list[int], set[Term]]:
