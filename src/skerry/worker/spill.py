@@ -31,6 +31,8 @@ _FEW = 8 * MiB  # of them, which one step of the work may map without harm
 _MARGIN = 48 * MiB  # of the 64 by which a worker may pass its limit. The pager is late by the rest
 _LOOK = 0.001  # seconds between the pager's looks
 _CACHED = 32  # a file this many times smaller than the free memory will stay in the cache
+_COLD = 64  # faults that went to the disk, after which a file is taken not to be in the cache
+_SPARSE = 8  # times its pages that a view must span, for reading ahead to be mostly waste
 _MAP_NORESERVE = 0x4000
 _Pages = TypeVar("_Pages", bound=mmap.mmap)
 
@@ -38,6 +40,7 @@ _Pages = TypeVar("_Pages", bound=mmap.mmap)
 class _File(mmap.mmap):
     address: int
     checksums: np.ndarray
+    faults = math.inf  # that had gone to the disk by the time that it was written
 
 
 class _Void(mmap.mmap):
@@ -141,6 +144,7 @@ class Spill:
             runs = _runs_of(file, [written])
             file.checksums[runs] = self._checksums(file, runs)
             file.madvise(mmap.MADV_NORMAL)
+            file.faults = _major_faults()
 
     def damage(self, views: Sequence[np.ndarray]) -> StoreError | None:
         """What is wrong with the parts of one array that are about to be read, if it is on disk."""
@@ -177,6 +181,8 @@ class Spill:
 
     def gathered(self, view: np.ndarray) -> np.ndarray:
         """`view`, or a copy if it is small but lies on more pages than may be held at once."""
+        if isinstance(file := pages_of(view), _File) and _major_faults() - file.faults > _COLD:
+            _prefetch(file, view)
         if view.nbytes > _FEW or not pages_of(view) or _paged(view) <= max(_FEW, self._allowance()):
             return view
         out = np.empty_like(view)
@@ -291,14 +297,34 @@ def _paged(view: np.ndarray) -> int:
     return (reach + mmap.PAGESIZE) * math.prod(n for _, n in repeats)
 
 
+def _starts(file: _File, view: np.ndarray, repeats: list[tuple[int, int]]) -> np.ndarray:
+    """Where in the file each of a view's stretches begins."""
+    starts = np.array(byte_bounds(view)[0] - file.address)
+    for stride, length in repeats:
+        starts = np.add.outer(stride * np.arange(length), starts)
+    return starts
+
+
+def _major_faults() -> int:
+    return resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+
+
+def _prefetch(file: _File, view: np.ndarray) -> None:
+    """Ask the disk for just the pages of a sparse view. At a fault the system reads megabytes
+    around the page, so each time series would read all of a file of maps."""
+    (low, high), (reach, repeats) = byte_bounds(view), _stretches(view, mmap.PAGESIZE)
+    if view.size and high - low > _SPARSE * _paged(view):
+        for start in _starts(file, view, repeats).ravel().tolist():
+            lead = start % mmap.PAGESIZE
+            file.madvise(mmap.MADV_WILLNEED, start - lead, reach + lead)
+
+
 def _runs_of(file: _File, views: Sequence[np.ndarray]) -> np.ndarray:
     """The numbers of the runs that hold any element of these views, and perhaps a few more."""
     changes = np.zeros(len(file.checksums) + 1, np.int64)
     for view in (view for view in views if view.size):
         reach, repeats = _stretches(view, _RUN)
-        starts = np.array(byte_bounds(view)[0] - file.address)
-        for stride, length in repeats:
-            starts = np.add.outer(stride * np.arange(length), starts)
+        starts = _starts(file, view, repeats)
         np.add.at(changes, starts // _RUN, 1)
         np.add.at(changes, (starts + reach - 1) // _RUN + 1, -1)
     return np.flatnonzero(changes.cumsum())
