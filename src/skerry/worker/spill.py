@@ -142,8 +142,8 @@ class Spill:
         """Take the checksums of the runs that hold these elements, if they are on disk."""
         if isinstance(file := pages_of(written), _File):
             runs = _runs_of(file, [written])
+            file.madvise(mmap.MADV_NORMAL)  # or what has left the cache comes back page by page
             file.checksums[runs] = self._checksums(file, runs)
-            file.madvise(mmap.MADV_NORMAL)
             file.faults = _major_faults()
 
     def damage(self, views: Sequence[np.ndarray]) -> StoreError | None:
