@@ -4,11 +4,14 @@ import contextlib
 import random
 import signal
 import sys
+import threading
+import time
 
 import numpy as np
 import pytest
 
 import skerry as sk
+from skerry.cluster.local import LocalLauncher
 from skerry.net.mailbox import Mailbox
 
 
@@ -127,3 +130,29 @@ def test_ctrl_c_as_digests_arrive_does_not_spoil_later_reads():
             assert (y.to_numpy() == 2).all(), point
             if left[0] > 0:
                 break
+
+
+def test_ctrl_c_as_old_workers_are_ended_does_not_end_the_next(monkeypatch):
+    """The old session's listener was still at it when new workers started, and took them too."""
+    stop, start, has_started = LocalLauncher.stop, LocalLauncher.start, threading.Event()
+    was_overtaken = []
+
+    def slow_stop(launcher):
+        monkeypatch.setattr(LocalLauncher, "stop", stop)
+        time.sleep(0.2)  # so that the main thread is waiting for this one
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+        was_overtaken.append(has_started.wait(2))
+        stop(launcher)
+
+    def noted_start(*arguments):
+        has_started.set()
+        return start(*arguments)
+
+    with sk.Mesh(1) as mesh:
+        x = sk.arange(5).persist()
+        monkeypatch.setattr(LocalLauncher, "stop", slow_stop)
+        monkeypatch.setattr(LocalLauncher, "start", noted_start)
+        with ctrl_c_at(10**9):
+            mesh.release()
+            pytest.fail("Ctrl-C did not come")
+        assert int(x.sum()) == 10 and was_overtaken == [False]

@@ -69,7 +69,7 @@ class Session:
         self._sent, self._finished, self._replies = 0, -1, dict[int, bytes]()
         self._reports: list[Failed] = []
         self._firsthand: Watchdog | None = None  # runs from the first report
-        self._wake, self._closing = os.eventfd(0), False
+        self._wake, self._listening, self._is_closed = os.eventfd(0), threading.RLock(), False
         self.failure: str | None = None
         self.cause: str | None = None  # the same, but not for an orderly close
         self.lasting = False  # the failure would happen again
@@ -213,20 +213,22 @@ class Session:
                 os.eventfd_write(self._wake, 1)
 
     def close(self, reason: str = "the mesh is closed") -> None:
+        """A second call finishes one that Ctrl-C cut short, before any new workers are started."""
         with self._lock:
-            if self._closing:
-                return
-            self._closing = True
             if self.failure is None:
                 self.failure = reason
                 self._relay.broadcast(Stop())
+                os.eventfd_write(self._wake, 1)
             self._ring()
-            os.eventfd_write(self._wake, 1)
         if self._thread.ident:
-            self._thread.join()
-        self._launcher.stop()
-        self._relay.close()
-        os.close(self._wake)
+            self._thread.join()  # which no longer waits, once it has been interrupted
+        with self._listening:
+            if not self._is_closed:
+                self._launcher.stop()
+            if not self._is_closed:  # A signal's handler may have closed it meanwhile.
+                self._is_closed = True
+                self._relay.close()
+                os.close(self._wake)
 
     def _wait_until(self, number: int) -> None:
         """This needs no deadline of its own: the listener fails a mesh that gets nowhere."""
@@ -258,6 +260,11 @@ class Session:
             self._bell.release()
 
     def _listen(self) -> None:
+        with self._listening:
+            self._follow()
+            self._launcher.stop()
+
+    def _follow(self) -> None:
         relay, ticker = self._relay, Ticker()
         relay.poller.register(self._wake, select.EPOLLIN)
         try:
@@ -273,7 +280,6 @@ class Session:
                         self._judge()
         except BaseException as error:
             self.fail(f"the driver could not follow its workers: {error!r}")
-        self._launcher.stop()
 
     def _hear(self, child: Child) -> None:
         try:
