@@ -133,8 +133,8 @@ def main():
     parser.add_argument("--spill", help="a folder on each of Skerry's machines")
     options = parser.parse_args()
     warnings.simplefilter("ignore")
-    source, target = bucket(f"{options.url}/archive"), bucket(f"{options.url}/result")
     report = {"what": options.what, "engine": "Dask" if options.dask else "Skerry"}
+    source, target = (bucket(f"{options.url}/{name}") for name in ("archive", report["engine"]))
     with contextlib.ExitStack() as stack:
         stack.callback(zarr.core.sync.sync, target.delete_dir(""))
         zarr.core.sync.sync(target.delete_dir(""))
