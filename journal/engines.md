@@ -158,6 +158,19 @@ The same sizes, on other virtual machines, so only the two columns compare with 
 All four misdeeds were contained on both, and Slurm recorded all 272 jobs as completed. On Ray the worst wait of a large mesh fell from 77 s to 26, and small ones pay for it:
 half as many jobs ran as before. Slurm's figure fell by 31%, so some of that may be the machines. We did not run Ray without turns beside it.
 
+They ran once more with the present scheduler, at `477752a` with changes to the head, on 16 two-core machines and one of eight cores for the drivers. Jobs an hour fell by another 13 to 15% on both engines. The machines were
+different again, so the cause is not known.
+
+| Forty drivers, with their first workload | Ray | Slurm, as forty users |
+|---|---|---|
+| Jobs, and those that were right | 324, 324 | 233, 233 |
+| Jobs an hour | 8,550 | 6,000 |
+| Share of the cores that was held | 0.81 | 0.70 |
+| A small job's wait: median, 95th percentile, worst | 5.8, 30.0, 39.7 s | 17.2, 28.5, 32.5 s |
+| Large jobs, and their median and worst waits | 8: 20, 30 s | 9: 18, 24 s |
+
+All four misdeeds were contained, no checkpoint was left, and no mesh had to recover.
+
 **The four faults that had not been run.** Four copies of `benchmarks/faults.py --mesh 2x4 --machines 8 --size 6x3x150x310 --deadlock` ran side by side, and
 `tests/chaos/real/links.py` harmed one machine's links. Seconds to the `MeshError`, and then to the end of `recover()`:
 

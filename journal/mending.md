@@ -4,7 +4,8 @@
 them again, which took 173 s. The aims: a link that comes back costs no reload, and a machine that is
 destroyed halfway costs at most 1.25 times, from start to save.
 
-**The first is met. The second is missed: it costs 1.5 times, by either of the two designs that were built.**
+**The first is met. The second is missed: it costs 1.5 times, by either of the two designs that were built.** The successor has since been deleted,
+as it did not beat a restart. What is said of it below is history.
 
 ## A silent link
 
@@ -43,6 +44,24 @@ At 64 machines, 1.25 would leave 42 s. Noticing takes 16 of them, and halfway fr
 arithmetic alone takes about 30. So no design that repeats the work on one machine can meet it. Checkpoints cannot
 either, since one takes 67 s. What might is to start the spare on the first suspicion, and to share the replay among
 the idle survivors, who have no memory left for it here. The cost of the logs, 1.5 GB a worker, was not measured on its own.
+
+### Where a restart's seconds go
+
+On 16 machines with the present scheduler the job took 165 s, of which the save was 91. So halfway is now in the save. A machine was to be destroyed 82 s in, but
+that came late, at 107 s. The job then took 322 s, or **1.95 times**, with the same bits.
+
+| The extra 157 s | Seconds |
+|---|---|
+| The part of the save that was lost, and the slower second one | 30 and 8 |
+| Noticing | 15 |
+| Starting the workers again | 1 |
+| Loading: 8.5 s for the median rank, but the spare read over the network | 44 |
+| Replaying | 54 |
+| The first run's being slower this time | 4 |
+
+The aim would leave 41 s, and noticing and replaying alone take 69. So nothing was built. The one part that could be cut without a new design is the spare's load. Ranks move along
+to their second copies only if that chain ends at a spare, and here none did; it can also end at the head's disk, or go round in a circle. A save that knew the spares could make
+one chain of them all. That would save about 35 s, or 0.2 of the ratio, in such cases.
 
 ### What was not obvious
 

@@ -66,6 +66,29 @@ At 518 machines the head's `skerry node` used a whole core. Its followers call i
 
 The price is a socket and 70 KiB for each machine. Fewer calls would have cost nothing, but the store would then ask a dead machine's disk for longer. Ray's own sockets and memory are unchanged.
 
+## A crowd at start-up
+
+A run on 1,000 real machines was attempted with the present launcher, and its record was lost. There was not enough time on machines left for another, so
+[1,000 nodes shared 125](../docs/scaling.md#1000-nodes-on-126-machines).
+
+Before that, `benchmarks/head_load.py 1000` started 1,000 followers together with a head that had one core. While the head's Ray was starting, each follower made two
+new TLS links every few seconds, gave up on each after 2 s, and called again. A driver that had no answer in 2 s took the head for a cluster that Ray had started.
+Each row is one run, on a computer that was overloaded several times, so the seconds are only hints.
+
+| | All were listed after | The driver was told |
+|---|---|---|
+| Before | 39 s | Twice that the cluster was Ray's own |
+| Followers wait longer each time | 28 s | The same, five times |
+| **They also keep one link to each head from the first call, and the driver waits for a port that has accepted it** | 23 s | Once that nothing had answered for 10 s |
+
+*Wrong guess:* that the probe for Ray's daemons could tell a busy node from none. It needs the process to answer, which is just what a busy one does not do.
+
+**Left as it is.** Ray's server holds 15 sockets and 3 MiB for each machine that is in a mesh. The driver holds a link to each machine's pilot. A mesh of 1,000 took 36 s to start, where
+our own queue had taken 3 to 8 on 1,000 real machines. Each pilot is a new Python process of Ray's, and eight of them shared two cores; how much of the time that explains was not measured.
+
+**A small head lowered everyone's limit.** A mesh of 16 that asked for 2.5 GiB a worker was given the head, which offered 256 MiB, while a large machine stood idle. Machines with too
+little memory are now taken only if the others cannot hold the mesh.
+
 ## Weak scaling: 63% to 79%
 
 At first 64 machines took 44.2 s and four took 27.8 s, and the model left 7 s unexplained. Each machine's

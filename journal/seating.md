@@ -39,9 +39,17 @@ The job took 283 s on 512 machines, against 797 before and 156 on 64. The median
 Moving the ranks took 8 s. The rest is where it was: the median rank waited for 79 s and computed for 42, and the save took
 118 s where the slowest bare link would need 89. That run still had the stripes. [The scaling page](../docs/scaling.md#the-main-job-at-3-tb) has it all.
 
+## An idle disk is sent no more than the others
+
+Second copies went to whichever disks held least, so the head's and each spare's were sent two blocks where the others were sent one. A save waits for the busiest link, so they now go
+to whichever has been *sent* least. On 16 machines the slowest rank then wrote for 87 s, where the slowest bare link needed 90. The old way was not run on those machines.
+
 ## Not built
 
 - **Overlapping the load with the first stage, and the save with the last.** A stage takes about 2 s of 156, which is the most that either could gain.
 - **Letting ranks run further ahead.** They already wait only in exchanges. The job has two points a cycle where all must meet: the sum that gives
   the weights, and its own read of the spread. The slowest rank computed for 48 s and still waited for 18, so what is left to hide is
   the halo, 114 MB a cycle, behind the arithmetic. That is a matter for the scheduler.
+
+Both were weighed again on 16 machines with the present scheduler, where the job took 165 s. A cycle took under 5 s, which bounds each overlap at 3%. The rank that
+waited least waited for 16 s, so running ahead could gain at most 10%, and some of those seconds are in sums that no rank can pass.
