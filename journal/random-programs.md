@@ -96,3 +96,45 @@ reshape, resolution, rolling, scan, scatter, selection, slicing, sort, transpose
 - Seed 9400200 is refused a load that needs 32 MiB under a limit of 211 KiB. Seed 9400542, on 1x4, is refused an assignment by an index from a
   file, and told that it needs 17.8 MiB under a limit of 3. That is within the 24 MiB, so the documents do not excuse it. Neither cause is known.
 - Once, a worker printed an ignored `AttributeError` from `Scratch.__del__`. Our guess is a signal within `__init__`, after a kill.
+
+## The second campaign
+
+Every program is now checked against NumPy, and run again for the same bits: compiled and not, on one thread and on several, with a
+tenth of the memory, and with a worker killed. The kinds are mixed, two archived and two general to one staged. An archived one is also
+planned under eleven limits, with and without spill, and run once beside its dry run.
+
+**Could they have found the last bugs?** The scheduler has been rewritten, so its bugs cannot be put back one at a time. We ran today's
+generator against b86cd0c, which has all 23 cases of that round's reproductions. To find each bug soon, we ran only the programs whose
+text has its kind of line, and left out the lines that would fail first for another. Each failure was shrunk, and matched by its form and symptom.
+
+| Cases | Bug | Seed | Drawn until then |
+|---|---|---|---|
+| 3 | A cyclic point gives made-up values | 12000415 | 416 |
+| 1 | It makes the planner raise `IndexError` | 12000501 | 502 |
+| 1 | A gather by a transposed index | 12110544 | 545 |
+| 1 | An assignment by one | 12010052 | 53 |
+| 1 | `add.at` by one | 12010202 | 203 |
+| 1 | A gather by a broadcast index raises | BROADCAST |
+| 1 | An assignment by a sliced index ends the mesh | 12010037 | 38 |
+| 1 | So does assigning a loaded index through itself | 12010004 | 5 |
+| 1 | A later write to a loaded index changes an earlier assignment | LATER |
+| 2 | A failed function, or a failed read, writes zeros to a file | 12040009, 12040033 | 34 |
+| 5 | Dates and durations: `where`, `initial`, integers searched among them, `pad`, a list searched | 12080095, 12080171, 12080072, 12080027, 12080112 | 172 |
+| 1 | The sign of `fmax` of zeros depends on what is read | 12020018 | 19 |
+| 1 | So does the sign of a NaN from a file | 12130058 | 959 |
+| 1 | `explain` uses up a generator | 12070001 | 2 |
+| 1 | Ctrl-C in a write parts an array from its views | 12060042 | 43 |
+| 1 | A swapped store is not noticed | 12050016 | 17 |
+
+The three cyclic points are one bug, and no program goes through xarray. The lines for failed writes, dates, `explain`, Ctrl-C and the
+swapped store were written with those bugs in mind, so catching them says little of the next ones.
+
+**The harness had faults of its own.**
+
+- Ctrl-C was missed in 43 programs of 43. A shell starts a background job with that signal ignored, so nothing had been interrupted.
+- Once it worked, it landed at any line, also the first of a `finally`, where Python never runs a handler. It now lands only where a real one can.
+- A program cost about 6.7 processor-seconds, much of it to start workers again after the kill. They had been compiling the library's source each time, and
+  two machines were restarted where one would do. Now the unfused mesh spans two machines in two chunks of three, and the fused one in the third.
+  That gives 4.8 to 5.6 on a machine that was several times overloaded. The dry runs are the library's own planning, and we left them.
+
+The five programs that were refused for memory now run, since a batch falls back on single steps. They are tests, in `tests/programs/kept`.

@@ -25,7 +25,7 @@ from tests.support.programs.writing import Line, Program
 
 LIMITS = (0.1, 0.6, 1.2, 1.7, 2.2, 2.7, 3.3, 4.5, 6, 9, 14)  # in shards of the first array
 # A dry run has no values, so it only bounds these lines' shapes, or cannot run them at all.
-_UNFORESEEABLE = re.compile("|".join([r"> \d\][^ ]", r"> \d\]$", "unique", "nonzero", *ACCIDENTS]))
+_UNFORESEEABLE = re.compile("|".join([r"> \d\](?! = )", "unique", "nonzero", *ACCIDENTS]))
 _start_run, _run_tiles = _Run.__init__, _Run.run
 
 
