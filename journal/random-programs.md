@@ -114,7 +114,7 @@ text has its kind of line, and left out the lines that would fail first for anot
 | 1 | A gather by a transposed index | 12110544 | 545 |
 | 1 | An assignment by one | 12010052 | 53 |
 | 1 | `add.at` by one | 12010202 | 203 |
-| 1 | A gather by a broadcast index raises | BROADCAST |
+| 1 | A gather by a broadcast index raises | 12150280 | 281 |
 | 1 | An assignment by a sliced index ends the mesh | 12010037 | 38 |
 | 1 | So does assigning a loaded index through itself | 12010004 | 5 |
 | 1 | A later write to a loaded index changes an earlier assignment | LATER |
