@@ -117,7 +117,7 @@ text has its kind of line, and left out the lines that would fail first for anot
 | 1 | A gather by a broadcast index raises | 12150280 | 281 |
 | 1 | An assignment by a sliced index ends the mesh | 12010037 | 38 |
 | 1 | So does assigning a loaded index through itself | 12010004 | 5 |
-| 1 | A later write to a loaded index changes an earlier assignment | LATER |
+| 1 | A later write to a loaded index changes an earlier assignment | 12148428 | 8,429 |
 | 2 | A failed function, or a failed read, writes zeros to a file | 12040009, 12040033 | 34 |
 | 5 | Dates and durations: `where`, `initial`, integers searched among them, `pad`, a list searched | 12080095, 12080171, 12080072, 12080027, 12080112 | 172 |
 | 1 | The sign of `fmax` of zeros depends on what is read | 12020018 | 19 |
@@ -126,7 +126,7 @@ text has its kind of line, and left out the lines that would fail first for anot
 | 1 | Ctrl-C in a write parts an array from its views | 12060042 | 43 |
 | 1 | A swapped store is not noticed | 12050016 | 17 |
 
-The three cyclic points are one bug, and no program goes through xarray. The lines for failed writes, dates, `explain`, Ctrl-C and the
+All 23 are caught, but the later write to an index only about once in 10,000 programs. The three cyclic points are one bug, and no program goes through xarray. The lines for failed writes, dates, `explain`, Ctrl-C and the
 swapped store were written with those bugs in mind, so catching them says little of the next ones.
 
 **The harness had faults of its own.**
