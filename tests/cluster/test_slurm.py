@@ -149,7 +149,9 @@ def a_node_is_paused_before_the_job_starts():
     slurm.daemons["n1"].send_signal(signal.SIGSTOP)  # Slurm will not notice for minutes
     began = time.monotonic()
     own.begin("mesh = sk.Mesh(2, cluster='slurm', on_failure='recover', job={'nodes': 2})")
-    assert re.match("skerry: trying again, .* machine n1", own.line())
+    # On a busy machine, the job may be in the queue for long enough that this is said first.
+    said = next(line for line in iter(own.line, None) if not line.startswith("waiting for a mesh"))
+    assert re.match("skerry: trying again, .* machine n1", said)
     assert time.monotonic() - began < PROMISE
     own.finish()
     assert own("print(*(worker.machine for worker in mesh.workers))") == "n2 n3"
