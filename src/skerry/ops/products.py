@@ -60,8 +60,8 @@ def product(
 def centred_product(operands: Operands, policy: Policy) -> Operation:
     """cov and corrcoef, of two matrices, the means of their variables, and any weights."""
     a, b, means, _, *weights = operands
-    inputs = (("i", "k"), ("k", "j"), ("i",), ("j",), ("k",))[: len(operands)]
-    result = ShapeDtype((a.shape[0], b.shape[1]), np.promote_types(means.dtype, np.float32))
+    inputs = (("i", "k"), ("j", "k"), ("i",), ("j",), ("k",))[: len(operands)]
+    result = ShapeDtype((a.shape[0], b.shape[0]), np.promote_types(means.dtype, np.float32))
     kernel = CentredProduct(bool(weights))
     return Operation(
         "centred_product", inputs, (("i", "j"),), (result,), kernel, "sum", reduced_at_once=True
@@ -125,8 +125,8 @@ class Product(Kernel):
 
 @dataclass(frozen=True)
 class CentredProduct(Kernel):
-    """Of two matrices, less the means of the first's rows and of the second's columns. The second
-    is conjugated. A few terms are centred at a time, so no centred copy is ever stored."""
+    """Of two matrices, less the means of their rows. The second is transposed and
+    conjugated. A few terms are centred at a time, so no centred copy is ever stored."""
 
     weighted: bool  # an operand after the means has a weight for each term
     accumulates = True
@@ -135,17 +135,18 @@ class CentredProduct(Kernel):
         a, b, of_rows, of_columns, *out = shards
         weights, dtype = out.pop(0) if self.weighted else None, wanted[0].dtype
         of_rows, of_columns = stored(of_rows), stored(of_columns)
-        mirrored = _is_transpose(a, b) and of_rows.tobytes() == of_columns.tobytes()
-        (rows, terms), columns = a.shape, b.shape[1]
+        mirrored = _is_same(a, b) and of_rows.tobytes() == of_columns.tobytes()
+        (rows, terms), columns = a.shape, b.shape[0]
         count = max(1, -(-terms // max(_PANEL, 2 * TILE // max(1, rows, columns))))
-        rooms = [memory.empty((n * -(-terms // count),), dtype) for n in (rows, columns)]
+        lengths = rows, 0 if mirrored else columns
+        rooms = [memory.empty((n * -(-terms // count),), dtype) for n in lengths]
         for k in range(count):
             panel = slice(k * terms // count, (k + 1) * terms // count)
-            x = _less(a, (slice(0, rows), panel), of_rows[:, None], rooms[0])
-            y = x.T if mirrored else _less(b, (panel, slice(0, columns)), of_columns, rooms[1])
+            x = _less(a, (slice(0, rows), panel), of_rows, rooms[0])
+            y = x if mirrored else _less(b, (slice(0, columns), panel), of_columns, rooms[1])
             if weights is not None:
                 x = x * read(weights, (panel,)).astype(dtype)
-            out = [*Product(("i", "k"), ("k", "j"), ("i", "j"))([x, y.conj(), *out], wanted)]
+            out = [*Product(("i", "k"), ("k", "j"), ("i", "j"))([x, y.T.conj(), *out], wanted)]
         return out
 
 
@@ -154,15 +155,13 @@ def _less(shard: Local, box: Box, means: np.ndarray, room: np.ndarray) -> np.nda
     block = read(shard, box)
     turned = 0 < block.strides[0] < block.strides[1]
     out = room[: block.size].reshape(block.shape, order="F" if turned else "C")
-    return np.subtract(block, means, out=out, dtype=out.dtype, casting="unsafe")
+    return np.subtract(block, means[:, None], out=out, dtype=out.dtype, casting="unsafe")
 
 
-def _is_transpose(a: Local, b: Local) -> bool:
-    """Whether `_less` would make the same of both, in the same order in memory."""
+def _is_same(a: Local, b: Local) -> bool:
     if isinstance(a, np.ndarray) and isinstance(b, np.ndarray):
-        plain = 0 < min(a.strides) < max(a.strides)
-        return plain and a.T.__array_interface__ == b.__array_interface__
-    return False
+        return a.__array_interface__ == b.__array_interface__
+    return a is b
 
 
 def _block_sizes(batch: int, *lengths: int, thick: bool) -> tuple[int, ...]:

@@ -106,7 +106,7 @@ def _centred_products(rows: list[Array], weights: Any, dtype: np.dtype) -> Array
     means = [average(x.astype(dtype, copy=False), 1, weights) for x in rows]
 
     def products(i: int, j: int) -> Array:
-        given = rows[i], rows[j].T, means[i], means[j], weights
+        given = rows[i], rows[j], means[i], means[j], weights
         operands = [x._get() for x in given if x is not None]
         (product,) = operations.apply(centred_product, operands)
         return Array(operations.cast(operations.resolve(product), means[i].dtype))
