@@ -26,6 +26,7 @@ from skerry.worker.loops import trees
 
 Starts = tuple[int, ...]  # of each group, or none if they are not consecutive stretches
 
+_RUN = 16  # rows of one group, which are then too short to take a call each
 BLOCK = 4096  # terms that are taken one after another. Blocks are then combined pairwise
 _TERMS_PER_GROUP = 8  # a block has at least so many, so that its own result costs little
 _WIDE = 512  # from this many elements, a row is worth a call of its own
@@ -214,8 +215,16 @@ class _Totals:
     def _add_rows(self, out: np.ndarray, x: np.ndarray, codes: np.ndarray) -> None:
         """`x` has a row for each of `codes`. Both ways take each group's rows in order."""
         combine, axis = self._combine, self._kernel.axis
+        before: Any = (slice(None),) * axis
+        is_run = combine is np.add and len(codes) >= _RUN and 0 <= codes.min() == codes.max()
+        if is_run and math.prod(x.shape[axis + 1 :]) > 1:
+            # Along any axis but the innermost, NumPy adds one row after another too.
+            into = out[(*before, slice(codes[0], codes[0] + 1))]
+            rows = np.empty((*x.shape[:axis], 1 + len(codes), *x.shape[axis + 1 :]), out.dtype)
+            np.concatenate([into, x], axis, out=rows, casting="unsafe")
+            np.add.reduce(rows, axis, out.dtype, into, keepdims=True)
+            return
         if x.size >= _WIDE * len(codes):
-            before: Any = (slice(None),) * axis
             for row, group in enumerate(codes.tolist()):
                 if group >= 0:
                     into = out[(*before, group)]

@@ -17,6 +17,8 @@ from skerry.worker.stages.passes import Pass
 
 # What a step costs on NumPy, roughly, in seconds: for each call, and for each element.
 _CALL, _ELEMENT = 1.5e-6, 5e-10
+# On so many elements NumPy is so many times slower, since its temporaries are fresh pages.
+_LARGE_TILE, _CLEARING = 2**17, 4
 WORTH_COMPILING = 2e-3  # once NumPy would have spent this long on a stage, in all of its runs
 _WORTH_WAITING = 5e-3  # if NumPy would take this long over one run
 WORTH_SWEEPING = 5e-3  # the same, for each of its calls: planning a sweep takes a tenth of this
@@ -44,9 +46,10 @@ class Form:
         if parts > 1 and sum(self.lowered.storage.shared.values()) > stage.scratch + spare:
             self.lowered = lower(stage, rank, boxes, 1)
         self._allowed = stage.scratch + _SPARE
+        each = _ELEMENT * (_CLEARING if tile >= _LARGE_TILE else 1)
         self._seconds = self.count * sum(
             call.weight
-            * (_CALL * len(call.regions) + _ELEMENT * math.prod(x.longest for x in call.spans))
+            * (_CALL * len(call.regions) + each * math.prod(x.longest for x in call.spans))
             for call in self.lowered.calls
             if isinstance(call, Pass) and call.compiles
         )
