@@ -46,6 +46,13 @@ def sliced(x, _):
     return [((a - b) * a)[2:, :, ::2] - square[2:, :, 1::2], sk.where(a > 1, a, b)[1:], first]
 
 
+def regrouped(x, _):
+    """Reshapes of views that are in several pieces."""
+    turned, joined = sk.roll(x.reshape(-1), 1000), sk.concat([x[5:], x[:4] * 2, x[4:5]])
+    planes = turned.reshape(27, 1, 41, 67)
+    return [planes + 1, planes.sum(0), planes.cumsum(0), joined.reshape(3, 9, -1).max(0)]
+
+
 def totals(x, _):
     axes = [None, 0, 3, (0, 2), (2, 3), (1, 2)]
     functions = sk.sum, sk.prod, sk.min, sk.max, sk.any, sk.all, sk.count_nonzero
@@ -84,7 +91,9 @@ def tiled(meshes):
 
 
 @pytest.mark.parametrize("dtype", ["f8", "f4", "i2"])
-@pytest.mark.parametrize("program", [stencils, ensemble, products, sliced, totals, weighted])
+@pytest.mark.parametrize(
+    "program", [stencils, ensemble, products, sliced, regrouped, totals, weighted]
+)
 def test_any_nest_has_the_bits_of_unfused_numpy(unfused, tiled, program, dtype):
     with unfused.as_default(), compiled_loops(unfused, False):
         want = [x.to_numpy().tobytes() for x in program(*operands(dtype))]

@@ -59,3 +59,12 @@ def test_the_totals_of_a_tall_matrix_are_not_taken_a_column_at_a_time(dry, colum
     dry.wait()
     (stage,) = (y.step for y in planned(dry, x.sum(0)).instructions if type(y.step) is Stage)
     assert stage.sinks[0].loops[0] is None
+
+
+@pytest.mark.parametrize("shape", [(146, -1), (146, 900, 360)])
+def test_a_reduction_behind_an_uneven_reshape_takes_one_stretch_at_a_time(dry, shape):
+    x = sk.random.default_rng(0).random((730, 180, 360), placements=[sk.Shard(0)] * len(dry.shape))
+    dry.wait()
+    stages = (y.step for y in planned(dry, x.reshape(shape).sum(0)).instructions)
+    stage = next(y for y in stages if type(y) is Stage and not y.lazy)
+    assert stage.extents[-1] == 1 and stage.extents[0] > 50

@@ -1,5 +1,6 @@
 """How a stage should be cut into tiles, what that would cost, and what it could be written over."""
 
+import itertools
 import math
 from collections.abc import Callable, Collection, Sequence
 from typing import Any, NamedTuple
@@ -113,18 +114,11 @@ class _Nest:
         self._is_free = all(loop.price is Price.FREE for loop in loops)
         flows = (box[x.step.flow][0].loop for x, box in self._files.items())
         slabs = [loop.root for loop in flows if loop]
-        for loop in sorted(loops, key=lambda loop: (loop not in slabs, loop.price)):
+        outer = _merged_outside(self._boxes)
+        for loop in sorted(loops, key=lambda x: (x not in slabs, x not in outer, x.price)):
             self._cut(loop)
             if loop in slabs:
                 self._thin(loop)
-        # Behind a reshape, cutting an inner loop saves nothing until the outer one has been cut.
-        for loop in () if self._files else loops:
-            if (
-                loop.price is Price.FREE
-                and _ROWS * max(map(elements, self._boxes)) < 4 * self._tile
-            ):
-                loop.extent = loop.length
-                self._cut(loop)
         # A lazy stage keeps all its loops, since its reader may want thinner tiles.
         self._loops = [x for x in loops if self._is_free or not stored or x.extent < x.length]
         is_carried = {loop: loop.price is Price.CARRIED and not self._files for loop in loops}
@@ -355,3 +349,10 @@ def _as_its_terms_lie(reduction: Term, box: Box) -> Box:
     relations = reduction.map.operands[sizes.index(max(sizes))].relations
     places = {k: d for d, relation in enumerate(relations) for k in relation.dims}
     return tuple(box[k] for k in sorted(range(len(box)), key=lambda k: places.get(k, -1)))
+
+
+def _merged_outside(boxes: list[Box]) -> set[Loop]:
+    """Of dimensions that a reshape merges, cutting one saves nothing until the outer are cut."""
+    roots = ([x.loop.root for x in side if x.loop] for box in boxes for side in box)
+    pairs = (pair for side in roots for pair in itertools.combinations(side, 2))
+    return {a for a, b in pairs if b.price < a.price < Price.NEVER}

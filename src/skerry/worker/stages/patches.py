@@ -1,12 +1,13 @@
 """Views as addresses. A view of any depth is a few strided boxes of blocks of memory."""
 
+import itertools
 import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from skerry.layout.overlap import within
+from skerry.layout.overlap import flat_boxes, within
 from skerry.plan.kernel import Shape
 from skerry.worker.stages.boxes import Spans
 from skerry.worker.stages.views import Piece
@@ -66,7 +67,7 @@ def covering(shape: Shape, block: Block, offset: int, strides: Sequence[int]) ->
     return [Patch(tuple((0, n) for n in shape), block, offset, tuple(strides))]
 
 
-def dense_strides(shape: Shape, itemsize: int) -> list[int]:
+def dense_strides(shape: Sequence[int], itemsize: int) -> list[int]:
     return [itemsize * math.prod(shape[d + 1 :]) for d in range(len(shape))]
 
 
@@ -101,20 +102,22 @@ def strided(patches: Sequence[Patch], sources: Sequence[int | None], shape: Shap
 def reshaped(
     patches: Sequence[Patch], groups: Sequence[tuple[list[int], list[int]]], old: Shape, new: Shape
 ) -> list[Patch] | None:
-    """None if strides cannot express it."""
-    view = []
+    """None if strides cannot express it. A stretch of a dimension that is split becomes boxes."""
+    view, grouped = [], [d for _, after in groups for d in after]
     for box, block, offset, strides in patches:
-        sides, steps = [(0, n) for n in new], [0] * len(new)
+        choices, steps = [], [0] * len(new)
         for before, after in groups:
-            if len(before) == len(after) == 1:
-                sides[after[0]], steps[after[0]] = box[before[0]], strides[before[0]]
-                continue
-            long = [d for d in before if old[d] > 1]
-            unit = strides[long[-1]] if long else 0
-            nested = dense_strides(tuple(old[d] for d in long), unit)
-            if any(box[d] != (0, old[d]) or strides[d] != s for d, s in zip(long, nested)):
+            first, *inner = long = [d for d in before if old[d] > 1] or before[:1]
+            unit, counts = strides[long[-1]], dense_strides([new[d] for d in after], 1)
+            nested = dense_strides([old[d] for d in long], unit)
+            if any(box[d] != (0, old[d]) for d in inner) or nested != [strides[d] for d in long]:
                 return None
-            for d, step in zip(after, dense_strides(tuple(new[d] for d in after), unit)):
-                steps[d] = step
-        view.append(Patch(tuple(sides), block, offset, tuple(steps)))
+            row = math.prod(old[d] for d in inner)
+            choices.append(flat_boxes(box[first][0] * row, box[first][1] * row, counts))
+            for d, count in zip(after, counts):
+                steps[d] = count * unit
+        for choice in itertools.product(*choices):
+            sides = dict(zip(grouped, itertools.chain(*choice)))
+            part = tuple(sides.get(d, (0, n)) for d, n in enumerate(new))
+            view.append(Patch(part, block, offset, tuple(steps)))
     return view
