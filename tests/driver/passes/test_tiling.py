@@ -1,5 +1,7 @@
 """Tiles, and what can be written in place."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,7 @@ import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
 from skerry.driver.passes import tiling
 from skerry.plan.stages import Stage
+from skerry.worker.stages.boxes import Boxes
 from tests.driver.passes.support import SHARD, archive, planned, steps, stored, watching
 
 
@@ -62,9 +65,11 @@ def test_the_totals_of_a_tall_matrix_are_not_taken_a_column_at_a_time(dry, colum
 
 
 @pytest.mark.parametrize("shape", [(146, -1), (146, 900, 360)])
-def test_a_reduction_behind_an_uneven_reshape_takes_one_stretch_at_a_time(dry, shape):
+@pytest.mark.parametrize("has_gaps", [False, True])
+def test_the_tiles_behind_an_uneven_reshape_are_not_tiny(dry, shape, has_gaps):
     x = sk.random.default_rng(0).random((730, 180, 360), placements=[sk.Shard(0)] * len(dry.shape))
     dry.wait()
-    stages = (y.step for y in planned(dry, x.reshape(shape).sum(0)).instructions)
-    stage = next(y for y in stages if type(y) is Stage and not y.lazy)
-    assert stage.extents[-1] == 1 and stage.extents[0] > 50
+    y = (sk.roll(x, 1, 2) if has_gaps else x).reshape(shape)
+    for result in (y.sum(0), y.cumsum(0))[: 2 - has_gaps]:
+        stages = (z.step for z in planned(dry, result).instructions if type(z.step) is Stage)
+        assert all(math.prod(Boxes(z, 0, z.extents).grid) < 1000 for z in stages)

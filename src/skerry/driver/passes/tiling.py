@@ -11,7 +11,7 @@ from skerry.driver.passes.intervals import Box, Loop, Price, elements
 from skerry.driver.passes.terms import NARROW, Kind, Term
 from skerry.layout.chunks import edges
 from skerry.plan.kernel import Pointwise
-from skerry.plan.maps import Along
+from skerry.plan.maps import Along, Regrouped
 from skerry.plan.steps import Compute
 from skerry.units import KiB
 
@@ -302,7 +302,7 @@ class _Nest:
         return view.kind is Kind.VIEW and any(
             view.patches > 1 and not _is_compiled(x)
             if x.kind is Kind.KERNEL
-            else x.regroups and not view.regroups
+            else _merges(x) and not _merges(view)
             for x in view.readers
             if x in self._inside
         )
@@ -356,3 +356,9 @@ def _merged_outside(boxes: list[Box]) -> set[Loop]:
     roots = ([x.loop.root for x in side if x.loop] for box in boxes for side in box)
     pairs = (pair for side in roots for pair in itertools.combinations(side, 2))
     return {a for a, b in pairs if b.price < a.price < Price.NEVER}
+
+
+def _merges(view: Term) -> bool:
+    """Whether it makes one dimension of several. Workers can split one without a copy."""
+    relations = view.map.operands[0].relations if view.regroups else ()
+    return any(type(x) is Regrouped and len(x.before) > 1 for x in relations)
