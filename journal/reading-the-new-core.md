@@ -38,3 +38,26 @@ the passes' printed form and the collectives of `local_map` were left out. Suspi
    Planned scratch, the spilled pages that a worker may always hold and the pager's lateness all draw on the same 64 MiB.
 
 This reading too found faults, so by our own rule another is due.
+
+## A reading after writes in panels, threads and one-pass variances
+
+Another fresh reader took recovery, cancellation, residency, the graph, the executor, spill, exchanges, the stages, the compiler, and the
+latest changes to the rest of the source. The passes were read only where they had changed. It aimed at places where two mechanisms meet, on one to four workers:
+
+| Tried | Result |
+|---|---|
+| About 200 sessions of 40 steps under a limit, with loads, saves over loaded names, Zarr writes, kills, releases and Ctrl-C. In 83 the limit also held through recoveries | No value differed from NumPy's. They found the first fault below. Only 18 arrays were evicted, so eviction with checkpoints is still thinly tried |
+| 102 random analyses of saved arrays, of which 57 were in panels | The bits of `fuse=False` |
+| 574 programs of sorts, transforms and shifts in place, on one worker with four cores | The bits of `fuse=False` |
+| 65 writes of a Zarr array over itself, most with a kill or a Ctrl-C | Every element was old or right, and the arrays kept their values or raised |
+| 370 operations under a small limit, with one worker's disk filling at a random moment | The right answer or a `StoreError`, and the operand survived |
+| 96 Ctrl-Cs at random points of a release or a recovery, after the fix below | The right values. An agent that is abandoned as it starts may print a traceback |
+| Spilled sorts with zeros and NaNs, weighted sums and covariances | The same bits whatever the limit, or the fusion |
+
+1. **A race.** Ctrl-C could cut short the closing of a session whose listener was still ending its workers. The next workers were then started
+   at once, and the listener ended those too, which showed as a `ValueError` about a descriptor. A second close now finishes the first.
+   The first guess, a stale list in the launcher, was wrong, as its test showed.
+2. **A spread of zero.** The one-pass `std` of singles took the integers within 5 of ten million for a constant. Another change had just mended that for plain
+   reductions. **It remains for a group** of thousands of terms whose spread is under about four `eps` of its mean, which is within the documented bound.
+
+So this reading found faults too, though none lost data.
