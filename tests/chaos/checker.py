@@ -466,7 +466,11 @@ def summary(histories: Sequence[History]) -> str:
     lines += [f"{what}: {max(own, default=0):.2f}, of {len(own)}" for what, own in worst.items()]
     lines.append(f"finished: {dict(Counter(c.kind for c in calls if c.succeeded))}")
     lines.append(f"raised: {dict(Counter(filter(None, (c.end.get('raised') for c in calls))))}")
-    excuses = (excuse(history, call) for history in histories for call in history.calls)
+    excuses = [excuse(history, call) for history in histories for call in history.calls]
+    queued = (
+        event for history in histories for event in history.events if event["kind"] == "queued"
+    )
+    excuses += ("a new mesh queued for its machines while one was lost" for _ in queued)
     lines.append(f"excused: {dict(Counter(filter(None, excuses)))}")
     lines.append(f"recovered unasked: {sum(call.noticed and call.succeeded for call in calls)}")
     return "\n".join([*lines, *_summary_of_writes(histories), *_summary_of_events(histories)])

@@ -32,6 +32,7 @@ KINDS = {
     "files": (World, "tcp"),  # most jobs write files, and each fault waits for one
     "spill": (Spilling, "tcp"),  # arrays pass the memory limit, and the spill disk is harmed
 }
+_QUEUEING = 60.0  # seconds, by when the other meshes have recovered and so stay where they are
 _PASSING = "pins", "leases", "retired"  # folders of a disk that are empty when nobody uses it
 _DRIVERS = {
     "raise": {"on_failure": "raise"},
@@ -148,7 +149,8 @@ class Lane:
             asleep = {p for effect in effects for p in effect.asleep}
             for blow in blows:
                 self.await_ending(blow, asleep)
-            loaded = not all(effect.loadable for effect in effects) or self.await_loads(struck)
+            is_loadable = all(effect.loadable for effect in effects)
+            loaded = not is_loadable or self.await_loads(struck, is_harmed=True)
             time.sleep(max(0.0, blows[0].began + effects[0].seconds - time.time()))
         if beyond:
             return False
@@ -202,8 +204,9 @@ class Lane:
     def deadline(self) -> float:
         return self.plan.deadline or 15.0
 
-    def await_loads(self, since: float) -> bool:
-        """Until every driver has begun and finished a load."""
+    def await_loads(self, since: float, is_harmed: bool = False) -> bool:
+        """Until every driver has begun and finished a load, or must queue while the harm lasts."""
+        world = self.world
 
         def loaded() -> bool:
             begun, done = set(), set()
@@ -212,7 +215,11 @@ class Lane:
                     begun.add(event["driver"])
                 elif event["kind"] == "end" and "token" in event and event["driver"] in begun:
                     done |= set() if event.get("is_partial") else {event["driver"]}
-            return len(done) == len(self.world.drivers)
+            late, may_queue = world.drivers.keys() - done, time.time() > since + _QUEUEING
+            if late and is_harmed and may_queue and all(map(world.must_queue, late)):
+                self.write("queued", drivers=sorted(late))
+                return True
+            return not late
 
         if not (done := until(loaded, PATIENCE)):
             self.write("stuck", waiting_for="every driver to load a saved array")

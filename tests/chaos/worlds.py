@@ -17,13 +17,15 @@ from typing import Any
 import psutil
 
 from skerry.io.store.standalone import PORT
+from tests.chaos.checker import History
 from tests.chaos.record import Event, Reader
 from tests.support import lab, network, slurm
 from tests.support.clusters import family, has, wait_for
 from tests.support.processes import is_alive
 
 _CLI = sys.executable, "-m", "skerry"
-_ROOM = "--cores=6", "--memory=12GiB"  # so that three machines can hold every mesh
+_CORES = 6  # so that three machines can hold every mesh
+_ROOM = f"--cores={_CORES}", "--memory=12GiB"
 _S3_PORT = 5000
 # One request at a time, since moto checks a write's condition and makes the write in two steps.
 _S3_SERVER = f"""
@@ -173,6 +175,9 @@ class World:
         """Whether no load may be refused when it dies. Here every disk's server dies with it."""
         return False
 
+    def must_queue(self, driver: str) -> bool:
+        return False
+
     def start(self, machine: int) -> None:
         """The next mesh starts a stand-in machine by itself."""
 
@@ -266,6 +271,14 @@ class Cluster(World):
 
     def store_outlives(self, machine: int) -> bool:
         return machine >= 2  # with no head, the disks cannot be found
+
+    def must_queue(self, driver: str) -> bool:
+        """Only a recovery makes do with fewer machines. So with one lost, and another filled by
+        the meshes that have recovered, a mesh that starts or resumes has to wait."""
+        call = [x for x in History(self.reader.events()).calls if x.begin["driver"] == driver][-1]
+        waits = self.last(driver).get("message", "").startswith("waiting for a mesh")
+        used = (sum(len(self.workers(x, k)) for x in self.drivers) for k in range(self.machines))
+        return waits and not call.noticed and max(used) > _CORES - 2  # it wants two on each
 
     def cut_pair(self, a: int, b: int) -> None:
         network.drop(f"to {self._hosts[b][0]}", self._hosts[a][1])
