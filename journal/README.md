@@ -104,6 +104,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [What the campaigns of faults found](chaos.md). The campaigns are from before stages.
 - [The promises, after the core was replaced](promises-after-stages.md)
 - [The promises, after steps gained maps](promises-after-the-map.md)
+- [The promises, under more kinds of fault](promises-under-more-faults.md)
 - [The campaign of random programs](random-programs.md)
 - [Fuzzing every parser](fuzzing.md)
 - [Fitting the tests into ten minutes on two cores](test-budget.md)
