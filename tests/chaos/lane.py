@@ -54,6 +54,7 @@ class Plan(NamedTuple):
 
 class Blow(NamedTuple):
     number: int
+    machine: int
     began: float
     effect: harms.Effect
     workers: set[psutil.Process]  # of the meshes that it dooms
@@ -150,7 +151,8 @@ class Lane:
             for blow in blows:
                 self.await_ending(blow, asleep)
             is_loadable = all(effect.loadable for effect in effects)
-            loaded = not is_loadable or self.await_loads(struck, is_harmed=True)
+            lost = None if effects[0].confined or effects[0].harmless else blows[0].machine
+            loaded = not is_loadable or self.await_loads(struck, lost)
             time.sleep(max(0.0, blows[0].began + effects[0].seconds - time.time()))
         if beyond:
             return False
@@ -188,7 +190,8 @@ class Lane:
         effect = undo.enter_context(contextlib.contextmanager(harm)(target))
         self.write("struck", fault=number, **effect.for_the_record())
         began = effect.since or began
-        return Blow(number, began, effect, {p for name in effect.doomed for p in workers[name]})
+        doomed = {p for name in effect.doomed for p in workers[name]}
+        return Blow(number, machine, began, effect, doomed)
 
     def await_ending(self, blow: Blow, asleep: set[psutil.Process]) -> None:
         def left() -> list[int]:
@@ -204,8 +207,8 @@ class Lane:
     def deadline(self) -> float:
         return self.plan.deadline or 15.0
 
-    def await_loads(self, since: float, is_harmed: bool = False) -> bool:
-        """Until every driver has begun and finished a load, or must queue while the harm lasts."""
+    def await_loads(self, since: float, lost: int | None = None) -> bool:
+        """Until every driver has begun and finished a load, or must queue while a machine is `lost`."""
         world = self.world
 
         def loaded() -> bool:
@@ -215,8 +218,9 @@ class Lane:
                     begun.add(event["driver"])
                 elif event["kind"] == "end" and "token" in event and event["driver"] in begun:
                     done |= set() if event.get("is_partial") else {event["driver"]}
-            late, may_queue = world.drivers.keys() - done, time.time() > since + _QUEUEING
-            if late and is_harmed and may_queue and all(map(world.must_queue, late)):
+            late = world.drivers.keys() - done
+            may_queue = lost is not None and time.time() > since + _QUEUEING
+            if late and may_queue and all(world.must_queue(x, lost) for x in late):
                 self.write("queued", drivers=sorted(late))
                 return True
             return not late

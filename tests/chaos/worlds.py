@@ -175,7 +175,7 @@ class World:
         """Whether no load may be refused when it dies. Here every disk's server dies with it."""
         return False
 
-    def must_queue(self, driver: str) -> bool:
+    def must_queue(self, driver: str, lost: int) -> bool:
         return False
 
     def start(self, machine: int) -> None:
@@ -272,13 +272,14 @@ class Cluster(World):
     def store_outlives(self, machine: int) -> bool:
         return machine >= 2  # with no head, the disks cannot be found
 
-    def must_queue(self, driver: str) -> bool:
+    def must_queue(self, driver: str, lost: int) -> bool:
         """Only a recovery makes do with fewer machines. So with one lost, and another filled by
         the meshes that have recovered, a mesh that starts or resumes has to wait."""
         call = [x for x in History(self.reader.events()).calls if x.begin["driver"] == driver][-1]
         waits = self.last(driver).get("message", "").startswith("waiting for a mesh")
-        used = (sum(len(self.workers(x, k)) for x in self.drivers) for k in range(self.machines))
-        return waits and not call.noticed and max(used) > _CORES - 2  # it wants two on each
+        left = set(range(self.machines)) - {lost}
+        free = (_CORES - sum(len(self.workers(x, k)) for x in self.drivers) for k in left)
+        return waits and not call.noticed and sum(n >= 2 for n in free) < self.mesh["machines"]
 
     def cut_pair(self, a: int, b: int) -> None:
         network.drop(f"to {self._hosts[b][0]}", self._hosts[a][1])
