@@ -103,11 +103,14 @@ class Write(NamedTuple):
             subprocess.run(["mount", f"-oremount,size={size}", disk], check=True)
 
     def make_room(self) -> None:
-        """Put an ordinary folder, with the same files, in the place of the small disk."""
+        """Put an ordinary folder, with the same files, in the place of the small disk. A worker
+        that was paused or cut off may still be writing there."""
         if self.room:
-            shutil.copytree(disk := self.target.parent, copy := disk.with_suffix(".copy"))
+            disk, copy = self.target.parent, self.target.parent.with_suffix(".copy")
+            subprocess.run(["cp", "-a", disk, copy], capture_output=True)
             subprocess.run(["umount", "--lazy", disk], check=True)
-            copy.replace(disk)
+            subprocess.run(["cp", "-aln", f"{copy}/.", disk], capture_output=True)
+            shutil.rmtree(copy)
 
     def _prepare_target(self) -> None:
         old = np.full(self._shape, _OLD)

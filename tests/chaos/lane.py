@@ -208,7 +208,7 @@ class Lane:
         return self.plan.deadline or 15.0
 
     def await_loads(self, since: float, lost: int | None = None) -> bool:
-        """Until every driver has begun and finished a load, or must queue while a machine is `lost`."""
+        """Until every driver has begun and finished a load, or must queue for a `lost` machine."""
         world = self.world
 
         def loaded() -> bool:
