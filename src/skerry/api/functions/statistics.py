@@ -233,10 +233,12 @@ def _takes_one_pass(x: Array, axis: Axis, final: np.dtype) -> bool:
 
 def _scatter(x: Array, axis: Axis, keepdims: bool, count: Any) -> Array:
     """A pairwise sum holds a copy of its result for each level of its tree. So large maps are added
-    one after another, as a single group, which double precision can afford."""
+    one after another, as a single group, which double precision can afford. That is slower, so it
+    is not done if each worker has only a small part of the map."""
     axes, wide = axes_of(x, axis), x.astype(np.float64)
     sums, run = [wide, wide * wide], 0
-    if x.size > _LARGE_MAP * reducing.count_along(x, axis):
+    held = math.prod(dim.longest for d, dim in enumerate(x._spec.layout.dims) if d not in axes)
+    if x.size > _LARGE_MAP * reducing.count_along(x, axis) and 2 * held > _LARGE_MAP:
         codes = np.zeros(x.shape[first := builtins.max(axes, key=x.shape.__getitem__)], np.int8)
         sums = [reducing.reduce_by_group("sum", terms, codes, 1, first) for terms in sums]
         run = builtins.min(len(codes), BLOCK)

@@ -125,8 +125,7 @@ class Reducing:
     def partials(self, storage: Storage, part: Any, add_column: Any) -> tuple[Patch, Patch]:
         """The shared array, and where each tile writes in it. `part` is that of each tile."""
         (whole,) = storage.shared_array(tuple(self._held), self.dtype)
-        strides, d = list(whole.strides), self.cut[-1 if self._is_ordered else 0]
-        origin: Any = 0
+        strides, d, origin = list(whole.strides), self.cut[-1 if self._is_ordered else 0], 0
         if self.slots:
             origin = part * storage.shared[whole.block.number]
             origin = origin - sum(self._spans[k].first * strides[k] for k in self._kept)
