@@ -162,9 +162,7 @@ def _spread(
     inexact = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
     inexact = inexact if mean is None else np.result_type(inexact, mean)
     final = np.finfo(inexact).dtype if dtype is None else np.dtype(dtype)
-    work = widened(np.result_type(inexact, final))
-    if inexact.kind == "c" and dtype is not None and final.kind != "c":
-        work = np.finfo(work).dtype  # NumPy too warns, and measures from the real part's mean
+    work = _dtype_of_mean(inexact, dtype)
     moment = RollingMoment, False, ddof
     plain = where is True and mean is None
     if plain and (variance := over_windows(value, axis, keepdims, final, *moment)) is not None:
@@ -179,6 +177,7 @@ def _spread(
     total = sum(reducing.squared(gap), axis, np.finfo(work).dtype, keepdims=keepdims, where=where)
     freedom = _number_of(value, axis, keepdims, where) - ddof
     freedom = float(builtins.max(freedom, 0)) if where is True else elementwise.maximum(freedom, 0)
+    total = total.astype(work) if final.kind == "c" else total  # for NumPy's inf+nanj
     variance = (total / freedom).astype(final, copy=False)
     return sqrt(variance) if is_root else variance
 
@@ -210,7 +209,7 @@ def _nan_spread(
     moment = RollingMoment, True, correction or ddof
     if (variance := over_windows(x, axis, keepdims, final, *moment)) is not None:
         return sqrt(variance) if is_root else variance
-    work, count = widened(np.result_type(final, x.dtype)), reduced_once(_count(x, axis, keepdims))
+    work, count = _dtype_of_mean(x.dtype, dtype), reduced_once(_count(x, axis, keepdims))
     if _takes_one_pass(x, axis, final):
         total = _scatter(_filled(0)(x), axis, keepdims, count)
     else:
@@ -224,6 +223,12 @@ def _nan_spread(
 
 nanvar = variant("nanvar", _nan_spread, False, chunks=chunks.reduced)
 nanstd = variant("nanstd", _nan_spread, True, chunks=chunks.reduced)
+
+
+def _dtype_of_mean(terms: np.dtype, dtype: DType) -> np.dtype:
+    """Given a real `dtype`, NumPy too warns, and measures from the mean of the real parts."""
+    work = widened(np.result_type(terms, asked := np.dtype(terms if dtype is None else dtype)))
+    return work if asked.kind == "c" else np.finfo(work).dtype
 
 
 def _takes_one_pass(x: Array, axis: Axis, final: np.dtype) -> bool:
