@@ -7,6 +7,7 @@ import pandas as pd
 import pytest
 from xarray.groupers import BinGrouper
 
+import skerry as sk
 from tests.compat.support import check, examples, field
 
 RNG = np.random.default_rng(0)
@@ -68,6 +69,12 @@ OWN = flox.Aggregation("ptp", numpy=last_over_first, chunk=None, combine=None, f
 )
 def test_flox(mesh, downloads, example):
     check(lambda on: example(data(on)), downloads, most=6)  # the labels that occur
+
+
+def test_groups_may_be_a_range_with_a_step(mesh):
+    groups = {"expected_groups": pd.RangeIndex(0, 6, 2), "fill_value": 0}
+    sums, _ = flox.groupby_reduce(sk.arange(6), np.arange(6), func="sum", **groups)
+    assert sums.tolist() == [0, 2, 4]
 
 
 FUNCTIONS = [

@@ -105,7 +105,7 @@ def _codes(labels: Any, groups: Any) -> Any:
             return codes
         lookup = functools.partial(_codes, groups=groups)
         return times.apply_gufunc(lookup, "()->()", labels, output_dtypes=np.intp)
-    if isinstance(groups, pd.RangeIndex) and labels.dtype.kind in "iu" and not groups.start:
+    if labels.dtype.kind in "iu" and groups.equals(pd.RangeIndex(len(groups))):
         return np.where((labels >= 0) & (labels < len(groups)), labels.astype(np.intp), -1)
     flat = labels.astype(np.intp if labels.dtype == bool != groups.dtype else labels.dtype).ravel()
     return np.where(pd.isnull(flat), -1, groups.get_indexer(flat)).reshape(labels.shape)
