@@ -66,8 +66,10 @@ def test_what_makes_no_sense_or_is_not_done_raises(mesh, text):
         eval(text, globals(), {"t": sk.asarray(DATES), "d": sk.asarray(DATES - EPOCH)})
 
 
-def test_dates_are_written_to_zarr(mesh, tmp_path):
-    sk.to_zarr(sk.asarray(DATES), tmp_path / "dates")
+@pytest.mark.parametrize("xp", [sk, np])
+@pytest.mark.parametrize("order", "<>")
+def test_dates_are_written_to_zarr(mesh, tmp_path, order, xp):
+    sk.to_zarr(xp.asarray(DATES.astype(DATES.dtype.newbyteorder(order))), tmp_path / "dates")
     np.testing.assert_array_equal(zarr.open_array(tmp_path / "dates")[...], DATES, strict=True)
 
 

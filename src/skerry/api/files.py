@@ -4,7 +4,9 @@ import os
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from skerry.api.array import Array, Loaded, as_array
+import numpy as np
+
+from skerry.api.array import Array, Loaded, as_array, by_element
 from skerry.api.calls import operation, publish, running
 from skerry.api.chunks import labels_of, normalized
 from skerry.api.placing import Placements, layout_for
@@ -100,7 +102,9 @@ def to_zarr(
     import zarr
 
     dtype, x = time_dtype(x), as_array(ticks_of(x))
-    value = operations.resolve(x._get())
+    # The ticks of big-endian times are their bytes, and zarr would take those for counts.
+    counts = by_element(np.ndarray.byteswap, x) if dtype and not dtype.isnative else x
+    value = operations.resolve(counts._get())
     where, store = store, zarrs.store_at(store, storage_options, read_only=False)
     if not zarrs.is_shared(store):
         raise TypeError(f"workers cannot write to {store!r}; use a path or a URL")
