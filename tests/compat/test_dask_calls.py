@@ -33,6 +33,9 @@ def smooth(block):
         "da.blockwise(np.dot, 'i', x, 'ij', x[0], 'j', concatenate=True)",
         "da.blockwise(np.repeat, 'ij', x, 'ij', 2, None, axis=0, adjust_chunks={'i': 8})",
         "da.linalg.svd(x)[1]",
+        "da.linalg.svd(x)[0]",
+        "da.linalg.svd(x.T)[2]",
+        "da.linalg.svd_compressed(x, 4)[2]",
         "da.linalg.svd_compressed(x, 2, n_power_iter=2)[1]",
         "abs(da.linalg.tsqr(x)[1])",
         "da.asarray(x).persist() * da.ones(4) + da.ones(4) * x",
@@ -57,6 +60,25 @@ def test_store_is_written_by_the_workers(mesh, downloads, tmp_path):
     da.store(sk.asarray(DATA), target, regions=(slice(2, None),))
     assert not downloads
     np.testing.assert_array_equal(target[2:], DATA)
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("da.store(x, target, return_stored=True)", "return_stored"),
+        ("da.to_zarr(x, target, return_stored=True)", "return_stored"),
+        ("da.to_zarr(x, path, region=(slice(12, 24),))", "region"),
+        ("da.to_zarr(x, path, None, {'anon': True})", "positional"),
+        ("da.linalg.svd(x, full_matrices=True)", "full matrices"),
+        ("da.map_overlap(lambda a, block_id=(0, 0): a + block_id[0], x, depth=1)", "block_id"),
+        ("x.map_overlap(lambda a, block_info=None: a, 1)", "block_info"),
+    ],
+)
+def test_an_argument_that_would_have_no_effect_is_refused(mesh, tmp_path, text, message):
+    target, path = zarr.zeros(DATA.shape), tmp_path / "out"
+    with pytest.raises((NotImplementedError, TypeError, ValueError), match=message):
+        eval(text, globals(), {"x": sk.asarray(DATA), "target": target, "path": path})
+    assert not target[:].any() and not path.exists()
 
 
 def applied(function, *args, **options):

@@ -48,7 +48,7 @@ def _map_overlap(
     kw = {key: x for key, x in kw.items() if key not in (*_IGNORED, "align_arrays", "chunks")}
     kw.setdefault("dtype", getattr(meta, "dtype", None))
     depth, boundary = map(_same_for_all, (depth, boundary))
-    return sk.map_overlap(func, *arrays, depth=depth or 0, boundary=_mode(boundary), **kw)
+    return sk.map_overlap(func, *arrays, depth=depth or 0, boundary=boundary, **kw)
 
 
 def _same_for_all(setting: Any) -> Any:
@@ -58,29 +58,29 @@ def _same_for_all(setting: Any) -> Any:
     return setting[0] if isinstance(setting, list) else setting
 
 
-def _mode(boundary: Any) -> Any:
-    if isinstance(boundary, dict):
-        return {axis: _mode(mode) for axis, mode in boundary.items()}
-    if isinstance(boundary, tuple):
-        return tuple(map(_mode, boundary))
-    return {"none": None, "periodic": "wrap", "nearest": "edge"}.get(boundary, boundary)
-
-
-def _to_zarr(arr: Array, url: Any, component: Any = None, region: Any = None, **kw: Any) -> Any:
+def _to_zarr(arr: Array, url: Any, component: Any = None, *, region: Any = None, **kw: Any) -> Any:
     if hasattr(url, "store_path") and hasattr(url, "shape"):
         return store(arr, url, regions=region, **kw)
+    if region is not None:
+        raise ValueError("a region can be written only to a zarr.Array; open the target first")
     return sk.to_zarr(arr, url, component, **kw)
 
 
+def _svd(a: Array, coerce_signs: bool = True, full_matrices: bool = False) -> Any:
+    if full_matrices:
+        raise NotImplementedError("Dask's svd gives no full matrices; use sk.linalg.svd")
+    return _signed(*thin_svd(a), coerce_signs)
+
+
 def _svd_compressed(
-    a: Array,
-    k: int,
-    iterator: Any = None,
-    n_power_iter: int = 0,
-    n_oversamples: int = 10,
-    **kw: Any,
+    a: Array, k: int, iterator: str = "", n_power_iter: int = 0, n_oversamples: int = 10, **kw: Any
 ) -> Any:
-    return randomized_svd(a, k, n_oversamples, n_power_iter, kw.get("seed"))
+    return _signed(*randomized_svd(a, k, n_oversamples, n_power_iter, kw.get("seed")), **kw)
+
+
+def _signed(u: Array, s: Array, vh: Array, coerce_signs: bool = True, **others: Any) -> Any:
+    u, vh = da.utils.svd_flip(u, vh) if coerce_signs else (u, vh)
+    return u, s, vh
 
 
 def _tsqr(data: Array, compute_svd: bool = False, **ignored: Any) -> Any:
@@ -98,7 +98,7 @@ _UNLIKE: dict[str, Function] = {
     "take": lambda a, indices, axis=0: sk.take(a, indices, axis),
     "to_zarr": _to_zarr,
     "linalg.cholesky": lambda a, lower=False: sk.linalg.cholesky(a, upper=not lower),
-    "linalg.svd": lambda a, **ignored: thin_svd(a),
+    "linalg.svd": _svd,
     "linalg.svd_compressed": _svd_compressed,
     "linalg.tsqr": _tsqr,
 }

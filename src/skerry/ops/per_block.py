@@ -24,9 +24,7 @@ class Positioned:
     dtype: np.dtype | None = None
 
     def __post_init__(self) -> None:
-        self.__name__, self._parameters = name_of(self.func), set[str]()
-        with contextlib.suppress(TypeError, ValueError):
-            self._parameters = set(inspect.signature(self.func.function).parameters)
+        self.__name__, self._parameters = name_of(self.func), parameters_of(self.func.function)
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> tuple[Any]:
         kwargs = dict(self.kwargs)
@@ -36,6 +34,12 @@ class Positioned:
             told = {"block_id": info[None]["chunk-location"], "block_info": info}
             kwargs |= {name: told[name] for name in told.keys() & self._parameters}
         return (self.func(*blocks, **kwargs),)
+
+
+def parameters_of(function: Any) -> set[str]:
+    with contextlib.suppress(TypeError, ValueError):  # a built-in one may not say
+        return set(inspect.signature(function).parameters)
+    return set()
 
 
 def _block_info(grid: Grid, position: Mapping[Hashable, int]) -> dict[str, Any]:

@@ -22,6 +22,8 @@ Box = tuple[slice, ...]
 
 def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **kwargs: Any) -> Any:
     """Dask's `store`. With `compute=False`, the caller wants a delayed call that will write."""
+    if kwargs.get("return_stored"):
+        raise NotImplementedError("on a mesh, there is no return_stored; open the target anew")
     if isinstance(sources, Array):
         sources, targets = [sources], [targets]
     if not isinstance(regions, list):
