@@ -111,6 +111,9 @@ OPERATIONS = {
     "dot": lambda ds: xr.dot(ds.wind, ds.wind, dim="time"),
     "corr": lambda ds: xr.corr(ds.sst, ds.wind, "time"),
     "ffill": lambda ds: (ds.sst.ffill("time", 1) if ds.sst.chunks else _filled(ds.sst)),
+    "interp beside gaps": lambda ds: (
+        ds.wind.astype(float).isel(time=0, lat=0).where(ds.lon != ds.lon[1]).interp(lon=ds.lon)
+    ),
     "interp": lambda ds: ds.wind.astype(float).interp(lat=[-5.0, 12.0], lon=[45.0]),
     "interp in time": lambda ds: ds.sst[:4].resample(time="10D").interpolate(),
     "polyfit": lambda ds: ds.sst.polyfit("lon", 2).polyfit_coefficients,

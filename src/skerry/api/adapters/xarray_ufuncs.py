@@ -83,7 +83,8 @@ def _ignores_chunks(func: Any, x: Any, *_: Any) -> bool:
 
 def _is_linear_interpolation(func: Any, x: Any, *coordinates: Any) -> bool:
     """Whether this is the call that xarray's `interp` makes for one plain dimension."""
-    if not _is_interpolation(func):
+    # SciPy has another formula for a single series, which keeps a value that is beside a gap.
+    if not _is_interpolation(func) or x.ndim == 1:
         return False
     options = {"bounds_error": False, **func.keywords["interp_kwargs"]}
     is_usual = options == {"bounds_error": False, "method": "linear"}
