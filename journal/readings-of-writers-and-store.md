@@ -88,3 +88,34 @@ Left as they are:
 - `nanvar` of complex numbers with a real `dtype` keeps the mean's imaginary part, which NumPy drops with a warning.
   A variance with no degrees of freedom and a complex `dtype` is `inf`, where NumPy's is `inf+nanj`.
 - Under `compat`, `dask.array.store` ignores `return_stored`, and `to_zarr` of a path ignores `region`. Reductions given `keepdims` by position raise.
+
+## A third reading
+
+A third reader read the second's fixes and the writers round them, the store's servers, guard and grids, and `compat`. Of the
+API, it read times, ufuncs, sorting, taking, editing, histograms, averages, polynomials, norms, blocks, sparse products, and
+most of xarray's and flox's adapters. It did not read random numbers, products, subscripts, creation, manipulation or the
+factorisations. Each fault below was reproduced, gave no error, and now has a test.
+
+| Found | Cause | Now |
+|---|---|---|
+| **`sk.to_zarr` of big-endian dates returned, having written other dates** | Their ticks are their bytes, which zarr took for counts | The bytes are swapped first |
+| **xarray's `interp` of a single series gave NaN at a known point that follows a gap** | We used SciPy's formula for many series, and it has another for one | SciPy is called |
+| **`map_overlap` left `block_id` and `block_info` at their defaults**, where Dask fills them in | Only `map_blocks` looked for them | It refuses such a function |
+| flox, given `expected_groups=RangeIndex(0, 10, 2)`, summed groups 0 to 4. flox itself does so too | Any range from 0 was taken for the codes | It finds the groups that were named |
+| Under `compat`, `return_stored`, the `region` of a path, and `svd`'s `full_matrices` were ignored | Spare keywords were dropped | They raise |
+| Under `compat`, `svd` and `svd_compressed` ignored `coerce_signs` | Likewise | The signs are Dask's |
+| `nanvar` of complex numbers with a real `dtype`, and a complex variance with no freedom, differed from NumPy's | `var` and `nanvar` each chose the mean's dtype, and the division was real | Both match |
+
+What held: ten kinds of write in both of Zarr's formats, among them an append to its own source, an append after a failed one,
+and reads and writes beside a stale claim. A worker that was stalled in a write for longer than the 10 s that Ctrl-C allows was
+replaced, and no late chunk landed, in three trials. About 500 calls written by hand were compared with NumPy's, Dask's, flox's and
+xarray's. The store's servers, guard and grids were only read, and nothing was found.
+
+Left as they are:
+
+- The one complex covariance that the second reader saw differ had no degrees of freedom, so none of its elements was finite. Nineteen
+  other calls of `cov` and `corrcoef` gave no different value. `cov` takes a fractional `ddof`, which NumPy refuses, and with
+  `rowvar=False` it transposes a `y` of one row, so that one of the two libraries raises.
+- Dask's `percentile` is approximate and ours is exact, and the rank from `lstsq` has NumPy's dtype and not Dask's.
+- A group that is added to a Zarr 2 store without `zarr_format=2` hides the root's variables. It does so with Dask's arrays too.
+- Under `compat`, reductions given `keepdims` by position still raise.
