@@ -26,8 +26,8 @@ from skerry.api.functions.taking import take
 from skerry.api.wrappers import passing_on
 from skerry.driver import operations
 from skerry.ops.blockwise import Results
-from skerry.ops.captured import Captured, Casting, Guarded
-from skerry.ops.per_block import Result, Trimmed, parameters_of
+from skerry.ops.captured import Captured, Casting, Guarded, WithConstants
+from skerry.ops.per_block import Positioned, Result, Trimmed
 from skerry.ops.windows import Overlapped, stencil
 
 # Dask's and SciPy's names, and `pad`'s. Their "reflect" repeats the edge, and `pad`'s does not.
@@ -154,7 +154,7 @@ def map_overlap(
     operands = list(broadcast_arrays(*arrays))
     if not operands or not operands[0].ndim:
         raise ValueError("map_overlap needs one or more arrays of one or more dimensions")
-    if asked := (parameters_of(func) - kwargs.keys()) & {"block_id", "block_info"}:
+    if asked := Positioned(WithConstants(func, {}), {}, {}).asked - kwargs.keys():
         raise NotImplementedError(f"on a mesh, map_overlap gives no {min(asked)}; use map_blocks")
     shape = operands[0].shape
     grid = shared_chunks([(x, tuple(range(len(shape)))) for x in operands])

@@ -155,12 +155,6 @@ class Relay:
         self.poller.close()
 
 
-def _for(child: Child, work: Work) -> Work:
-    """With only the payloads that go that way."""
-    payloads = [(ranks & child.ranks, data) for ranks, data in work.payloads]
-    return work._replace(payloads=[payload for payload in payloads if payload[0]])
-
-
 def _ranks_from(agent: AgentInfo, start: Start) -> Iterator[int]:
     yield from agent.workers
     for below in agents_below(agent.machine, start):

@@ -79,7 +79,7 @@ def _svd_compressed(
 
 
 def _signed(u: Array, s: Array, vh: Array, coerce_signs: bool = True, **others: Any) -> Any:
-    u, vh = da.utils.svd_flip(u, vh) if coerce_signs else (u, vh)
+    u, vh = da.utils.svd_flip(u, vh) if coerce_signs else (u, vh)  # type: ignore[no-untyped-call]
     return u, s, vh
 
 

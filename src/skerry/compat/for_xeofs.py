@@ -11,11 +11,7 @@ from skerry.api.linalg.truncated import randomized_svd, thin_svd
 def _with_our_solver(original: Function, /, *args: Any) -> Any:
     """The last two arguments are whichever of its solvers xeofs has chosen, and its options."""
     *leading, _, options = args
-    return original(*leading, randomized_svd if "n_components" in options else _exact_svd, options)
-
-
-def _exact_svd(x: Any, k: int | None = None, **ignored: Any) -> Any:
-    return thin_svd(x, k)
+    return original(*leading, randomized_svd if "n_components" in options else thin_svd, options)
 
 
 # It applies one of SciPy's distributions.

@@ -1,9 +1,9 @@
 """What a worker calls for each block, in `map_blocks` and its like."""
 
 import contextlib
-import inspect
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from dataclasses import dataclass
+from inspect import signature
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -24,22 +24,18 @@ class Positioned:
     dtype: np.dtype | None = None
 
     def __post_init__(self) -> None:
-        self.__name__, self._parameters = name_of(self.func), parameters_of(self.func.function)
+        self.__name__, self.asked = name_of(self.func), set[str]()
+        with contextlib.suppress(TypeError, ValueError):
+            self.asked = {"block_id", "block_info"} & {*signature(self.func.function).parameters}
 
     def __call__(self, position: Mapping[Hashable, int], *blocks: np.ndarray) -> tuple[Any]:
         kwargs = dict(self.kwargs)
-        if self.layouts and self._parameters & {"block_id", "block_info"}:
+        if self.layouts and self.asked:
             info = {key: _block_info(grid, position) for key, grid in self.layouts.items()}
             info[None]["dtype"] = self.dtype
             told = {"block_id": info[None]["chunk-location"], "block_info": info}
-            kwargs |= {name: told[name] for name in told.keys() & self._parameters}
+            kwargs |= {name: told[name] for name in self.asked}
         return (self.func(*blocks, **kwargs),)
-
-
-def parameters_of(function: Any) -> set[str]:
-    with contextlib.suppress(TypeError, ValueError):  # a built-in one may not say
-        return set(inspect.signature(function).parameters)
-    return set()
 
 
 def _block_info(grid: Grid, position: Mapping[Hashable, int]) -> dict[str, Any]:

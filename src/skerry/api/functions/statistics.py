@@ -152,11 +152,9 @@ def _spread(
     mean: Any = None,
 ) -> Array:
     """Mostly two passes, since the mean of the squares less the square of the mean can cancel."""
-    if correction and ddof:
-        raise ValueError("ddof and correction can't be provided simultaneously.")
     if dtype is not None and np.dtype(dtype).kind not in "fc":
         raise TypeError(f"on a mesh, a variance is worked out in floats, and not in {dtype}")
-    ddof = float(correction or ddof)  # an unsigned one would wrap round
+    ddof = _one_ddof(ddof, correction)
     value = reduced_once(x)
     mean = mean if mean is None or np.isscalar(mean) else as_array(mean)
     inexact = value.dtype if value.dtype.kind in "fc" else np.dtype(np.float64)
@@ -198,15 +196,11 @@ def _nan_spread(
     correction: float = 0,
     where: Any = True,
 ) -> Array:
-    x = _with_nans(x, where)
+    x, ddof = _with_nans(x, where), _one_ddof(ddof, correction)
     if x.dtype.kind not in "fc":
-        return (std if is_root else var)(
-            x, axis, dtype, ddof=ddof, keepdims=keepdims, correction=correction, where=where
-        )
-    if correction and ddof:
-        raise ValueError("ddof and correction can't be provided simultaneously.")
+        return _spread(is_root, x, axis, dtype, ddof=ddof, keepdims=keepdims, where=where)
     final = np.finfo(x.dtype).dtype if dtype is None else _inexact(x, dtype)
-    moment = RollingMoment, True, correction or ddof
+    moment = RollingMoment, True, ddof
     if (variance := over_windows(x, axis, keepdims, final, *moment)) is not None:
         return sqrt(variance) if is_root else variance
     work, count = _dtype_of_mean(x.dtype, dtype), reduced_once(_count(x, axis, keepdims))
@@ -216,13 +210,18 @@ def _nan_spread(
         mean = (nansum(x, axis, work, keepdims=keepdims) / count).astype(work, copy=False)
         gap = x - (mean if keepdims else expand_dims(mean, axes_of(x, axis)))
         total = elementwise.where(isnan(x), 0, reducing.squared(gap)).sum(axis, keepdims=keepdims)
-    freedom = count - (correction or ddof)
-    variance = _nan_where(freedom <= 0, total / freedom).astype(final, copy=False)
+    variance = _nan_where(count <= ddof, total / (count - ddof)).astype(final, copy=False)
     return sqrt(variance) if is_root else variance
 
 
 nanvar = variant("nanvar", _nan_spread, False, chunks=chunks.reduced)
 nanstd = variant("nanstd", _nan_spread, True, chunks=chunks.reduced)
+
+
+def _one_ddof(ddof: float, correction: float) -> float:
+    if correction and ddof:
+        raise ValueError("ddof and correction can't be provided simultaneously.")
+    return float(correction or ddof)  # an unsigned one would wrap round
 
 
 def _dtype_of_mean(terms: np.dtype, dtype: DType) -> np.dtype:

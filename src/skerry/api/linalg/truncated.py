@@ -10,9 +10,9 @@ from skerry.api.functions.taking import take_along_axis
 from skerry.api.linalg.factorisations import qr, svd
 
 
-def thin_svd(x: Array, count: int | None = None) -> tuple[Array, Array, Array]:
+def thin_svd(x: Array, k: int | None = None, **ignored: Any) -> tuple[Array, Array, Array]:
     u, s, vh = svd(x, full_matrices=False)
-    return u[:, :count], s[:count], vh[:count]
+    return u[:, :k], s[:k], vh[:k]
 
 
 def randomized_svd(
