@@ -106,6 +106,13 @@ def chunks_in(window: Window, grain: Sequence[int]) -> int:
     return math.prod(len(edges(*side)) - 1 for side in zip(window, grain, strict=True))
 
 
+def chunks_in_shards(layout: Layout, window: Window, grain: Sequence[int]) -> int:
+    """Summed over all workers, so a chunk counts once for each shard that has any of it."""
+    sides = zip(layout.dims, window, grain, strict=True)
+    visited = (len(np.union1d(edges(own, size), dim.cuts)) - 1 for dim, own, size in sides)
+    return math.prod(visited) * layout.ways(layout.replicas)
+
+
 def touched(positions: Positions, grain: int) -> np.ndarray:
     """The numbers of the chunks that hold `positions`, in rising order."""
     firsts = edges(positions, grain)[:-1]

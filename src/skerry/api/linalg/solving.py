@@ -86,6 +86,8 @@ def lstsq(a: Array, b: Array, /, rcond: float | None = None) -> tuple[Array, Arr
     rank = _significant(s, rcond).sum(dtype=np.int32)
     x, s = x.astype(dtype, copy=False), s.astype(np.finfo(dtype).dtype, copy=False)
     residuals = empty(0, s.dtype)
+    if m > n and a.mesh.dry_run:
+        rank.persist()  # the batch ends here in a real run, which reads it
     if m > n and (a.mesh.dry_run or int(rank) == n):
         residuals = (abs(columns - a @ x) ** 2).sum(0)
     return x[:, 0] if b.ndim == 1 else x, residuals, rank, s

@@ -109,8 +109,8 @@ def _few_runs(
 
 def raise_errors_of(values: Sequence[Value]) -> None:
     """Wait for some values, and raise now any error that reading them would."""
-    if (program := operations.program_of(values)).session:
-        program.ask(CHECK, values)
+    program = operations.program_of(values)
+    (program.ask if program.session else program.tell)(CHECK, values)
 
 
 def read_size(value: Value, bound: Any) -> Any:
@@ -118,6 +118,7 @@ def read_size(value: Value, bound: Any) -> Any:
     program = value.program
     if program.session is not None:
         return download(value)
+    raise_errors_of([value])  # so that its batch ends where the real one will
     program.ledger.bounds += 1
     warnings.warn(
         f"a shape depends on the data, so this dry run goes on with an upper bound, at "
