@@ -8,7 +8,7 @@ from skerry.driver import interrupts, sites
 from skerry.driver.graph import Graph, Node
 from skerry.driver.ledger import Ledger
 from skerry.driver.passes.batch import Batch
-from skerry.driver.passes.fitting import FEW_PASSES, fit, only_required
+from skerry.driver.passes.fitting import FEW_PASSES, fit, fit_without_spill, only_required
 from skerry.driver.passes.liveness import Schedule
 from skerry.driver.passes.rematerialisation import LONGEST_RECIPE
 from skerry.driver.passes.schedule import forget_stages, schedule
@@ -63,7 +63,7 @@ def _fitted(
         if planned.peak - room - moved <= SLACK and on_disk <= (ledger.disk or 0):
             break
     else:
-        (fitted, planned), idle = fit(batch._replace(may_spill=False), room, rereadable), []
+        (fitted, planned), idle = fit_without_spill(batch, room, rereadable), []
         if planned.peak > room and planned.instructions:
             if _evict_unasked(graph, planned.peak):
                 return None

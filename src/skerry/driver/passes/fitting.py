@@ -17,7 +17,6 @@ from skerry.layout import Spec
 
 FEW_PASSES = 1.5  # over its files, which a batch may take without panels being tried
 _FEW_CALLS = 256
-_LEAST_LIMIT = 4  # a batch is not planned for a limit this many times smaller than its room
 _RELIEFS = 2  # computing a value again keeps its operands alive, so once may not be enough
 
 Planned = tuple[Batch, Schedule]
@@ -32,13 +31,21 @@ def fit(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
     if not _is_in_memory(_best(ways, room), room) and stretches.are_possible(batch):
         ways.append(_fit(batch._replace(in_stretches=True), room, rereadable))
     if (best := _best(ways, room))[0].spills and _can_be_repeated(batch):
-        in_memory = fit(batch._replace(may_spill=False), room, rereadable)
+        in_memory = fit_without_spill(batch, room, rereadable)
         is_better = in_memory[1].peak <= room and in_memory[1].traffic <= best[1].traffic
         return in_memory if is_better else best
-    if best[1].peak > room > 0 and not batch.may_spill and batch.limit * _LEAST_LIMIT > room:
-        # The limit decides what is stored and how wide panels are, so a smaller one may fit.
-        return _best([best, fit(batch._replace(limit=batch.limit // 2), room, rereadable)], room)
     return best
+
+
+def fit_without_spill(batch: Batch, room: int, rereadable: Collection[int]) -> Planned:
+    """The limit decides what is stored and how wide panels are, so the schedule for a smaller one
+    may fit where this one's does not."""
+    ways = []
+    for limit in (batch.limit, *(x for x in (room // 2, room // 4) if x > 0)):
+        ways.append(fit(batch._replace(may_spill=False, limit=limit), room, rereadable))
+        if ways[-1][1].peak <= room:
+            break
+    return _best(ways, room)
 
 
 def _is_in_memory(planned: Planned, room: int) -> bool:
