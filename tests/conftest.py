@@ -9,7 +9,8 @@ import pytest
 os.environ.setdefault("SKERRY_POISON", "1")
 
 import skerry as sk
-from skerry.driver.passes import schedule, verifier
+from skerry.driver.passes import schedule
+from tests.support import verifier
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

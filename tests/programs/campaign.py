@@ -28,9 +28,10 @@ from typing import Any
 
 import skerry as sk
 from skerry.driver import hooks
-from skerry.driver.passes import schedule, verifier
+from skerry.driver.passes import schedule
 from skerry.plan.operation import RULES
 from skerry.units import GiB
+from tests.support import verifier
 from tests.support.programs import Program, shrink
 from tests.support.programs.checks import KINDS, Check, twins
 

@@ -3,9 +3,10 @@
 import pytest
 
 import skerry as sk
-from skerry.driver.passes import building, printing, schedule, verifier
+from skerry.driver.passes import building, printing, schedule
 from skerry.driver.passes.terms import in_order
 from tests.driver.passes.support import batch_of, stored
+from tests.support import verifier
 
 
 def test_a_value_that_is_dropped_too_soon_is_caught(dry):

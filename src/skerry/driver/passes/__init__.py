@@ -1,8 +1,8 @@
 """From a batch of the pending graph to a schedule. Every pass is pure, and none changes a bit.
 
-A `batch` becomes a graph of `terms`, which has one printed form (`printing`) and a `verifier`. All
+A `batch` becomes a graph of `terms`, which has one printed form (`printing`). All
 that a pass knows of which elements a step needs comes from its indexing map, in `plan.maps`.
-`schedule` runs the passes in this order:
+`schedule` runs the passes in this order, and shows what each makes to the tests' verifier:
 
 1. `building` makes the terms, and eliminates common subexpressions.
 2. `rematerialisation` marks the values that are too large to store, and cheap to compute again.
