@@ -108,3 +108,10 @@ def test_programs_that_were_once_refused_for_memory(path):
     kind, shape, program, _ = campaign.parse(path)
     with sk.Mesh(shape, dry_run=True) as mesh:
         KINDS[kind].checks["refusal"](mesh, mesh, program)
+
+
+@pytest.mark.parametrize(
+    "path", sorted(Path(__file__).parent.glob("wrong/*")), ids=lambda x: x.stem
+)
+def test_programs_that_once_gave_wrong_answers(path):
+    assert not campaign.replay(path, shrinks=False).failures

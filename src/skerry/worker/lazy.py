@@ -63,9 +63,9 @@ class Patchwork(Lazy):
 
     def read(self, box: Box) -> np.ndarray:
         parts = [
-            (common, patch[relative(common, place)])
+            (common, inside(patch, relative(common, place)))
             for place, patch in self._patches
-            if (common := intersect(place, box))
+            if (common := intersect(place, box)) is not None
         ]
         if parts and parts[-1][0] == box:
             return parts[-1][1]
