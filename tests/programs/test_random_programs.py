@@ -113,5 +113,5 @@ def test_programs_that_were_once_refused_for_memory(path):
 @pytest.mark.parametrize(
     "path", sorted(Path(__file__).parent.glob("wrong/*")), ids=lambda x: x.stem
 )
-def test_programs_that_once_gave_wrong_answers(path):
+def test_programs_that_once_went_wrong(path):
     assert not campaign.replay(path, shrinks=False).failures

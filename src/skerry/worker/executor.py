@@ -270,12 +270,14 @@ def _zeros(shape: tuple[int, ...], dtype: np.dtype) -> Any:
 
 
 def _kept(result: Local) -> Any:
-    """A result as it is stored. A read-only one is a view of something else, and is copied."""
+    """A result as it is stored. A read-only one is a view of something else, and is copied. So is a
+    small part of a donated operand, which would keep all of that alive."""
     if isinstance(result, Lazy):
         result = result.store()
     elif type(result) is not np.ndarray:
         return result
-    if not ((flags := result.flags).c_contiguous and flags.writeable):
+    is_part = 4 * result.nbytes < memory.owner(result).nbytes
+    if is_part or not ((flags := result.flags).c_contiguous and flags.writeable):
         result = memory.copy(result)
     result = memory.usage.count(result).view()
     result.flags.writeable = False
