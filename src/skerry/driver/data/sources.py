@@ -5,6 +5,7 @@ transposing it gives another. Its layout follows from the program alone, so plan
 depend on whether the bytes come from the file, or from a part of it that is in memory.
 """
 
+import contextlib
 import math
 import pickle
 import weakref
@@ -18,6 +19,7 @@ from skerry.driver.data import transfers
 from skerry.driver.deferred import Deferred, Kept
 from skerry.driver.graph import Value
 from skerry.driver.program import Program
+from skerry.errors import PlanError
 from skerry.io.formats import blocks
 from skerry.io.formats.archives import Archive, Cut, Joined
 from skerry.layout import Dim, Layout, Placement, Shard, Spec, chunks
@@ -169,8 +171,9 @@ class Source(Deferred):
             layout = _chosen(opened, opened.everything, None)
             wasteful = 2 * self.box.size < opened.count(self.window) * math.prod(opened.file.grain)
             if wasteful and opened.has_room_for(layout):
-                opened.kept = _load(opened, opened.everything, layout)
-                opened.program.compute([opened.kept])
+                with contextlib.suppress(PlanError):  # it is only a cache
+                    opened.program.compute([kept := _load(opened, opened.everything, layout)])
+                    opened.kept = kept
         return opened.holder(self.window)
 
 
