@@ -28,6 +28,7 @@ from skerry.api.adapters import writing
 from skerry.driver.data import sinks
 from skerry.io.formats.metadata_last import MetadataLast
 from skerry.io.formats.replacing import draft_of_file
+from skerry.io.formats.targets import ZarrTarget
 from tests.io.formats.test_replacing import files
 
 SKERRY = {"chunked_array_type": "skerry"}
@@ -293,6 +294,26 @@ def test_no_worker_is_still_writing_once_an_interrupt_is_raised(mesh, tmp_path):
         signal.signal(signal.SIGINT, earlier)
     mesh.wait()
     assert not files(tmp_path / "out")
+
+
+class FailingAtOnce(LocalStore):
+    """The first chunk is refused while the others are on their way."""
+
+    async def set(self, key, value):
+        if key == "a/c/0/0":
+            raise OSError("the disk is full")
+        await asyncio.sleep(0.3)
+        await super().set(key, value)
+
+
+def test_no_chunk_is_still_on_its_way_once_a_write_has_failed(tmp_path):
+    zarr.create_array(tmp_path, name="a", shape=(6, 8), chunks=(2, 2), dtype="i8", compressors=None)
+    target = ZarrTarget(zarr.open_array(FailingAtOnce(tmp_path), path="a"))
+    with pytest.raises(OSError, match="full"):
+        target.write((slice(0, 6, 1), slice(1, 8, 2)), np.ones((6, 4), "i8"))
+    written = files(tmp_path)
+    time.sleep(1)
+    assert files(tmp_path) == written
 
 
 def test_an_append_does_not_hide_one_that_xarray_made_meanwhile(mesh, tmp_path, monkeypatch):

@@ -15,15 +15,16 @@ from typing import Any
 
 import numpy as np
 
-from skerry.io.formats.base import Key, advise_reading
+from skerry.io.formats.base import Key, advise_reading, span
 from skerry.io.formats.zarrs import ZarrFile, sync
 from skerry.layout.tiles import Box, intersect, relative
+from skerry.worker.chunked import BLOCK, blocks
 
 Part = tuple[int, ...]
 
 _MARKS = 0xA5, 0x9A  # bytes with which numbers seldom end
 _FEW = 8  # chunks, which may as well be written in turn
-_AT_ONCE = 16  # chunks that are being fetched
+_AT_ONCE = 16  # chunks that are being fetched or written
 
 
 class PlainZarr(ZarrFile):
@@ -141,7 +142,7 @@ def assign(array: Any, key: Key, block: np.ndarray) -> None:
     is_plain = codec and codec.codec_id == "zstd" and block.dtype == array.dtype
     chunks = list(_chunks_in(key, array.chunks)) if is_plain else []
     if not 0 < len(chunks) <= _FEW or any(side.step != 1 for side in key):
-        array[key] = block  # which writes many small chunks at once
+        assign_each(array, key, block)
         return
     from zarr.buffer import default_buffer_prototype
 
@@ -153,6 +154,16 @@ def assign(array: Any, key: Key, block: np.ndarray) -> None:
         else:
             stored = default_buffer_prototype().buffer.from_bytes(codec.encode(flat))
             sync((array.store_path / array.metadata.encode_chunk_key(part)).set(stored))
+
+
+def assign_each(array: Any, key: Key, block: np.ndarray) -> None:
+    """`array[key] = block`, many chunks at once. Given them all, zarr would raise at the first that
+    failed and go on writing the rest, perhaps over what a second try had written."""
+    window = tuple(range(side.start, side.stop, side.step) for side in key)
+    boxes = list(blocks(window, array.shards or array.chunks, BLOCK))  # of one chunk each
+    keys = (tuple(span(p[side]) for p, side in zip(window, box)) for box in boxes)
+    with ThreadPoolExecutor(_AT_ONCE) as threads:
+        list(threads.map(array.__setitem__, keys, (block[box] for box in boxes)))
 
 
 def _only_codec(array: Any) -> Any:

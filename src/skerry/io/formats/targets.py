@@ -100,7 +100,7 @@ class IcechunkTarget(Target):
         self._array = zarr.open_array(self._fork.store, path=self._path, mode="r+")
 
     def write(self, key: Key, block: np.ndarray) -> None:
-        self._array[key] = block
+        plain.assign_each(self._array, key, block)
         self._written = tuple(int(side.start) for side in key)
 
     def receipt(self) -> tuple[bytes, tuple[int, ...]]:
