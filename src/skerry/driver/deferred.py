@@ -5,17 +5,29 @@ other array would leave the elements where they lie. That is a choice of placeme
 at the call, and not by a pass.
 """
 
+import pickle
 from collections.abc import Sequence
+from typing import Any
 
 from skerry.driver.graph import Value
 from skerry.layout import Layout
 from skerry.layout.chunks import Positions
 
 Kept = tuple[int | None, ...]  # for each dimension, which it was before; None for a new one
+# A formula without its files: a function and its operands' forms, a pickled constant, or `FILE`.
+Form = tuple[Any, ...] | bytes | None
+FILE = None
+
+_LONGEST_FORMULA = 32  # steps. A loop's would grow without end
 
 
 class Deferred:
     """Each method gives None if it has nothing better than the usual rule."""
+
+    # For a window of a file, or an elementwise formula of some; see `sources.joined`.
+    form: Form = FILE
+    files: tuple[Any, ...] = ()  # for each `FILE` in the form
+    steps = 0
 
     def attached(self, value: Value) -> Value:
         """A handle of its own, so that this may keep `value` without making a cycle."""
@@ -31,13 +43,27 @@ class Deferred:
         """The dimensions reordered, and those of length 1 added or dropped."""
         return None
 
-    def joined(self, others: Sequence["Deferred | None"], axis: int) -> Value | None:
-        """It and `others`, concatenated."""
-        return None
-
     def placed(self, layout: Layout) -> Value | None:
         """The same elements in another layout."""
         return None
+
+
+class Formula(Deferred):
+    """It is computed as any value is, and only remembers how. It keeps its files open."""
+
+    def __init__(self, form: Form, files: tuple[Any, ...] = (), steps: int = 1) -> None:
+        self.form, self.files, self.steps = form, files, steps
+
+
+def formula_of(function: Any, operands: Sequence[Any], result: Value) -> Formula | None:
+    """None unless each operand is a constant, or is files of the result's shape."""
+    terms = [x.deferred if type(x) is Value else Formula(pickle.dumps(x)) for x in operands]
+    known = [x for x in terms if x and x.steps]
+    shapes = {x.shape for x in operands if type(x) is Value and x.deferred and x.deferred.files}
+    steps = 1 + sum(x.steps for x in known)
+    if len(known) < len(terms) or shapes - {result.shape} or steps > _LONGEST_FORMULA:
+        return None
+    return Formula((function, *(x.form for x in known)), sum((x.files for x in known), ()), steps)
 
 
 def detached(value: Value) -> Value:

@@ -9,11 +9,12 @@ from typing import Any
 import numpy as np
 
 from skerry.driver import hooks
-from skerry.driver.deferred import side_by_side
+from skerry.driver.deferred import formula_of, side_by_side
 from skerry.driver.graph import Value
 from skerry.driver.program import TWO_MESHES, Program
 from skerry.layout import Layout, Spec
 from skerry.ops import creation, placing, views
+from skerry.ops.captured import Captured
 from skerry.ops.elementwise import elementwise as elementwise_rule
 from skerry.plan.engine import plan_for
 from skerry.plan.operation import Rule
@@ -59,9 +60,13 @@ def elementwise(function: Function, operands: Sequence[Any]) -> Value:
             # Whether an integer is accepted depends on its value, but any float will do.
             kinds.append((type(operand), 0.0 if type(operand) is float else operand))
     params = _typed(function, *kinds)
-    if values[0].program.has_deferred:
-        values = side_by_side(values)
-    return apply(elementwise_rule, values, *params, arguments=scalars)[0]
+    if not (values[0].program.has_deferred and any(x.deferred for x in values)):
+        return apply(elementwise_rule, values, *params, arguments=scalars)[0]
+    (result,) = apply(elementwise_rule, side_by_side(values), *params, arguments=scalars)
+    rest = reversed(scalars)  # in which a subclass, such as an enum, has become NumPy's own
+    plain = [x if type(x) is Value else next(rest) for x in operands]
+    result.deferred = None if type(function) is Captured else formula_of(function, plain, result)
+    return result
 
 
 @lru_cache(maxsize=4096)

@@ -24,14 +24,16 @@ class Uneven(int):
     must be asked of this module, and never found by dividing."""
 
     starts: np.ndarray
+    decoded: np.ndarray  # for each chunk, which is more than its length if it has been cut short
 
-    def __new__(cls, longest: int, starts: Any) -> Self:
+    def __new__(cls, longest: int, starts: Any, decoded: Any = None) -> Self:
         side = super().__new__(cls, longest)
         side.starts = np.asarray(starts, np.int64)
+        side.decoded = np.broadcast_to(longest if decoded is None else decoded, len(starts))
         return side
 
     def __reduce__(self) -> Any:
-        return Uneven, (int(self), self.starts)
+        return Uneven, (int(self), self.starts, self.decoded)
 
     def __eq__(self, other: object) -> bool:
         alike = type(other) is Uneven and int(self) == int(other)
@@ -43,11 +45,11 @@ class Uneven(int):
     __hash__ = int.__hash__
 
 
-def side_of(bounds: np.ndarray, least: int) -> int:
+def side_of(bounds: np.ndarray, least: int, decoded: Any = None) -> int:
     """The side, of at least `least`, of chunks with these `edges`."""
     side = max(int(least), int(np.diff(bounds).max()))
     is_even = np.array_equal(bounds[:-1], np.arange(0, bounds[-1], side))
-    return side if is_even else Uneven(side, bounds[:-1])
+    return side if is_even else Uneven(side, bounds[:-1], decoded)
 
 
 def number_of(positions: Any, side: int) -> Any:
@@ -106,11 +108,17 @@ def chunks_in(window: Window, grain: Sequence[int]) -> int:
     return math.prod(len(edges(*side)) - 1 for side in zip(window, grain, strict=True))
 
 
-def chunks_in_shards(layout: Layout, window: Window, grain: Sequence[int]) -> int:
-    """Summed over all workers, so a chunk counts once for each shard that has any of it."""
-    sides = zip(layout.dims, window, grain, strict=True)
-    visited = (len(np.union1d(edges(own, size), dim.cuts)) - 1 for dim, own, size in sides)
-    return math.prod(visited) * layout.ways(layout.replicas)
+def decoded_in(window: Window, grain: Sequence[int], layout: Layout | None = None) -> int:
+    """The elements of the chunks that a window touches. Given its `layout`, they are summed over
+    all workers, so a chunk counts once for each shard that has any of it."""
+    total = layout.ways(layout.replicas) if layout else 1
+    for d, (positions, side) in enumerate(zip(window, grain, strict=True)):
+        firsts = np.union1d(edges(positions, side), layout.dims[d].cuts if layout else 0)[:-1]
+        if isinstance(side, Uneven):
+            total *= int(side.decoded[number_of(np.asarray(positions)[firsts], side)].sum())
+        else:
+            total *= side * len(firsts)
+    return total
 
 
 def touched(positions: Positions, grain: int) -> np.ndarray:

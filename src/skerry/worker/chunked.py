@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from skerry.layout.chunks import Window, chunks_in, chunks_in_shards, edges
+from skerry.layout.chunks import Window, decoded_in, edges
 from skerry.layout.tiles import Box, extent, inside, intersect, relative, whole
 from skerry.plan.steps import Task
 from skerry.units import MiB
@@ -35,7 +35,8 @@ class Read(Task):
 
     def __post_init__(self) -> None:
         (spec,) = self.results
-        self.decoded = chunks_in_shards(spec.layout, self.window, self.grain) * self._chunk_bytes
+        self.decoded = self.hidden * decoded_in(self.window, self.grain, spec.layout)
+        self.decoded *= spec.dtype.itemsize
         slabs = [
             spec.shard_bytes * min(1, side / max(1, dim.longest))
             for side, dim in zip(self.grain, spec.layout.dims, strict=True)
@@ -45,12 +46,8 @@ class Read(Task):
             self.flow = slabs.index(min(slabs))
 
     def decoded_for(self, box: Sequence[slice]) -> int:
-        count = chunks_in(tuple(p[side] for p, side in zip(self.window, box)), self.grain)
-        return count * self._chunk_bytes
-
-    @property
-    def _chunk_bytes(self) -> int:
-        return self.hidden * math.prod(self.grain) * self.results[0].dtype.itemsize
+        count = decoded_in(tuple(p[side] for p, side in zip(self.window, box)), self.grain)
+        return count * self.hidden * self.results[0].dtype.itemsize
 
 
 def blocks(window: Window, grain: Sequence[int], itemsize: int) -> Iterator[Box]:

@@ -1,5 +1,7 @@
 """Archives of many files are untidy, and are still joined without being read."""
 
+import enum
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -70,6 +72,8 @@ def years(tmp_path_factory):
         None,
         lambda ds: ds.sel(lat=slice(None, 0)),
         lambda ds: ds.isel(lat=slice(None, None, -1), lon=3),
+        lambda ds: ds.sel(lat=slice(None, 0)) - 273.15,
+        lambda ds: ds.where(ds > 3).fillna(-0.0).astype("f4"),
     ],
 )
 def test_one_map_of_yearly_files_reads_one_chunk(years, preprocess):
@@ -80,6 +84,32 @@ def test_one_map_of_yearly_files_reads_one_chunk(years, preprocess):
         assert mesh.stats().bytes_read <= 12 * 24 * 32 * 8
         xr.testing.assert_allclose(sst.mean("time").compute(), whole.sst.mean("time"))
         assert mesh.stats().bytes_spilled == 0
+
+
+def test_one_formula_of_each_file_is_joined_without_moving_them(years):
+    with sk.Mesh(2) as mesh:
+        parts = [sk.open_netcdf(path, "sst") for path in years]
+        whole = np.concatenate([xr.load_dataarray(path) for path in years])
+        assert sk.concat([sk.where(x > 3, x * x, 0) for x in parts]).max() == whole.max() ** 2
+        assert mesh.stats().bytes_moved < whole.nbytes / 1000
+        assert whole.nbytes <= mesh.stats().bytes_read < 1.02 * whole.nbytes
+
+
+def test_formulas_that_differ_or_have_been_stored_are_joined_as_they_are(tmp_path):
+    for name in "ab":
+        zarr.create_array(tmp_path / name, data=np.ones((4, 50), "f4"), chunks=(2, 50))
+    with sk.Mesh(2) as mesh:
+        a, b = (sk.open_zarr(tmp_path / name) for name in "ab")
+        assert np.signbit(sk.concat([a * 0.0, b * -0.0]).to_numpy()[::4, 0]).tolist() == [0, 1]
+        assert sk.concat([a + np.array(2), b + np.array(3)]).to_numpy()[::4, 0].tolist() == [3, 4]
+        assert sk.concat([a + a[:1], b + b[:1]]).sum() == 800
+        small = sk.open_zarr(zarr.create_array(tmp_path / "c", data=np.full((4, 50), 100, "i1")))
+        assert sk.concat([a + a, small + small]).min() == -56
+        one = enum.IntEnum("Local", "one").one
+        stored = [a + one, b + one]
+        mesh.wait()
+        zarr.open_array(tmp_path / "a")[:] = 7
+        assert sk.concat(stored).sum() == 800
 
 
 def test_members_are_stacked_unread(years):

@@ -17,6 +17,7 @@ from skerry.api.calls import is_weak, operation, operation_with, publish, value_
 from skerry.api.handle import View
 from skerry.api.memory_order import checked_order
 from skerry.driver import operations
+from skerry.driver.data import sources
 from skerry.driver.graph import Value
 from skerry.ops import views
 
@@ -204,10 +205,8 @@ def concat(
             f"arrays to concatenate must match in every dimension but {axis}; got shapes "
             f"{', '.join(dict.fromkeys(str(x.shape) for x in values))}"
         )
-    if first := values[0].deferred:
-        operations.program_of(values)
-        if unread := first.joined([x.deferred for x in values[1:]], axis):
-            return Array(unread)
+    if unread := sources.joined(values, axis):
+        return Array(unread)
     dtype = np.result_type(*{x.dtype for x in values})
     values = [operations.cast(x, dtype) for x in values]
     return Array(operations.apply(views.concatenation, values, axis)[0])

@@ -26,7 +26,7 @@ from skerry.io.store.pins import Pin
 from skerry.io.store.places import Machines, Store
 from skerry.io.store.saving import Order, batches, check_names
 from skerry.layout import Layout, Spec
-from skerry.layout.chunks import chunks_in_shards
+from skerry.layout.chunks import decoded_in
 from skerry.layout.tiles import extent
 from skerry.ops import placing
 from skerry.plan.movement import resolved
@@ -220,8 +220,8 @@ def _restore(
     result, (buffered, moved) = Spec(layout if edges else stage, dtype), edges or (0, 0)
     read = partial(chunks.read, source=source, stage=stage, layout=result.layout)
     scratch = chunks.READ_BUFFERS * source.saved.file_size + buffered * dtype.itemsize
-    count = chunks_in_shards(stage, tuple(map(range, stage.shape)), source.saved.chunk)
-    decoded = count * math.prod(source.saved.chunk) * dtype.itemsize
+    count = decoded_in(tuple(map(range, stage.shape)), source.saved.chunk, stage)
+    decoded = count * dtype.itemsize
     step = Load(read, (result,), moved * dtype.itemsize, scratch, True, decoded=decoded)
     (value,) = _emit(program, step, source)
     if pin:

@@ -9,14 +9,14 @@ import contextlib
 import math
 import pickle
 import weakref
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, cast
 
 import numpy as np
 
 from skerry.driver import operations
 from skerry.driver.data import transfers
-from skerry.driver.deferred import Deferred, Kept
+from skerry.driver.deferred import FILE, Deferred, Form, Kept
 from skerry.driver.graph import Value
 from skerry.driver.program import Program
 from skerry.errors import PlanError
@@ -91,6 +91,8 @@ class Source(Deferred):
     ) -> None:
         self.opened, self.window, self.kept, self.box = opened, window, kept, box
         self.asked = asked  # the user chose the placements, and slices keep them
+        if all(isinstance(side, range) and len(side) for side in window):
+            self.files, self.steps = ((opened, window, kept),), 1
         if base is None and (holder := opened.holder(window) or self._hold_everything()):
             base = operations.align(_part_of(*holder), box)
         self.base = base or _load(opened, window, box)
@@ -113,23 +115,6 @@ class Source(Deferred):
         if any(isinstance(p, tuple) and p[0] > p[-1] for p in window):
             return None
         return self._derived(tuple(window), self.kept)
-
-    def joined(self, others: Sequence[Deferred | None], axis: int) -> Value | None:
-        sources = [x for x in (self, *others) if isinstance(x, Source) and x._is_a_box()]
-        # Parts of one file share its chunks, and what is in memory of it, only if they stay apart.
-        if len({x.opened for x in sources}) <= len(others):
-            return None
-        file = Joined([x._as_file() for x in sources], axis)
-        return _whole(Opened(self.opened.program, file)) if file.is_worthwhile else None
-
-    def _is_a_box(self) -> bool:
-        return all(isinstance(side, range) and len(side) for side in self.window)
-
-    def _as_file(self) -> Archive:
-        opened = self.opened
-        if self.window == opened.everything and self.kept == tuple(range(len(self.window))):
-            return opened.file
-        return Cut(opened.file, cast(tuple[range, ...], self.window), self.kept)
 
     def _derived(self, window: Window, kept: Kept) -> Value:
         box, gone = self.box, set(range(len(window))) - set(kept)
@@ -183,6 +168,52 @@ def open_file(program: Program, file: Archive, placements: Sequence[Placement] |
         return _whole(opened)
     layout = Layout.of(program.mesh, file.shape, placements)
     return operations.redistribute(_whole(opened, layout.with_partial(())), layout)
+
+
+def joined(values: Sequence[Value], axis: int) -> Value | None:
+    """Files concatenated unread, even if each has been given the same formula; or else None.
+
+    Any other concatenation is an exchange, whose operands and result are stored. So the files are
+    joined first, into one that workers share out by its chunks, and the formula is applied to that.
+    """
+    formulas = [x.deferred for x in values if x.deferred and x.deferred.files]
+    if len(formulas) < len(values) or len({x.form for x in formulas}) > 1:
+        return None
+    program, columns = operations.program_of(values), list(zip(*(x.files for x in formulas)))
+    # A join promotes its files to one dtype, and the formula might then round differently.
+    if formulas[0].form is not FILE and any(len({x.dtype for x, *_ in y}) > 1 for y in columns):
+        return None
+    wholes = {parts: _join(parts, axis) for parts in dict.fromkeys(columns)}
+
+    def applied(form: Form, files: Iterator[Value | None]) -> Any:
+        if form is FILE:
+            return next(files)
+        if isinstance(form, tuple):
+            return operations.elementwise(form[0], [applied(x, files) for x in form[1:]])
+        if not isinstance(constant := pickle.loads(form), np.ndarray):
+            return constant
+        return transfers.upload(program, constant, Layout.replicated(program.mesh, ()))
+
+    whole = applied(formulas[0].form, map(wholes.get, columns)) if all(wholes.values()) else None
+    if not whole or formulas[0].form is FILE or all(x.node.name is None for x in values):
+        return whole
+    # What has been computed may have outlived its files. It is used, but lies as `whole` would.
+    (stored,) = operations.apply(views.concatenation, values, axis)
+    return cast(Deferred, whole.deferred).attached(operations.align(stored, whole.layout))
+
+
+def _join(parts: Sequence[tuple[Opened, Window, Kept]], axis: int) -> Value | None:
+    """Parts of one file share its chunks, and what is in memory of it, only if they stay apart."""
+    if len({opened for opened, _, _ in parts}) < len(parts):
+        return None
+    file = Joined([_as_file(*part) for part in parts], axis)
+    return _whole(Opened(parts[0][0].program, file)) if file.is_worthwhile else None
+
+
+def _as_file(opened: Opened, window: Window, kept: Kept) -> Archive:
+    if window == opened.everything and kept == tuple(range(len(window))):
+        return opened.file
+    return Cut(opened.file, cast(tuple[range, ...], window), kept)
 
 
 def _whole(opened: Opened, asked: Layout | None = None) -> Value:

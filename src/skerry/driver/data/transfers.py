@@ -4,6 +4,7 @@ import _thread
 import contextlib
 import itertools
 import math
+import pickle
 import threading
 import warnings
 from collections.abc import Hashable, Sequence
@@ -15,6 +16,7 @@ import numpy as np
 
 from skerry.cluster.session import Payload
 from skerry.driver import hooks, operations, progress, sites
+from skerry.driver.deferred import Formula
 from skerry.driver.graph import Value
 from skerry.driver.program import Program
 from skerry.errors import MeshError, PlanError, UpperBoundWarning
@@ -43,6 +45,8 @@ def upload(program: Program, data: np.ndarray, layout: Layout) -> Value:
     spec = Spec(layout.with_partial(()), operations.checked_dtype(data.dtype))
     if data.nbytes <= _INLINE:
         value = operations.generate(program, spec, pick, data.astype(spec.dtype))
+        if program.has_deferred and not data.ndim:  # xarray gives `where` its constants so
+            value.deferred = Formula(pickle.dumps(np.array(data, spec.dtype)))
     elif program.checkpoints:
         value = program.checkpoints.uploading(data, partial(_filled, spec))
     else:

@@ -157,10 +157,10 @@ class Joined(Archive):
             pieces = zip(self._starts, self._files, sides)
             firsts = [at + chunks.edges(range(f.shape[d]), side)[:-1] for at, f, side in pieces]
             bounds = np.concatenate([*firsts, [self.shape[d]]])
-        else:
-            every = (chunks.edges(range(self.shape[d]), side) for side in set(sides))
-            bounds = functools.reduce(np.intersect1d, every)
-        return chunks.side_of(bounds, max(map(int, sides)))
+            decoded = np.repeat(list(map(int, sides)), list(map(len, firsts)))
+            return chunks.side_of(bounds, max(map(int, sides)), decoded)
+        every = (chunks.edges(range(self.shape[d]), side) for side in set(sides))
+        return chunks.side_of(functools.reduce(np.intersect1d, every), max(map(int, sides)))
 
     @property
     def is_worthwhile(self) -> bool:

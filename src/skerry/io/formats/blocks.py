@@ -11,7 +11,7 @@ import numpy as np
 from skerry.io.formats.archives import Archive
 from skerry.io.formats.base import Key, oriented, span
 from skerry.layout import Spec
-from skerry.layout.chunks import Window, chunks_in, edges
+from skerry.layout.chunks import Window, chunks_in, decoded_in, edges
 from skerry.layout.tiles import Box, inside, intersect
 from skerry.worker import memory
 from skerry.worker.chunked import Chunked, blocks
@@ -45,10 +45,9 @@ class Unread(Chunked):
     def _block(self, window: Window, out: np.ndarray) -> None:
         file, key = self._file, tuple(map(span, window))
         is_plain = all(type(p) is range and p.step == 1 for p in window)
-        count = chunks_in(window, file.grain)
-        self._read_ahead(key, count)
+        self._read_ahead(key, chunks_in(window, file.grain))
         block = oriented(file.read(key, out if is_plain else None), window)
-        self._worker.bytes_read += count * file.hidden * math.prod(file.grain) * out.itemsize
+        self._worker.bytes_read += decoded_in(window, file.grain) * file.hidden * out.itemsize
         if block is not out:
             out[...] = block
 

@@ -69,7 +69,7 @@ class Recorder(Program):
     def read_through(self, values: Sequence[Value]) -> None:
         """Plan a pass over results from files that are too large to keep, as writing them would."""
         left = [x for x in values if x.program is self and unread_files(x)]
-        if left := [x for x in left if not x.deferred]:
+        if left := [x for x in left if not x.deferred or x.deferred.form]:
             self.tell(Write(CHECK.function), left)
 
     def returned(self, value: Value, entry: Entry) -> None:
