@@ -15,10 +15,7 @@ from tests.programs import campaign
 from tests.support.programs import assert_same_bits, check, generate, run, short_of_memory
 from tests.support.programs.archived import generate_archived
 from tests.support.programs.checks import KINDS, examine_archived, twins
-from tests.support.programs.predictions import Mispredicted
 from tests.support.programs.staged import examine_staged, generate_staged
-
-_MISPREDICTED = pytest.mark.xfail(reason="see journal/random-programs.md", raises=Mispredicted)
 
 
 @pytest.mark.parametrize("big", [False, True], ids=["small", "several tiles"])
@@ -89,14 +86,7 @@ def test_files_thin_slices_and_memory_limits_change_no_bit(big, thorough):
             examine_archived(*meshes, generate_archived(seed, big=big))
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        pytest.param("prediction", marks=_MISPREDICTED),
-        "refusal",
-        "more room",
-    ],
-)
+@pytest.mark.parametrize("name", ["prediction", "refusal", "more room"])
 def test_dry_runs_of_programs_over_files(name):
     with twins((2, 2)) as meshes:
         for seed in range(6):
@@ -107,7 +97,8 @@ def test_dry_runs_of_programs_over_files(name):
 def test_programs_that_were_once_refused_for_memory(path):
     kind, shape, program, _ = campaign.parse(path)
     with sk.Mesh(shape, dry_run=True) as mesh:
-        KINDS[kind].checks["refusal"](mesh, mesh, program)
+        for name in ("refusal", "more room"):
+            KINDS[kind].checks[name](mesh, mesh, program)
 
 
 @pytest.mark.parametrize(
