@@ -241,7 +241,7 @@ def _scatter(x: Array, axis: Axis, keepdims: bool, count: Any) -> Array:
     is not done if each worker has only a small part of the map."""
     axes, wide = axes_of(x, axis), x.astype(np.float64)
     sums, run = [wide, wide * wide], 0
-    held = math.prod(dim.longest for d, dim in enumerate(x._spec.layout.dims) if d not in axes)
+    held = math.prod(n for d, n in enumerate(x._spec.layout.local_shape(0)) if d not in axes)
     if x.size > _LARGE_MAP * reducing.count_along(x, axis) and 2 * held > _LARGE_MAP:
         codes = np.zeros(x.shape[first := builtins.max(axes, key=x.shape.__getitem__)], np.int8)
         sums = [reducing.reduce_by_group("sum", terms, codes, 1, first) for terms in sums]
