@@ -9,6 +9,7 @@ import inspect
 import signal
 import sys
 import threading
+import traceback
 from collections.abc import Iterator
 from pathlib import Path
 from types import FrameType
@@ -21,8 +22,11 @@ _SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
 
 
 @contextlib.contextmanager
-def held_back() -> Iterator[None]:
-    """A signal during the block takes effect at its end. So the block must not wait for long."""
+def held_back(only_in: str = "") -> Iterator[None]:
+    """A signal during the block takes effect at its end. So the block must not wait for long.
+
+    Given part of a path, a signal waits only until the code there has returned or has called ours.
+    """
     if threading.current_thread() is not threading.main_thread():  # no other is interrupted
         yield
         return
@@ -31,9 +35,12 @@ def held_back() -> Iterator[None]:
     is_holding = True
 
     def note(number: int, frame: FrameType | None) -> None:
-        if is_holding:
+        files = (x.f_code.co_filename for x, _ in traceback.walk_stack(frame))
+        if is_holding and not only_in:
             arrived.append(number)
-        else:  # another handler raised before this one had been put back
+        elif is_holding and only_in in next((x for x in files if only_in in x or _OURS in x), ""):
+            _send_again(number)
+        else:  # as it also must be if another handler raised before this one had been put back
             handlers[number](number, frame)
 
     try:
@@ -51,6 +58,10 @@ def held_back() -> Iterator[None]:
                 stack.callback(signal.raise_signal, number)
 
 
+def _send_again(number: int) -> None:
+    threading.Timer(0.01, signal.pthread_kill, [threading.get_ident(), number]).start()
+
+
 @functools.cache
 def raise_lost_interrupts() -> None:
     """Python only prints a `KeyboardInterrupt` that it raises within a weak reference's callback or
@@ -59,9 +70,7 @@ def raise_lost_interrupts() -> None:
 
     def hook(details: "sys.UnraisableHookArgs") -> None:
         if details.exc_type is KeyboardInterrupt:  # not at once, or this hook would swallow it too
-            threading.Timer(
-                0.01, signal.pthread_kill, [threading.get_ident(), signal.SIGINT]
-            ).start()
+            _send_again(signal.SIGINT)
         else:
             earlier(details)
 

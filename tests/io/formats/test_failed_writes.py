@@ -21,6 +21,7 @@ import pytest
 import xarray as xr
 import zarr
 from numpy.testing import assert_array_equal
+from xarray.backends.locks import CombinedLock
 from zarr.storage import LocalStore
 
 import skerry as sk
@@ -544,3 +545,26 @@ def test_harm_at_any_moment_of_a_write(tmp_path, harm, thorough):
             mesh.wait()
             is_right = np.isclose(written := target[...], expected)
             assert (is_right if has_returned else is_right | (written == -9)).all()
+
+
+def test_ctrl_c_as_xarray_lets_go_of_its_lock_does_not_hang(tmp_path):
+    """It is sent from within the release of the lock, which NumPy's arrays would not survive."""
+    release, sent = CombinedLock.__exit__.__code__, []
+
+    def interrupt(frame, *_):
+        if frame.f_code is release and not sent:
+            sent.append(True)
+            signal.raise_signal(signal.SIGINT)
+
+    earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with sk.Mesh(2):
+        dataset = xr.Dataset({"a": (("y", "x"), sk.ones((50, 50)))})
+        try:
+            with pytest.raises(KeyboardInterrupt):
+                sys.settrace(interrupt)
+                dataset.to_netcdf(tmp_path / "first.nc", engine="netcdf4")
+                time.sleep(30)  # the signal may come only once all has been written
+        finally:
+            sys.settrace(None)
+            signal.signal(signal.SIGINT, earlier)
+        dataset.to_netcdf(tmp_path / "second.nc", engine="netcdf4")

@@ -7,6 +7,7 @@ not tell the manager which arrays are new. So the writers are wrapped, for our a
 import contextlib
 import inspect
 import os
+from functools import partial
 from typing import Any
 
 import xarray
@@ -17,6 +18,8 @@ from skerry.driver import interrupts
 from skerry.io.formats import groups, replacing, zarrs
 
 _WRITERS = "xarray.backends.writers"
+# A Ctrl-C that lands as xarray lets go of a NetCDF lock leaves it held, and closing then hangs.
+_past_locks = partial(interrupts.held_back, only_in="xarray/backends/")
 
 
 def _by_name(function: Function, *args: Any, **kwargs: Any) -> dict[str, Any]:
@@ -109,7 +112,7 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
     name = "filepath" if "filepath" in call else "path_or_file"
     if not call["compute"] or call.get("multifile"):
         return original(**call)
-    with replacing.draft_of_file(call[name], copy=call["mode"] == "a") as draft:
+    with replacing.draft_of_file(call[name], copy=call["mode"] == "a") as draft, _past_locks():
         return original(**call | {name: draft})
 
 
@@ -118,7 +121,7 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
     call = _by_name(original, datasets, paths, *args, **kwargs)
     if not call["compute"]:
         return original(**call)
-    with contextlib.ExitStack() as stack:
+    with contextlib.ExitStack() as stack, _past_locks():
         drafts = {
             path: stack.enter_context(replacing.draft_of_file(path, copy=call["mode"] == "a"))
             for path in dict.fromkeys(paths)

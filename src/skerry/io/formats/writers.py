@@ -43,8 +43,6 @@ class Write(Task):
 
     def edges(self, operand: int, d: int) -> set[int]:
         """Where one step may stop and the next go on, with no chunk written twice."""
-        if not self.grids:
-            return set()
         region, grain = self.grids[operand]
         return set(chunks.edges(region[d], grain[d]).tolist())
 

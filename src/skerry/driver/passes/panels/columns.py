@@ -74,7 +74,7 @@ def _can_write_panels(
     term: Term, places: Mapping[Term, tuple[int, ...]], edges: list[list[int]]
 ) -> bool:
     """Each worker must still write whole chunks, so no dimension that is cut may be split."""
-    if type(term.step) is not Write or not all(x in places for x in term.operands):
+    if type(term.step) is not Write or not (term.step.grids and places.keys() >= {*term.operands}):
         return False
     return all(
         not x.spec.layout.dims[d].axes and term.step.edges(k, d).issuperset(own)
