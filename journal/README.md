@@ -21,7 +21,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [One indexing map](indexing-map.md)
 - [Planning for memory](planning-for-memory.md)
 - [Cutting a loop into blocks of time, and planning at first sight](blocks-of-time.md)
-- [Doing a batch one column of chunks at a time](panels-of-columns.md)
+- [Doing a batch one panel at a time](panels-of-columns.md)
 - [Products that tiles cannot change](thin-products.md)
 - [Reading twice in place of spilling](streaming.md). **Partly superseded** by [panels-of-columns](panels-of-columns.md) and the next.
 - [Analyses that nobody had planned for](analyses-that-nobody-planned-for.md)

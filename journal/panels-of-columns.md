@@ -1,4 +1,4 @@
-# Doing a batch one column of chunks at a time
+# Doing a batch one panel at a time
 
 **The problem.** A file is shared out by time, as its chunks allow. So a statistic over time keeps a whole map of totals on every
 worker, twelve maps for a monthly climatology, and one of two passes decodes the archive twice. A correlation read its archive 2.2

@@ -86,7 +86,7 @@ batches stored. We swept 15 limits over random programs of files, scans, sorts a
 
 That 0 was luck: the next 200 programs had four refusals with `spill=False`. In three, more room meant fewer and wider
 [panels](panels-of-columns.md), which fitted worse. So a batch that would be refused is now planned again as if the limit were a half, and then a
-quarter. We first tried a limit just below the largest stored value, which was too timid a step. And an array that was stored only because
+quarter, of its room. We first tried a limit just below the largest stored value, which was too timid a step. And an array that was stored only because
 there was room is given up before a batch is refused, if a few local steps make it again.
 
 `python benchmarks/limit_sweep.py 0 1000` draws programs of the same kind, and plans each 30 times:
@@ -95,11 +95,19 @@ there was room is given up before a batch is refused, if a few local steps make 
 |---|---|
 | Refused under a larger limit, with spill | 0 |
 | The same, with `spill=False` | 2 |
-| Spilled, at one to four of the limits, what is accepted with `spill=False` | 47 |
+| Spilled, at some of the limits, what is accepted with `spill=False` | 98 |
 
 **Still weak.** Both refusals are of one kind. An array computed from a file was stored since there was room, and then crowded out a later
 batch. We never give such an array up, since its file may have gone by then, and a refusal is better than a loss. The four needless spills that we read
-are of that kind too, or are of a value that an earlier batch had passed through, which we take for the sign of a loop.
+are of that kind too, or are of a value that an earlier batch had passed through, which we take for the sign of a loop. That count was 47
+when we first took it, and doubled over later changes, which we did not bisect. The one new case that we read spills 11 MB in place of a third pass over 384 MB, which is
+the better choice, so the count overstates the fault.
+
+## A dry run beside the real one
+
+The random programs set a dry run's counts beside the workers', and about a sixth of those over files differed. Nearly all had one of two causes. A real
+run waits for the check of an index, and so ends a batch there, where a dry run went on. And a chunk that several workers decode was counted once. With both mended,
+1 of 360 differed, for a third place at which a real run waits, in `lstsq`; that is mended too.
 
 `x = x + x.T` takes 2.06 shards. Neither operand can be released as it is sent, since each element is needed both where it is and across
 the diagonal; only a kernel that swapped square blocks in pairs could do better, and it would serve that one formula.
