@@ -83,7 +83,7 @@ random calls of 54 functions beside NumPy's. No interrupted write of Zarr left a
 Left as they are:
 
 - A write that begins and ends within another's returns. The slower one raises, but may have written over its chunks.
-- Ctrl-C during `to_netcdf` can leave xarray's own lock held, and then its `close` hangs. Plain xarray hung in the same place.
+- Ctrl-C during `to_netcdf` can leave xarray's own lock held, and then its `close` hangs. Plain xarray hung in the same place. (Since mended: a signal now waits while xarray's backend is running.)
 - `mode="w"` onto its own source is refused even after `persist()`, in the one case tried. An interrupt or a kill may leave a hidden mark in an array's folder.
 - `nanvar` of complex numbers with a real `dtype` keeps the mean's imaginary part, which NumPy drops with a warning.
   A variance with no degrees of freedom and a complex `dtype` is `inf`, where NumPy's is `inf+nanj`.

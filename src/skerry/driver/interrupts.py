@@ -41,7 +41,7 @@ def held_back(only_in: str = "") -> Iterator[None]:
         elif is_holding and only_in in next((x for x in files if only_in in x or _OURS in x), ""):
             _send_again(number)
         else:  # as it also must be if another handler raised before this one had been put back
-            handlers[number](number, frame)
+            handlers[number](number, sys._getframe())  # which is how `refuse_handlers` knows it
 
     try:
         for number in _SIGNALS:
