@@ -94,7 +94,8 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 ## Measurements
 
 - [Whole analyses, before and after the new scheduler](general-speed.md)
-- [What broke with size](scale.md). The figures are from before stages.
+- [What broke with size](scale.md). Most of the figures are from before stages.
+- [Spill that is larger than the system's cache](larger-than-the-cache.md)
 - [The three analyses against Dask](analyses.md)
 - [The speed targets, side by side](speed-targets.md). The figures are from before stages.
 - [Earlier runs on many machines](earlier-scaling.md)
