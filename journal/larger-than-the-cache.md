@@ -10,7 +10,7 @@ The anomaly's last exchange turned columns back into maps. It sent its source in
 | Order of the slabs | What happened |
 |---|---|
 | All ranks take the same one | One disk wrote at 147 MB/s and the others were idle. Stopped after 670 s |
-| Each rank begins with the rows of its own part | All disks were busy, but no better. Stopped after about 680 s |
+| Each rank begins with the rows of its own part | All disks were busy, but no better. Stopped after 680 s |
 | **All take the same ones, one from each part in every round** | 718 s for the whole job |
 
 *Wrong guess:* that it was enough to keep all the ranks busy. With staggered slabs, each peer sends its 768 bytes of a row at a different time. So a page of the spilled result
@@ -22,7 +22,7 @@ A chunk of the rechunk takes 2 KiB from each of 7,305 maps, which lie 1.2 MB apa
 
 | | The rechunk |
 |---|---|
-| As it was | Each disk was read at up to 1.4 GB/s. Stopped after 780 s, with an eighth written |
+| As it was | Each disk was read at up to 1.4 GB/s. Stopped after 780 s, with about a tenth written |
 | Once a file has left the cache, a sparse view asks for just its own pages first | 715 s |
 | **And the checksums are taken with reading ahead on** | 515 s |
 
