@@ -86,6 +86,8 @@ The intruder, too, proved nothing at first: his own copy of the library refused 
 |---|---|---|
 | A sort on spill passed `memory_limit` and its 64 MiB by 0.5 MiB | `bounded`, on a busy machine | `1042a11` and `d28ddda` |
 | After moving to a new Slurm job, a mesh often **gave that up at once**, and queued again | By reading a record that had passed: 4 of 14 moves had nearly all their time left. The checker now demands otherwise, and reported 5 more | `4750a55` |
+| After `to_zarr` had raised for a full disk, workers **went on writing chunks** | Twice, as files in a folder that the harness had just emptied. zarr raises at the first failure, and leaves its other writes running. That one could land on a later write is inferred, and was not shown | `fefb186` |
+| Ctrl-C during xarray's `to_netcdf` **hung the driver for ever** | Once. It left xarray's lock held, and closing the file waited for that. With NumPy's arrays xarray hangs too. A script hung at its eleventh try, and after the mend lasted 1,500 | `306233d` |
 | `x[::-1] + x` was refused, as needing nine shards, after six other steps that were never stored | 6 of `no_false_alarm`, all of one array | Changes to the scheduler that were already on their way. It was reproduced before them, and not after |
 
 ## Found in the harness
@@ -106,3 +108,5 @@ Each had a new seed, and none was run again. Those before the last change had 8 
 | `7369db9` | `local local files files spill s3 mpi slurm` | 879870 | 237 | 7: the refusal six times, and the job that moved on |
 | `477752a` | `files files`, with kills and signals alone | 170854 | 45 | 0 |
 | `4a93f4a` | `local local files spill cluster-mpi cluster slurm` | 49209 | 316 | 7: five jobs given up early, and the queue twice |
+| `fb83ca7` | `local files files spill cluster s3 slurm` | 706154 | 267 | 4: the late chunks, which ended two drivers |
+| `7684ccc` | Five `local`, `files files spill mpi s3`, with two drivers | 148654 | 199 | 6: four for the hang, and two for a spill lane that lacked its driver, which is now refused |

@@ -56,6 +56,8 @@ def main() -> int:
     add("--only", nargs="+", default=(), metavar="HARM", help="names from harms.py")
     add("--folder", type=Path, help="for the records; by default a new one, which is kept")
     options = parser.parse_args()
+    if options.drivers < 3 and "spill" in options.lanes:
+        parser.error("a spill lane needs the third driver")
     folder = options.folder or Path(tempfile.mkdtemp(prefix="skerry-chaos-"))
     print(f"seed {options.seed}, records in {folder}", flush=True)
     # Every cluster, and one in three of the others, has the default deadline.
