@@ -19,7 +19,9 @@ def damaged_packets():
     for options in [f"encrypt={e}, transport={t!r}" for e in (False, True) for t in ("tcp", "mpi")]:
         hits = lab.damage_once(lambda ends, port: ends == {2, 3} and port != DISK_PORT)
         said = lab.on_mesh(BOB, TRANSPOSE, options)
-        assert hits and "MeshError" in said and "damaged" in said and "wrong:" not in said, said
+        assert hits and "MeshError" in said and "damaged" in said, said
+        # Newer Pythons quote the line that would have printed this, in their traceback.
+        assert "wrong:" not in said.replace('print("wrong:"', ""), said
     for ends in ({LOGIN, 2}, {2, 3}):  # the driver's link too, and recovery repairs both
         hits = lab.damage_once(lambda found, port, ends=ends: found == ends and port != DISK_PORT)
         said = lab.on_mesh(BOB, TRANSPOSE, "on_failure='recover'")

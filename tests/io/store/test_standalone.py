@@ -233,7 +233,8 @@ def test_the_servers_repair_by_themselves_and_use_every_folder(servers):
 def old_stores(folder):
     """Written by commit a94d961. In "disks", a fourth machine was lost and its chunks repaired."""
     with tarfile.open(Path(__file__).with_name("written-by-a94d961.tar.xz")) as archive:
-        archive.extractall(folder, filter="data")
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # it came in 3.11.4
+        archive.extractall(folder)
 
 
 def assert_has_old_arrays():
