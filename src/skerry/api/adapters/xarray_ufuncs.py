@@ -5,6 +5,7 @@ import functools
 import math
 import re
 from collections.abc import Sequence
+from inspect import unwrap
 from typing import Any
 
 import numpy as np
@@ -73,7 +74,8 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
 
 
 def _is_interpolation(func: Any) -> bool:
-    return getattr(func, "func", None) is getattr(xarray.core.missing, "_interpnd", ...)
+    """Newer xarray wraps it, to loop over any dimensions along which the new places vary."""
+    return getattr(unwrap(func), "func", None) is getattr(xarray.core.missing, "_interpnd", ...)
 
 
 def _ignores_chunks(func: Any, x: Any, *_: Any) -> bool:
@@ -86,13 +88,13 @@ def _is_linear_interpolation(func: Any, x: Any, *coordinates: Any) -> bool:
     # SciPy has another formula for a single series, which keeps a value that is beside a gap.
     if not _is_interpolation(func) or x.ndim == 1:
         return False
-    options = {"bounds_error": False, **func.keywords["interp_kwargs"]}
+    options = {"bounds_error": False, **unwrap(func).keywords["interp_kwargs"]}
     is_usual = options == {"bounds_error": False, "method": "linear"}
     are_plain = all(type(c) is np.ndarray and c.ndim == 1 for c in coordinates)
     if not (is_usual and are_plain and len(coordinates) == 2 and x.dtype.kind == "f"):
         return False
-    kinds = {c.dtype.kind for c in coordinates}
-    known, is_own_dimension = coordinates[0], bool(func.keywords["result_coord_core_dims"][0])
+    known, kinds = coordinates[0], {c.dtype.kind for c in coordinates}
+    is_own_dimension = bool(unwrap(func).keywords["result_coord_core_dims"][0])
     if not (is_own_dimension and (kinds <= {"i", "f"} or kinds == {"M"})):
         return False
     return len(known) > 1 and bool((known[1:] > known[:-1]).all())
