@@ -61,3 +61,27 @@ latest changes to the rest of the source. The passes were read only where they h
    reductions. **It remains for a group** of thousands of terms whose spread is under about four `eps` of its mean, which is within the documented bound.
 
 So this reading found faults too, though none lost data.
+
+## A reading of the frozen source
+
+A last reader took the final changes: joined files and their formulas, compiled reductions and weighted sums, tiling, slab exchanges, spill and
+takes of wide rows. It also read the API's products, subscripts, creation, manipulation, random numbers and linear algebra. It used one to three workers,
+and tried no kills, no Ctrl-C and no second writer of a store:
+
+| Tried | Result |
+|---|---|
+| 304 random programs on arrays of 3 to 5 million elements, with reshapes, takes, redistributions, reductions and weighted sums. 86 ran under a limit of 24 MiB | The bits of `fuse=False`, and NumPy's values to a loose tolerance |
+| About 200 concatenations of files that were each given a formula, with constants, signs of zero and dtypes that differed between files | NumPy's values and dtypes |
+| 108 analyses of `open_mfdataset` with a `preprocess=` | xarray's values, to within rounding |
+| Concatenations of arrays in memory whose files had since been deleted or overwritten | The first fault below |
+| 208 awkward calls of the API, on two meshes | The other faults below. A few that NumPy accepts are refused, such as `compress` with too long a mask |
+| 26 distributions, with 20,000 draws each | None differed from NumPy's by a Kolmogorov–Smirnov test at 0.001 |
+
+These were the faults at the time of the reading, which itself changed no source:
+
+1. **A needless error.** `concat` read the files again though its operands, or what they were computed from, were in memory. If the files had gone, it raised a
+   `StoreError`. It never gave a wrong value, and the operands were unharmed.
+2. **A wrong answer.** `triu_indices(n, np.uint8(0))` was empty, since `k - 1` wrapped round.
+3. **An overflow.** An `einsum` of three `float16` operands rounded each product to half precision, and gave infinity where NumPy gives a number.
+4. **A difference from NumPy.** `np.maximum.at` on integers, with repeated indices and values too large for the target's dtype, gave other wrapped values.
+   Once values wrap, the answer depends on the order of the updates.
