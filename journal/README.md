@@ -97,7 +97,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [What broke with size](scale.md). Most of the figures are from before stages.
 - [Spill that is larger than the system's cache](larger-than-the-cache.md)
 - [The three analyses against Dask](analyses.md)
-- [The speed targets, side by side](speed-targets.md). The figures are from before stages.
+- [The speed targets, side by side](speed-targets.md)
 - [Earlier runs on many machines](earlier-scaling.md)
 - [Earlier measurements](earlier-measurements.md)
 
@@ -110,6 +110,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [The campaign of random programs](random-programs.md)
 - [Fuzzing every parser](fuzzing.md)
 - [Fitting the tests into ten minutes on two cores](test-budget.md)
+- [What the long forms, and other versions, found](long-forms.md)
 - [Wrong answers at the edges](wrong-answers.md)
 - [A maintainer's reading](maintainers-reading.md)
 - [Reading the driver](reading-the-driver.md)
