@@ -76,6 +76,8 @@ r = A([-np.inf, 1.0])[0] ** 0.5
 r = A([-0.0, 1.0], "f4")[0] ** 0.5
 r = A([-np.inf, -0.0, 4.0]) ** 0.5
 r = xp.arange(7).any() ** 2
+r = xp.triu_indices(4, np.uint8(0))
+h = xp.full((4, 5), 256, "f2"); r = np.einsum("ij,ij,ij->", h, h, 1 / h)
 r = np.ptp(A([-100, 100], "i1"), out=xp.zeros((), "i8"))
 r = np.unwrap(A([-0.0, 1.0]))
 r = np.fft.fft(xp.ones(7), 2.5)

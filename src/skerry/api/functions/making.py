@@ -80,7 +80,7 @@ def tril_indices(n: int, k: int = 0, m: int | None = None) -> tuple[Array, ...]:
 
 @operation
 def triu_indices(n: int, k: int = 0, m: int | None = None) -> tuple[Array, ...]:
-    return tuple(index.copy() for index in (~tri(n, m, k - 1, bool)).nonzero())
+    return tuple(index.copy() for index in (~tri(n, m, operator.index(k) - 1, bool)).nonzero())
 
 
 @operation

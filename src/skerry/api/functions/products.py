@@ -120,16 +120,16 @@ def einsum(
         kept = labels & needed(*pair)
         return math.prod(sizes[x] for x in kept), math.prod(sizes[x] for x in labels)
 
-    factors = [_summed(factor, needed(i), dtype) for i, factor in enumerate(factors)]
+    # As in NumPy, a product of several halves must not overflow on its way.
+    work = np.dtype(np.float32) if dtype == np.float16 and len(factors) > 1 else dtype
+    factors = [_summed(factor, needed(i), work) for i, factor in enumerate(factors)]
     while len(factors) > 1:
         i, j = min(itertools.combinations(range(len(factors)), 2), key=cost)
-        factors[i] = _contracted(factors[i], factors[j], needed(i, j), dtype)
+        factors[i] = _contracted(factors[i], factors[j], needed(i, j), work)
         del factors[j]
     ((product, labels),) = factors
-    product = product.astype(dtype, copy=False)
-    if labels == output:
-        return product
-    return permute_dims(product, [labels.index(label) for label in output])
+    product, order = product.astype(dtype, copy=False), [labels.index(x) for x in output]
+    return product if labels == output else permute_dims(product, order)
 
 
 @operation
