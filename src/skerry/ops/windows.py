@@ -177,7 +177,9 @@ class Rolling(OverWindows):
     combine: np.ufunc
 
     def _of(self, block: np.ndarray) -> Any:
-        return _rolled(self.combine, block, self.windows)
+        # Of two zeros, these take one in NumPy's vector loop and the other in its scalar loop.
+        terms = block + False if self.combine in (np.fmin, np.fmax) else block
+        return _rolled(self.combine, terms, self.windows)
 
 
 @dataclass(frozen=True)
