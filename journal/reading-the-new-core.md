@@ -85,3 +85,6 @@ These were the faults at the time of the reading, which itself changed no source
 3. **An overflow.** An `einsum` of three `float16` operands rounded each product to half precision, and gave infinity where NumPy gives a number.
 4. **A difference from NumPy.** `np.maximum.at` on integers, with repeated indices and values too large for the target's dtype, gave other wrapped values.
    Once values wrap, the answer depends on the order of the updates.
+
+The second and third were then mended. The first has a cure, which review turned down: with one small file of twelve in memory, the whole archive was
+spilled twice, or refused. So it is [listed as a limit](../docs/limits.md), and the fourth [as a difference](../docs/accuracy.md#where-we-differ-from-numpy).

@@ -178,6 +178,7 @@ class Rolling(OverWindows):
 
     def _of(self, block: np.ndarray) -> Any:
         # Of two zeros, these take one in NumPy's vector loop and the other in its scalar loop.
+        # Adding nothing makes every zero positive.
         terms = block + False if self.combine in (np.fmin, np.fmax) else block
         return _rolled(self.combine, terms, self.windows)
 
