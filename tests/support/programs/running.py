@@ -64,6 +64,7 @@ def check(program: Program, mesh: sk.Mesh) -> Bits:
                         theirs[name] = got[()]
                     elif want.flags.writeable:
                         want[...] = got
+                del got  # a view that outlived its `del` could have a later write refused
         bits = {name: x.to_numpy() for name, x in _arrays(ours).items()}
     with _noting(program, "the end"):
         assert_same_bits(bits, _arrays(theirs))
