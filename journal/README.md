@@ -25,6 +25,7 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 - [Products that tiles cannot change](thin-products.md)
 - [Reading twice in place of spilling](streaming.md). **Partly superseded** by [panels-of-columns](panels-of-columns.md) and the next.
 - [Analyses that nobody had planned for](analyses-that-nobody-planned-for.md)
+- [Archives, measured beside Dask and b86cd0c](archives-measured.md)
 - [What still stands beside the graph](beside-the-graph.md)
 - [Stages](stages.md). **Partly superseded** by [indexing-map](indexing-map.md) and [planning-for-memory](planning-for-memory.md).
 - [A stage as one loop nest](loop-nests.md)
