@@ -19,12 +19,11 @@ import skerry as sk
 from skerry.api.functions.reducing import reduce_by_group
 from skerry.driver.data import saving
 from skerry.plan.policy import Policy
-from tests.support.programs.accidents import ACCIDENTS
+from tests.support.programs.accidents import ACCIDENTS, capped
 from tests.support.programs.writing import NUMPY_ERRORS, Line, Program, execute, numpy_scope
 
 SINKS = ("read", "to_zarr", "to_store")
 _SOURCES = ("sent", "from_zarr", "from_store", "from_netcdf", "from_files", "from_columns")
-_LARGEST_CHUNK = 300_000  # decoding a larger one could pass a limit by more than is allowed
 
 Readings = list[np.ndarray]
 
@@ -100,7 +99,8 @@ def numpy_helpers(readings: Readings) -> dict[str, Any]:
         return _permutation(seed, n)[: math.prod(shape)].reshape(shape).copy()
 
     def grouped(x: np.ndarray, codes: np.ndarray, count: int, axis: int) -> np.ndarray:
-        return np.stack([np.compress(codes == k, x, axis).sum(axis) for k in range(count)], axis)
+        before = (slice(None),) * axis  # a mask of the wrong length is then an error
+        return np.stack([x[(*before, codes == k)].sum(axis) for k in range(count)], axis)
 
     return (
         {"whole": whole, "shuffled": shuffled, "sizes": sizes, "wait": lambda: None}
@@ -232,7 +232,4 @@ def _chunks(seed: int, shape: tuple[int, ...]) -> tuple[int, ...]:
     cuts = [rng.choice([1, 1, 2, 3]) for _ in shape]
     if shape:
         cuts[rng.randrange(len(shape))] = rng.choice([1, 4, 7])
-    chunks = [max(1, -(-n // k)) for n, k in zip(shape, cuts, strict=True)]
-    while math.prod(chunks) > _LARGEST_CHUNK:
-        chunks[chunks.index(max(chunks))] //= 2
-    return tuple(chunks)
+    return capped([max(1, -(-n // k)) for n, k in zip(shape, cuts, strict=True)])
