@@ -94,7 +94,8 @@ An entry is not rewritten when the design moves on, so this page marks what no l
 
 ## Measurements
 
-- [Whole analyses, before and after the new scheduler](general-speed.md)
+- [First calls, and one line at a time](first-calls-and-single-lines.md), with the present figures for the speed targets
+- [Whole analyses, before and after the new scheduler](general-speed.md). **Partly superseded** by the above.
 - [What broke with size](scale.md). Most of the figures are from before stages.
 - [Spill that is larger than the system's cache](larger-than-the-cache.md)
 - [The three analyses against Dask](analyses.md)

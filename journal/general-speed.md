@@ -1,5 +1,7 @@
 # Whole analyses, before and after the new scheduler
 
+> [Later figures](first-calls-and-single-lines.md) supersede those in memory, and those of transfers.
+
 **Problem.** The twelve programs of `benchmarks/programs.py` are too short to show whether gains are general. So we wrote six
 whole analyses, and timed them and the analyses of files beside b86cd0c. **In memory most are faster. From files several are
 much slower.** No answer was wrong.

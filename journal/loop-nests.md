@@ -22,6 +22,8 @@ stages and ranks, and each keeps its twin in NumPy. A call for each window is th
 
 ## Figures
 
+> [Later ones](first-calls-and-single-lines.md) supersede these.
+
 On a quiet machine of 32 virtual cores (EPYC, family 25, AVX2), on 4x8. Seconds for `run`, as medians of five, from
 `benchmarks/main_job.py --warm` and `benchmarks/reanalysis_tiled.py`. They include the new scheduler. The checksums of both
 sizes are those of b86cd0c.

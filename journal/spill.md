@@ -83,8 +83,15 @@ each on average, in one run on a busy machine whose answers were not checked. At
 loaded array, and held all its chunks. Decoding such a box a slab at a time inside the reader was tried, and made the job more than twice as
 slow. What works is that a tile over a file is never thicker than planned along its outermost loop.
 
+**The pager is late on a busy machine,** and a sort once passed the limit and its 64 MiB. With the pager stopped it did so every time: by 81 MiB over the limit
+for one long line, and by 179 for 16 long columns. One call of NumPy's had mapped the whole array. A spilled line is now sorted in pieces and merged,
+and copies go a few pages at a time, which gives 45 and 51 with no pager at all. A chain of shifts of a file grew its workers by 99 to 108 MiB under a limit of 32, since
+its buffers and the spilled pages each had a share of the same margin. Fewer pages are now held then, and it grows by 88 to 90.
+
 **Still weak.**
 
+- That chain still needs the pager, as one of its tiles lies on every page of the array. So does a read of a whole file into spill.
+- The merge of a spilled line takes the line's size on disk once more, which the driver does not count.
 - Every figure here is with the spill in the system's cache. Far beyond that cache, a pass that strides
   across the first dimension will read the disk in small pieces.
 - Buffers do not spill. A sort of one long line needs a third of a shard, and is refused beyond 24 MiB over the limit.

@@ -25,3 +25,5 @@ There are now two mailboxes, so that the workers use one while up to four of the
 `benchmarks/transfers.py` ran old and new in turn, three times, on a machine with 50 to 60 processes waiting for its 32 cores.
 As shares of a plain copy, `asarray` went from 0.27, 0.29 and 0.30 to 0.33, 0.40 and 0.48, and `to_numpy` from 0.12, 0.13 and 0.18
 to 0.18, 0.26 and 0.27. **The aim of a half is not shown**, and nothing was measured on an idle machine.
+
+Workers now fill a mailbox through a mapping. [On an idle machine](first-calls-and-single-lines.md#the-targets) both reach the aim.
