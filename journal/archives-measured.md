@@ -35,6 +35,34 @@ percentile took 5.6 to 6.8 s against Dask's 7.7. The two analyses of 730 files a
 At real size, in dry runs on 4x4 under 4 GiB, the thirteen that need no spill are planned with `spill=False`, and the percentile spills its archive
 once. Means of squares decode 0.75 archives where 0.5 would do. The two of NetCDF files were not planned at that size.
 
+## Six analyses with ample memory
+
+`benchmarks/archive.py --gib 4 --cores 16`, two analyses at a time, half an hour before 7d26df4. Dask's is the best of five settings, with flox,
+bottleneck, zarrs and `dask-array`. "Codec" is what zstd alone takes on those cores, for the input and the result.
+
+| Seconds | Codec | Dask | b86cd0c | Now | Dask's time over our median | Aim |
+|---|---|---|---|---|---|---|
+| Climatology | 0.9 | 8.9 | 3.4 to 3.5 | 3.1 to 3.7 | 2.5 | 4 |
+| Anomaly | 4.3 | 22.9 | 8.1 to 8.4 | 7.8 to 9.1 | 2.8 | 3 |
+| Quantile | 0.6 | 3.1 | 2.8 to 3.0 | 3.0 to 3.3 | 1.0 | 2 |
+| Resample | 0.8 | 2.5 | 2.1 to 2.2 | 2.0 to 2.1 | 1.2 | 2 |
+| Rechunk | 3.9 | 5.7 | 6.0 to 6.4 | 6.6 to 7.3 | 0.9 | 1.6 |
+| Rolling mean | 3.0 | 16.0 | 5.1 to 5.3 | 5.8 to 6.0 | 2.7 | 1.3 |
+
+**Five aims are missed, and the sixth is not safe: a better-tuned Dask once took 4.8 s for that rolling mean, on other data.** The quantile, the rechunk and the rolling mean
+are 5 to 14% slower than at b86cd0c. A first run on that machine, beside Dask's, was slower still: 5.7 s for the climatology, 11.7 for the anomaly and 9.5 for the rechunk.
+
+The rechunk's aim is 3.6 s, which is less than the codec takes. The others have room. With ample memory the file is still stored whole before it is moved, so reading, moving and writing
+take turns, and an anomaly on sixteen workers still moves its data twice: for the groups, and as the repeated means.
+[Three things that we tried](analyses-that-nobody-planned-for.md#what-did-not-pay) gained nothing that we could keep.
+
+## Opening 730 files
+
+The driver still opens them. That took 6.0 s of its processor on a busy machine, and 5.8 s for Dask's arrays. By a profile, an eighth is ours, and the rest is
+xarray's and the netCDF library's. We did not move it to the workers, for three reasons. `open_mfdataset` has begun its loop before it first meets Skerry, and importing Skerry
+patches nobody. Each worker would import xarray, at about 110 MiB. And the driver would have to unpickle what workers send, which it never does.
+`parallel=True` beside a Dask `Client` does open them in other processes; we did not time that.
+
 ## The main job at half a shard
 
 `benchmarks/main_job.py --size medium --mesh 2x4 --memory-limit 134000000`, with the same checksum in all six runs.
@@ -49,5 +77,5 @@ So it now keeps within the limit and its constant, which make 201 MB, and spills
 mend it, and have not separated the cause. In a profile on a busy machine, most of the time was in the stages' loops, and a tenth in checking spill.
 Single pages were being mapped, which [makes a sequential read five times slower](spill.md), so that is the first thing to try.
 
-Loading the job's inputs took 0.33 to 0.49 s, against 0.31 to 0.69 at b86cd0c. In the two quieter pairs of runs it was about 15% slower than before.
+Loading the job's inputs took 0.33 to 0.49 s, against 0.31 to 0.69 at b86cd0c. In two of the three pairs of runs it was about 15% slower than before.
 `x.T + 1` on spill, which had gone from 11 to 44 s, took 0.5 s and 46 MiB against b86cd0c's 3.0 s and 140 MiB, once each on a busy machine.

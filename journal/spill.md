@@ -97,4 +97,4 @@ its buffers and the spilled pages each had a share of the same margin. Fewer pag
 - Buffers do not spill. A sort of one long line needs a third of a shard, and is refused beyond 24 MiB over the limit.
 - A checksum is checked before an operation, and not at each page fault.
 - Before Linux 6.7, or where `userfaultfd` is refused, strided work under a small limit is as it was.
-- An exchange cannot read a file as it goes, so a rechunk spills both its source and its result.
+- The main job at half a shard is now within its limit, but [takes twice as long as it did](archives-measured.md#the-main-job-at-half-a-shard).
