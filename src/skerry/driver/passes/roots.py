@@ -143,7 +143,7 @@ def _suits_reader(members: list[Term], reader: Term, files: list[Term], batch: B
         return is_free or reader.exchange.panel_dim in (None, tiles.outermost(term))
     if step.reading not in (Reading.BOXES, Reading.IN_ORDER):
         return True
-    rows = extent(next(tiles_of(tuple(dim.longest for dim in term.spec.layout.dims))))
+    rows = extent(next(tiles_of([dim.longest or 1 for dim in term.spec.layout.dims])))
     block = step.blocks[reader.operands.index(term)] if step.blocks else rows
     return not any(x.step.flow for x in files) and tiles.repeats(term, block) <= _MOST_REPEATS
 
