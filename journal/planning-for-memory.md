@@ -103,7 +103,7 @@ are of that kind too, or are of a value that an earlier batch had passed through
 when we first took it, and doubled over later changes, which we did not bisect. The one new case that we read spills 11 MB in place of a third pass over 384 MB, which is
 the better choice, so the count overstates the fault.
 
-The general campaign of [random programs](random-programs.md), which also writes its results, finds more: about 1 in 200 of those over files is refused under a
+The general campaign of [random programs](random-programs.md), which also writes its results, finds more: 20 of 20,573 of those over files were refused under a
 larger limit with `spill=False`. Seed 24400212 is of another kind than those above. Our guess is that a writer's slab grows with the limit, before the scheduler sees it.
 
 ## A dry run beside the real one

@@ -138,3 +138,40 @@ swapped store were written with those bugs in mind, so catching them says little
   That gives 4.8 to 5.6 on a machine that was several times overloaded. The dry runs are the library's own planning, and we left them.
 
 The five programs that were refused for memory now run, since a batch falls back on single steps. They are tests, in `tests/programs/kept`.
+
+### While the library was still changing
+
+About 3,500 programs ran on nine commits. They found these, which are mended and kept as tests:
+
+- **A wrong value.** In seed 11700426, `s[-1] += v` read uninitialised memory, since a view of no dimensions took the empty tuple for "no overlap".
+  It needed tiles of three elements, and we could not reach it at the default thresholds.
+- A `ZeroDivisionError` in planning, when a limit was halved until it was 0.
+- A slice that was refused under more room, for the sake of an optional cache.
+- A sixth of the archived programs differed from their dry runs, mostly as a real run ends a batch where a dry one did not. It is now about 1 in 450.
+
+### The totals
+
+**We ran 56,558 programs at 7d26df4, and not the 100,000 that we wanted.** Of those, 55,214 ran on 47 machines of eight cores in 23 minutes, from seeds
+23,400,000 to 28,099,999: 20,573 archived, 23,220 general and 11,421 staged. That took 8.6 processor-seconds each, where we had planned on 5.
+The other 1,344 ran on one computer, from seed 12,300,000, and none of them failed.
+
+No program gave a value that differed from NumPy's. But 104 failed some check:
+
+| Programs | What | Since then |
+|---|---|---|
+| 1 | A rolling `nanmin` gave a zero whose sign depended on the tiles (24400304) | Mended |
+| 1 | A rolling sum gave one NaN whose sign depended on fusion (27701100) | **Open**, and against the promise of the same bits |
+| 1 | The planner raised `RuntimeError` for an empty array under a limit of 201 bytes (25400603) | Mended |
+| 1 | Workers held 8,194 bytes where 6,858 were planned (24200689) | **Open**, cause unknown |
+| 20 | Refused under a larger limit, with `spill=False` | **Open**; see [planning for memory](planning-for-memory.md) |
+| 46 | Differed from the dry run: 27 in bytes spilled, 12 in the peak, 3 read, 3 computed (2.2 to 3 times), 1 moved. None passed its limit | **Open**, not looked into |
+| 11 | A long FFT was refused under a tiny limit, for its workspace | As documented |
+| 3 | So was a join of files with unequal chunks, whose common chunk is about 10 MB | As documented, but the library chose that chunk |
+| 13 | So was the harness's own file with chunks that large | The harness now caps them |
+| 7 | A worker was killed just before the harness deleted a chunk on purpose, so the recovery refused, as it should | The harness still counts that |
+| 1 | NumPy's side accepted groups of the wrong length | The harness is mended |
+
+One program is in two rows. So `make programs` can still fail, about once in 600 programs.
+
+They reached 52 of the 54 rules. The rarest were `q_times` (397 programs), `projection` (425) and `tall_qr` (495). None reached `whole_rows`, which needs an FFT of
+a line of over a million elements, or `slab_alignment`, which saves a factored array in slabs. The few small fixes after 7d26df4 have met only the tests.
