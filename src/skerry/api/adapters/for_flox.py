@@ -124,10 +124,10 @@ def _codes_by_search(labels: Array, groups: Any) -> Any:
         return None
     if kinds == {"i", "u"} and np.result_type(labels.dtype, table).kind == "f":
         return None  # they would be compared as floats
-    table = sk.asarray(table, device=labels.mesh)
+    on_mesh = sk.asarray(table, device=labels.mesh)
     if not are_bins:
-        return sk.where(sk.isin(labels, table), sk.searchsorted(table, labels), -1)
-    codes = sk.searchsorted(table, labels, side="left" if groups.closed_right else "right") - 1
+        return sk.where(sk.isin(labels, table), sk.searchsorted(on_mesh, labels), -1)
+    codes = sk.searchsorted(on_mesh, labels, side="left" if groups.closed_right else "right") - 1
     return sk.where(codes < len(groups), codes, -1)
 
 
