@@ -19,6 +19,7 @@ rule checker alone would take four processes about four hours. `make programs`, 
 | A Slurm test read "pending" where it expected the next line | The test's own race | It passes over that line, under the same limit |
 | A pair of placements on six machines added 27.5 MB, against 27.0 | Not known. It passed when run again, with other random pairs | **Open** |
 | Two fuzzers: a header that gives a negative length, or one beyond any float, raises `ValueError` or `OverflowError` | Nothing checks a file's shape as it is opened. It should be a `StoreError`. These are what new seeds found, since the first run's report was lost | **Open** |
+| Later, in `make suites`: 109 long tests of flox saw six numbers come to the driver | A table of groups was put on the mesh before `isin`, which then read each worker's count of distinct values | `isin` gets the driver's table |
 
 Two wrong guesses. We took `polyfit`'s 80 MB for LLVM being loaded, and `cov`'s excess for the first use of BLAS. A warm-up in the test would have hidden the first, and did not cure the second.
 
@@ -35,6 +36,11 @@ Seven and fourteen tests failed. Three of each failed on every version: a new qu
 - On Python 3.13, two bounds on memory were passed by 1 to 1.5 MB, and one test of the store ran out of its 240 s. All three passed when run again, and none was explained.
 
 The tests that had failed were run again on those versions. The whole suites were not.
+
+## One failure of `make test` that is not explained
+
+At a load of 245, `test_time_series_from_spilled_maps_keep_to_the_limit` saw a worker grow by 88 MiB, against a bound of 72. It then passed nine times, and in forty
+runs of the same work the most was 38 MiB, nearly all of it while the array was first spilled. We guessed that the thread that drops pages had come late, but with it stopped the worker grows by under 45. **It is open.**
 
 ## Two cores
 
