@@ -37,22 +37,23 @@ once. Means of squares decode 0.75 archives where 0.5 would do. The two of NetCD
 
 ## Six analyses with ample memory
 
-`benchmarks/archive.py --gib 4 --cores 16`, two analyses at a time, half an hour before 7d26df4. Dask's is the best of five settings, with flox,
-bottleneck, zarrs and `dask-array`. "Codec" is what zstd alone takes on those cores, for the input and the result.
+`benchmarks/archive.py --gib 4 --cores 16` at 1a6d9cd, one analysis at a time. Dask has the best of five settings with flox, bottleneck, zarrs and
+`dask-array`. Those were chosen in an earlier sitting, two analyses at a time, which also compared the answers and timed zstd alone on the input and the result.
 
-| Seconds | Codec | Dask | b86cd0c | Now | Dask's time over our median | Aim |
-|---|---|---|---|---|---|---|
-| Climatology | 0.9 | 8.9 | 3.4 to 3.5 | 3.1 to 3.7 | 2.5 | 4 |
-| Anomaly | 4.3 | 22.9 | 8.1 to 8.4 | 7.8 to 9.1 | 2.8 | 3 |
-| Quantile | 0.6 | 3.1 | 2.8 to 3.0 | 3.0 to 3.3 | 1.0 | 2 |
-| Resample | 0.8 | 2.5 | 2.1 to 2.2 | 2.0 to 2.1 | 1.2 | 2 |
-| Rechunk | 3.9 | 5.7 | 6.0 to 6.4 | 6.6 to 7.3 | 0.9 | 1.6 |
-| Rolling mean | 3.0 | 16.0 | 5.1 to 5.3 | 5.8 to 6.0 | 2.7 | 1.3 |
+| Seconds | Codec | Dask | b86cd0c | Now | Dask's time over our median | The same, in the earlier sitting | Aim |
+|---|---|---|---|---|---|---|---|
+| Climatology | 0.9 | 7.6 | 2.3 to 2.6 | 2.2 to 2.8 | 3.2 | 2.5 | 4 |
+| Anomaly | 4.3 | 22.2 | 7.1 to 7.5 | 6.4 to 7.5 | 3.2 | 2.8 | 3 |
+| Quantile | 0.6 | 2.6 | 2.4 | 2.6 to 2.7 | 0.9 | 1.0 | 2 |
+| Resample | 0.8 | 2.1 | 1.6 to 1.7 | 1.4 to 1.7 | 1.3 | 1.2 | 2 |
+| Rechunk | 3.9 | 4.0 | 4.6 to 5.5 | 4.9 to 5.6 | 0.8 | 0.9 | 1.6 |
+| Rolling mean | 3.0 | 13.6 | 4.2 to 4.8 | 4.5 to 5.1 | 2.8 | 2.7 | 1.3 |
 
-**Five aims are missed, and the sixth is not safe: a better-tuned Dask once took 4.8 s for that rolling mean, on other data.** The quantile, the rechunk and the rolling mean
-are 5 to 14% slower than at b86cd0c. A first run on that machine, beside Dask's, was slower still: 5.7 s for the climatology, 11.7 for the anomaly and 9.5 for the rechunk.
+**Four aims are missed, and the anomaly's was met in only one sitting of two.** The rolling mean's is not safe either, since a better-tuned Dask once took 4.8 s for it, on other
+data. The quantile is 12% slower than at b86cd0c, and the rest are level. In the earlier sitting, first runs beside Dask's were much slower: 5.7 s for the climatology, 11.7 for the
+anomaly and 9.5 for the rechunk.
 
-The rechunk's aim is 3.6 s, which is less than the codec takes. The others have room. With ample memory the file is still stored whole before it is moved, so reading, moving and writing
+The rechunk's aim is less than the codec takes. The others have room. With ample memory the file is still stored whole before it is moved, so reading, moving and writing
 take turns, and an anomaly on sixteen workers still moves its data twice: for the groups, and as the repeated means.
 [Three things that we tried](analyses-that-nobody-planned-for.md#what-did-not-pay) gained nothing that we could keep.
 
