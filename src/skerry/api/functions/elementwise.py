@@ -197,7 +197,7 @@ def nan_to_num(
         values = (y if y is None or np.isscalar(y) else value_of(y) for y in fills)
         finite = Array(operations.elementwise(function, [value_of(given), *values]))
     if copy or not isinstance(x, Array) or x._is_scalar:
-        return finite
+        return finite if finite.ndim else finite[()]
     x[...] = finite
     return x
 
