@@ -20,6 +20,7 @@ rule checker alone would take four processes about four hours. `make programs`, 
 | A pair of placements on six machines added 27.5 MB, against 27.0 | Not known. It passed when run again, with other random pairs | **Open** |
 | Two fuzzers: a header that gives a negative length, or one beyond any float, raises `ValueError` or `OverflowError` | Nothing checks a file's shape as it is opened. It should be a `StoreError`. These are what new seeds found, since the first run's report was lost | **Open** |
 | Later, in `make suites`: 109 long tests of flox saw six numbers come to the driver | A table of groups was put on the mesh before `isin`, which then read each worker's count of distinct values | `isin` gets the driver's table |
+| There too, `nan_to_num` of a number gave an array | It had been spelt out with `where`, to be compiled | It gives a scalar |
 
 Two wrong guesses. We took `polyfit`'s 80 MB for LLVM being loaded, and `cov`'s excess for the first use of BLAS. A warm-up in the test would have hidden the first, and did not cure the second.
 
