@@ -76,7 +76,8 @@ patches nobody. Each worker would import xarray, at about 110 MiB. And the drive
 
 So it now keeps within the limit and its constant, which make 201 MB, and spills about one ensemble a cycle. **But it takes twice as long.** We found that too late to
 mend it, and have not separated the cause. In a profile on a busy machine, most of the time was in the stages' loops, and a tenth in checking spill.
-Single pages were being mapped, which [makes a sequential read five times slower](spill.md), so that is the first thing to try.
+Single pages were being mapped, which [makes a sequential read five times slower](spill.md), so that was the first thing to try. It is not the main cause. On a busy machine, one run each, the job took 37 to 38 s, 35 s
+without single pages, 32 s with no pages ever dropped, and 20 s at b86cd0c. So most of the loss is in the stages themselves.
 
 Loading the job's inputs took 0.33 to 0.49 s, against 0.31 to 0.69 at b86cd0c. In two of the three pairs of runs it was about 15% slower than before.
 `x.T + 1` on spill, which had gone from 11 to 44 s, took 0.5 s and 46 MiB against b86cd0c's 3.0 s and 140 MiB, once each on a busy machine.
