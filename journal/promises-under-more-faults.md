@@ -110,3 +110,39 @@ Each had a new seed, and none was run again. Those before the last change had 8 
 | `4a93f4a` | `local local files spill cluster-mpi cluster slurm` | 49209 | 316 | 7: five jobs given up early, and the queue twice |
 | `fb83ca7` | `local files files spill cluster s3 slurm` | 706154 | 267 | 4: the late chunks, which ended two drivers |
 | `7684ccc` | Five `local`, `files files spill mpi s3`, with two drivers | 148654 | 199 | 6: four for the hang, and two for a spill lane that lacked its driver, which is now refused |
+
+## The last campaigns
+
+| Commit | Lanes | Drivers | Seed | Struck | Reports |
+|---|---|---|---|---|---|
+| `7d26df4` | `cluster local files slurm spill files cluster-mpi mpi s3 local spill` | 3 | 506563 | 669 | 9 |
+| `7d26df4`, at the same time | Five `local`, `files mpi` | 2 | 478496 | 635 | 4 |
+| `1a6d9cd`, six changes later | Twelve `local`, `files files mpi mpi` | 2 | 511289 | 294 | 4 |
+| `7d26df4` | 16 machines under Ray, and one for the drivers | 3 | 93442 | 38 | 0 |
+| `7d26df4`, at the same time | 16 others under Slurm, and one for the drivers | 3 | 93442 | 34 | 0 |
+
+**The aim was 1,500 faults with no violation after the last change, and it was missed.** There were 1,598 on two commits, with five incidents, and the
+library changed again after both. Eighteen lanes on 14 cores struck about 40 faults a minute. The third campaign began before the others had ended,
+which was a mistake: the load reached 400 just as the second and third incidents happened.
+
+| Incident | What is known |
+|---|---|
+| **A hang** in the third campaign | Ctrl-C landed in `threading.Event.set` within `Mesh.close`, and left its lock held. The next `close()` waited for that. The campaign did not run again on a mend |
+| **An error after 36.9 s** | The driver had begun a wide write under a limit of 4 MiB, and its mesh was still idle when it noticed. Alone, that write takes 2.2 s of the driver's own processor time. We infer that it was planning, and that planning does not look for a failure. A long plan would then be late on a quiet machine too |
+| **Eight names not whole** in a spill lane's `skerry store verify`, which took 73 s with its repair | The lane kept only the names that were whole, so the cause is unknown. Six were loaded correctly meanwhile. The other two were next tried after the lane had lost two disks on purpose, and were refused. So a loss is not ruled out |
+| A driver ended by SIGKILL | The lane had no fault in force, and the kernel had killed nothing for memory. Other tests were running, on a computer whose process numbers wrap at 32,768, but that is a guess |
+| Two results of program 801360119 | The harness kept a deleted view alive in one run, so a write was rightly refused in that one alone. Mended in `18bb899`, after which the two agree |
+
+| Excuse | Count |
+|---|---|
+| An error that names a full or damaged spill disk | 50 |
+| A recovery in the middle of a write whose source had changed | 25 |
+| A transform's workspace | 1 |
+| Any other; and any on real machines | 0 |
+
+On one computer 53 more faults missed, and are not counted. **Both tries of `time_out` were among them**, so no job ran out of time in these campaigns,
+though 36 moved on before their limits. The second user attacked once. Of 956 targets with little room, 730 were refused, and 28 links came back.
+
+The real machines had two cores each, and three drivers of 16 workers with `machines=12`. Their 72 faults were 25 killed and 4 paused workers, 4 killed daemons,
+6 partitions (two of them one way), 2 paused and 4 slowed machines, 6 power cuts (one of Ray's head, two back with an old disk and two with an empty one),
+4 spells of 10% packet loss, 3 of altered packets, 3 of signals, 7 damaged disks and 4 full ones. Six more missed. They wrote no files, and had no second user.
