@@ -127,7 +127,7 @@ which was a mistake: the load reached 400 just as the second and third incidents
 
 | Incident | What is known |
 |---|---|
-| **A hang** in the third campaign | Ctrl-C landed in `threading.Event.set` within `Mesh.close`, and left its lock held. The next `close()` waited for that. The campaign did not run again on a mend |
+| **A hang** in the third campaign | Ctrl-C landed in `threading.Event.set` within `Mesh.close`, and left its lock held. The next `close()` waited for that. Signals are now held back there, but the campaign has not run again |
 | **An error after 36.9 s** | The driver had begun a wide write under a limit of 4 MiB, and its mesh was still idle when it noticed. Alone, that write takes 2.2 s of the driver's own processor time. We infer that it was planning, and that planning does not look for a failure. A long plan would then be late on a quiet machine too |
 | **Eight names not whole** in a spill lane's `skerry store verify`, which took 73 s with its repair | The lane kept only the names that were whole, so the cause is unknown. Six were loaded correctly meanwhile. The other two were next tried after the lane had lost two disks on purpose, and were refused. So a loss is not ruled out |
 | A driver ended by SIGKILL | The lane had no fault in force, and the kernel had killed nothing for memory. Other tests were running, on a computer whose process numbers wrap at 32,768, but that is a guess |

@@ -13,7 +13,7 @@ from radon.visitors import Class, ComplexityVisitor, Function
 SOURCE = Path(__file__).parents[1] / "src/skerry"
 # Lines of code, without comments, blanks or docstrings. The aim is 35,500, and we have missed it.
 # So the cap stands just above the source as it is. Lower it whenever the source shrinks.
-MOST_LINES = 39_650
+MOST_LINES = 39_649
 MOST_COMPLEXITY = 25
 # Functions that are still too complex. This list may only shrink.
 EXCEPTIONS: set[str] = set()

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import signal
 import sys
+import threading
 
 import pytest
 
@@ -71,3 +72,22 @@ def test_views_agree_whichever_line_of_a_write_is_interrupted(mesh):
         if next(lines) <= stop:
             break
     assert stop > 5
+
+
+def test_ctrl_c_as_a_mesh_is_closed_leaves_no_lock_held():
+    release, mesh = threading.Condition.__exit__.__code__, sk.Mesh(1)
+
+    def interrupt(frame, *_):
+        if frame.f_code is release:
+            sys.settrace(None)
+            signal.raise_signal(signal.SIGINT)
+
+    earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            sys.settrace(interrupt)
+            mesh.close()
+    finally:
+        sys.settrace(None)
+        signal.signal(signal.SIGINT, earlier)
+    mesh.close()

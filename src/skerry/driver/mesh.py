@@ -324,7 +324,8 @@ class Mesh:
         if os.getpid() != self._pid:
             return  # a forked copy of the driver does not own the workers
         self._program.closed = True
-        self._closing.set()
+        with interrupts.held_back():  # or its lock could stay held, and hang a second call
+            self._closing.set()
         atexit.unregister(self.close)
         current.closed(self)
         cells.forget(self)

@@ -73,9 +73,6 @@ class Opened:
         nbytes = layout.largest * self.dtype.itemsize
         return limit is None or self.program.graph.nbytes + 3 * nbytes <= limit
 
-    def is_worn(self) -> bool:
-        return self.decoded >= _PASSES * self.count(self.everything)
-
 
 class Source(Deferred):
     """A `window` of a file, lying as `box` says, with its dimensions arranged as `kept` says."""
@@ -152,7 +149,7 @@ class Source(Deferred):
     def _hold_everything(self) -> tuple[Value, Window] | None:
         """Many thin slices of thick chunks would decode each chunk many times."""
         opened = self.opened
-        if opened.is_worn():
+        if opened.decoded >= _PASSES * opened.count(opened.everything):
             layout = _chosen(opened, opened.everything, None)
             wasteful = 2 * self.box.size < opened.count(self.window) * math.prod(opened.file.grain)
             if wasteful and opened.has_room_for(layout):
