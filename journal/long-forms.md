@@ -43,6 +43,14 @@ The tests that had failed were run again on those versions. The whole suites wer
 At a load of 245, `test_time_series_from_spilled_maps_keep_to_the_limit` saw a worker grow by 88 MiB, against a bound of 72. It then passed nine times, and in forty
 runs of the same work the most was 38 MiB, nearly all of it while the array was first spilled. We guessed that the thread that drops pages had come late, but with it stopped the worker grows by under 45. **It is open.**
 
+## Two more, in one run of `make release`
+
+It stopped in `make test`, at 984b7fc, with other tests running beside it. The commit before the last source change had just passed all of `.ci/run`.
+
+- The test of Ctrl-C at every point was wrong. At 4 of its 920 points the signal lands as a generator is finalised, so the library sends it again 10 ms later. If the
+  work had ended by then, it escaped the test. The test now waits for it.
+- A donated redistribution under MPI added 0.512 of a shard, against a bound of 0.5. It passed four more times, and **the cause is not known.**
+
 ## Two cores
 
 Under `taskset`, 3,951 tests passed, and the same three failed. It took 36 minutes on cores that others were using, and 55 minutes of processor time.

@@ -30,6 +30,9 @@ def ctrl_c_at(point, within=("/skerry/", "/threading.py")):
     try:
         with contextlib.suppress(KeyboardInterrupt):
             yield left
+            # Python swallows one that lands in a finaliser, and the library sends it again later.
+            if left[0] <= 0:
+                time.sleep(5)
     finally:
         sys.setprofile(None)
         signal.signal(signal.SIGINT, before)
