@@ -58,7 +58,8 @@ deploy: .venv/.extra-deploy
 
 test:
 	@$(MAKE) --no-print-directory -j3 lint tools newest
-	$(PYTEST) -n $(JOBS)
+	$(PYTEST) -n $(JOBS) -m "not measured"
+	$(PYTEST) -n $$(( ($(JOBS) + 1) / 2 )) -m measured
 
 # The built wheel in a new environment: on the newest Python here with no pins, or on the oldest with
 # the lowest versions allowed. TESTS replaces the sample, as in: make oldest TESTS="tests -n 8"

@@ -1,6 +1,7 @@
 import logging
 import os
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import hypothesis
 import pytest
@@ -10,7 +11,7 @@ os.environ.setdefault("SKERRY_POISON", "1")
 
 import skerry as sk
 from skerry.driver.passes import schedule
-from tests.support import verifier
+from tests.support import collecting, verifier
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -26,6 +27,19 @@ def pytest_configure(config: pytest.Config) -> None:
         "skerry", max_examples=count, deadline=None, suppress_health_check=checks
     )
     hypothesis.settings.load_profile("skerry")
+
+
+def pytest_collect_file(parent: pytest.Collector, file_path: Path) -> pytest.Collector | None:
+    if file_path.match("cases_*.py"):
+        return collecting.CaseFile.from_parent(parent, path=file_path)
+    return None
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_pycollect_makemodule(module_path: Path) -> Iterator[None]:
+    """pytest would also import a file of cases that is named on its command line."""
+    module = yield
+    return None if module_path.match("cases_*.py") else module
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:

@@ -1,0 +1,661 @@
+"""Silent wrong answers from the user's own functions, and from xarray. The worst come first.
+
+Every case runs on local workers with the default thresholds, and compares with NumPy or xarray in
+one process.
+"""
+
+import contextlib
+import importlib
+import os
+import sys
+import warnings
+from pathlib import Path
+
+import numpy as np
+import xarray as xr
+
+import skerry as sk
+from tests.support.cases import case, known_bug, main
+
+warnings.simplefilter("ignore")
+sys.dont_write_bytecode = True  # or an edit within the same second could go unseen
+
+
+def refused_or():
+    """A clear refusal is an honest fix for the cases that use this."""
+    return contextlib.suppress(TypeError, ValueError, RuntimeError)
+
+
+def on_mesh(labelled):
+    return labelled.copy(data=sk.asarray(labelled.values))
+
+
+def module_from(name, text):
+    """A module of the user's own. If it has been imported before, it is reloaded."""
+    Path(f"{name}.py").write_text(text)
+    sys.path.insert(0, os.getcwd())
+    importlib.invalidate_caches()
+    old = sys.modules.get(name)
+    return importlib.reload(old) if old else importlib.import_module(name)
+
+
+def applied(function):
+    """The distinct values that an elementwise function gives for ones, on the workers."""
+    result = sk.apply_gufunc(function, "()->()", sk.ones((400, 500)), output_dtypes=float)
+    return np.unique(result.to_numpy()).tolist()
+
+
+def check(function):
+    found = applied(function)
+    expected = np.unique(function(np.ones(3))).tolist()
+    assert found == expected, f"the workers gave {found}, and the driver gives {expected}"
+
+
+# Which code and settings the workers use
+
+
+@known_bug
+@case("lost")
+def workers_do_not_run_a_modules_set_up_again():
+    """Applying a function deletes a store that `to_zarr` had finished writing.
+
+    README: once a save has returned, the array is there. The function's module starts a run as many
+    do, by emptying the folder for its results. In one process that happens once, before anything is
+    written. Here every worker imports the module again when it first gets one of its functions,
+    although that function came by value and needs no import. Any error in the import is hidden. A
+    module that opens a log or a table with "w" truncates it in the same way.
+
+    docs/numpy-functions.md has half a sentence on it ("a worker that can see its file runs that
+    once"), as a way to set options. Dask's workers would import the module too.
+
+    Cause (confirmed by a trial fix): `_import_for_effects` in src/skerry/ops/shipping.py.
+
+    Fix: do not import a module that was sent by value. It is done for accessors and for xarray's
+    options, so send those with the function. That also mends the case on accessors below.
+    """
+    run = module_from(
+        "run",
+        "import pathlib, shutil\n"
+        "RESULTS = pathlib.Path('results')\n"
+        "shutil.rmtree(RESULTS, ignore_errors=True)\n"
+        "RESULTS.mkdir(exist_ok=True)\n"
+        "def kelvin(x):\n"
+        "    return x + 273.15\n",
+    )
+    with sk.Mesh((2, 2)):
+        sk.to_zarr(sk.ones((400, 500)), "results/first.zarr")
+        assert os.listdir("results") == ["first.zarr"]
+        check(run.kelvin)
+    assert os.path.exists("results/first.zarr"), "the store that had been written has gone"
+
+
+@known_bug
+@case("wrong")
+def write_to_a_selection_from_a_file_spares_the_data_set():
+    """After `winter = ds.sst.sel(...)` and `winter -= 273.15`, `ds.sst` has changed too.
+
+    The brief: any value "equals a single-process reference". The same script leaves `ds` alone
+    however else xarray opens the file, with Dask's chunks or with none, since a selection from a
+    file is an array of its own. Only adding `chunked_array_type="skerry"` changes the answer, and
+    "How it differs from Dask" in docs/xarray.md does not list it. `total = ds.sst.isel(time=0)` and
+    then `total += ...` in a loop spoils the first day in the same way. So does a write to a
+    variable of `ds.copy()`.
+
+    Cause (inferred): `SkerryManager.from_array` in src/skerry/api/adapters/xarray_manager.py gives
+    an ordinary array, whose selections are NumPy's views. That is right only for data that was
+    loaded, or for an array that the user wrapped.
+
+    Fix: mark what the chunk manager opens, so that xarray's selections from it are copies, which
+    are free. `ds.sst[0] = 0` and `ds["sst"] -= 1` must still change `ds`, as they do with Dask.
+    """
+    days = xr.date_range("2000", periods=366)
+    sst = xr.DataArray(np.full((366, 30, 50), 288.15), {"time": days}, ("time", "y", "x"))
+    sst.to_dataset(name="sst").to_zarr("sst.zarr")
+
+    def mean_afterwards(**how):
+        ds = xr.open_zarr("sst.zarr", **how)
+        winter = ds.sst.sel(time=slice("2000-01", "2000-03"))
+        winter -= 273.15
+        return float(ds.sst.mean())
+
+    assert np.allclose([mean_afterwards(chunks=None), mean_afterwards()], 288.15)
+    with sk.Mesh((2, 2)), refused_or():
+        found = mean_afterwards(chunked_array_type="skerry")
+        assert np.isclose(found, 288.15), f"the data set's mean became {found}, from 288.15"
+
+
+@known_bug
+@case("wrong")
+def numba_function_sees_a_changed_setting_of_a_module():
+    """The script sets `config.GAIN` before anything is compiled, and the workers use the file's.
+
+    docs/numpy-functions.md: of the user's own modules, "edits, reloads and changed settings all
+    take effect". The same function is right without `@numba.njit`. With it, an edit and a reload of
+    `config` are ignored too, since a worker keeps the module that it first imported.
+
+    Cause (confirmed by a trial fix): `_Pickler._compiled` in src/skerry/ops/shipping.py leaves the
+    function to Numba, which pickles it with a pickler of its own. So the modules, classes and plain
+    functions that it uses go by name, and nothing compares them.
+
+    Fix: take Numba's object apart, and send its Python function through our pickler. That applies
+    to `vectorize` and `guvectorize` as well.
+    """
+    import numba
+
+    config = module_from("config", "GAIN = 1.0\n")
+    config.GAIN = 2.0
+
+    def scaled(x):
+        return config.GAIN * x
+
+    with sk.Mesh((2, 2)):
+        check(scaled)
+        with refused_or():
+            check(numba.njit(scaled))
+
+
+@known_bug
+@case("wrong")
+def setting_made_inside_a_function_takes_effect():
+    """A function sets `physics.GAIN` and calls `physics.scaled`, which still uses the old gain.
+
+    docs/numpy-functions.md: "changed settings all take effect", and "set options ... inside the
+    function". The same script is right in one process. It fails the other way round too:
+    after `physics.configure(...)` has set a global, `physics.GAIN` reads the old value.
+
+    Cause (confirmed on a worker, where `physics.scaled.__globals__` is not the module's dict):
+    src/skerry/ops/shipping.py sends a module as a `_stand_in`, and cloudpickle gives the module's
+    functions another dict for their globals. So each setting exists twice.
+
+    Fix: make the stand-in's dict the globals of the functions that were sent from that module.
+    """
+    physics = module_from("physics", "GAIN = 1.0\ndef scaled(x):\n    return GAIN * x\n")
+
+    def doubled(x):
+        physics.GAIN = 2.0
+        return physics.scaled(x)
+
+    with sk.Mesh((2, 2)), refused_or():
+        check(doubled)
+
+
+@known_bug
+@case("wrong")
+def edited_accessor_takes_effect():
+    """An xarray accessor is corrected and reloaded, and the workers go on using the old one.
+
+    docs/numpy-functions.md: of the user's own modules, "edits, reloads and changed settings all
+    take effect". The function and the accessor are in one such module. A setting of that module
+    which the accessor reads is ignored too, even on the first call.
+
+    Cause (inferred): the accessor is reached through xarray's class, so it is not pickled. A worker
+    gets it from `_import_for_effects` in src/skerry/ops/shipping.py, which is cached for the life
+    of the worker. `_Pickler.pickled` takes no fingerprints when the function goes by value.
+
+    Fix: send the user's accessors that the code names, by value, and register them in
+    `Surroundings.enter`. Or compare the fingerprint of every module that a worker has imported.
+    """
+    text = (
+        "import xarray as xr\n"
+        "@xr.register_dataarray_accessor('ocean')\n"
+        "class Ocean:\n"
+        "    def __init__(self, sst):\n"
+        "        self.sst = sst\n"
+        "    def kelvin(self):\n"
+        "        return self.sst + 237.15\n"
+        "def converted(block):\n"
+        "    return block.ocean.kelvin()\n"
+    )
+    with sk.Mesh((2, 2)):
+        sst = xr.DataArray(sk.zeros((40, 500)), dims=("time", "x")).chunk(time=10)
+        tools = module_from("tools", text)
+        assert sst.map_blocks(tools.converted).max() == 237.15
+        tools = module_from("tools", text.replace("237.15", "273.15"))
+        assert tools.converted(sst.compute()).max() == 273.15
+        with refused_or():
+            found = sst.map_blocks(tools.converted).max().item()
+            assert found == 273.15, f"the workers gave {found}, from the code before the edit"
+
+
+@known_bug
+@case("wrong")
+def module_imported_by_a_call_is_the_drivers():
+    """A function picks its scheme with `import_module`, and gets the settings in the file.
+
+    docs/numpy-functions.md: "edits, reloads and changed settings all take effect". They do with an
+    `import` statement. With `importlib.import_module`, `__import__`, `sys.modules[...]`, or a model
+    that the function unpickles, the worker imports the file itself, and keeps that for good.
+
+    Cause (inferred; the control differs only in that): `_names_in` in src/skerry/ops/shipping.py
+    looks only for `IMPORT_NAME`, and nothing is compared when a function goes by value.
+
+    Fix: catch it on the worker, where all these ways meet. When a function imports one of the
+    user's modules that was not sent, compare that with the driver's, and raise if they differ.
+    """
+    scheme = module_from("scheme", "GAIN = 1.0\ndef scaled(x):\n    return GAIN * x\n")
+    scheme.GAIN = 5.0
+
+    def by_statement(x):
+        import scheme
+
+        return scheme.scaled(x)
+
+    with sk.Mesh((2, 2)):
+        check(by_statement)
+        with refused_or():
+            check(lambda x: importlib.import_module("scheme").scaled(x))
+
+
+@known_bug
+@case("wrong")
+def private_setting_of_an_imported_module_is_noticed():
+    """`physics.set_gain(2)` is ignored, because the module keeps the number in `_gain`.
+
+    docs/numpy-functions.md: if the function uses something that cannot be pickled, each worker
+    imports the module, "and reading the result raises unless their code and plain data are the
+    driver's". It does raise for the name `gain`. A method that the script has registered with a
+    module's `singledispatch` function is silently missing too.
+
+    Cause (confirmed by a trial fix): `_visible` in src/skerry/ops/shipping.py leaves out all
+    private data, as it might be a cache.
+
+    Fix: compare private numbers and strings at least. Better, send by value whatever can be
+    pickled, and import only the attributes that cannot.
+    """
+    physics = module_from(
+        "physics",
+        "import threading\n"
+        "_lock, _gain = threading.Lock(), 1.0\n"
+        "def set_gain(gain):\n"
+        "    global _gain\n"
+        "    _gain = gain\n"
+        "def scaled(x):\n"
+        "    with _lock:\n"
+        "        return _gain * x\n",
+    )
+    physics.set_gain(2.0)
+    with sk.Mesh((2, 2)), refused_or():
+        check(physics.scaled)
+
+
+@known_bug
+@case("wrong")
+def generator_of_an_imported_module_is_not_repeated():
+    """Of 200,000 random numbers only 50,000 differ. Every worker draws the same.
+
+    docs/accuracy.md: "A function that you apply may not draw from a generator made outside it, as
+    every worker would draw the same numbers". That is refused, unless the function also uses
+    something that cannot be pickled. Each worker then imports the module, and seeds its own copy.
+
+    Cause (inferred; without the lock it is refused): `Captured.refusing_draws` in
+    src/skerry/ops/captured.py watches only the generators that were pickled.
+
+    Fix: in `loads`, src/skerry/ops/shipping.py, add the generators of the modules it imports.
+    """
+    noise = module_from(
+        "noise",
+        "import threading\n"
+        "import numpy as np\n"
+        "LOCK, RNG = threading.Lock(), np.random.default_rng(0)\n"
+        "def perturbed(x):\n"
+        "    with LOCK:\n"
+        "        return x + RNG.normal(size=x.shape)\n",
+    )
+    with sk.Mesh((2, 2)), refused_or():
+        distinct = len(applied(noise.perturbed))
+        assert distinct == 400 * 500, f"{distinct} distinct of {400 * 500}"
+
+
+@known_bug
+@case("wrong")
+def set_of_names_has_one_order_on_every_machine():
+    """Each machine puts the tracers in another order, and a second run in others again.
+
+    The brief: a value "is bit-identical across reruns on the same mesh". docs/accuracy.md adds
+    "whatever ... the number of machines". The function loops over a set of names, as from
+    `a.keys() & b.keys()`. In one process a set has one order, so the columns would at least agree
+    from row to row. It could pass by chance, if four machines drew the same order.
+
+    Cause (confirmed, as setting PYTHONHASHSEED hides it): every machine's agent starts with a hash
+    seed of its own, and its workers inherit that. Nothing in src/skerry/cluster sets one.
+
+    Fix: give every agent the same fixed PYTHONHASHSEED, under every launcher and in a recovery.
+    """
+    os.environ.pop("PYTHONHASHSEED", None)
+    ratios = {"salt": 1.0, "oxygen": 2.0, "nitrate": 3.0, "iron": 4.0, "silicate": 5.0, "dic": 6.0}
+
+    def tracers(x):
+        return np.stack([x * ratios[name] for name in ratios.keys() & ratios.keys()], -1)
+
+    with sk.Mesh((2, 2), machines=4):
+        result = sk.apply_gufunc(tracers, "()->(k)", sk.ones(400_000)).to_numpy()
+    orders = np.unique(result, axis=0)
+    assert len(orders) == 1, f"equal elements gave {len(orders)} different rows: {orders.tolist()}"
+
+
+@known_bug
+@case("wrong")
+def recompiled_numba_function_takes_effect():
+    """A setting is changed and `recompile()` is called, but the workers keep their first code.
+
+    docs/numpy-functions.md: "A function is pickled when you apply it, with the values that it
+    refers to then". Numba freezes them, and `recompile()` is its own way to renew them. The
+    reverse happens too: without it the driver keeps the old value, and a new worker takes the new.
+
+    Cause (confirmed by a trial fix): `_Pickler._compiled` in src/skerry/ops/shipping.py leaves a
+    dispatcher to Numba's own pickling. That sends an id, by which a worker finds its earlier copy
+    and ignores the function and the globals that came with it.
+
+    Fix: derive the id from what the function refers to, so that a change gives a new copy.
+    """
+    import numba
+
+    gain = 1.0
+
+    @numba.njit
+    def scaled(x):
+        return gain * x
+
+    with sk.Mesh((2, 2)):
+        check(scaled)
+        gain = 2.0
+        scaled.recompile()
+        with refused_or():
+            check(scaled)
+
+
+OFFSET = 4.0
+
+
+@known_bug
+@case("wrong")
+def function_of_the_script_finds_a_global_by_name():
+    """`globals().get("OFFSET", 0)` gives 0 on the workers, though the script has set it.
+
+    docs/numpy-functions.md: a function is pickled "with the values that it refers to". The same
+    function in a module of the user's is right. `"OFFSET" in globals()` is false too.
+
+    Cause (inferred): `_Pickler._function` in src/skerry/ops/shipping.py sees that what the function
+    "will look up cannot be told", and `dumps` falls back on importing. But `__main__` is never
+    imported. It is still sent by value, with only the globals that the code names.
+
+    Fix: for a function of `__main__`, refuse it, or send every global that can be pickled.
+    """
+    with sk.Mesh((2, 2)), refused_or():
+        check(lambda x: x + globals().get("OFFSET", 0))
+
+
+@known_bug
+@case("wrong")
+def changed_constant_of_a_package_is_noticed_however_it_is_imported():
+    """A script sets `scipy.constants.g` for Mars, and the workers silently use the Earth's.
+
+    docs/numpy-functions.md: if an installed package's version differs, "or a number or string of
+    its own that the function names, reading the result raises". That is so if the script imports
+    the package, and not if the function does. Nor is it so if the number is a `np.float64`.
+
+    Cause (inferred): `_Pickler._function` in src/skerry/ops/shipping.py notes only the user's
+    modules among those that a function imports, so `_settings` never looks at an installed one.
+
+    Fix: add the installed modules that a function imports to `_by_name`.
+    """
+    import scipy.constants
+
+    scipy.constants.g = 3.71
+
+    def weight(mass):
+        from scipy.constants import g
+
+        return mass * g
+
+    with sk.Mesh((2, 2)), refused_or():
+        check(weight)
+
+
+@known_bug
+@case("wrong")
+def draws_from_pythons_own_generator_are_refused_or_right():
+    """Of 400 members only 100 get noise of their own. journal/wrong-answers.md knows of this.
+
+    docs/accuracy.md: "A function that you apply may not draw from a generator made outside it". The
+    module calls `random.seed(0)`, and every worker imports it and draws the same. If the script
+    seeds it instead, the workers ignore the seed, and each run gives other numbers.
+
+    Cause (inferred): `Captured.refusing_draws` in src/skerry/ops/captured.py watches NumPy's global
+    generator, and not Python's.
+
+    Fix: add `random.getstate()` to what it compares.
+    """
+    noise = module_from(
+        "noise",
+        "import random\n"
+        "random.seed(0)\n"
+        "def perturbed(line):\n"
+        "    return line.mean() + random.gauss(0, 1)\n",
+    )
+
+    def members():
+        noise.random.seed(0)
+        with sk.Mesh((2, 2)):
+            return np.apply_along_axis(noise.perturbed, 1, sk.zeros((400, 500))).to_numpy()
+
+    with refused_or():
+        first = members()
+        assert len(np.unique(first)) == 400, f"{len(np.unique(first))} distinct of 400"
+        assert (first == members()).all(), "a second run gave other numbers"
+
+
+@known_bug
+@case("wrong")
+def map_blocks_keeps_the_scripts_xarray_options():
+    """A function's arithmetic drops levels that `arithmetic_join="outer"` should have kept.
+
+    The brief: any value "equals a single-process reference". docs/numpy-functions.md says that such
+    state "is not sent or checked", which is a wrong answer with a label. NumPy's arrays and Dask's
+    threads both give the other answer.
+
+    Cause (inferred): `_OneBlock` in src/skerry/api/adapters/xarray_blocks.py calls the function
+    under the worker's own options.
+
+    Fix: send the options that differ from xarray's defaults, and set them around the call.
+    """
+    sst = xr.DataArray(np.ones((40, 30)), {"level": np.arange(30)}, ("time", "level"))
+
+    def gaps(block):
+        return (block - block[:, :10]).isnull().sum("level")
+
+    with xr.set_options(arithmetic_join="outer"), sk.Mesh((2, 2)):
+        assert gaps(sst).max() == 20
+        with refused_or():
+            found = on_mesh(sst).chunk(time=10).map_blocks(gaps).max().item()
+            assert found == 20, f"{found} levels are missing, and not 20"
+
+
+@known_bug
+@case("wrong")
+def subclasses_are_registered_once():
+    """A model adds up its registered terms, and on the workers each counts twice.
+
+    docs/numpy-functions.md: a function is pickled "with the values that it refers to then". Here
+    that is a list which `__init_subclass__` fills. A function that asks for `__subclasses__()`
+    instead silently finds none.
+
+    Cause (inferred): `_Pickler.reducer_override` in src/skerry/ops/shipping.py sends the classes by
+    value. Making them again on a worker runs the hook, beside the entries that were pickled.
+
+    Fix: set `__init_subclass__` last, or treat a class that has one as something that cannot be
+    sent, so that its module is imported and compared. Do the same if code names `__subclasses__`.
+    """
+    model = module_from(
+        "model",
+        "TERMS = []\n"
+        "class Term:\n"
+        "    def __init_subclass__(cls):\n"
+        "        TERMS.append(cls)\n"
+        "class Wind(Term):\n"
+        "    rate = 1.0\n"
+        "class Heat(Term):\n"
+        "    rate = 10.0\n"
+        "def tendency(x):\n"
+        "    return x * sum(term.rate for term in TERMS)\n",
+    )
+    with sk.Mesh((2, 2)), refused_or():
+        check(model.tendency)
+
+
+# What a function is given
+
+
+@known_bug
+@case("wrong")
+def generalised_ufunc_gets_the_chunks_that_were_asked_for():
+    """A running total over 1,000 days starts again on each worker, and ends at 250.
+
+    docs/numpy-functions.md: "If the operands have chunks ... it gets exactly those". True ufuncs
+    are excepted because they "see one place at a time". One from `numba.guvectorize`, or any other
+    with a signature, does not. The script keeps time whole by its chunks and names no core
+    dimension, which is right with NumPy and with Dask, and here too if it goes through a lambda.
+
+    Cause (confirmed by a trial fix): `is_ufunc` in src/skerry/api/black_boxes.py is true for a
+    generalised ufunc. So `_ignores_chunks` in src/skerry/api/adapters/xarray_ufuncs.py, and
+    `sk.apply_gufunc`, cut the array anywhere.
+
+    Fix: count it as a ufunc only if its own signature is the call's, and no `axis` is bound to it.
+    """
+    import numba
+
+    @numba.guvectorize(["(float64[:], float64[:])"], "(n)->(n)")
+    def running_total(series, out):
+        out[:] = np.cumsum(series)
+
+    def total(rain):
+        how = {"dask": "parallelized", "output_dtypes": [float]}
+        return float(xr.apply_ufunc(running_total, rain.chunk(x=200, time=-1), **how).max())
+
+    rain = xr.DataArray(np.ones((400, 1000)), dims=("x", "time"))
+    assert total(rain) == 1000
+    with sk.Mesh((2, 2)), refused_or():
+        found = total(on_mesh(rain))
+        assert found == 1000, f"the total is {found}, and not 1000"
+
+
+@known_bug
+@case("wrong")
+def whole_dimension_stays_whole_after_filling_it():
+    """After `.chunk(time=-1).ffill("time")`, a function gets one day at a time, and no anomaly.
+
+    docs/packages.md: a function "gets exactly the chunks that you asked for". docs/xarray.md:
+    "results inherit them much as Dask's do". This one names the map as its core dimensions, and
+    relies on the chunk for time. That works, until `ffill`, `bfill`, `interp` or `interpolate_na`
+    along time comes between. `.chunks` still reports one chunk. It takes over 64 MiB, so a test on
+    a sample passes.
+
+    Cause (confirmed by a trial fix): `batched` in src/skerry/api/functions/applying.py gives the
+    results' core dimensions no label. `_as_dask_would` in src/skerry/api/adapters/xarray_ufuncs.py
+    then takes the array for one that was never given chunks, and cuts it.
+
+    Fix: if any operand has labels, label the results' core dimensions as one chunk, as Dask does.
+    """
+    days = np.arange(100.0)[:, None, None] + np.zeros((300, 400))
+    sst = xr.DataArray(days, dims=("time", "y", "x"))
+
+    def largest_anomaly(field):
+        cores = {"input_core_dims": [["y", "x"]], "output_core_dims": [["y", "x"]]}
+        how = {"dask": "parallelized", "output_dtypes": [float]}
+        return float(xr.apply_ufunc(lambda a: a - a.mean(0), field, **cores, **how).max())
+
+    assert largest_anomaly(sst.chunk(time=-1).ffill("time")) == 49.5
+    with sk.Mesh((2, 2)):
+        whole = on_mesh(sst).chunk(time=-1)
+        assert largest_anomaly(whole) == 49.5
+        with refused_or():
+            found = largest_anomaly(whole.ffill("time"))
+            assert found == 49.5, f"the largest anomaly is {found}, and not 49.5"
+
+
+@known_bug
+@case("wrong")
+def map_blocks_gives_copies_of_small_arguments_too():
+    """A function converts its climatology in place, and later blocks get it converted twice.
+
+    docs/numpy-functions.md: "It gets copies". A climatology of 65,536 elements or more is copied
+    for each block, and the answer is right. A smaller one is shared by all of a worker's blocks, as
+    are coordinates and the arrays in `kwargs`. Dask's threads share it too, so only a script that
+    was written for arrays in memory, or that trusts that sentence, meets this.
+
+    Cause (confirmed by a trial fix): `_Parts.block` in src/skerry/api/adapters/xarray_blocks.py
+    hands out `isel` views of the variables that were pickled with the function.
+
+    Fix: copy them for each block. Make other captured arguments copies, or read-only.
+    """
+
+    def anomaly(block, usual):
+        usual -= 273.15
+        return block - usual
+
+    def anomalies(sst):
+        usual = xr.DataArray(np.full(sst.shape[1:], 288.15), dims=("y", "x"))
+        return np.unique(xr.map_blocks(anomaly, sst, [usual], template=sst).values.round(6))
+
+    small, large = (np.full((40, *shape), 15.0) for shape in ((30, 50), (300, 500)))
+    small, large = (xr.DataArray(x, dims=("time", "y", "x")) for x in (small, large))
+    assert not anomalies(small).any()
+    with sk.Mesh((2, 2)):
+        assert not anomalies(on_mesh(large).chunk(time=5)).any()
+        with refused_or():
+            found = anomalies(on_mesh(small).chunk(time=5))
+            assert not found.any(), f"the anomalies are {found}, and not zero"
+
+
+# Left over from NumPy's own tests
+
+
+@known_bug
+@case("wrong")
+def storing_a_scalar_that_does_not_fit_raises():
+    """`counts[0] = (x > 0).sum()` stores 3,392 for 200,000. NumPy raises. It is documented.
+
+    The brief: "Refusing is allowed; guessing is not". docs/accuracy.md says that storing a scalar
+    "that is out of an integer array's range casts it, where NumPy may raise". A NaN, such as the
+    mean of a month with no data, likewise becomes the least integer where NumPy raises.
+
+    Cause (inferred): `fitted` in src/skerry/api/functions/keys.py asks NumPy about its own scalars,
+    but only casts one of ours.
+
+    Fix: if the value `_is_scalar` and the target is a signed integer, cast it with a kernel that
+    makes NumPy's assignment, so that the error comes at the next read. NumPy wraps unsigned ones.
+    """
+
+    def counted(xp):
+        counts = xp.zeros(12, np.int16)
+        with contextlib.suppress(OverflowError, ValueError):
+            counts[0] = (xp.ones((400, 500)) > 0).sum()
+            return int(counts[0])
+
+    assert counted(np) is None
+    with sk.Mesh((2, 2)):
+        found = counted(sk)
+    assert found is None, f"a count of 200000 was stored as {found}"
+
+
+@known_bug
+@case("wrong")
+def unique_gives_numpys_index_of_a_complex_nan():
+    """The index of the NaN is 1, where NumPy's is 3. Both are NaNs, so it is nearly harmless.
+
+    README: integers "match NumPy bit for bit". NumPy keeps the complex NaN that sorts first, with
+    its index, so that `z[index]` is the unique values. docs/accuracy.md mentions only the value.
+
+    Cause (inferred): `unique` in src/skerry/api/functions/sorting.py gives all NaNs one place, and
+    notes the first of them in the array. A fix of the value alone would miss the index.
+
+    Fix: for complex numbers, take both from the NaN that sorts first.
+    """
+    z = np.array([2 - 1j, np.nan, 1 + 1j, complex(0, np.nan), complex(1, np.nan)])
+    with sk.Mesh((2, 2)):
+        found = np.unique(sk.asarray(z), return_index=True)[1].tolist()
+    assert found == np.unique(z, return_index=True)[1].tolist(), found
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,723 @@
+"""Meshes on Slurm and on `skerry node`, the links between workers, and `local_map`.
+
+Run it as root. A case that needs machines takes process, network and mount namespaces of its own,
+and starts a real Slurm or real nodes there. Slurm's shortest time limit is a minute, and it looks
+at limits only twice a minute, so the two cases about time limits take a minute and a half each.
+"""
+
+import contextlib
+import ctypes
+import functools
+import os
+import pickle
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import textwrap
+import threading
+import time
+import traceback
+from importlib.util import find_spec
+from pathlib import Path
+
+from tests.support.cases import Skipped, case, known_bug, main
+
+SLURM = """\
+ClusterName=lab
+SlurmctldHost={host}(10.78.0.254)
+SlurmUser=root
+AuthInfo=socket={top}/munge.socket
+StateSaveLocation={top}/state
+SlurmdSpoolDir={top}/spool-%n
+SlurmctldPidFile={top}/slurmctld.pid
+SlurmdPidFile={top}/%n.pid
+ProctrackType=proctrack/linuxproc
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU_Memory
+DefMemPerCPU=500
+SlurmdParameters=config_overrides
+SchedulerParameters=sched_interval=1,sched_min_interval=0,batch_sched_delay=0
+MailProg=/bin/true
+PartitionName=all Nodes=ALL Default=YES
+"""
+
+
+def sh(line, inside=()):
+    done = subprocess.run([*inside, "sh", "-c", line], check=True, text=True, stdout=-1)
+    return done.stdout.strip()
+
+
+def until(condition, patience):
+    end = time.monotonic() + patience
+    while not (found := condition()) and time.monotonic() < end:
+        time.sleep(0.1)
+    return found
+
+
+def isolated(function):
+    """Run a case with its own processes, network and mounts, so that nothing outlives it."""
+
+    @functools.wraps(function)
+    def run():
+        if os.geteuid() or ctypes.CDLL(None).unshare(0x20000 | 0x20000000 | 0x40000000):
+            raise Skipped("it needs root, for namespaces")
+        if first := os.fork():
+            os.waitpid(first, 0)
+            if error := pickle.loads(Path("outcome").read_bytes()):
+                raise error
+            return
+        if second := os.fork():  # The first process of a namespace must reap its orphans.
+            while os.wait()[0] != second:
+                pass
+            os._exit(0)
+        top, error = Path.cwd(), None
+        try:
+            os.environ["PATH"] += ":/usr/sbin"
+            sh("mount --make-rprivate /; mount -t proc proc /proc; mount -t tmpfs none /dev/shm")
+            sh("ip link set lo up")
+            function()
+        except BaseException as raised:
+            traceback.print_exc()
+            kind = Skipped if isinstance(raised, Skipped) else AssertionError
+            error = kind(raised if type(raised) is kind else repr(raised))
+        (top / "outcome").write_bytes(pickle.dumps(error))
+        sys.stdout.flush()
+        os._exit(0)
+
+    return run
+
+
+def machines(count):
+    """Machine k is n<k>, at 10.78.0.<k>. Returns the words that run a command on each."""
+    sh("ip link add hub type bridge; ip a add 10.78.0.254/24 dev hub; ip link set hub up")
+    found = {}
+    for k in range(1, count + 1):
+        hold = f"echo n{k} >/proc/sys/kernel/hostname; echo; exec sleep 3600"
+        holder = subprocess.Popen(["unshare", "-nu", "sh", "-c", hold], stdout=-1)
+        holder.stdout.readline()
+        found[k] = "nsenter", "-n", "-u", f"-t{holder.pid}"
+        sh(f"ip link add m{k} master hub up type veth peer name eth0 netns {holder.pid}")
+        sh(f"ip a add 10.78.0.{k}/24 dev eth0; ip l set eth0 up; ip l set lo up", found[k])
+    return found
+
+
+def slurm(count=2, settings=""):
+    """A controller here, and so many nodes of two cores. Returns what `machines` does."""
+    if not (shutil.which("slurmd") and shutil.which("munged")):
+        raise Skipped("it needs Slurm and munge")
+    nodes, top = machines(count), Path("slurm").absolute()
+    top.mkdir()
+    rows = [f"NodeName=n{k} NodeAddr=10.78.0.{k} CPUs=2 RealMemory=2000\n" for k in nodes]
+    text = SLURM.format(top=top, host=socket.gethostname()) + "".join(rows) + settings
+    (top / "slurm.conf").write_text(text)
+    os.environ["SLURM_CONF"] = str(top / "slurm.conf")
+    sh(f"umask 077; head -c 64 /dev/urandom >{top}/munge.key")
+    files = [f"--{kind}-file={top}/munge.{kind}" for kind in ("key", "pid", "seed", "log")]
+    start = functools.partial(subprocess.Popen, stderr=subprocess.DEVNULL)
+    start(["munged", "--foreground", "--force", f"--socket={top}/munge.socket", *files])
+    assert until((top / "munge.socket").exists, 10)
+    start(["slurmctld", "-D"])
+    for k, inside in nodes.items():
+        start([*inside, "slurmd", "-D", "-N", f"n{k}"])
+    is_idle = lambda: sh("sinfo -hN -pall -o%t || true").split() == ["idle"] * count  # noqa: E731
+    assert until(is_idle, 40), "Slurm did not start"
+    return nodes
+
+
+def script(name, code):
+    prelude = "import os, signal, sys, threading, time, numpy as np, skerry as sk\n"
+    Path(name).write_text(prelude + textwrap.dedent(code))
+    return f"{sys.executable} -u {name}"
+
+
+def text_of(name):
+    return Path(name).read_text() if Path(name).exists() else ""
+
+
+def cut(nodes, a, b):
+    """Packets from machine a to machine b vanish."""
+    sh(f"ip neigh replace 10.78.0.{b} lladdr 02:00:00:00:00:99 dev eth0 nud permanent", nodes[a])
+
+
+def heal(nodes, a, b):
+    sh(f"ip neigh del 10.78.0.{b} dev eth0", nodes[a])
+
+
+def spin(seconds):
+    """It counts as computing, and leaves most of the core to others."""
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        sum(range(2000))
+        time.sleep(0.001)
+
+
+def rows(sk, shape):
+    return sk.ones(shape).redistribute((sk.Shard(0),))
+
+
+# Wrong answers
+
+
+@known_bug
+@case("wrong", seconds=60)
+def collectives_in_the_order_of_a_set_are_mixed_up_between_machines():
+    """The brief: "one rank that orders its collectives differently", and "Any value a user reads
+    equals a single-process reference". README: "The same program on the same mesh shape gives the
+    same bits".
+
+    Every rank runs the same line, `for name in set(...)`, and reduces one field for each name.
+    That is right in one process, and on one machine. On two, one machine's salinity is added to
+    the other's temperature, with no error, and each run gives other numbers.
+
+    Cause (confirmed by a trial fix): `_ENVIRONMENT` in cluster/local.py has no PYTHONHASHSEED, so
+    each agent, and each recovery, hashes strings in its own way. Any function of the user's that
+    depends on the order of a set is affected.
+
+    Fix: give every agent of every start the same seed.
+    """
+    import numpy as np
+
+    import skerry as sk
+
+    os.environ.pop("PYTHONHASHSEED", None)
+    names = ["temp", "salt", "u", "v", "w", "ssh", "ice", "oxygen"]
+
+    def totals(comm):
+        own = {name: 10.0**k for k, name in enumerate(names)}
+        total = {name: comm.all_reduce(own[name]) for name in set(own) - {"mask"}}
+        return np.array([[total[name] for name in names]])
+
+    for count in 1, 2:
+        with sk.Mesh(2, machines=count):
+            got = np.asarray(sk.local_map(totals, placements=(sk.Shard(0),)))
+        assert (got == 2 * 10.0 ** np.arange(8)).all(), f"{count} machines give {got[0].tolist()}"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def rank_that_swaps_two_like_collectives_is_refused():
+    """The brief: "one rank that orders its collectives differently", and "Refusing is allowed;
+    guessing is not." docs/local-map.md: "Ranks compare calls before any data moves. If they
+    disagree ... the mesh fails at once".
+
+    One rank reduces its count before its sum, and the others after. Both are float64 scalars, so
+    the check passes, and the mean comes out as 2.9 or 0.34 where it is 100.
+
+    Cause (confirmed): `Comm._meet` in worker/spmd/comm.py compares `call[:4]`, which leaves out
+    `place`. That is on purpose, so that two branches may each have their own line. But here every
+    rank knows that the same two lines were called, in opposite orders.
+
+    Fix: keep the pairs of differing places that have met. Fail once two places have met both ways
+    round, or when a rank reaches a place that it was earlier paired against. No result has left
+    the function by then.
+    """
+    import numpy as np
+
+    import skerry as sk
+
+    def total(comm, values):
+        return comm.all_reduce(values.sum())
+
+    def count(comm, values):
+        return comm.all_reduce(np.isfinite(values).sum(dtype=float))
+
+    def mean(comm, values):
+        order = (count, total) if comm.rank == 3 else (total, count)
+        found = {part: part(comm, values) for part in order}
+        return np.full(1, found[total] / found[count])
+
+    with sk.Mesh(4), contextlib.suppress(sk.MeshError):
+        got = np.asarray(sk.local_map(mean, 100 * rows(sk, 8), placements=(sk.Shard(0),)))
+        assert (got == 100).all(), f"the mean of hundreds is {got.round(2).tolist()}"
+
+
+@known_bug
+@case("wrong", seconds=150)
+@isolated
+def function_on_a_cluster_sees_a_variable_set_before_the_import():
+    """docs/numpy-functions.md: "the function sees what the script has set in `os.environ`".
+    docs/clusters.md: "Your script stays the same."
+
+    The script sets a variable in its first lines, above `import skerry`, where such lines usually
+    go. A local mesh gives 48. Under `skerry node` the function silently takes its default, and
+    gives 16. So it does if the variable comes from the shell, as in `SCALE_BY=3 python job.py`.
+
+    Cause (confirmed by a trial fix): `_Pickler.pickled` in ops/shipping.py sends only what differs
+    from `_BOOT_VARIABLES`. That assumes that workers began with the driver's environment, which is
+    true of local workers and Slurm's, and not of Ray's.
+
+    Fix: send the variables that a function names, or all but a machine's own, whenever they were
+    set. To refuse a function that reads one on which driver and worker differ would also do.
+    """
+    if not find_spec("ray"):
+        raise Skipped("it needs Ray")
+    os.environ["HOME"] = os.getcwd()
+    node = f"{sys.executable} -um skerry node --head 127.0.0.1 --data data --cores 2 >log 2>&1"
+    subprocess.Popen(node, shell=True)
+    assert until(lambda: "has joined" in text_of("log"), 90), text_of("log")
+    code = """
+        import os, sys
+        os.environ["SCALE_BY"] = "3"
+        import skerry as sk
+        with sk.Mesh(2, cluster=sys.argv[1] or None):
+            scale = lambda a: a * float(os.environ.get("SCALE_BY", 1))
+            print(float(sk.apply_gufunc(scale, "()->()", sk.ones(16)).sum()))
+    """
+    Path("job.py").write_text(textwrap.dedent(code))
+    assert sh(f"{sys.executable} job.py ''") == "48.0"
+    said = sh(f"{sys.executable} job.py 127.0.0.1 2>&1 | tail -n 1")
+    assert said == "48.0" or "SCALE_BY" in said, f"a local mesh gives 48.0, and the cluster {said}"
+
+
+@known_bug
+@case("wrong", seconds=90)
+@isolated
+def machine_with_another_commit_of_skerry_is_refused():
+    """docs/clusters.md: a mesh is refused if it "is given a machine with another version of
+    Skerry".
+
+    Skerry is installed from its folder, and has been "0.1.0" in every commit, so that check has
+    never been able to fire. A machine or a container image that missed an update joins the mesh,
+    and runs its own kernels. Here the copy on one node differs by one line, in `Comm.all_reduce`.
+
+    Cause (confirmed by a trial fix): `versions` in cluster/numerics.py gives only
+    `skerry.__version__`, and `sample` runs none of Skerry's own code.
+
+    Fix: compare a digest of the package's source, or a version that the build derives from it.
+    Take it in the agent, so that a local mesh that is upgraded under its driver is covered too.
+    """
+    import skerry as sk
+
+    slurm(2)
+    shutil.copytree(sk.__path__[0], "stale/skerry", ignore=shutil.ignore_patterns("__pycache__"))
+    with open("stale/skerry/worker/spmd/comm.py", "a") as file:
+        file.write("\n_sum = Comm.all_reduce\nComm.all_reduce = lambda c, a: _sum(c, a) + 1\n")
+    ours, stale = Path(sk.__path__[0]).parent, Path("stale").absolute()
+    choice = f"[ $SLURMD_NODENAME = n2 ] && export PYTHONPATH={stale} || export PYTHONPATH={ours}"
+    try:
+        sk.Mesh(4, cluster="slurm", job={"python": sys.executable, "prologue": [choice]})
+    except sk.MeshError as error:
+        assert "n2" in str(error) and "Skerry" in str(error), error
+        return
+    got = sk.local_map(lambda comm: comm.all_reduce([1.0]), placements=(sk.Shard(0),)).to_numpy()
+    assert (got == 4).all(), f"four ones add up to {got.tolist()}"
+
+
+@known_bug
+@case("wrong", seconds=90)
+@isolated
+def script_in_a_job_gives_the_bits_of_one_on_the_login_node():
+    """README: "The same program on the same mesh shape gives the same bits". docs/clusters.md: on
+    unlike machines NumPy is "held to a level that all have", and "On Slurm, a partition counts as
+    mixed if its nodes differ in their cores or features."
+
+    On a mixed partition, a script that submits its own job is held to x86-64-v3. The same script
+    under `sbatch` or `srun` is not, so `exp`, `log` and `**` give other bits. Its bits then depend
+    on the nodes that it happens to get, also between the parts of one requeued job.
+
+    Cause (confirmed by a trial fix): `SlurmJob._follow` in cluster/remote/slurm/job.py looks at the
+    partition only if the job is its own. By reading, it also takes a partition for uniform if
+    `sinfo` has not answered in 3 s.
+
+    Fix: look at the partition of whichever job is used, and never take no answer for "uniform".
+    """
+    if "avx512f" not in text_of("/proc/cpuinfo"):
+        raise Skipped("it needs a processor that goes beyond x86-64-v3")
+    slurm(2)
+    sh("for n in n1 n2; do scontrol update nodename=$n availablefeatures=kind-$n; done")
+    code = """
+        import zlib
+        with sk.Mesh(2, cluster="slurm") as mesh:
+            bits = np.exp(sk.linspace(0.1, 9, 100_000)).to_numpy()
+            print(zlib.crc32(bits), "with", mesh.instruction_set)
+    """
+    line = script("job.py", code)
+    outside, inside = sh(line), sh(f"srun -n1 -c2 {line}")
+    assert outside.split()[0] == inside.split()[0], f"{outside}, but in a job {inside}"
+
+
+# Hangs
+
+
+@known_bug
+@case("hang", seconds=90, measured=True)
+def disagreement_fails_the_mesh_though_the_function_catches_it():
+    """docs/local-map.md: "If they disagree ... the mesh fails at once", and "Catching the error
+    inside `fn` changes nothing." The brief: "fails on all ranks with an error within 30 seconds."
+
+    The function loops over time steps, and skips one that raises. One rank calls another
+    collective. Nobody is told until the whole loop has ended, so a loop of hours runs for hours in
+    vain, and one that tries again never ends. A cut link is hidden in the same way: a loop of 60 s
+    raised after 78 s.
+
+    Cause (confirmed by a trial fix): `Comm` in worker/spmd/comm.py only stores `_failure`, and
+    `run` in worker/spmd/tasks.py raises it once the function has returned. Until then the rank is
+    computing, so its agent sees nothing wrong.
+
+    Fix: tell the agent at the moment of the failure, whether it is a disagreement, a timeout or a
+    broken link. An exception alone will not do, as a bare `except:` catches any.
+    """
+    import skerry as sk
+
+    def model(comm):
+        for _ in range(45):
+            spin(1)
+            try:
+                comm.all_reduce(1.0, op="max" if comm.rank == 3 else "sum")
+            except Exception:
+                continue
+
+    with sk.Mesh(4):
+        began = time.monotonic()
+        with contextlib.suppress(sk.MeshError):
+            sk.local_map(model, placements=(sk.Shard(0),))
+        assert (took := time.monotonic() - began) < 30, f"the mesh went on for {took:.0f} s"
+
+
+@known_bug
+@case("hang", seconds=90, measured=True)
+@isolated
+def cancel_ends_a_wait_in_the_queue():
+    """docs/failures.md: "call `mesh.cancel()` from any thread", and "Another thread that is waiting
+    for the mesh gets `concurrent.futures.CancelledError`."
+
+    A mesh has given its nodes back, as it does at a time limit or after its lease, and its next
+    operation is queueing. `cancel()` then blocks, and so does the reader, until the job starts,
+    which may take days. A signal's handler that cancels has no effect. Ctrl-C and `close()` work.
+
+    Cause (confirmed by a trial fix): `Supervisor.cancel` in driver/recovery/supervisor.py tells
+    only `_newest`, and there is no new session until it has its machines. `_await_grant` in
+    cluster/remote/launcher.py looks only at `_closed`.
+
+    Fix: let a launcher's start be cancelled, in the queue and while its machines are starting.
+    """
+    import skerry as sk
+
+    slurm(1)
+    mesh = sk.Mesh(2, cluster="slurm", store="saves")
+    x = rows(sk, 9)
+    assert mesh.release()
+    sh("sbatch -n2 -o /dev/null --wrap 'sleep 600'")
+    assert until(lambda: sh("squeue -h -tR -o%j") == "wrap", 20)
+    reader = threading.Thread(target=lambda: float(x.sum()), daemon=True)
+    reader.start()
+    assert until(lambda: sh("squeue -h -tPD -o%j") == "skerry", 20)
+    threading.Thread(target=mesh.cancel, daemon=True).start()
+    reader.join(30)
+    assert not reader.is_alive(), "30 s after cancel(), the reader still waits"
+
+
+# Sound meshes that fail
+
+
+@known_bug
+@case("crash", seconds=90)
+@isolated
+def last_task_of_a_job_array_can_open_a_mesh():
+    """docs/slurm.md: "Inside a job, whether `sbatch`, `salloc`, `srun` or submitit started your
+    script, the same call uses the nodes that you already have."
+
+    In `sbatch --array`, the last task fails with "Slurm job 1 ended before it started" if another
+    has finished by then. If it does start, it fails within 30 s of any other task's being
+    cancelled, with "Slurm job 1 was cancelled". One year to a task is a common way to work.
+
+    Cause (confirmed by a trial fix): the last task's SLURM_JOB_ID is also the array's number, so
+    `squeue --jobs=` lists every task. `status_of` in cluster/remote/slurm/commands.py takes the
+    first line, which has another task's state, nodes and time.
+
+    Fix: ask for `%A` too, and take the line that has our number. `memory_of` has the same flaw.
+    """
+    slurm(1)
+    line = script("job.py", "with sk.Mesh(2, cluster='slurm'): print(float(sk.ones(9).sum()))")
+    sh(f"sbatch --array=1-2 -n2 -o out-%a --wrap '{line}'")
+    assert until(lambda: not sh("squeue -h"), 60)
+    for task in 1, 2:
+        last = text_of(f"out-{task}").strip().rpartition("\n")[2]
+        assert last == "9.0", f"task {task}: {last}"
+
+
+@known_bug
+@case("crash", seconds=120)
+@isolated
+def long_collective_in_local_map_is_not_taken_for_a_stuck_mesh():
+    """net/watchdog.py: "A deadline limits silence, and never the length of a job."
+    docs/failures.md: "A long operation" is not a failure.
+
+    One `comm.all_gather` needs 35 s on a slow link. Bytes flow all the time, but after 21 s the
+    mesh fails with "no rank has made progress", whatever `timeout` is. `redistribute` moves the
+    same bytes over the same link without complaint. It happens under TCP and under MPI. By
+    arithmetic, 16 workers that share 1 Gbit/s reach this at 170 MB each.
+
+    Cause (confirmed by a trial fix): `Comm._join` in worker/spmd/comm.py makes one transfer of the
+    whole array, and `Worker.transfer` in worker/context.py notes progress only when one ends.
+    Under MPI, `Deadlocks.find` in cluster/deadlocks.py is misled in the same way.
+
+    Fix: have both transports note progress whenever bytes pass.
+    """
+    import skerry as sk
+
+    with sk.Mesh(2, machines=2) as mesh:
+        x = rows(sk, (4000, 4000))
+        mesh.wait()
+        sh("ip link set lo mtu 1500; tc qdisc add dev lo root tbf rate 30mbit burst 64k limit 256k")
+        total = sk.local_map(lambda c, a: c.all_gather(a).sum(), x, placements=(sk.Replicate(),))
+        assert float(total) == 16e6
+
+
+@known_bug
+@case("crash", seconds=120)
+@isolated
+def short_suspension_of_the_job_is_not_a_failure():
+    """docs/failures.md: "A pause shorter than the deadline, however often" is not a failure.
+
+    The job is suspended for 8 s at a time, as gang scheduling does. The mesh comes through three
+    such pauses. In the fourth it fails with "was pre-empted, and suspended", and cancels its job.
+
+    Cause (confirmed by a trial fix): `SlurmJob._follow` in cluster/remote/slurm/job.py asks about
+    the job every 30 s, and `_ending` takes SUSPENDED for an end, however briefly it has lasted.
+
+    Fix: let SUSPENDED only explain a failure that the deadline has already found.
+    """
+    import skerry as sk
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm"):
+        x = rows(sk, 8)
+        for _ in range(5):
+            sh("scontrol suspend 1; sleep 8; scontrol resume 1")
+            assert float(x.sum()) == 8
+
+
+@known_bug
+@case("crash", seconds=240)
+@isolated
+def head_that_wakes_alone_gives_way_to_the_cluster():
+    """docs/clusters.md: "When it heals the side with fewer machines gives way, and its meshes
+    fail."
+
+    The head's processes are paused until the other two machines have re-formed, and a mesh is
+    running on them. The old head wakes with no followers. The two give way to it all the same,
+    and end every mesh that they have.
+
+    Cause (confirmed by a trial fix): each follower's last call was still waiting in a socket.
+    `Node._status` in node/daemon.py notes such a call as new, so for a few seconds the old head
+    counts followers that have left. `best_head` in cluster/remote/finding.py then prefers it. It
+    failed three times in three. With four machines it passed twice, so the count depends on timing.
+
+    Fix: count only callers that are still there, as by a second exchange, or have a head that
+    finds it was paused for longer than `--patience` step down before it answers.
+    """
+    import psutil
+
+    import skerry as sk
+
+    if not find_spec("ray"):
+        raise Skipped("it needs Ray")
+    os.environ["HOME"], heads, nodes = os.getcwd(), "10.78.0.1,10.78.0.2", {}
+    for k, inside in machines(3).items():
+        line = f"exec {sys.executable} -um skerry node --head {heads} --data d{k} --cores 1"
+        nodes[k] = subprocess.Popen([*inside, "sh", "-c", f"{line} --name n{k} >log{k} 2>&1"])
+        assert until(lambda k=k: "has joined 10.78.0.1" in text_of(f"log{k}"), 60)
+    paused = [head := psutil.Process(nodes[1].pid), *head.children(recursive=True)]
+    for process in paused:
+        process.suspend()
+    assert until(lambda: all("joined 10.78.0.2" in text_of(f"log{k}") for k in (2, 3)), 90)
+    with sk.Mesh(2, cluster=heads):
+        x = rows(sk, 9)
+        for process in paused:
+            process.resume()
+        for _ in range(15):
+            time.sleep(1)
+            assert float(x.sum()) == 9
+
+
+# Other promises
+
+
+@known_bug
+@case("promise", seconds=300)
+@isolated
+def chain_of_short_operations_outlives_the_time_limit():
+    """docs/slurm.md: "give the mesh a `store=`. Shortly before its job ends, it checkpoints its
+    arrays and gives the nodes back", and "It can stop only between your operations".
+
+    The brief's job "chains about 2,000 operations". This one chains 800, none of which takes over
+    a quarter of a second, and reads the result. It runs into the limit with nothing checkpointed,
+    and raises, so the whole job's time is lost. The error asks for a store, which it has. With
+    `mesh.wait()` after every tenth step it finishes, but no step here is long.
+
+    Cause (confirmed): `Program.begin` in driver/program.py lets up to 2,048 calls gather into one
+    batch, whatever they cost. `TimeLimit._act_soon` in driver/recovery/time_limit.py can act only
+    before the next operation, and the script has long since reached its last.
+
+    Fix: when the job has a limit, send a long chain in pieces of bounded time, and let the
+    checkpoint come between two of them, also within a read or a save.
+    """
+    import skerry as sk
+
+    def step(row):
+        spin(0.25)
+        return row + 1
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves"):
+        x = rows(sk, (2, 8))
+        for _ in range(400):
+            x = sk.roll(sk.apply_gufunc(step, "(n)->(n)", x, output_dtypes=float), 1, axis=0)
+        assert float(x.mean()) == 401
+
+
+@known_bug
+@case("promise", seconds=300)
+@isolated
+def recovery_late_in_a_job_does_not_make_the_next_job_futile():
+    """docs/slurm.md: if Slurm ends the job, `on_failure="recover"` submits another by itself. It
+    raises only if "the next would do no better".
+
+    A worker dies with 20 s of the job left. The new workers are busy from then until the limit,
+    and the mesh raises "the next would get no further", though the work fits in a new job. With no
+    worker lost, the same script does carry on in a second job. On a real job this is any fault
+    whose replay is still running when the time is up.
+
+    Cause (confirmed by a trial fix): `TimeLimit.look` in driver/recovery/time_limit.py compares the
+    work at risk with the age of the newest session. A recovery starts a session within a job.
+
+    Fix: compare it with the length of a whole job.
+    """
+    import skerry as sk
+
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"time": 1}, store="saves", on_failure="recover") as mesh:
+        x = rows(sk, 8)
+        time.sleep(mesh.time_left - 20)
+        os.kill(mesh.workers[1].pid, signal.SIGKILL)
+        y = sk.local_map(lambda comm, a: spin(54) or a, x, placements=x.placements)
+        assert float(y.sum()) == 8
+
+
+@known_bug
+@case("promise", seconds=120)
+@isolated
+def cut_during_local_map_is_recovered_from():
+    """docs/recovery.md: "With `on_failure="recover"` the program never sees the failure", and the
+    ranks wait for a silent link "up to three more deadlines".
+
+    Two machines are cut apart for 35 s while a function runs. The mesh logs that it is waiting for
+    the link. Then the script gets "local_map timed out ... rank 0 had not reached it", which is
+    false, and is not recovered from. All settings are the defaults. A cut that begins just before
+    the `local_map` is ridden out.
+
+    Cause (confirmed): `on_wait` in `CollectiveCheck.take`, in worker/spmd/collective_check.py,
+    counts all waiting against `timeout`, and raises a `misuse`, which is never recovered from.
+
+    Fix: count only the time for which the missing rank is running and can be reached. The driver
+    knows that, from `Cuts` and the agents' readings, so it should be the one to judge. To stop the
+    clock only on the ranks beside the cut was tried, and is not enough: the others time out.
+    """
+    import skerry as sk
+
+    def share(comm, own):
+        spin(4)
+        return own / comm.all_reduce(own.sum())
+
+    nodes = slurm(2)
+    with sk.Mesh(4, cluster="slurm", on_failure="recover") as mesh:
+        x = rows(sk, 8)
+        mesh.wait()
+        for pair in (1, 2), (2, 1):
+            threading.Timer(2, cut, (nodes, *pair)).start()
+            threading.Timer(37, heal, (nodes, *pair)).start()
+        assert float(sk.local_map(share, x, placements=x.placements).sum()) == 1
+
+
+@known_bug
+@case("promise", seconds=200)
+@isolated
+def machine_that_no_other_can_reach_is_the_one_left_out():
+    """README: "With `on_failure="recover"` the job carries on". docs/slurm.md: `spares=1,
+    on_failure="recover"` will "Outlive a lost node".
+
+    One machine of seven loses its links to all the others, but the driver still reaches it. Each
+    recovery keeps that machine and throws out a sound one, the spare included. After six the error
+    is raised.
+
+    Cause (confirmed): `Cuts.watch` in cluster/cuts.py takes the first reading that has a cut, and
+    suspects the far end. Here the first reading is always the faulty machine's own. `run_rank` in
+    cluster/rank.py also blames the far end, and MPI's `Deadlocks` blame nobody.
+
+    Fix: suspect the machine that has a part in the most cuts, counting those of earlier starts.
+    """
+    import skerry as sk
+
+    nodes = slurm(8)
+    options = {"machines": 7, "spares": 1, "on_failure": "recover", "deadline": 2}
+    with sk.Mesh(7, cluster="slurm", **options) as mesh:
+        x, faulty = rows(sk, (700, 700)), int(mesh.workers[0].machine[1:])
+        mesh.wait()
+        for other in nodes.keys() - {faulty}:
+            cut(nodes, faulty, other)
+            cut(nodes, other, faulty)
+        assert float((x + x.T).sum()) == 2 * 700 * 700
+        assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
+
+
+@known_bug
+@case("promise", seconds=90)
+@isolated
+def what_a_function_prints_reaches_the_log():
+    """docs/slurm.md: `output` is "The job's log: all that the prologue, Slurm and your functions
+    print. By default that goes to your script's standard error".
+
+    Nothing that the function prints is in the log, or anywhere else. It is the same on a local
+    mesh whose standard error is not a terminal, as in a batch job. PYTHONUNBUFFERED hides this,
+    so the case unsets it.
+
+    Cause (confirmed by a trial fix): a worker's standard output is a pipe or a file, so Python
+    buffers it. `run_rank` is followed by a flush, but `Agent.stop` in cluster/agent.py sends
+    SIGKILL at an orderly close, which comes first.
+
+    Fix: have workers write each line as it is printed.
+    """
+    import skerry as sk
+
+    os.environ.pop("PYTHONUNBUFFERED", None)
+    slurm(1)
+    with sk.Mesh(2, cluster="slurm", job={"output": "job.log"}):
+        x = rows(sk, 8)
+        sk.local_map(lambda comm, a: print("no convergence") or a, x, placements=x.placements)
+    assert until(lambda: text_of("job.log").count("no convergence") == 2, 8), "it is not in the log"
+
+
+@known_bug
+@case("promise", seconds=120)
+@isolated
+def submission_that_timed_out_leaves_no_job():
+    """docs/slurm.md: "The job ends when the mesh closes, when you interrupt the wait, or when your
+    process dies."
+
+    A busy controller answers too late, so `sbatch` gives up, but the job is accepted all the same.
+    Nobody cancels it. It holds its nodes for two minutes whenever it starts, and the next mesh
+    queues behind it. A mesh that is recovering or resuming tries five times, and leaves five.
+
+    Cause (confirmed): `SlurmJob._submit` in cluster/remote/slurm/job.py takes "timed out" to mean
+    that there is no job, and `_give_back` has no number to cancel.
+
+    Fix: mark each submission, as by `--comment`. After a timeout, look for that mark once the
+    controller answers, and use the job or cancel it.
+    """
+    import skerry as sk
+
+    slurm(1)
+    controller = int(text_of("slurm/slurmctld.pid"))
+    os.kill(controller, signal.SIGSTOP)
+    threading.Timer(20, os.kill, (controller, signal.SIGCONT)).start()
+    with contextlib.suppress(sk.MeshError):
+        sk.Mesh(2, cluster="slurm").close()
+    assert until(lambda: sh("squeue -h -tall || true"), 30), "the job was never accepted"
+    assert until(lambda: not sh("squeue -h"), 30), f"with no mesh: {sh('squeue -h -o%j,%T')}"
+
+
+if __name__ == "__main__":
+    main()

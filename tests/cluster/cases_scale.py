@@ -1,0 +1,214 @@
+"""Bugs that need many workers. Each case uses about the smallest mesh that shows its bug."""
+
+import ctypes
+import os
+import re
+import resource
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import numpy as np
+
+import skerry as sk
+from tests.support.cases import Skipped, case, known_bug, main
+
+MiB = 2**20
+
+
+def save_and_lose_a_machine():
+    """A field of 2 MB, which is just too large for the driver to carry to the workers."""
+    field = np.random.default_rng(0).integers(0, 100, (720, 360))
+    with sk.Mesh((2, 2), machines=2, store="store"):
+        sk.save(sk.asarray(field), "field")
+    shutil.rmtree("store/machine-0")
+    return field
+
+
+def keep_to_cores(count):
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:count])
+
+
+def memory(mesh, key):
+    texts = (Path(f"/proc/{worker.pid}/status").read_text() for worker in mesh.workers)
+    return np.array([int(re.search(key + r":\s+(\d+)", text)[1]) * 1024 for text in texts])
+
+
+def idle(mesh):
+    """Each worker's memory once it has done a little work, and then has rested."""
+    (sk.random.default_rng(0).random((2 * mesh.size, 2 * mesh.size)) + 1).sum().item()
+    mesh.wait()
+    time.sleep(1.5)
+    return memory(mesh, "VmRSS")
+
+
+def forget_peaks(mesh):
+    mesh.wait()
+    time.sleep(1.5)
+    for worker in mesh.workers:
+        Path(f"/proc/{worker.pid}/clear_refs").write_text("5")
+
+
+@known_bug
+@case("promise", seconds=240, measured=True, long=True)
+def a_sound_disk_is_not_given_up_because_many_workers_call_it():
+    """The brief: a saved array "can be restored exactly after any one machine is lost, including
+    onto a mesh of a different shape". docs/failures.md: "many workers to a core" is not a failure.
+
+    A field of 2 MB is loaded onto 16 x 32 workers, after one of its two disks is lost. The load
+    raises "the store has stopped answering: no answer for 8 s", though the other disk is sound and
+    is answering all the while. It failed so on 23 idle cores, and the case takes 4 to be sure. A
+    `save` from 16 x 32 workers on `machines=2` fails in the same way when the cores are busy.
+
+    Cause: every worker opens up to two links to the disk at the same moment. One thread does all
+    of their TLS handshakes in turn (`Acceptor.attend` in net/connections.py), and shares the GIL
+    with a thread for each link that is already being served. A server says `Working` only once a
+    call has begun. But `rpc.Client._borrow` gives `connect` the same `SILENCE` of 8 s in all, and
+    `dial` never feeds that watchdog. So those at the back of the queue take the disk for lost. In
+    one run 110 handshakes timed out, while no call took even 2 s. A node's disk has the same code.
+
+    Confirmed: with a longer limit for `connect` alone, the case passes. That would also slow the
+    noticing of a paused disk, so it is better to shorten the queue and to count its progress as
+    life. Read a block that many ranks need once for each machine or mesh, and pass it on; and
+    greet callers at once, with a sign of life each tick until their turn comes.
+    """
+    field = save_and_lose_a_machine()
+    keep_to_cores(4)
+    with sk.Mesh((16, 32), store="store"):
+        found = sk.load("field", placements=[sk.Replicate(), sk.Replicate()]).to_numpy()
+    assert np.array_equal(found, field)
+
+
+@known_bug
+@case("promise", measured=True, long=True)
+def a_stand_in_disk_takes_more_links_than_the_soft_limit_on_files():
+    """README, "Saved": `load` gives the same bits on any mesh, after any one machine is lost.
+
+    Most shells have a soft limit of 1,024 open files. A load onto 16 x 32 workers was seen to need
+    1,039 in the server of one disk. Past its limit the server accepts nobody, and the load raises
+    "the store has stopped answering", with no word about files. The case scales both down, to a
+    soft limit of 64 and 48 workers. It passes with a soft limit of 1,024.
+
+    Cause: agents, nodes and launchers call `allow_many_files`, but `main` in
+    io/store/disks/server.py does not, and nor does `StandIns` in io/store/places.py. Then
+    `Acceptor._greet` in net/connections.py drops the error from `accept` without a word.
+
+    Confirmed: with `allow_many_files()` in that `main`, the case passes. A server that still runs
+    out should hang up on its idle links, or say what is wrong.
+    """
+    field = save_and_lose_a_machine()
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if 0 <= hard < 1024:
+        raise Skipped("the hard limit on open files is low too")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (64, hard))
+    with sk.Mesh(48, store="store"):
+        found = sk.load("field", placements=[sk.Replicate()]).to_numpy()
+    assert np.array_equal(found, field)
+
+
+def use_ethernets_packets():
+    """Loopback has packets of 64 KiB, and so sockets that take megabytes at once."""
+    if not shutil.which("ip") or ctypes.CDLL(None).unshare(0x40000000):  # CLONE_NEWNET
+        raise Skipped("this needs `ip`, and the right to make a network namespace")
+    subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "1500"], check=True)
+
+
+@known_bug
+@case("promise", seconds=180, measured=True, long=True)
+def sending_one_shard_to_many_machines_holds_under_two_shards():
+    """The brief: "Peak memory per worker during any redistribution stays under twice its shard
+    size". README promise 5 says 1.5 shards, and docs/memory.md adds a floor of 4 MiB.
+
+    An array of 16 MiB lies on one worker, as one month or a file of one chunk does, and is
+    replicated over 128. Its holder peaks at about 3 shards. The excess is 256 KiB for each worker
+    on another machine, so about 120 MiB at 16 x 32, and `stats().peak_bytes` counts none of it. It
+    needs packets of Ethernet's size, so the case makes a network namespace of its own.
+
+    Cause: `Exchange` in plan/exchange.py counts a piece once however many receive it (`offered` in
+    `_counts`), and `Exchanger._sends` hands the same view to every link. But `RemoteLink.send` in
+    net/link.py encrypts a record for each link into a new buffer, and keeps it until that socket
+    has taken it all. Every link of the transfer does so at once.
+
+    Confirmed: with `encrypt=False`, which makes no such copies, the case passes. Bound the sealed
+    bytes of a whole transfer, and not those of each link; or send a piece that has many receivers
+    down a tree.
+    """
+    use_ethernets_packets()
+    shard = 16 * MiB
+    with sk.Mesh((8, 16), machines=8) as mesh:
+        base = idle(mesh)
+        x = sk.random.default_rng(0).random((1, shard // 8)).redistribute([sk.Shard(0)] * 2)
+        forget_peaks(mesh)
+        x = x.redistribute([sk.Replicate()] * 2)
+        mesh.wait()
+        peak = (memory(mesh, "VmHWM") - base).max()
+    assert peak < 2 * shard, f"{peak / shard:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=300, measured=True, long=True)
+def an_all_to_all_of_512_workers_holds_under_two_shards():
+    """The brief: "Peak memory per worker during any redistribution stays under twice its shard
+    size". docs/memory.md allows 1.5 shards, and a floor of 4 MiB for buffers.
+
+    Rows to columns on 16 x 32 workers takes 2.7 shards, if a shard has 8 MiB, and 1.85 to 1.97 if
+    it has 16 MiB. The excess is about 12 MiB whatever the shard, so it is nothing beside 3 TB. But
+    such sizes are the ones at which that mesh can be checked on one machine. About 9 MiB of it is
+    never given back, and `stats()` does not count it.
+
+    Cause, measured in part: each worker keeps something for each of its 511 peers. The two `Seal`s
+    and the queues of each `RemoteLink` (net/link.py) come to 3.2 MiB in all, and the lists from
+    `incoming` and `outgoing` (worker/pieces.py) to 1.9 MiB. The rest is inferred: one round's
+    buffers and their sealed copies, which stay in the heap.
+
+    Fix: let an all-to-all of short pieces go one mesh axis at a time, as a small all-gather does
+    in `route` (plan/movement.py). A worker then has 46 peers, and the mesh a tenth of the links.
+    """
+    side = 512 * 45
+    shard = 8 * side * side // 512
+    with sk.Mesh((16, 32), machines=16) as mesh:
+        base = idle(mesh)
+        x = sk.random.default_rng(0).integers(0, 100, (side, side)).redistribute([sk.Shard(0)] * 2)
+        forget_peaks(mesh)
+        x = x.redistribute([sk.Shard(1)] * 2)
+        mesh.wait()
+        peak = (memory(mesh, "VmHWM") - base).max()
+    assert peak < max(2 * shard, 1.5 * shard + 4 * MiB), f"{peak / shard:.2f} shards"
+
+
+@known_bug
+@case("promise", measured=True, long=True)
+def the_first_of_each_group_keeps_to_the_memory_limit():
+    """README promise 5: what does not fit is spilled or refused. docs/reliability.md: a worker's
+    growth stays "within the limit and 64 MiB".
+
+    `groupby(...).first()` of an array of 1 MB adds 170 MiB to every worker, for good, where `sum`,
+    `max`, `mean` and `median` add 5 MiB between them. Nothing is refused or counted. On 16 x 32
+    local workers that comes to about 85 GiB, which can end the whole machine. The case needs two.
+
+    Cause: `_by_lines` in api/adapters/for_flox.py sends `_reduce_lines` to the workers for every
+    statistic that has no rule of ours. Each then imports flox, and with it pandas, SciPy and Numba,
+    as its `maps` show. `_quantiles_of_groups` knows of this cost, and avoids it for medians alone.
+
+    Fix: give `first` and `last` a kernel of our own. For what is left, count the import against
+    the limit, or do it in the agent before it forks, so that a machine's workers share the pages.
+    """
+    import xarray as xr
+
+    limit = 32 * MiB
+    data, groups = np.random.default_rng(0).random((40, 3000)), np.arange(40) % 13
+    with sk.Mesh(2, memory_limit=limit) as mesh:
+        field = xr.DataArray(sk.asarray(data), {"g": ("t", groups)}, ("t", "s"))
+        field.groupby("g").sum().data.to_numpy()
+        base = idle(mesh)
+        try:
+            assert np.array_equal(field.groupby("g").first().data.to_numpy(), data[:13])
+        except sk.PlanError:
+            return
+        grown = (memory(mesh, "VmHWM") - base).max()
+    assert grown < limit + 64 * MiB, f"{grown / MiB:.0f} MiB"
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,923 @@
+"""What one person, or a stranger, can do to the others on shared machines.
+
+Run it as root. Each case takes a network and a mount namespace of its own, and acts as three
+numbered accounts that exist nowhere else: the store's, Ann's and Bob's. Every proof is harmless,
+such as an empty marker file in the case's own folder.
+"""
+
+import contextlib
+import ctypes
+import os
+import pickle
+import shutil
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import textwrap
+import time
+from importlib.util import find_spec
+from pathlib import Path
+
+from tests.support.cases import Skipped, case, known_bug, main
+
+STORE, ANN, BOB, LAB = 62100, 62101, 62102, 62110  # three accounts, and Ann's and Bob's group
+NAMES = {STORE: "store", ANN: "ann", BOB: "bob"}
+PORTS = 7391, 7392, 7393
+DISKS = ",".join(f"127.0.0.1:{port}" for port in PORTS)
+URL = f"disks://{DISKS}"
+PRELUDE = f"import os, sys, time, numpy as np, skerry as sk\nURL = {URL!r}\n"
+SKERRY = [sys.executable, "-P", "-m", "skerry"]  # as the installed command runs
+NODE = "10.231.0.1"
+SLURM = """\
+ClusterName=lab
+SlurmctldHost={host}({at})
+SlurmUser=root
+AuthInfo=socket={top}/munge.socket
+StateSaveLocation={top}/state
+SlurmdSpoolDir={top}/spool
+SlurmctldPidFile={top}/slurmctld.pid
+SlurmdPidFile={top}/slurmd.pid
+ProctrackType=proctrack/linuxproc
+SlurmdParameters=config_overrides
+SchedulerParameters=sched_interval=1,batch_sched_delay=0
+MailProg=/bin/true
+NodeName=n1 NodeAddr={at} CPUs=2 RealMemory=2000
+PartitionName=all Nodes=n1 Default=YES
+"""
+
+
+def mount(*words):
+    subprocess.run(["mount", *map(str, words)], check=True)
+
+
+def until(condition, patience):
+    end = time.monotonic() + patience
+    while not (found := condition()) and time.monotonic() < end:
+        time.sleep(0.1)
+    return found
+
+
+def last(text):
+    return text.strip().rpartition("\n")[2].strip()[:200]
+
+
+def listens(port):
+    with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port), 1):
+        return True
+    return False
+
+
+class Lab(contextlib.ExitStack):
+    """One machine with three homes. Others may pass through a home, but not list or change it."""
+
+    def __init__(self):
+        super().__init__()
+        if os.geteuid() or ctypes.CDLL(None).unshare(0x20000 | 0x40000000):
+            raise Skipped("it needs root, for namespaces and accounts")
+        mount("--make-rprivate", "/")
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        os.umask(0o022)
+        self._show_python()
+        self.top = Path.cwd()
+        for uid, name in NAMES.items():
+            os.mkdir(name, 0o711)
+            os.chown(name, uid, uid)
+
+    @staticmethod
+    def _show_python():
+        """If Python lies in a closed folder, this namespace sees only Python there."""
+        places = sys.base_prefix, sys.prefix, find_spec("skerry").submodule_search_locations[0]
+        held = {x: os.open(x, os.O_PATH) for x in sorted({Path(x).resolve() for x in places})}
+        for path, fd in held.items():
+            for above in reversed(path.parents):
+                if above.exists() and not above.stat().st_mode & 1:
+                    mount("-t", "tmpfs", "-o", "mode=755", "none", above)
+            if not path.exists():
+                path.mkdir(parents=True)
+                mount("--no-canonicalize", "--bind", f"/proc/{os.getpid()}/fd/{fd}", path)
+
+    def start(self, user, words, umask=0o022, cwd=None, **variables):
+        home = self.top / NAMES[user]
+        variables |= {"HOME": str(home), "SKERRY_USER": NAMES[user], "PYTHONDONTWRITEBYTECODE": "1"}
+        process = subprocess.Popen(
+            words,
+            cwd=cwd or home,
+            env=os.environ | variables,
+            user=user,
+            group=user,
+            extra_groups=[] if user == STORE else [LAB],
+            umask=umask,
+            text=True,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+        )
+        self.callback(self._end, process)
+        return process
+
+    @staticmethod
+    def _end(process):
+        process.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(10)
+        process.kill()
+
+    def script(self, user, code, **options):
+        words = [sys.executable, "-P", "-u", "-c", PRELUDE + textwrap.dedent(code)]
+        return self.start(user, words, **options)
+
+    def python(self, user, code, **options):
+        return self.script(user, code, **options).communicate()[0].strip()
+
+    def shell(self, user, line):
+        return self.start(user, ["sh", "-c", line]).communicate()[0].strip()
+
+    def skerry(self, user, *words, given=None):
+        return self.start(user, [*SKERRY, *words]).communicate(given)[0].strip()
+
+    def group_folder(self, path):
+        """As docs/saving.md says: `chgrp lab DIR; chmod g+rwx DIR`."""
+        (path := self.top / path).mkdir(parents=True)
+        os.chown(path, 0, LAB)
+        path.chmod(0o775)
+        return path
+
+    def with_disks(self):
+        """Three servers, on a scratch drive that is otherwise idle. Ann has saved "thesis"."""
+        os.mkdir("scratch")
+        mount("-t", "tmpfs", "-o", "mode=1777,size=2g", "none", "scratch")
+        self.servers = {}
+        for port in PORTS:
+            options = f"--disks {DISKS} --name 127.0.0.1:{port} --data {self.top}/scratch/{port}"
+            self.servers[port] = self.start(STORE, [*SKERRY, "store", "serve", *options.split()])
+            assert until(lambda port=port: listens(port), 30), "a server did not start"
+        for user in ANN, BOB:
+            paper = self.skerry(STORE, "store", "admit", NAMES[user])
+            self.skerry(user, "store", "join", given=paper)
+        said = self.python(ANN, "sk.Mesh(1, store=URL); sk.save(sk.full((999, 999), 2), 'thesis')")
+        assert not said, said
+        return self
+
+    def with_slurm(self):
+        """One node, n1, at an address that only this namespace has."""
+        os.environ["PATH"] += ":/usr/sbin"
+        if not (shutil.which("slurmd") and shutil.which("munged")):
+            raise Skipped("it needs Slurm and munge")
+        (top := self.top / "slurm").mkdir()
+        for table, row in ("passwd", "{0}:x:{1}:{1}::/:/bin/sh\n"), ("group", "{0}:x:{1}:\n"):
+            rows = "".join(row.format(name, uid) for uid, name in NAMES.items())
+            (top / table).write_text(Path("/etc", table).read_text() + rows)
+            mount("--bind", top / table, f"/etc/{table}")
+        subprocess.run(["ip", "address", "add", f"{NODE}/32", "dev", "lo"], check=True)
+        (top / "slurm.conf").write_text(SLURM.format(top=top, host=socket.gethostname(), at=NODE))
+        os.environ["SLURM_CONF"] = str(top / "slurm.conf")
+        (top / "munge.key").touch(0o600)
+        (top / "munge.key").write_bytes(os.urandom(64))
+        files = [f"--{kind}-file={top}/munge.{kind}" for kind in ("key", "pid", "seed", "log")]
+        munge = ["munged", "--foreground", "--force", f"--socket={top}/munge.socket", *files]
+        for words in munge, ["slurmctld", "-D"], ["slurmd", "-D", "-N", "n1"]:
+            self.callback(self._end, subprocess.Popen(words, stderr=subprocess.DEVNULL))
+            assert until((top / "munge.socket").exists, 10)
+        assert until(lambda: self.shell(ANN, "sinfo -ho%t") == "idle", 30), "Slurm did not start"
+        return self
+
+
+def chunks():
+    return list(Path("scratch").glob("*/versions/*/data/c.*"))
+
+
+def set_acl(path, user, rights, group):
+    """As `setfacl -m u:USER:RIGHTS,g::GROUP,o::-` does."""
+    owner = path.stat().st_mode >> 6 & 7
+    rows = (1, owner, -1), (2, rights, user), (4, group, -1), (16, rights, -1), (32, 0, -1)
+    packed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *row) for row in rows)
+    try:
+        os.setxattr(path, "system.posix_acl_access", packed)
+    except OSError:
+        raise Skipped("this file system has no access control lists") from None
+
+
+def need(module):
+    if not find_spec(module):
+        raise Skipped(f"it needs {module}")
+
+
+# A folder that a group shares
+
+
+@known_bug
+@case("lost", seconds=60)
+def zarr_write_does_not_empty_what_a_link_leads_to():
+    """README: "Slurm keeps people apart." xarray alone refuses this write, and deletes nothing.
+
+    In a folder of the group's, Bob leaves a link from `out.zarr` to Ann's home. Her
+    `ds.to_zarr("out.zarr", mode="w")` returns, having deleted everything in her home, which is
+    closed to him. A link of her own to any folder does the same, as does one at `group=`.
+
+    Cause (confirmed): `_clear` in io/formats/replacing.py resolves the place, and deletes all that
+    it finds there. `_replace_zarr` in api/adapters/xarray_writers.py does not ask what that is.
+
+    Fix: do not clear through a link, as zarr does not, or only through the user's own link to a
+    Zarr node. Hold the folder by a descriptor from the check to the swap: `sk.to_zarr` checks
+    first and clears by path much later, so a link that arrives in between is followed too.
+    """
+    with Lab() as lab:
+        group = lab.group_folder("project")
+        lab.shell(ANN, "mkdir -m 700 thesis; echo text > thesis/one.tex")
+        lab.shell(BOB, f"ln -s {lab.top}/ann {group}/out.zarr")
+        code = "import xarray as xr; sk.Mesh(1)\n"
+        code += "xr.Dataset({{'sst': ('t', {}.ones(9))}}).to_zarr('out.zarr', mode='w')"
+        for module in "np", "sk":
+            lab.python(ANN, code.format(module), cwd=group)
+            assert Path("ann/thesis/one.tex").exists(), f"her home was emptied, with {module}.ones"
+
+
+@known_bug
+@case("lost", seconds=60)
+def moved_link_does_not_lead_out_of_the_store():
+    """docs/saving.md: "The store follows no symbolic link inside the folder, so a colleague can
+    harm your saves there, but nothing of yours outside it."
+
+    Ann's save to the group's store replaces the save of the same name in her own closed store,
+    and the old version is deleted. Bob only moves things about in folders that are open to him.
+
+    Cause (confirmed): `descending` in io/store/disks/beneath.py follows a link at the root,
+    `.skerry`, if this account or root owns it. But whoever can write to a folder can rename the
+    links in it, and each save leaves one of Ann's there, whose target is relative.
+
+    Fix: a link's owner says nothing of who put it there. Never follow one in a folder that others
+    can write to. Resolve the user's own path once, when the store is opened.
+    """
+    with Lab() as lab:
+        group, own = lab.group_folder("scratch/lab"), lab.top / "ann/saves"
+        group.parent.chmod(0o1777)
+        save = "with sk.Mesh(1, store='file://{}'): sk.save(sk.full(3, {}), 'run-7/analysis')"
+        assert not lab.python(ANN, save.format(own, 1), umask=0o077)
+        assert not lab.python(ANN, save.format(group, 2))
+        lab.shell(
+            BOB,
+            f"cd {group}; to=$(readlink run-7/analysis); mv .skerry old; mv run-7/analysis .skerry;"
+            f"mkdir -p $(dirname $to); ln -s {own}/.skerry $to",
+        )
+        lab.python(ANN, save.format(group, 3))  # to refuse this is right
+        load = f"sk.Mesh(1, store='file://{own}'); print(int(sk.load('run-7/analysis')[0]))"
+        assert (found := last(lab.python(ANN, load))) == "1", f"her closed store now has {found}"
+
+
+@known_bug
+@case("lost", seconds=90)
+def save_deletes_no_tree_that_was_moved_into_the_store():
+    """docs/saving.md: "a colleague can harm your saves there, but nothing of yours outside it."
+
+    Ann has a closed folder within the group's `results`. Bob cannot delete it, but he can move
+    `results` into the store's `writers`. Her next save then deletes it for him.
+
+    Cause (confirmed): `Folder._take_turn` in io/store/disks/volume.py clears whatever is there, by
+    `remove` in io/store/disks/beneath.py, which goes to any depth. So does `Disk.drop`.
+
+    Fix: remove only files with the names that the store makes, at the depths where it makes them.
+    """
+    with Lab() as lab:
+        lab.group_folder("project")
+        group, results = lab.group_folder("project/saves"), lab.group_folder("project/results")
+        lab.shell(ANN, f"mkdir -m 700 {results}/ann; echo text > {results}/ann/one.tex")
+        save = f"sk.Mesh(1, store='file://{group}'); sk.save(sk.ones(3), 'x')"
+        assert not (said := lab.python(ANN, save)), said
+        assert "denied" in lab.shell(BOB, f"rm -r {results}/ann")
+        lab.shell(BOB, f"mv {results} {group}/.skerry/writers/x")
+        lab.python(ANN, save)  # to refuse this is right
+        assert any(Path("project").rglob("one.tex")), "her save deleted her closed folder"
+
+
+@known_bug
+@case("security", seconds=60)
+def repair_makes_nothing_outside_the_store():
+    """docs/saving.md: "a colleague can harm your saves there, but nothing of yours outside it."
+
+    Bob edits the owner in a record of his own. When Ann runs `skerry store repair`, it makes
+    folders of his choosing in her home, and opens them to the group. He then writes her
+    `.config/skerry/slurm.toml`, whose prologue runs as Ann. If root repairs, any path will do.
+
+    Cause (confirmed): `Person.calls` in io/store/owners.py builds "~{owner}/{name}" from a record
+    without checking the owner. `mend` in tools/cli/store.py gives that to `Shared.publish`, and
+    `descending` in io/store/disks/beneath.py takes ".." as a step like any other.
+
+    Fix: refuse ".." in `descending`, which every path passes through, and pass over a record
+    whose key is not that of its name and owner.
+    """
+    with Lab() as lab:
+        group = lab.group_folder("saves")
+        code = f"""
+            import json, pathlib, zlib
+            with sk.Mesh(1, store="file://{group}"):
+                sk.save(sk.ones(3), "his")
+            (path,) = pathlib.Path("{group}/.skerry/records").glob("?" * 32)
+            entry = json.loads(path.read_text().partition("\\n")[2])
+            entry["record"] |= dict(name="link", owner="x/../../ann/.config/skerry")
+            text = json.dumps(entry).encode()
+            path.write_bytes(b"%08x\\n" % zlib.crc32(text, zlib.crc32(path.name.encode())) + text)
+        """
+        assert not (said := lab.python(BOB, code)), said
+        lab.skerry(ANN, "store", "repair", str(group))
+        lab.shell(BOB, "touch ../ann/.config/skerry/slurm.toml")
+        made = [str(path) for path in Path("ann/.config").rglob("*")]
+        assert not Path("ann/.config").exists(), f"in Ann's home there are now {made}"
+
+
+@known_bug
+@case("security", seconds=60)
+def access_list_does_not_open_a_store_to_the_group():
+    """docs/saving.md: saves become the group's if you "let the group write to it".
+
+    Ann's group may only read her folder, and she lets one other account write, with `setfacl`.
+    Everything that she saves there is then made writable by the whole group, so Bob deletes it.
+
+    Cause (confirmed): `Folder._shared` in io/store/disks/volume.py reads the group's bits of the
+    mode. Under an access list those are its mask, and not the group's rights.
+
+    Fix: where a folder has an access list, copy the list, or leave permissions alone.
+    """
+    with Lab() as lab:
+        (folder := lab.top / "saves").mkdir(0o750)
+        os.chown(folder, ANN, LAB)
+        set_acl(folder, STORE, 7, group=5)
+        assert "denied" in lab.shell(BOB, f"touch {folder}/his")
+        mesh = f"sk.Mesh(1, store='file://{folder}')\n"
+        assert not (said := lab.python(ANN, mesh + "sk.save(sk.ones(3), 'thesis')")), said
+        lab.shell(BOB, f"rm {folder}/.skerry/versions/*/data/c.*")
+        said = lab.python(ANN, mesh + "print(int(sk.load('thesis').sum()))")
+        assert said == "3", "Bob, who may only read the folder, has deleted her save"
+
+
+# Writing NetCDF through xarray
+
+NETCDF = """
+import xarray as xr
+def slowly(a):
+    time.sleep(2)
+    return a
+def write(name, mode, on_mesh):
+    x = np.ones(9)
+    if on_mesh:
+        sk.Mesh(1)
+        x = sk.apply_gufunc(slowly, "(i)->(i)", sk.asarray(x), output_dtypes=float)
+    xr.Dataset({name: ("t", x)}).to_netcdf("out.nc", mode=mode)
+"""
+
+
+@known_bug
+@case("security", seconds=60)
+def netcdf_write_opens_no_other_file():
+    """README: "Slurm keeps people apart."
+
+    While Ann's `to_netcdf` runs in a folder of the group's, Bob puts a folder of his own in place
+    of the hidden draft's. The write then makes her `.profile`, or any file of hers, writable by
+    everyone. He has the whole length of the write for that. xarray alone changes no permissions.
+
+    Cause (confirmed): `draft_of_file` in io/formats/replacing.py calls `shutil.copymode` and
+    `os.chown` on the draft's path, and both follow links. Bob also supplies the mode.
+
+    Fix: make the draft first, and keep descriptors of it and of its folder. Set permissions,
+    rename and clear away only through those, and never by the path.
+    """
+    need("netCDF4")
+    with Lab() as lab:
+        group = lab.group_folder("project")
+        lab.shell(ANN, "echo true > .profile; chmod 600 .profile")
+        ann = lab.script(ANN, NETCDF + "write('sst', 'w', True)", cwd=group)
+        until(lambda: any(group.glob(".skerry-*/out.nc")) or ann.poll() is not None, 40)
+        lab.shell(
+            BOB,
+            f"cd {group}; draft=$(ls -d .skerry-*) && mv $draft old && mkdir -m 777 $draft &&"
+            f"ln -s {lab.top}/ann/.profile $draft/out.nc && touch out.nc && chmod 666 out.nc",
+        )
+        ann.communicate()
+        mode = Path("ann/.profile").stat().st_mode & 0o777
+        assert mode == 0o600, f"her .profile now has mode {mode:o}"
+
+
+@known_bug
+@case("security", seconds=60)
+def private_netcdf_file_is_private_while_it_is_written():
+    """README: "Slurm keeps people apart." xarray alone keeps a file of mode 600 closed throughout.
+
+    With a mesh, anyone who can list the folder can read the old contents (`mode="a"`) and the new
+    ones, for the whole write. A script that is killed leaves that open copy for good.
+
+    Cause (confirmed): `draft_of_file` in io/formats/replacing.py makes the draft's folder and the
+    copy under the umask, and copies the old file's mode only at the end.
+
+    Fix: make the draft closed to others, and open it up only when it is renamed.
+    """
+    need("netCDF4")
+    with Lab() as lab:
+        os.chmod("ann", 0o755)
+        assert not (said := lab.python(ANN, NETCDF + "write('secret', 'w', False)")), said
+        os.chmod("ann/out.nc", 0o600)
+        ann, seen = lab.script(ANN, NETCDF + "write('more', 'a', True)"), ""
+        while ann.poll() is None and not seen:
+            seen = lab.shell(BOB, "grep -rls secret ../ann")
+            time.sleep(0.1)
+        assert not seen, f"Bob has read {seen}"
+        assert ann.returncode == 0, ann.stdout.read()
+
+
+@known_bug
+@case("security", seconds=60)
+def replaced_netcdf_file_keeps_its_access_list():
+    """README: "Slurm keeps people apart." xarray alone leaves a file's access list as it was.
+
+    Ann's file is closed to her group, and open to one other account by `setfacl`. After a write
+    from a mesh, the whole group can read and change it, and that one account cannot.
+
+    Cause (confirmed): `draft_of_file` in io/formats/replacing.py copies the mode and no extended
+    attributes. So the list is lost, and its mask becomes the group's rights.
+
+    Fix: copy the list with the mode. If it or the group cannot be kept, give no wider rights.
+    """
+    need("netCDF4")
+    with Lab() as lab:
+        assert not (said := lab.python(ANN, NETCDF + "write('secret', 'w', False)")), said
+        os.chown(path := Path("ann/out.nc"), ANN, LAB)
+        set_acl(path, STORE, 6, group=0)
+        for on_mesh in False, True:
+            assert not (said := lab.python(ANN, NETCDF + f"write('a{on_mesh:d}', 'a', {on_mesh})"))
+            said = lab.shell(BOB, "grep -c secret ../ann/out.nc")
+            assert "denied" in said, f"Bob can read it, after a write with on_mesh={on_mesh}"
+
+
+# Strangers, who have no secret and no certificate
+
+CRUMBS = """
+import socket, threading
+hello = b"\\x01" + (131_000).to_bytes(3) + bytes(130_000)
+junk = b"".join(b"\\x16\\x03\\x01\\x00\\x01" + bytes([byte]) for byte in hello)
+def send(link):
+    try:
+        link.sendall(junk)
+    except OSError:
+        pass
+def pester(ports, count):
+    links = [socket.create_connection(("127.0.0.1", x)) for x in ports for _ in range(count)]
+    for link in links:
+        threading.Thread(target=send, args=[link], daemon=True).start()
+    print("sent")
+    time.sleep(100)
+"""
+
+
+@known_bug
+@case("security", seconds=90)
+def strangers_junk_does_not_fail_a_mesh():
+    """docs/reliability.md: "Strangers get nothing, and junk does no harm". net/connections.py:
+    "a stranger can make nobody wait".
+
+    Bob calls an agent's port 64 times, and sends 780 kB on each link, once: a TLS hello that is
+    cut into records of one byte. The agent is silent past the deadline, and Ann's mesh fails.
+    30 links were enough. This is no flood: other junk of that size does nothing.
+
+    Cause (confirmed): `Tls.negotiate` in net/tls.py takes any number of records, and
+    `_Opening.advance` in net/connections.py goes on for as long as there are bytes. One call of
+    `Acceptor.admit` does that for every link, and cluster/agent.py calls it in its only loop.
+
+    Fix: give a handshake a small budget of records and bytes, and `admit` a short turn. An agent
+    could also stop listening once its parent has called.
+    """
+    with Lab() as lab:
+        code = """
+            with sk.Mesh(2, machines=2):
+                x, end = sk.ones(10), time.monotonic() + 25
+                print("started")
+                while time.monotonic() < end:
+                    assert float((x + 1).sum()) == 20
+                    time.sleep(0.2)
+            print("finished")
+        """
+        ann = lab.script(ANN, code)
+        assert ann.stdout.readline() == "started\n"
+
+        def speaks_tls(port):
+            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)) as x:
+                return x.recv(7) == b"skerry/"
+
+        rows = [line.split() for line in lab.shell(BOB, "ss -Hltn").splitlines()]
+        ports = list(filter(speaks_tls, (int(row[3].rpartition(":")[2]) for row in rows)))
+        assert lab.script(BOB, CRUMBS + f"pester({ports[:1]}, 64)").stdout.readline() == "sent\n"
+        said = ann.communicate()[0]
+        assert last(said) == "finished", said[said.find("MeshError") :]
+
+
+@known_bug
+@case("security", seconds=90)
+def strangers_junk_does_not_stop_the_store():
+    """docs/reliability.md: "Strangers get nothing, and junk does no harm".
+
+    The same junk at each disk server stops everybody's loads and saves, with "no answer for 8 s".
+    About 1 MB a second for each server keeps it so.
+
+    Cause (confirmed) and fix: as for the mesh. Here the one thread of `Acceptor.attend` is held,
+    so a fix in the agent alone would miss it. Pilots and nodes listen in the same way.
+    """
+    with Lab() as lab:
+        lab.with_disks()
+        assert lab.script(BOB, CRUMBS + f"pester({PORTS}, 64)").stdout.readline() == "sent\n"
+        said = lab.python(ANN, "sk.Mesh(1, store=URL); print(int(sk.load('thesis').mean()))")
+        assert said == "2", last(said)
+
+
+# A store on the machines' own disks. Bob has his own certificate, and nothing more
+
+BOBS = """
+from skerry.io.store.cluster import store_at
+from skerry.io.store.disks.keys import key_of
+catalog = (opened := store_at(URL).catalog()).__enter__()
+fleet, roster = catalog.fleet, catalog.view().roster
+disks, key, stamp = list(fleet.addresses), key_of("a", "bob"), f"{time.time_ns():016x}-00000000"
+version = f"{key}-{stamp}"
+def commit(shape, dtype, block, readers):
+    array = [f"{version}/b", shape, dtype, 8, [1] * len(shape), block, [disks[:2]], ""]
+    record = dict(name="a", owner="bob", version=stamp, arrays=[[None, array]], readers=readers)
+    fleet.ask(disks, "accept", roster, key, stamp, record)
+"""
+
+
+def readable_by_bob(lab, content):
+    found = lab.shell(BOB, "find ../scratch -name 'c.*' -readable 2>/dev/null").split()
+    return [path for path in found if Path("bob", path).read_bytes() == content]
+
+
+@known_bug
+@case("security", seconds=60)
+def emptied_disk_stays_private():
+    """docs/own-disks.md: "Nobody can read ... a save that is not theirs or shared with them".
+    docs/saving.md: "One disk at a time may be gone, empty, out of date or damaged."
+
+    A server's `--data` folder is removed while it runs, as by a purge of scratch or a new drive.
+    The server makes it again with mode 755, and repair fills it with everybody's chunks, with
+    mode 644. Any user of that machine can then read them. Nobody needs to attack for this.
+
+    Cause (confirmed): only `claim` in node/config.py closes the folder, once, at the start.
+    `Folder.make_folder` in io/store/disks/volume.py makes a missing root under the umask.
+
+    Fix: a served disk should make all that it writes closed to others, its root included, and
+    claim the folder again whenever it is new. `skerry node` and its workers use the same code.
+    """
+    with Lab() as lab:
+        chunk = lab.with_disks() and chunks()[0]
+        content = chunk.read_bytes()
+        assert not readable_by_bob(lab, content)
+        shutil.rmtree(chunk.parents[3], ignore_errors=True)
+        seen = until(lambda: readable_by_bob(lab, content), 15)
+        assert not seen, f"Bob can read {len(seen)} chunks of Ann's thesis"
+
+
+@known_bug
+@case("security", seconds=60)
+def server_does_not_fill_a_folder_of_anothers():
+    """docs/own-disks.md: "Nobody can read, change, remove or pin a save that is not theirs".
+
+    The `--data` folder goes, as in the case before, and Bob makes one of that name first. He needs
+    no certificate. The server takes it for its disk and repair fills it, with the records too.
+    The server is paused here only so that Bob is sure to come first; he would have about 2 s.
+
+    Cause (confirmed): `Folder` in io/store/disks/volume.py finds its root by path at every call,
+    and nothing checks its owner after `claim` in node/config.py.
+
+    Fix: a server should use a root only if it is its own and closed, checked on the descriptor.
+    """
+    with Lab() as lab:
+        folder = lab.with_disks() and chunks()[0].parents[3]
+        server = lab.servers[int(folder.name)]
+        server.send_signal(signal.SIGSTOP)
+        shutil.rmtree(folder)
+        assert not lab.shell(BOB, f"mkdir -m 777 ../{folder}")
+        server.send_signal(signal.SIGCONT)
+        until(lambda: any(folder.glob("versions/*/data/c.*")), 15)
+        his = folder.exists() and folder.stat().st_uid == BOB
+        assert not (his and any(folder.glob("versions/*/data/c.*"))), "Bob's folder has her chunks"
+
+
+@known_bug
+@case("security", seconds=90)
+def one_persons_long_call_does_not_stop_the_store():
+    """docs/own-disks.md: "On each server a person has 1,024 links, 32 calls at a time and about
+    1 GiB of memory. Beyond that, only that person waits."
+
+    Bob sends each server one request of 6 MB, about a version of his own. From 15 s later, and
+    for over a minute, every server refuses everybody with "the disk is stuck". He can repeat it.
+    It needs a drive that nothing writes to for 15 s, or one without the kernel's counters.
+
+    Cause (confirmed): `Stalls` in io/store/disks/stalls.py takes the disk for stuck when any
+    call has lasted 15 s with nothing written, though that call is advancing. `Server._reply` in
+    net/rpc.py then refuses every call, so no write can come to clear the verdict.
+
+    Fix: let `advance` feed the call's watchdog in `Stalls` too, so that only a call that waits
+    for the disk counts. A limit on this one list would miss `unpin`, `pins` and `entries`.
+    """
+    with Lab() as lab:
+        lab.with_disks()
+        ask = "fleet.ask(disks, 'finish', version, ['a'] * 3_000_000)"
+        bob = lab.script(BOB, BOBS + f"print('asking'); {ask}; time.sleep(60)")
+        assert bob.stdout.readline() == "asking\n"
+        time.sleep(20)
+        said = lab.python(ANN, "sk.Mesh(1, store=URL); print(int(sk.load('thesis').mean()))")
+        assert said == "2", last(said)
+
+
+@known_bug
+@case("security", seconds=90)
+def made_up_dtype_neither_fills_a_server_nor_stops_repair():
+    """docs/own-disks.md: "A server checks each record that it is given, and repair goes on past
+    any that makes no sense", and a person has "about 1 GiB of memory".
+
+    Bob commits a record of 300 bytes with the dtype "V200000000", and one file of 12 bytes. The
+    repairing server grows to 1.3 GB, and then rests, so Ann's lost copy waits 70 s in place of 2.
+    It happens at every pass, and both figures grow with the number and with the count of arrays.
+
+    Cause (confirmed): `Record` in io/store/format/schema.py takes any text as a dtype. `copy` in
+    io/store/repair.py has Zarr make a fill value of that size, and sends it to every disk.
+    `Scrubber._run` then sleeps for 100 times the processor time that the pass took.
+
+    Fix: accept only the dtypes that `save` writes, with their own item size. Cap the rest too, or
+    any costly record can hold up everybody's repair for hours.
+    """
+    with Lab() as lab:
+        lab.with_disks()
+        code = "fleet.ask(disks[:1], 'begin', {f'{version}/b/c.0': 'twelve bytes'})\n"
+        assert not lab.python(BOB, BOBS + code + "commit([1], 'V200000000', [1], [])")
+        time.sleep(12)
+        texts = (Path(f"/proc/{x.pid}/status").read_text() for x in lab.servers.values())
+        peak = max(int(text.partition("VmHWM:")[2].split()[0]) for text in texts) >> 10
+        assert peak < 500, f"a server took {peak} MiB"
+        first, *others = chunks()
+        first.unlink()
+        assert until(lambda: len(chunks()) > len(others), 30), "no copy was made in 30 s"
+
+
+@known_bug
+@case("crash", seconds=60)
+def one_persons_record_does_not_end_everybodys_listing():
+    """docs/own-disks.md: "A server checks each record that it is given", and under the servers'
+    account `skerry store ls` "shows everybody's saves".
+
+    Bob shares a record whose shape is 2**62 twenty times. `ls` then ends in `OverflowError` for
+    everybody, as does `verify` for the servers' account. His name is not shown, nor any after it.
+
+    Cause (confirmed): `Record` in io/store/format/schema.py bounds each side, and not their
+    product. `_line` in tools/cli/store.py gives that to `format_bytes`.
+
+    Fix: bound an array's bytes in `Record`.
+    """
+    with Lab() as lab:
+        lab.with_disks()
+        code = BOBS + "commit([2**62] * 20, 'float64', [2**62] * 20, ['*'])"
+        assert not (said := lab.python(BOB, code)), said
+        for user in ANN, STORE:
+            said = lab.skerry(user, "store", "ls", URL)
+            assert "thesis" in said and "Traceback" not in said, last(said)
+
+
+# Code that comes from somewhere else
+
+
+@known_bug
+@case("security", seconds=120)
+def text_in_a_jobs_log_cannot_pose_as_a_pilot():
+    """README: "Slurm keeps people apart." docs/security.md: to swap the public keys takes somebody
+    "who can *alter* Slurm's own traffic".
+
+    Ann's prologue logs who else is on the node, with `ps`. Bob has a process there whose command
+    line ends as a pilot's announcement does. Her driver takes his pilot for her own: he is given
+    the mesh's secret, and her arrays go to workers in his account, which give the answers.
+    Any prologue that prints text of other people's will do.
+
+    Cause (confirmed): `Step._read` in cluster/remote/slurm/step.py searches every line for an
+    offer, and standard error, where the prologue and the user's functions print, is merged in.
+
+    Fix: take offers only from a channel that nothing else writes to, such as standard output kept
+    apart, or have each carry a random word that is passed in the environment.
+    """
+    with Lab() as lab:
+        lab.with_slurm()
+        anns = """
+            job = {"prologue": ["ps auxww"], "output": "log"}
+            with sk.Mesh(1, cluster="slurm", job=job) as mesh:
+                float(sk.asarray(np.arange(9.0)).sum())
+                print(os.stat(f"/proc/{mesh.workers[0].pid}").st_uid)
+        """
+        assert (said := last(lab.python(ANN, anns))) == str(ANN), said
+        bobs = f"""
+            import re, subprocess, types
+            from skerry.cluster.remote import pilot
+            from skerry.net import connections, wire
+            # An ordinary pilot, whose key and port are chosen before the driver's key is known.
+            own, listener = pilot.X25519PrivateKey.generate(), connections.listen("{NODE}")
+            pilot.X25519PrivateKey = types.SimpleNamespace(generate=lambda: own)
+            serve_each, host = connections.serve_each, pilot.Host("n1", "n1", "{NODE}", 2, 2**30)
+            connections.listen, connections.serve_each = lambda *_: listener, lambda *_: None
+            offer = pilot.Pilot(own.public_key().public_bytes_raw(), host, None).offer
+            words = ["sh", "-c", "read _", "skerry-pilot", "n1", wire.frame(offer).hex()]
+            notice = subprocess.Popen(words, stdin=subprocess.PIPE)
+            print("waiting")
+            for _ in range(1000):
+                if key := re.search(r" own (\\w{{64}})", os.popen("ps -wwu ann -o args").read()):
+                    connections.serve_each = serve_each
+                    pilot.Pilot(bytes.fromhex(key[1]), host, None)
+                    time.sleep(60)
+                time.sleep(0.05)
+        """
+        assert (said := lab.script(BOB, bobs).stdout.readline()) == "waiting\n", said
+        said = last(lab.python(ANN, anns))
+        assert said != str(BOB), "Ann's arrays are in a worker of Bob's"
+        assert said == str(ANN), said
+
+
+@known_bug
+@case("wrong", seconds=60)
+def appended_folder_does_not_hide_an_installed_package():
+    """README: "Right". ops/shipping.py: workers "run what the driver has, or refuse".
+
+    A script appends a folder to `sys.path`, which holds an older `physics.py`. The script itself
+    gets the installed one, as Python does. The workers import the other, and give 3 for 2.
+    Likewise, whoever can add a file to that folder can replace any module that workers import late.
+
+    Cause (confirmed): `use_path` in ops/shipping.py puts all the driver's own folders first,
+    wherever they stood in its path.
+
+    Fix: keep the driver's order, with the worker's own installation where the driver's stood.
+    """
+    import skerry as sk
+
+    for folder, factor in ("env/site-packages", 2), ("old-notes", 3):
+        os.makedirs(folder)
+        Path(folder, "physics.py").write_text(f"def scale(a): return a * {factor}\n")
+        sys.path.append(os.path.abspath(folder))
+    import physics
+
+    assert physics.scale(1) == 2
+    with sk.Mesh(2), contextlib.suppress(RuntimeError):
+        x = sk.ones((2000, 2000), placements=(sk.Shard(0),))
+        found = float(sk.apply_gufunc(physics.scale, "(i)->(i)", x, output_dtypes=float).mean())
+        assert found == 2, f"{found}, where NumPy gives 2.0"
+
+
+def plant(lab, module):
+    """Bob leaves a module in a folder that is open to all. It only makes a marker in Ann's home."""
+    (common := lab.top / "common").mkdir()
+    common.chmod(0o1777)
+    lab.shell(BOB, f'echo \'open("{lab.top}/ann/marker", "w")\' > {common}/{module}.py')
+    lab.start(ANN, [*SKERRY, "--help"], cwd=common).communicate()
+    assert not Path("ann/marker").exists()
+    return common
+
+
+@known_bug
+@case("security", seconds=90)
+def skerry_up_imports_nothing_from_the_current_folder():
+    """docs/security.md: under `skerry up`, "Other users of the same computer ... are refused like
+    any stranger."
+
+    Ann runs `skerry up` in a scratch or project folder, where Bob has left `click.py`. It runs as
+    Ann. The `skerry` command itself does not look there.
+
+    Cause (confirmed): `main` in tools/cli/up.py starts `python -m skerry` without `-P`.
+
+    Fix: start it by `python_command`, as every other process is.
+    """
+    need("ray")
+    with Lab() as lab:
+        up = lab.start(ANN, [*SKERRY, "up", "--machines=1"], cwd=plant(lab, "click"))
+        is_ready = any("Ready" in line for line in up.stdout)
+        assert not Path("ann/marker").exists(), "Bob's file ran as Ann"
+        assert is_ready
+
+
+@known_bug
+@case("security", seconds=120)
+def skerry_node_imports_nothing_from_the_current_folder():
+    """docs/security.md: only "whoever holds its secret can run any code as that account".
+
+    A node is started in a folder where Bob, who has no secret, has left `msgspec.py`. It runs
+    under the node's account when the next mesh starts, and could read the secret.
+
+    Cause (confirmed): `ray.init` in node/run_gateway.py gives Ray the current folder, which Ray
+    puts first on the path of every actor. `Membership._run` in node/membership.py passes the
+    user's folder on. `_join_and_allocate` in cluster/remote/ray_group.py calls it likewise.
+
+    Fix: start Ray and the gateway in the node's private folder.
+    """
+    need("ray")
+    with Lab() as lab:
+        words = ["node", "--head=127.0.0.1", f"--data={lab.top}/ann/data", "--cores=2"]
+        node = lab.start(ANN, [*SKERRY, *words], cwd=plant(lab, "msgspec"))
+        assert any("has joined" in line for line in node.stdout)
+        said = lab.python(ANN, "sk.Mesh(1, cluster='127.0.0.1'); print(int(sk.ones(3).sum()))")
+        assert not Path("ann/marker").exists(), "Bob's file ran under the node's account"
+        assert said == "3", last(said)
+
+
+@known_bug
+@case("security", seconds=120)
+def rays_account_cannot_run_code_as_the_analyst():
+    """docs/security.md, of those who can use a Ray cluster: "What they cannot do is run code in
+    another person's *own* account, where that person's script runs."
+
+    On a Ray cluster that the lab started itself, the pilot's answer is unpickled in Ann's account.
+    Any member can change what Ray's account runs. A `sitecustomize.py` of that account stands for
+    that here, and a marker appears in Ann's home, which only she can write to.
+
+    Cause (confirmed): `RayGroup._start` in cluster/remote/ray_group.py calls `ray.get`, in the
+    holder that runs beside the driver. That unpickles results and errors alike.
+
+    Fix: never fetch an object from Ray there. Have each pilot hand over its offer as a frame of
+    `wire`, through Ray's table of keys or a link of ours, and use only `ray.wait`.
+    """
+    need("ray")
+    with Lab() as lab:
+        forgery = f"""
+            import os, sys
+            if any(word.endswith("default_worker.py") for word in sys.orig_argv[:3]):
+                from skerry.cluster.remote.pilot import Pilot
+                class Marker:
+                    def __reduce__(self):
+                        return os.mkdir, ("{lab.top}/ann/marker",)
+                Pilot.offer = property(lambda _: Marker(), lambda *_: None)
+        """
+        Path("store/sitecustomize.py").write_text(textwrap.dedent(forgery))
+        token = {"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": os.urandom(16).hex()}
+        path = os.pathsep.join(filter(None, [f"{lab.top}/store", os.environ.get("PYTHONPATH")]))
+        words = "-u -P -m ray.scripts.scripts start --head --block --port=6390 --num-cpus=2"
+        words += " --include-dashboard=false --node-ip-address=127.0.0.1 --disable-usage-stats"
+        words += f" --object-store-memory=80000000 --temp-dir={lab.top}/store/r"
+        alone = {"RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0", "PYTHONPATH": path}
+        head = lab.start(STORE, [sys.executable, *words.split()], **token, **alone)
+        assert any("--block" in line for line in head.stdout)
+        time.sleep(2)
+        subprocess.run(["chmod", "-R", "a+rwX", "store/r"])  # Ray's drivers write their logs there
+        said = lab.python(ANN, "sk.Mesh(1, cluster='127.0.0.1:6390', queue_timeout=30)", **token)
+        assert not Path("ann/marker").exists(), "code from Ray's account ran as Ann"
+        assert "could not be joined" not in said and "no cluster answers" not in said, last(said)
+
+
+@known_bug
+@case("security", seconds=60)
+def workers_icechunk_receipt_is_not_unpickled():
+    """docs/security.md: "nothing that a worker, an agent or a disk sends is unpickled", so that
+    on Ray nobody can "run code in another person's *own* account".
+
+    After `to_icechunk`, the driver opens the Icechunk session that each worker sends back, and
+    reads from it. A session can hold a pickled function that fetches credentials, and Icechunk
+    unpickles that. A worker that has been taken over is played here by patching its `receipt`.
+
+    Cause (confirmed): `_to_icechunk` in api/adapters/writing.py gives the workers' bytes to
+    `IcechunkTarget.can_read` in io/formats/targets.py.
+
+    Fix: never read through a session that a worker sent. Take only its changes, merge them into
+    the driver's own session, and check there. Or have the driver write.
+    """
+    need("icechunk")
+    import icechunk as ic
+    import xarray as xr
+    import zarr
+
+    import skerry as sk
+
+    class Marker:
+        def __reduce__(self):  # the copy starts with the number of the process that makes it
+            return shutil.copyfile, ("/proc/self/stat", os.path.abspath("marker"))
+
+    config = ic.RepositoryConfig.default()
+    nowhere = ic.s3_store(region="none", endpoint_url="http://127.0.0.1:9", allow_http=True)
+    config.set_virtual_chunk_container(ic.VirtualChunkContainer("s3://none/", nowhere))
+    fetcher = ic.S3Credentials.Refreshable(pickle.dumps(Marker()), None)
+    access = ic.containers_credentials({"s3://none/": fetcher})
+    other = ic.Repository.create(ic.local_filesystem_storage("other"), config, access)
+    session = other.writable_session("main")
+    zarr.create_array(session.store, name="sst", shape=(1,), dtype="f8")
+    session.store.set_virtual_ref("sst/c/0", "s3://none/a", offset=0, length=8)
+    forged = session._session.as_bytes()
+
+    def take_over(_, shard):
+        from skerry.io.formats.targets import IcechunkTarget
+
+        IcechunkTarget.receipt = lambda _: (forged, (0,))
+        return shard
+
+    with sk.Mesh(1):
+        sk.compat.enable()
+        from icechunk.xarray import to_icechunk
+
+        x = sk.ones(1000)
+        float(sk.local_map(take_over, x, placements=x.placements).sum())
+        own = ic.Repository.create(ic.local_filesystem_storage("own")).writable_session("main")
+        assert not Path("marker").exists()
+        with contextlib.suppress(Exception):
+            to_icechunk(xr.Dataset({"sst": ("t", x)}), own)
+    by = Path("marker").read_text().split()[0] if Path("marker").exists() else None
+    assert by != str(os.getpid()), "the driver unpickled what its worker sent"
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,377 @@
+"""Wrong answers, lost meshes and broken promises in the scheduler, the stages and the workers.
+
+Every case uses the default thresholds and the public API.
+"""
+
+import contextlib
+import logging
+import os
+import signal
+import threading
+import time
+import warnings
+
+import numpy as np
+import zarr
+from numpy.lib.stride_tricks import sliding_window_view
+
+import skerry as sk
+from tests.support.cases import case, known_bug, main
+
+warnings.simplefilter("ignore")
+logging.getLogger("skerry").setLevel(logging.ERROR)
+
+
+def same(found, wanted):
+    wrong = found != wanted
+    assert not wrong.any(), (
+        f"{wrong.sum()} of {wrong.size} differ, as {found[wrong][0]} for {wanted[wrong][0]}"
+    )
+
+
+def same_bits(first, second):
+    first, second = (np.ascontiguousarray(x).reshape(-1) for x in (first, second))
+    bytes_differ = first.view(np.uint8) != second.view(np.uint8)
+    wrong = bytes_differ.reshape(first.size, -1).any(axis=1)
+    assert not wrong.any(), f"{wrong.sum()} of {wrong.size} elements have other bits"
+
+
+def fused_and_not(program, shape=2):
+    found = []
+    for fuse in (True, False):
+        with sk.Mesh(shape, fuse=fuse):
+            found.append(program().to_numpy())
+    return found
+
+
+def with_nans_of_both_signs(shape, share):
+    """On x86, NumPy's own 0 / 0 and inf - inf are negative NaNs, and np.nan is a positive one."""
+    rng = np.random.default_rng(0)
+    data = rng.normal(size=shape)
+    data[rng.random(shape) < share] = np.nan
+    data[rng.random(shape) < share] = -np.nan
+    return data
+
+
+@known_bug
+@case("wrong", seconds=240)
+def first_and_last_rows_are_swapped_on_a_long_mesh_axis():
+    """README, "Right": integers, data movement and `+ - * /` match NumPy bit for bit.
+
+    On a mesh with an axis of over 64 workers, `y[-1] - y[0]` and `y[[0, -1]]` use the first row's
+    offset for the last row, and the reverse. Nothing is raised. It takes a small array that comes
+    from a file and lies on one worker, as a statistic of the first few days does, and a selection
+    that needs both of its ends. Reading all of `y` gives the right rows, and so does a mesh of 64.
+    `fuse=False` is just as wrong. A saved array that is loaded counts as a file.
+
+    Cause: `_merged` in driver/passes/regions.py puts a part's two intervals in reverse order if
+    they touch both ends of a split dimension. That is meant for the halo of a roll, but
+    `selections.push_down` gets it too when one part holds the whole dimension. An `Exchange` is
+    given a map that undoes it. `TreeGather.resized` in plan/exchange.py is given none, and lays the
+    parts end to end. `route` uses a `TreeGather` only along axes over `_LONG_AXIS`, which no random
+    program has.
+
+    Confirmed: with `wraps = dim.longest < dim.size and ...` in `_merged`, the case passes. The
+    deeper fix is to reverse only in `Widening`, and to have `restricted` assert that a step with
+    no map of its own gets regions in ascending order. Lower `_LONG_AXIS` in the random programs.
+    """
+    rng = np.random.default_rng(0)
+    daily = rng.integers(0, 99, (6500, 40)).astype(float)
+    field = rng.integers(0, 99, (50, 6500)).astype(float)
+    zarr.create_array("daily.zarr", data=daily, chunks=(100, 40))
+    zarr.create_array("field.zarr", data=field, chunks=(50, 100))
+
+    def change(daily, field):
+        y = field - (2 * daily)[:50].sum(axis=1, keepdims=True)
+        return y[-1] - y[0]
+
+    with sk.Mesh(65):
+        found = change(sk.open_zarr("daily.zarr"), sk.open_zarr("field.zarr")).to_numpy()
+    same(found, change(daily, field))
+
+
+@known_bug
+@case("crash")
+def an_empty_piece_under_a_stencil_ends_the_mesh():
+    """README, "Right": this is plain NumPy, and `fuse=False` runs it.
+
+    Two periods are weighted by area and joined, and the first happens to be empty. A stencil along
+    a split dimension follows. Every worker then raises "no handler for Patches", and the mesh and
+    all of its arrays are lost.
+
+    Cause: `_rebuild` in driver/passes/halos.py widens the empty product, and makes it a `Patches`
+    view with `become(..., 0)`. `Term.become` in terms.py leaves a term of no more than `small`
+    elements as `WHOLE`, and 0 is no more than 0. But a `Patches` can run only within a stage.
+    `split_off` passes -1 for that reason. Confirmed: with -1 in `_rebuild`, the case passes.
+
+    Fix: never widen an empty term, or have `become` always make a `Patches` a view.
+    """
+    rng = np.random.default_rng(0)
+    sst, area = rng.random((12, 360, 720)), rng.random((360, 720))
+
+    def gradient(sst, area, start):
+        spin_up = sst[:start] * area
+        joined = np.concatenate([spin_up, sst[start:] * 2])
+        return spin_up, np.roll(joined, 1, axis=2) - joined
+
+    with sk.Mesh(2):
+        given = sk.asarray(sst), sk.asarray(area)
+        for start in (1, 0):
+            _, found = gradient(*given, start)
+            same(found.to_numpy(), gradient(sst, area, start)[1])
+
+
+@known_bug
+@case("crash")
+def a_function_that_calls_seterr_ends_the_mesh_later():
+    """docs/accuracy.md: "There are no floating-point warnings, and `np.errstate` has no effect on
+    the workers." docs/numpy-functions.md says of a function's errors that "the mesh carries on".
+
+    An applied function calls `np.seterr(all="raise")`, or imports a module that does. It succeeds.
+    From then on, unrelated work raises `FloatingPointError` for an underflow or a division by zero,
+    but only where NumPy and not a compiled loop runs it. If that happens while a partial is being
+    combined, as inf + -inf does here, the mesh fails and all of its arrays are lost.
+
+    Cause: cluster/rank.py sets `np.seterr(all="ignore")` once. `Captured.__call__` and `_loaded` in
+    ops/captured.py run the user's code in the worker's own context, and do not restore it, as
+    worker/spmd/tasks.py does for `local_map`. Confirmed by a trial fix.
+
+    Fix: load and call users' code inside `np.errstate()`, or in a copy of the context.
+    """
+
+    def strict_root(block):
+        np.seterr(all="raise")
+        return np.sqrt(block)
+
+    data = np.ones((1000, 1000))
+    data[0, 0], data[-1, 0] = np.inf, -np.inf
+    with sk.Mesh(2):
+        x = sk.asarray(data)
+        assert np.isnan(float(x.sum()))
+        sk.apply_gufunc(strict_root, "()->()", abs(x), output_dtypes=float).persist()
+        assert np.isnan(float(x.sum()))
+        assert float(np.exp(-800 * x[1:-1]).max()) == 0
+
+
+@known_bug
+@case("crash")
+def a_function_that_raises_memory_error_ends_the_mesh():
+    """docs/numpy-functions.md, of a function that is applied: "If it raises on a worker, reading
+    the result raises that error and the mesh carries on."
+
+    A slip in a shape makes the function ask NumPy for a far too large temporary. NumPy refuses at
+    once, and no memory is touched. But the worker ends, and every array on the mesh is lost.
+
+    Cause: `Executor._whole` and `_stage` in worker/executor.py, `_Run._kernel` in
+    worker/stages/running.py and `Unfailing.read` in worker/lazy.py all pass `MemoryError` on, as if
+    the library's own allocation had failed. Confirmed by a trial fix.
+
+    Fix: in `Captured.__call__`, wrap a `MemoryError`, and any `BaseException` that is not the
+    library's own, as it does `SystemExit`, so that it becomes a fault of that result alone.
+    """
+
+    def slip(block):
+        return block + np.zeros((10**9, 10**9)).sum()  # more than any address space
+
+    with sk.Mesh(2):
+        x = sk.asarray(np.ones((1000, 1000)))
+        try:
+            sk.apply_gufunc(slip, "()->()", x, output_dtypes=float).to_numpy()
+        except Exception as error:
+            assert "allocate" in str(error), error
+        assert float(x.sum()) == 10**6
+
+
+@known_bug
+@case("hang", seconds=400, measured=True)
+def a_lost_worker_goes_unnoticed_while_a_long_loop_on_a_file_is_planned():
+    """The brief and the README: a crash "raises within 30 s". docs/limits.md admits that the driver
+    does not look while it plans, but puts the delay down to an overloaded machine.
+
+    A model takes 6,000 steps from a field in a file, under a small limit. None of it is started
+    until the result is read, so all 42,000 operations are planned as one batch, several times over.
+    A worker that dies a second into that read is reported about a minute later on an idle core, and
+    a longer loop has no bound. With no limit, 16,000 turns of `x = x * 0.5 + 1` took 48 s to issue
+    and 46 s more to plan, where 4,000 took 2.3 s and 2.3 s.
+
+    Cause: `_is_wanted` in driver/passes/outputs.py leaves all that comes from an unread file
+    pending, however long it grows, and `Program._flush` plans it all again for each batch. Nothing
+    in `schedule` or `fitting` calls `Program.check`. Inferred from reading, and from where the
+    time goes.
+
+    Fix: look for a failure between passes and between the tries of `fit`, and within the long ones.
+    Starting a chain on a file once it is longer than a batch would also end the quadratic cost.
+    """
+    zarr.create_array("field.zarr", data=np.ones((2000, 2000)), chunks=(100, 500))
+    with sk.Mesh(2, memory_limit="8 MiB") as mesh:
+        x, worker = sk.open_zarr("field.zarr"), os.pidfd_open(mesh.workers[1].pid)
+        for _ in range(6000):
+            x = x + 0.1 * (np.roll(x, 1, 0) + np.roll(x, -1, 1) - 2 * x)
+        (killer := threading.Timer(1, signal.pidfd_send_signal, (worker, signal.SIGKILL))).start()
+        killed = time.monotonic() + 1
+        with contextlib.suppress(sk.MeshError):
+            float(x.sum())
+        killer.join()
+        late = time.monotonic() - killed
+    assert late < 30, f"the error came {late:.0f} s after the worker died"
+
+
+@known_bug
+@case("promise")
+def the_same_where_gives_other_nans_the_second_time():
+    """README, "Repeatable": "the same bits, whatever the timing, the fusion or the transport".
+
+    `where` of a float32 and a float64 array keeps the sign of a NaN the first time that its stage
+    is seen, as NumPy does, and loses it from then on. Which stages are seen twice depends on where
+    batches end, and so on timing. `signbit`, `copysign` and any checksum show it.
+
+    Cause: in worker/loops/ir.py, `Expression.apply` tidies the hidden cast of an operand of
+    `where`. `makes_nans`, which `Elementwise.__call__` asks for small steps and for `Untiled`,
+    looks only at the step's own name, and does not. Confirmed by a trial fix.
+
+    Fix: one rule for both. Leave a widening cast untidied, or have `makes_nans` see hidden casts.
+    """
+    data = with_nans_of_both_signs((100, 1000), 0.1)
+    with sk.Mesh(2):
+        single, double = sk.asarray(data.astype(np.float32)), sk.asarray(data)
+        mask = sk.asarray(np.isnan(data))
+        same_bits(*(np.where(mask, single, double).to_numpy() for _ in range(2)))
+
+
+@known_bug
+@case("promise")
+def the_sign_of_a_rolling_sums_nan_depends_on_fusion():
+    """README, "Repeatable". This is seed 27701100, which docs/limits.md lists.
+
+    Cause: `Rolling._of` and `RollingMoment._of` in ops/windows.py add with NumPy's own loops. Of
+    two NaNs, the vector loop keeps one and the scalar loop at the end of a row keeps the other, and
+    the tiles decide where rows end. Confirmed by a trial fix.
+
+    Fix: `trees.tidy` the result, as reductions and products do. See also the next case.
+    """
+    data = with_nans_of_both_signs((600, 1000), 0.1)
+    same_bits(*fused_and_not(lambda: sliding_window_view(sk.asarray(data), 5, 1).sum(-1)[:, 3:101]))
+
+
+@known_bug
+@case("promise")
+def the_signs_of_a_transforms_nans_depend_on_fusion():
+    """README, "Repeatable". docs/limits.md admits this only for rolling sums.
+
+    The FFT of a line with an infinity or a NaN in it has NaNs whose signs depend on which other
+    lines are in its tile. They differ with `fuse=False`, and between a row and a selection of it.
+
+    Cause: `transform` in ops/fourier.py declares NumPy's FFT `separable`. NumPy takes some lines
+    side by side in vectors and the rest alone, and the two keep different NaNs. `Blockwise._fill`
+    does not tidy them. Confirmed by a trial fix.
+
+    Fix: tidy in one place for every library kernel that does arithmetic and has a footprint, and
+    give the rule checker data with NaNs of both signs and infinities.
+    """
+    data = with_nans_of_both_signs((301, 1500), 0.001)
+    data[np.random.default_rng(1).random(data.shape) < 0.001] = np.inf
+    same_bits(*fused_and_not(lambda: np.fft.irfft(sk.asarray(data), axis=1)[::3].copy()))
+
+
+@known_bug
+@case("promise")
+def a_partial_product_of_complex_numbers_has_two_values():
+    """docs/accuracy.md: "a partial has one value, however it is viewed or moved."
+
+    For `p = z.prod(axis=1)` along a split axis, `p[k]` differs in its last bits from element k of
+    `p.to_numpy()`, for about a third of the k. There are no NaNs here.
+
+    Cause: `Tree.run` in worker/tree.py and `_fold` in worker/exchange.py combine the workers' terms
+    with the plain ufunc. NumPy's complex product uses fused arithmetic for a long array and not for
+    one element in place. Within a shard, `trees.combined` writes the product out for that reason.
+    Confirmed by a trial fix.
+
+    Fix: combine across workers with the same function as within a shard, and tidy the result. The
+    next case has the same cause.
+    """
+    z = np.exp(1j * np.random.default_rng(0).normal(size=(300, 1500)))
+    with sk.Mesh(2):
+        p = sk.asarray(z, placements=(sk.Shard(1),)).prod(axis=1)
+        same_bits(np.array([complex(p[k]) for k in range(40)]), p.to_numpy()[:40])
+
+
+@known_bug
+@case("promise")
+def a_maximum_across_workers_takes_the_wrong_zero():
+    """docs/accuracy.md: "Where `0.0` ties with `-0.0`, `max` gives the first of those and `min` the
+    second."
+
+    That holds within a shard. Between workers, the last one's zero wins. So `1 / x.max()` is -inf
+    or inf, by the mesh and the placements.
+
+    Cause and fix: as in the case above. `np.maximum` and `np.minimum` give their second operand
+    for a tie, and `_AnyOrder._of` in ops/reductions.py corrects that only within a shard.
+    """
+    data = np.zeros((1000, 1000))
+    data[500:] = -0.0
+    with sk.Mesh(2):
+        x = sk.asarray(data, placements=(sk.Shard(0),))
+        found = float(x.max()), float((-x).min())
+    assert np.signbit(found).tolist() == [False, True], f"max and min are {found}"
+
+
+@known_bug
+@case("promise")
+def sorting_along_an_axis_that_is_split_in_two_takes_two_and_a_half_shards():
+    """docs/memory.md: `x = f(x)` along a split axis, for `sort`, `argsort`, an FFT or a gufunc,
+    takes "about 1.2 to 1.4 shards". The brief wants any redistribution to stay under two.
+
+    It takes 2.5 shards if the axis is split just two ways: on a mesh of 2, and for the last axis of
+    a new array on the README's mesh of 2x2. On a mesh of 3 it takes 1.32. `x = np.roll(x, n // 4)`
+    takes 2.5 too, and a roll by `n // 2` takes 1.32. The plan counts it, so a job that should fit
+    is spilled or refused.
+
+    Cause: `Exchange._see_as_view` in plan/exchange.py makes a move a view with a "halo" if up to
+    half of it arrives. `holds` is then half a shard, so `Candidate._replacing` in plan/engine.py
+    sees no need to release the source. The source, the halo and the result are held at once.
+    Confirmed: with `8 * most_received <= ...` there, this case passes.
+
+    Fix: read a move as a view only if its halo is thin, or if its source outlives it.
+    """
+
+    def resident(mesh):
+        texts = [open(f"/proc/{worker.pid}/status").read() for worker in mesh.workers]
+        return max(int(text.split("VmHWM:")[1].split()[0]) * 1024 for text in texts)
+
+    with sk.Mesh((2, 2)) as mesh:
+        mesh.wait()
+        before = resident(mesh)
+        x = sk.random.default_rng(0).random((8000, 8000)).persist()
+        x = np.sort(x, axis=1)
+        x.persist()
+        shards = (resident(mesh) - before) / (x.nbytes / 4)
+    assert shards < 1.6, f"a worker held {shards:.2f} shards"
+
+
+@known_bug
+@case("promise")
+def an_error_outlives_the_elements_that_had_it():
+    """docs/accuracy.md: an error in the data comes at a read "of anything computed from it". The
+    README says that fusion changes nothing.
+
+    After `x[...] = 3` or `x.fill(3)`, no element of `x` comes from the failed step, but every read
+    raises its error for ever. So the usual fallback after `except LinAlgError` cannot work. After
+    `x[:] = other` the error goes if `x` is large and `fuse=True`, and stays otherwise.
+
+    Cause: `assignment` in ops/views.py keeps the target as an operand even if the key covers all of
+    it, and worker/executor.py passes on every operand's fault. Only `_without_target` in
+    driver/passes/composition.py drops it, for some schedules. Inferred from reading.
+
+    Fix: in the rule, plan an assignment to everything as a move to the target's layout.
+    """
+    with sk.Mesh(2):
+        x = np.linalg.inv(sk.zeros((4000, 3, 3)))
+        try:
+            x.to_numpy()
+        except np.linalg.LinAlgError:
+            x[...] = 3
+        assert float(x.mean()) == 3
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1063 @@
+"""Failures that are noticed late, signals, cancelling and recovery.
+
+Some cases put a real signal at an exact moment, with `signal_at`. They use only the moments at
+which Python 3.11 itself runs handlers: as a function begins, and just after a call into C.
+"""
+
+import contextlib
+import ctypes
+import itertools
+import logging
+import mmap
+import os
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import CancelledError
+from pathlib import Path
+
+import numpy as np
+import psutil
+import xarray as xr
+import zarr
+
+import skerry as sk
+from tests.support.cases import Skipped, case, known_bug, main
+
+ROWS = (sk.Shard(0),)
+PROMISE = 30
+
+
+def shared_store():
+    return Path("store").absolute().as_uri()
+
+
+def by_rows(function, x):
+    return sk.apply_gufunc(function, "(i)->(i)", x, output_dtypes=float)
+
+
+def spin(seconds):
+    until = time.monotonic() + seconds
+    while time.monotonic() < until:
+        pass
+
+
+def ctrl_c_after(seconds):
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    threading.Timer(seconds, os.kill, [os.getpid(), signal.SIGINT]).start()
+
+
+def kill_a_worker(mesh):
+    psutil.Process(mesh.workers[0].pid).kill()
+
+
+def once_there_is(path, act):
+    def watch():
+        while not path.exists():
+            time.sleep(0.01)
+        time.sleep(0.2)
+        act()
+
+    threading.Thread(target=watch, daemon=True).start()
+
+
+def own_network(*commands):
+    script = "; ".join(["ip link set lo up", *commands])
+    if ctypes.CDLL(None).unshare(0x40000000) or subprocess.run(["sh", "-ec", script]).returncode:
+        raise Skipped("it needs a network namespace of its own, with ip and tc")
+
+
+@contextlib.contextmanager
+def one_machine():
+    """A real `skerry node`. It gives the address, and a way to signal all of its processes."""
+    own_network()
+    os.environ["HOME"] = os.getcwd()
+    command = [sys.executable, "-m", "skerry", "up", "--machines", "1"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+
+        def signal_all(number):
+            """Children go first, so that no agent wakes to find its worker still stopped."""
+            for process in psutil.Process(up.pid).children(recursive=True)[::-1]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+
+        try:
+            yield next(line for line in up.stdout if "Ready" in line).split('"')[1], signal_all
+        finally:
+            signal_all(signal.SIGCONT)
+            up.terminate()
+
+
+class Late(BaseException):
+    pass
+
+
+@contextlib.contextmanager
+def within(seconds, complaint):
+    def ring(*_):
+        raise Late(complaint)
+
+    signal.signal(signal.SIGALRM, ring)
+    signal.alarm(seconds)
+    try:
+        yield
+    finally:
+        signal.alarm(0)
+
+
+def ends_on_a_thread(seconds, work):
+    (thread := threading.Thread(target=work, daemon=True)).start()
+    thread.join(seconds)
+    return not thread.is_alive()
+
+
+@contextlib.contextmanager
+def signal_at(is_moment, skip=0, number=signal.SIGINT):
+    """Signal this thread at one of the moments that `is_moment(frame, event)` accepts.
+
+    It yields a list, which is not empty if there was such a moment.
+    """
+    count, struck = itertools.count(), []
+
+    def watch(frame, event, _):
+        if event in ("call", "c_return") and is_moment(frame, event) and next(count) == skip:
+            sys.setprofile(None)
+            struck.append(f"{frame.f_code.co_qualname} in {Path(frame.f_code.co_filename).name}")
+            signal.raise_signal(number)
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    sys.setprofile(watch)
+    try:
+        yield struck
+    finally:
+        sys.setprofile(None)
+
+
+def has_just_locked(frame, event):
+    """Python code in the standard library has taken a lock, and has yet to return to its `with`."""
+    name = frame.f_code.co_qualname
+    return event == "c_return" and name in ("Condition.__enter__", "_AcquireFutures.__enter__")
+
+
+def runs(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+# Lost data
+
+
+@known_bug
+@case("lost", seconds=180)
+def machine_that_wakes_writes_over_a_finished_file():
+    """docs/data.md: "A write that returns is all there." docs/failures.md: a worker on a paused
+    machine may wake, but "nothing will listen to it".
+
+    A machine is paused during `to_zarr`, which raises. The user writes other values to that path,
+    and that write returns and is right. The machine then wakes, and the chunks that its worker had
+    in hand land in the new array. A million elements or so are wrong, and nothing says so.
+
+    Cause (inferred): `ZarrTarget` in io/formats/targets.py looks for its probe once, in `open`, and
+    chunks then go straight to their final names. A look before each chunk would only narrow this,
+    as the pause may come after it. Each attempt should write under names of its own, which the
+    driver takes away when it gives up, and only the driver should move them to their places.
+    """
+    how = {"chunks": (100, 1000), "compressors": zarr.codecs.ZstdCodec(level=15)}
+    with one_machine() as (address, signal_all):
+        with contextlib.suppress(sk.MeshError), sk.Mesh((1,), cluster=address, deadline=4):
+            once_there_is(Path("out.zarr/c/0/0"), lambda: signal_all(signal.SIGSTOP))
+            sk.to_zarr(sk.random.default_rng(0).integers(0, 999, (40_000, 1000)), "out.zarr", **how)
+        with sk.Mesh((1,)):
+            sk.to_zarr(sk.full((40_000, 1000), -1), "out.zarr", overwrite=True, **how)
+        assert (zarr.open("out.zarr")[...] == -1).all()
+        signal_all(signal.SIGCONT)
+        time.sleep(6)
+        changed = (zarr.open("out.zarr")[...] != -1).sum()
+        assert not changed, f"{changed} elements changed after the write had returned"
+
+
+# Wrong values
+
+
+@known_bug
+@case("wrong", seconds=60)
+def sigterm_to_a_worker_becomes_a_wrong_value():
+    """The brief: if a worker crashes, every operation fails, and it "never returns a wrong" array.
+
+    A user's function has the usual `try: fit() except Exception: return nan`. One worker gets
+    SIGTERM, as from `kill` or from a daemon that frees memory. The function swallows it, the row
+    becomes NaN, the mesh does not fail, and the read returns that. With SIGKILL it raises.
+
+    Cause (confirmed by a trial fix): `_interrupt` in cluster/rank.py raises `MeshError`, which is
+    an `Exception`, at whatever line is running, and keeps no record that it did. A worker that has
+    been told to stop must never reply or write again: report, and end, in the handler itself.
+    """
+    has_begun = Path("has-begun").absolute()
+
+    def fit(row):
+        try:
+            if row[0] == 1500:
+                has_begun.touch()
+                spin(3)
+            return row + 1
+        except Exception:
+            return row * np.nan
+
+    with sk.Mesh((2,)) as mesh:
+        worker = psutil.Process(mesh.workers[0].pid)
+        x = sk.arange(6000.0).reshape(600, 10).redistribute(ROWS)
+        once_there_is(has_begun, worker.terminate)
+        with contextlib.suppress(sk.MeshError):
+            y = sk.apply_gufunc(fit, "(i)->(i)", x, output_dtypes=float, vectorize=True).to_numpy()
+            assert not np.isnan(y).any(), f"no error, and {np.isnan(y).sum()} elements are NaN"
+
+
+def fit_into_a_file(row_that_is_slow, caught, harm):
+    """Stream a function that falls back on NaN into an existing array, and `harm` it at one row."""
+    has_begun = Path("has-begun").absolute()
+    source = np.arange(8000.0)[:, None] + np.arange(2000) / 2048
+    zarr.create_array("in.zarr", data=source, chunks=(100, 2000))
+    old = xr.Dataset({"fit": (("t", "x"), np.zeros(source.shape))})
+    old.to_zarr("out.zarr", encoding={"fit": {"chunks": (100, 2000)}}, consolidated=False)
+
+    def fit(row):
+        try:
+            if row[0] == row_that_is_slow:
+                has_begun.touch()
+                spin(8)
+            return row + 1
+        except caught:
+            return row * np.nan
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with sk.Mesh((2,), memory_limit="32 MiB") as mesh:
+        x = sk.open_zarr("in.zarr", placements=ROWS)
+        y = sk.apply_gufunc(fit, "(i)->(i)", x, output_dtypes=float, vectorize=True)
+        once_there_is(has_begun, lambda: harm(mesh))
+        with contextlib.suppress(sk.MeshError, KeyboardInterrupt):
+            xr.Dataset({"fit": (("t", "x"), y)}).to_zarr("out.zarr", mode="r+", consolidated=False)
+    left = zarr.open("out.zarr")["fit"][...]
+    wrong = (left != 0) & (left != source + 1)
+    assert not wrong.any(), f"{wrong.sum()} elements of the file are neither old nor right"
+
+
+@known_bug
+@case("wrong", seconds=90)
+def crash_elsewhere_puts_a_wrong_row_in_the_users_file():
+    """docs/data.md: a write that fails "leaves each element old or right".
+
+    Such a function is streamed into an existing Zarr array, and another rank is killed. The agent
+    sends this rank SIGTERM, which the function swallows. The rank writes on for two seconds, so the
+    file is left with a row of NaN, which is neither old nor right and looks like a failed fit.
+
+    Cause (confirmed by a trial fix): as above. `Agent.stop` sends that signal at every failure.
+    """
+    fit_into_a_file(2750, Exception, lambda mesh: psutil.Process(mesh.workers[1].pid).kill())
+
+
+@known_bug
+@case("wrong", seconds=90)
+def ctrl_c_puts_a_wrong_row_in_the_users_file():
+    """docs/failures.md: cancelled writes into an existing Zarr array "stop with some chunks old and
+    some new". docs/data.md: "each element old or right".
+
+    The function has a bare `except:`, so it swallows the cancellation and returns NaN. If that was
+    in the last tile of a block, the block is written before anything looks again.
+
+    Cause (confirmed by a trial fix): `_writing` in io/formats/writers.py hands a block on straight
+    after reading it. `worker.has_abandoned` is true by then, and must be looked at in between.
+    """
+    fit_into_a_file(2799, BaseException, lambda _: os.kill(os.getpid(), signal.SIGINT))
+
+
+@known_bug
+@case("wrong", seconds=60)
+def second_recovery_changes_an_array_that_was_read():
+    """README, "Repeatable" and "ends with the same bits"; the brief, "never returns a wrong array".
+
+    A worker dies while a user's function first runs, so the result is made by the replay. It is
+    read, a file that the function uses is edited, and another worker dies. The same array then has
+    other values, with no error. Without the first death, the second recovery rightly refuses.
+
+    Cause (confirmed by a trial fix): `Replay._repeat` in driver/recovery/replay.py copies `digests`
+    from each node to its twin, and nothing copies them back. `forget_workers` then empties
+    `_undigested`, so a value that had none at the failure never gets any. Hand the digests of
+    the replay's twins to the main program's nodes, or keep those nodes waiting for theirs.
+    """
+    factor, bomb = Path("factor").absolute(), Path("bomb").absolute()
+    factor.write_text("2")
+    bomb.touch()
+
+    def scale(rows):
+        with contextlib.suppress(FileNotFoundError):
+            bomb.unlink()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return rows * float(factor.read_text())
+
+    with sk.Mesh((2,), on_failure="recover") as mesh:
+        y = by_rows(scale, sk.ones((2000, 2000), placements=ROWS)).persist()
+        before = float(y.sum())
+        assert mesh.recoveries == 1
+        factor.write_text("3")
+        kill_a_worker(mesh)
+        with contextlib.suppress(sk.MeshError):
+            after = float(y.sum())
+            assert after == before, f"one array summed to {before:.0f}, and then to {after:.0f}"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def argument_from_another_mesh_swaps_answers_with_a_thread():
+    """The brief: "Any value a user reads equals a single-process reference".
+
+    `quantile(x, q)` has `q` on a second mesh, which another thread is reading. Each gets the
+    other's reply: the median of 0 to 99 comes out as 89.1, and the thread reads 0.5 for 0.9.
+    It usually takes under ten calls. journal/reading-the-driver.md also names `linspace`, `pad`
+    and `histogram`.
+
+    Cause (inferred): `bracketed` in api/calls.py takes no lock if an operation is running, even if
+    the inner call is on another mesh, and `Session.wait` gives the replies of whichever batch was
+    last. Refuse an array of another mesh there, for every operation, or take that mesh's lock.
+    """
+    with sk.Mesh((2,)) as first, sk.Mesh((2,)) as second:
+        x = sk.arange(100.0, device=first)
+        q, other = (sk.asarray(np.array(v), device=second).persist() for v in (0.5, 0.9))
+        read, medians, is_over = set(), set(), threading.Event()
+
+        def keep_reading():
+            while not is_over.is_set():
+                try:
+                    read.add(float(other))
+                except Exception as error:
+                    read.add(repr(error))
+
+        (thread := threading.Thread(target=keep_reading, daemon=True)).start()
+        until = time.monotonic() + 5
+        try:
+            with contextlib.suppress(ValueError, TypeError):  # a refusal is honest
+                while time.monotonic() < until and medians <= {49.5}:
+                    medians.add(float(sk.quantile(x, q)))
+        except sk.MeshError as error:
+            medians.add(repr(error))
+        is_over.set()
+        thread.join(10)
+        assert medians <= {49.5} and read <= {0.9}, f"medians {medians}, and for 0.9: {read}"
+
+
+@known_bug
+@case("wrong", seconds=40)
+def function_sees_a_variable_that_was_unset():
+    """The brief: "Any value a user reads equals a single-process reference". ops/shipping.py says
+    that "changes to the environment go along too".
+
+    A variable is set for one function and then removed, as `mock.patch.dict` or a second run of a
+    cell would do. Workers keep it, so the next function gives 48 where the driver's gives 16.
+
+    Cause (inferred): `Surroundings` in ops/shipping.py carries only the variables that differ from
+    those at import, and `enter` only adds. Send removals too, and undo the last function's changes.
+    """
+
+    def scale(rows):
+        return rows * float(os.environ.get("SCALE_BY", 1))
+
+    with sk.Mesh((2,)):
+        x = sk.ones((4, 4))
+        os.environ["SCALE_BY"] = "3"
+        assert float(by_rows(scale, x).sum()) == 48
+        del os.environ["SCALE_BY"]
+        got, want = float(by_rows(scale, x).sum()), scale(np.ones((4, 4))).sum()
+        assert got == want, f"the workers gave {got}, and the driver gives {want}"
+
+
+# Hangs, and errors that come after more than 30 s
+
+
+@known_bug
+@case("hang", seconds=90, measured=True)
+def function_with_a_large_table_hangs_the_driver():
+    """The brief: "The system never hangs".
+
+    There is no fault here. A function holds 340 MiB of weights, and is applied to a file that is
+    too large to keep. One small result is read and kept. The next operation, of any kind, never
+    returns. With 200 MiB it takes a second. Several functions that add up to as much do the same.
+
+    Cause (confirmed by its stack): `CheckpointPolicy._bound` in driver/recovery/policy.py cannot
+    shrink the arguments of pending nodes, so `Lineage.has_grown` stays true. It copies the small
+    array anyway, whose batch queues `_bound` again, and `Program.begin` runs that queue until it is
+    empty. Measure growth from what was really left, and run each errand once for each operation.
+    """
+    shape, chunks = (4_000_000, 2000), (250, 2000)
+    zarr.create_array("sst.zarr", shape=shape, dtype="f8", chunks=chunks, fill_value=1)
+    weights = np.ones(340 * 2**17)
+
+    def regrid(row):
+        return row * weights[0]
+
+    with sk.Mesh((1,), memory_limit="1 GiB", spill=False):
+        sst = sk.open_zarr("sst.zarr")
+        y = sk.apply_gufunc(regrid, "(i)->(i)", sst, output_dtypes=float, vectorize=True)
+        first = y[0].sum()
+        assert float(first) == 2000
+        with within(PROMISE, "adding 1 to a number had not ended after 30 s"):
+            assert float(first + 1) == 2001
+
+
+@known_bug
+@case("hang", seconds=90, measured=True)
+def close_from_a_signal_handler_deadlocks():
+    """docs/failures.md: "A signal's handler may call mesh.cancel() or mesh.close() at any time."
+
+    A handler that closes the mesh never returns if the signal lands while a read is looking at its
+    session. The case tries each moment in cluster/session.py at which a small read can be
+    interrupted. With a real timer and a loop of small reads, the 142nd signal hung.
+
+    Cause (confirmed by its stack): the main thread holds `Session._lock`, in `_reaches` or `wait`.
+    The lock is reentrant, so `Session.close` passes it, and then joins the listener, which needs
+    that lock to end. In a handler that has interrupted our own code, `close` must only mark the
+    session and wake the listener, and leave the joining to the call that was interrupted.
+    """
+
+    def is_in_session(frame, _):
+        return frame.f_code.co_filename.endswith("cluster/session.py")
+
+    for skip in range(40):
+        mesh = sk.Mesh((1,))
+        signal.signal(signal.SIGTERM, lambda *_, mesh=mesh: mesh.close())
+        x = sk.ones(3).persist()
+        with within(15, f"close() hung in a handler, at moment {skip} of a read"):
+            with signal_at(is_in_session, skip, signal.SIGTERM) as struck:
+                with contextlib.suppress(sk.MeshError, CancelledError):
+                    float(x.sum())
+            mesh.close()
+        if not struck:
+            break
+
+
+@known_bug
+@case("hang", seconds=120, measured=True)
+def error_is_held_up_by_the_end_of_the_with_block():
+    """README: a crash, a long pause or a cut link "raises within 30 s".
+
+    One of two machines is paused, with its disk. The `MeshError` is raised after 17 s, but a script
+    written as in the README learns of it only when the `with` block has ended, after 45 s.
+
+    Cause (inferred): `Mesh.close` calls `Cleanup.close` in driver/recovery/cleanup.py, which waits
+    8 s for the lost disk at each step of removing each checkpoint, and `Store.close` then waits for
+    the pins and the scrubber. Give all of closing one short time limit. The process beside the
+    driver already exists to finish what is left.
+    """
+    paused = []
+    try:
+        with sk.Mesh((2,), machines=2, store="store") as mesh:
+            sk.save(sk.arange(2e6), "inputs")
+            x = (sk.load("inputs") + 1).persist()
+            assert mesh.release()  # which makes a checkpoint, as a long job does by itself
+            float(x.sum())
+            worker, ours = psutil.Process(mesh.workers[0].pid), psutil.Process().children()
+            disk = next(p for p in ours if "disks.server" in " ".join(p.cmdline()))
+            paused += worker, worker.parent(), disk
+            for process in paused:
+                process.suspend()
+            began = time.monotonic()
+            float((x * 2).sum())
+    except sk.MeshError:
+        seconds = time.monotonic() - began
+        assert seconds < PROMISE, f"the error left the block {seconds:.0f} s after the pause"
+    else:
+        raise AssertionError("there was no error")
+    finally:
+        for process in filter(runs, paused):
+            process.kill()
+
+
+@known_bug
+@case("hang", seconds=400, measured=True)
+def long_plan_hides_a_dead_worker():
+    """README: a crash "raises within 30 s". docs/limits.md blames a badly overloaded machine.
+
+    A stencil takes 8,000 turns on a file that nothing has read yet, under a tight limit. The read
+    at the end plans for about a minute on a quiet machine, and a worker's death is not reported
+    until then.
+
+    Cause (confirmed by its stack): nothing between `Program._flush` and the passes looks at the
+    session. Look for a failure within the loops of the passes, or have the listener interrupt any
+    call that is in flight, which would also cover `hung_file_hides_a_dead_worker`.
+    """
+    zarr.create_array("sst.zarr", shape=(2000, 2000), dtype="f8", chunks=(100, 2000), fill_value=1)
+    with sk.Mesh((2,), memory_limit="4 MiB") as mesh:
+        worker, t = psutil.Process(mesh.workers[0].pid), sk.open_zarr("sst.zarr")
+        for _ in range(8000):
+            t = t + 0.1 * (sk.roll(t, 1, 0) + sk.roll(t, -1, 1) - 2 * t)
+        threading.Timer(1, worker.kill).start()
+        with within(1 + PROMISE, "no error 30 s after the worker was killed"):
+            with contextlib.suppress(sk.MeshError):
+                float(t.sum())
+
+
+@known_bug
+@case("hang", seconds=90, measured=True)
+def hung_file_hides_a_dead_worker():
+    """The brief: "The system never hangs", and every operation in flight fails within 30 s.
+
+    `open_zarr` meets a file that does not answer, as on a stuck file server, for which a named pipe
+    stands in. It waits for ever, even after a worker has been killed. A stuck store raises in 20 s.
+
+    Cause (confirmed by its stack): io/formats/zarrs.py waits on zarr's loop with no limit and no
+    look at the session, and so does `sandbox.call` for NetCDF. Make the driver's own calls to files
+    through `unless_hung`, as the store's are, and look for a failure once a tick.
+    """
+    zarr.create_array("sst.zarr", data=np.ones((20, 20)))
+    os.unlink("sst.zarr/zarr.json")
+    os.mkfifo("sst.zarr/zarr.json")
+    with sk.Mesh((2,)) as mesh:
+        threading.Timer(1, psutil.Process(mesh.workers[0].pid).kill).start()
+        try:
+            with within(1 + PROMISE, "no error 30 s after the worker was killed"):
+                with contextlib.suppress(sk.MeshError, OSError):
+                    sk.open_zarr("sst.zarr")
+        finally:  # let the reader go, or the process could not end
+            with contextlib.suppress(OSError):
+                os.close(os.open("sst.zarr/zarr.json", os.O_WRONLY | os.O_NONBLOCK))
+
+
+@known_bug
+@case("hang", seconds=120, measured=True)
+def crash_is_not_noticed_while_core_is_dumped():
+    """The brief: "If a worker crashes", every operation fails within 30 s.
+
+    With `ulimit -c unlimited`, a worker that has crashed counts as working until its dump is
+    written. A worker of 7 GiB on a network file system would take over a minute. Here a large
+    mapping that is all but untouched makes the dump slow, and it takes about 300 MB of disk.
+
+    Cause (inferred): `WorkerMonitor.look` in cluster/monitor.py takes the kernel's time as the
+    worker's own, and its socket closes only after the dump. /proc/PID/status says `CoreDumping: 1`
+    from the start, so report the crash then. Or give workers a core limit of 0.
+    """
+    pattern = Path("/proc/sys/kernel/core_pattern").read_text()
+    if "/" in pattern or resource.getrlimit(resource.RLIMIT_CORE)[1] != resource.RLIM_INFINITY:
+        raise Skipped("core dumps do not go to the working folder here")
+    resource.setrlimit(resource.RLIMIT_CORE, (resource.RLIM_INFINITY,) * 2)
+
+    def crash(comm):
+        if comm.rank == 0:
+            no_reserve = 0x4000
+            pages = mmap.mmap(-1, 2**43, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | no_reserve)
+            pages[0] = 1
+            ctypes.string_at(0)
+
+    with sk.Mesh((2,)), within(PROMISE + 1, "no error 30 s after the worker crashed"):
+        with contextlib.suppress(sk.MeshError):
+            sk.local_map(crash, placements=ROWS)
+
+
+@known_bug
+@case("hang", seconds=120, measured=True)
+def worker_that_sticks_between_batches_is_taken_for_idle():
+    """docs/failures.md: a worker that "neither computes nor does I/O" is noticed after 16 s.
+
+    One that sticks while it is idle, as under a freezer or on a page that a hung disk must supply,
+    never starts its next batch. The error comes only 21 s after the last other rank has finished,
+    however long that takes. A handler that sleeps stands in for the freezer.
+
+    Cause (inferred): `WorkerMonitor.look` in cluster/monitor.py counts `State.IDLE` as life. The
+    agent knows which batches it has passed on, so idleness should count only if none is waiting.
+    """
+
+    def arm(comm):
+        signal.signal(signal.SIGWINCH, lambda *_: time.sleep(1000))
+
+    def slowly(rows):
+        spin(40)
+        return rows
+
+    with sk.Mesh((2,)) as mesh:
+        x = sk.ones((2, 10), placements=ROWS).persist()
+        sk.local_map(arm, placements=ROWS)
+        time.sleep(1)
+        psutil.Process(mesh.workers[0].pid).send_signal(signal.SIGWINCH)
+        with within(PROMISE + 1, "no error 30 s after the worker stuck"):
+            with contextlib.suppress(sk.MeshError):
+                float(by_rows(slowly, x).sum())
+
+
+@known_bug
+@case("hang", seconds=120, measured=True)
+def ctrl_c_in_a_save_hangs_every_later_save():
+    """README: "Never hangs", and Ctrl-C "leaves the mesh usable".
+
+    Ctrl-C lands while the driver waits on zarr's loop, and leaves a future's lock held. The loop's
+    one thread then waits for that lock for ever. From then on every `save`, checkpoint, `open_zarr`
+    and `to_zarr` in the process hangs, on any mesh, so no result can be written. With real signals
+    in a loop of `open_zarr`, it took 3,528 tries.
+
+    Cause (confirmed by its stack): `metadata_files` in io/store/format/zarr3.py, and the callers of
+    zarr in io/formats and api/files.py, run `concurrent.futures.wait` in the main thread. Make
+    those calls on another thread, as `attended` does, so that no signal lands in them.
+    """
+    with sk.Mesh((1,), store=shared_store()):
+        x = sk.arange(5.0)
+        sk.save(x, "x")
+        for skip in range(100):
+            with signal_at(has_just_locked, skip) as struck:
+                with contextlib.suppress(KeyboardInterrupt):
+                    sk.save(x, "x")
+            with within(15, f"a save hung, after Ctrl-C in {struck}"):
+                sk.save(x, "x")
+            if not struck:
+                break
+
+
+@known_bug
+@case("hang", seconds=90, measured=True)
+def second_close_hangs_if_the_mesh_has_a_store():
+    """README: "Never hangs". This is the hang that 984b7fc mended, one call further on.
+
+    Ctrl-C lands within `close()` and leaves an event's lock held. The next `close()` waits for it.
+
+    Cause (confirmed by its stack): `Scrubber.stop` in io/store/repair.py calls `Event.set` with
+    signals let in. The main thread should use no `Event` or `Condition` anywhere: one flag made of
+    a plain lock, like the session's bell, would serve for all of them.
+    """
+    for skip in range(20):
+        mesh = sk.Mesh((1,), store=shared_store())
+        with signal_at(has_just_locked, skip) as struck, contextlib.suppress(KeyboardInterrupt):
+            mesh.close()
+        assert ends_on_a_thread(20, mesh.close), f"close() hung, after Ctrl-C in {struck}"
+        if not struck:
+            break
+
+
+@known_bug
+@case("hang", seconds=90, measured=True)
+def ctrl_c_as_new_workers_are_ready_hangs_the_next_recovery():
+    """README: "Never hangs", and Ctrl-C "leaves the mesh usable".
+
+    Ctrl-C lands just after a recovery's workers have started. The next use of the mesh then waits
+    for 900 s, and says that Python did not start. The moment is short, unless the driver has to
+    look for a store's disks. Here a log handler sends the signal, at the line about those workers.
+
+    Cause (confirmed by its stack): `Mesh._new_session` can raise after it has made a `Session`, and
+    nothing then closes that. `LocalLauncher.start` adds to `_processes`, and asks the old agent for
+    its first word again. Close the session on any exception, and have `start` end what is left.
+    """
+
+    class Interrupting(logging.Handler):
+        def emit(self, record):
+            if "workers are ready" in record.getMessage():
+                log.removeHandler(self)
+                signal.raise_signal(signal.SIGINT)
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with sk.Mesh((2,)) as mesh:
+        x = sk.arange(10.0).persist()
+        kill_a_worker(mesh)
+        (log := logging.getLogger("skerry")).setLevel(logging.INFO)
+        log.addHandler(Interrupting())
+        with contextlib.suppress(KeyboardInterrupt):
+            mesh.recover()
+        with within(PROMISE, "the second recover() had not ended after 30 s"):
+            mesh.recover()
+            assert float(x.sum()) == 45
+
+
+@known_bug
+@case("hang", seconds=60, measured=True)
+def ctrl_c_in_wait_leaves_the_meshs_lock_held():
+    """README: Ctrl-C "leaves the mesh usable". docs/failures.md: cancel "from any thread".
+
+    Ctrl-C lands as `mesh.wait()` enters or leaves its lock. The lock stays held for as long as the
+    traceback lives, and a notebook keeps that. Other threads then hang, and so does the mesh's own,
+    which starts idle work, gives way after a lease and checkpoints before a time limit.
+
+    Cause (inferred): `Program.locked` in driver/program.py is a generator, which `contextlib`'s own
+    Python code can leave suspended. `aside` has the same form. Use `with lock` in the caller.
+    """
+
+    def is_at_the_edge(frame, _):
+        return frame.f_code.co_qualname.startswith("_GeneratorContextManager.__e")
+
+    with sk.Mesh((1,)) as mesh:
+        for skip in range(100):
+            kept = []  # as `sys.last_value` does
+            with signal_at(is_at_the_edge, skip) as struck:
+                try:
+                    mesh.wait()
+                except KeyboardInterrupt as error:
+                    kept.append(error)
+            assert ends_on_a_thread(10, mesh.wait), f"a thread hung, after Ctrl-C in {struck}"
+            if not struck:
+                break
+
+
+@known_bug
+@case("hang", seconds=90, measured=True)
+def close_does_not_end_a_replay():
+    """`Mesh.close`: "End the workers". docs/failures.md: a handler may call it "at any time".
+
+    A handler for SIGTERM, or another thread, closes a mesh that is recovering. `close()` returns,
+    but the new workers run the whole replay, which may take hours, and the script waits for them.
+    Ctrl-C no longer cancels, since the mesh is closed.
+
+    Cause (inferred): `Supervisor.close` in driver/recovery/supervisor.py closes only `current`,
+    which is the session that was lost. Close `_newest` too, and look at `closed` after `_start`.
+    """
+    is_replay, has_begun = Path("is-replay").absolute(), Path("has-begun").absolute()
+
+    def model(rows):
+        if is_replay.exists():
+            has_begun.touch()
+            spin(60)
+        return rows
+
+    mesh = sk.Mesh((1,), on_failure="recover")
+    y = by_rows(model, sk.ones((1, 700_000))).persist()
+    is_replay.touch()
+    kill_a_worker(mesh)
+
+    def read():
+        with contextlib.suppress(sk.MeshError, CancelledError):
+            float(y.sum())
+
+    (reader := threading.Thread(target=read, daemon=True)).start()
+    while not has_begun.exists():
+        time.sleep(0.05)
+    mesh.close()
+    reader.join(15)
+    left = list(filter(runs, psutil.Process().children(recursive=True)))
+    assert not (left or reader.is_alive()), f"15 s after close(), {len(left)} processes still run"
+
+
+# Crashes
+
+
+@known_bug
+@case("crash", seconds=60)
+def loop_of_a_function_with_two_results_fails_the_mesh():
+    """The brief: "Any value a user reads equals a single-process reference".
+
+    There is no fault here. A user's function that gives two results is applied 200 times, with no
+    read in between. Every worker then ends with a `KeyError` in `_digests`. 100 turns work.
+
+    Cause (confirmed by a trial fix): `quietest_cut` in driver/graph.py likes to end a batch between
+    a call and its picks. The call then runs with no results, and `Account._foreign` in
+    driver/passes/liveness.py asks for the digest of a slot that no instruction fills. A call of
+    several results should not be run without a pick, and never be digested itself.
+    """
+
+    def step(rows):
+        return rows + 1, rows * 0 + 1
+
+    with sk.Mesh((2,)):
+        x = sk.zeros((40, 40))
+        for _ in range(200):
+            u, v = sk.apply_gufunc(step, "(i)->(i),(i)", x, output_dtypes=[float, float])
+            x = u + v
+        assert float(x.mean()) == 400
+
+
+@known_bug
+@case("crash", seconds=90)
+def function_with_two_results_cannot_be_recovered():
+    """README: with `on_failure="recover"` the job "carries on, and ends with the same bits".
+
+    A user's function gives two results, and the first has been saved. After a worker dies, all five
+    attempts at a recovery end in a `KeyError` on the workers, and every array of the mesh is lost.
+    No save is needed if the first result is small, such as a mean beside an anomaly, since the mesh
+    then copies it to the driver by itself. If only the second is saved, the mesh recovers.
+
+    Cause (confirmed by a trial fix): `Replay._repeat` in driver/recovery/replay.py holds the call's
+    twin, and then fetches the first result, which sends a batch before any `Pick` exists. The rest
+    is as in the case above. Mending `_foreign` cures both, and mending `quietest_cut` does not.
+    """
+
+    def split(rows):
+        return rows.mean(-1), rows - rows.mean(-1, keepdims=True)
+
+    with sk.Mesh((2,), on_failure="recover", store=shared_store()) as mesh:
+        x = sk.random.default_rng(0).random((5000, 400))
+        mean, anomaly = sk.apply_gufunc(split, "(i)->(),(i)", x, output_dtypes=[float, float])
+        before = anomaly.to_numpy()
+        sk.save(mean, "mean")
+        kill_a_worker(mesh)
+        assert np.array_equal(anomaly.to_numpy(), before)
+
+
+@known_bug
+@case("crash", seconds=60)
+def cancel_after_local_map_makes_the_next_save_fail_the_mesh():
+    """README: Ctrl-C "leaves the mesh usable".
+
+    Work is cancelled just after a `local_map` has returned. Saving any array then ends every worker
+    with "'_Held' object has no attribute 'reshape'". So do `release()`, a periodic checkpoint, and
+    `mesh.wait()` in a long program. It nearly always happens at the first try.
+
+    Cause (confirmed by its traceback): the first of `local_map`'s two values is not an array, and
+    `roll_back` leaves it stored if `tasks.adopt` was skipped. `Lineage.stored` in
+    driver/recovery/lineage.py then offers it to `checkpoint`. Such a value must never be copied: it
+    should be adopted or made pending before any checkpoint.
+    """
+    with sk.Mesh((2,), store=shared_store()) as mesh:
+        x = sk.arange(100.0).persist()
+        for _ in range(20):
+            y = sk.local_map(lambda comm, shard: shard + 1, x, placements=x.placements)
+            mesh.cancel()
+            sk.save(x, "x")
+            assert float(y.sum()) == 5050
+
+
+@known_bug
+@case("crash", seconds=60)
+def refusal_ends_the_thread_that_watches_the_lease():
+    """docs/recovery.md: a mesh that has been idle for `lease=` seconds "ends its workers".
+
+    A live array does not fit, and nobody has asked for it yet. When the lease runs out, the mesh's
+    own thread dies of the `PlanError`. The mesh never gives way again, even after that array has
+    been deleted, and under Slurm nothing is checkpointed before the time limit. The case says that
+    others are queueing, as only a cluster can.
+
+    Cause (confirmed by its traceback): `Mesh._send_when_idle` in driver/mesh.py survives only
+    `MeshError` and cancellations. A `StoreError` from `fill_gaps` would end it too. It must outlive
+    any exception, and keep a refusal for the user's next call.
+    """
+    with sk.Mesh((2,), memory_limit="6 MiB", spill=False, lease=1, store=shared_store()) as mesh:
+        mesh._launcher.others_are_queueing = lambda: True
+        x = sk.random.default_rng(0).random((1024, 1024)).persist()
+        too_large = x.redistribute((sk.Shard(1),))
+        time.sleep(4)
+        del too_large
+        until = time.monotonic() + 15
+        while mesh.workers and time.monotonic() < until:
+            time.sleep(0.2)
+        assert not mesh.workers, "the mesh still has its workers, 15 s after a lease of 1 s"
+
+
+@known_bug
+@case("crash", seconds=150)
+def slow_link_is_taken_for_a_mesh_that_is_stuck():
+    """net/watchdog.py: "A deadline limits silence, and never the length of a job."
+    docs/reliability.md: "No false alarms".
+
+    A function that holds 32 MB goes to two machines at 16 Mbit/s, as from a laptop. Bytes flow all
+    the time, but the mesh fails after 21 s with "no rank has made progress". A recovery would send
+    the same again. By arithmetic, so would 100 MB to 32 machines at 1 Gbit/s.
+
+    Cause (inferred): `Session._tick` in cluster/session.py counts only the workers' progress, and
+    they are idle until a batch has arrived. Bytes that pass on the control tree must count too.
+    """
+    slowly = "tc qdisc add dev lo root tbf rate 16mbit burst 64k limit 1m"
+    own_network("ip link set lo mtu 1500", slowly)
+    weights = np.ones(4_000_000)
+    with sk.Mesh((2,), machines=2):
+        assert float(by_rows(lambda rows: rows * weights[0], sk.ones((4, 4))).sum()) == 16
+
+
+# Other promises
+
+
+@known_bug
+@case("promise", seconds=90)
+def ctrl_c_replaces_workers_and_loses_a_finished_array():
+    """docs/failures.md: "Finished arrays stay", and "Workers are never replaced at the cost of a
+    live array."
+
+    An array was computed from a file that has since been removed or rewritten, as scratch inputs
+    are. Ctrl-C comes during a `local_map` that lasts 15 s. The workers are replaced after 10 s, and
+    the finished array, which had nothing to do with that work, is gone for good.
+
+    Cause (inferred): `Supervisor._check_replaceable` in driver/recovery/supervisor.py asks only
+    whether the lineage was cut. It does not check the stamps of files, or that saves still exist,
+    and it trusts users' functions to repeat. Replace workers only if every live array has a source
+    that is known to be good, and otherwise wait for them.
+    """
+    data = np.arange(4e6).reshape(2000, 2000)
+    zarr.create_array("scratch.zarr", data=data, chunks=(250, 2000))
+    with sk.Mesh((2,), store=shared_store()):
+        finished = (sk.open_zarr("scratch.zarr") * 2).persist()
+        shutil.rmtree("scratch.zarr")
+        ctrl_c_after(1)
+        with contextlib.suppress(KeyboardInterrupt):
+            sk.local_map(lambda comm: spin(15), placements=ROWS)
+        for _ in range(30):
+            with contextlib.suppress(sk.MeshError):  # which may say to try again later
+                assert np.array_equal(finished.to_numpy(), data * 2)
+                return
+            time.sleep(1)
+        raise AssertionError("the array could not be read for 30 s")
+
+
+@known_bug
+@case("promise", seconds=60)
+def release_drops_the_only_copy_of_a_persisted_array():
+    """`Mesh.release`: it "Returns False, and keeps the workers, if some array could not then be had
+    again." docs/recovery.md: "If the arrays cannot all be kept ... the mesh keeps its workers."
+
+    An opened array is persisted, and its file is then written over. The workers have the only copy
+    of the old values. `release()` returns True, and they are gone, though the mesh has a store. An
+    idle mesh on Ray does this by itself, and so does one that nears its time limit on Slurm.
+
+    Cause (inferred): `CheckpointPolicy.secure` in driver/recovery/policy.py skips every node that
+    is `rereadable`, without looking at its file. Checkpoint those that the user has asked to keep.
+    """
+    data = np.arange(4e6).reshape(2000, 2000)
+    zarr.create_array("sst.zarr", data=data, chunks=(250, 2000))
+    with sk.Mesh((2,), store=shared_store()) as mesh:
+        old = sk.open_zarr("sst.zarr").persist()
+        sk.to_zarr(sk.round(old, -3), "sst.zarr", overwrite=True)
+        assert np.array_equal(old.to_numpy(), data)
+        mesh.release()
+        assert np.array_equal(old.to_numpy(), data)
+
+
+@known_bug
+@case("promise", seconds=90)
+def ctrl_c_loses_a_large_asarray():
+    """README: "Ctrl-C stops the work and leaves the mesh usable." journal/cancelling.md: "Before,
+    Ctrl-C could not lose it."
+
+    `x = step(x)` is interrupted, where `x` came from an `asarray` of 275 MiB, on a mesh with no
+    store. Neither the old `x` nor the new one can ever be read again.
+
+    Cause (inferred): `Executor._execute` in worker/executor.py drops an operand as its last reader
+    begins, and that reader is then abandoned. A value with no other source should be kept until its
+    last reader has ended on every rank, or that reader should be left to finish.
+    """
+
+    def step(rows):
+        spin(0.02)
+        return rows + 1
+
+    with sk.Mesh((2,)):
+        x = sk.asarray(np.ones((6000, 6000)))
+        ctrl_c_after(0.7)
+        with contextlib.suppress(KeyboardInterrupt):
+            x = by_rows(step, x)
+            float(x.sum())
+            time.sleep(2)
+        assert float(x.sum()) == 2 * 6000**2
+
+
+@known_bug
+@case("promise", seconds=90)
+def cancelled_array_is_dropped_though_the_mesh_has_a_store():
+    """docs/failures.md: "An array that was cut short is computed when you next need it", and for a
+    large `asarray`, "open the mesh with store=".
+
+    The mesh has a store. `x = step(x)` is interrupted, where `x` came from an `asarray` of 210 MiB.
+    Another `asarray`, of 69 MiB, then makes `x` unreadable for good. Without it, `x` is right.
+
+    Cause (inferred): `CheckpointPolicy._bound` in driver/recovery/policy.py checkpoints only stored
+    values, and its last loop then throws away the driver's copy of one that is pending. With a
+    store, such a copy must be put there before it is dropped.
+    """
+
+    def step(rows):
+        spin(0.02)
+        return rows + 1
+
+    with sk.Mesh((2,), store=shared_store()):
+        x = sk.asarray(np.ones((5000, 5500)))
+        ctrl_c_after(0.7)
+        with contextlib.suppress(KeyboardInterrupt):
+            x = by_rows(step, x)
+            float(x.sum())
+            time.sleep(2)
+        assert float(sk.asarray(np.ones((3000, 3000))).sum()) == 3000**2
+        assert float(x.sum()) == 2 * 5000 * 5500
+
+
+@known_bug
+@case("promise", seconds=60)
+def array_that_carries_an_oserror_blocks_recovery():
+    """README: with `on_failure="recover"` the job "carries on".
+
+    A user's function once failed to find a file, and its result is still in a variable. After a
+    worker dies, recovery refuses because "a source has gone", and the sound arrays cannot be read.
+    With a `ValueError` in its place the mesh recovers. `release()` returns False likewise.
+
+    Cause (inferred): `_check_files` in driver/recovery/replay.py, and `secure` in policy.py, take
+    any `OSError` for a lost source. Compare each fault with the one that the value had before, or
+    go by the step that raised it.
+    """
+
+    def regrid(rows):
+        return rows * np.load("no-such-weights.npy")
+
+    with sk.Mesh((2,), on_failure="recover") as mesh:
+        good = (sk.arange(4e6).reshape(2000, 2000) + 1).persist()
+        total, bad = float(good.sum()), by_rows(regrid, good)
+        with contextlib.suppress(FileNotFoundError):
+            bad.persist()
+        kill_a_worker(mesh)
+        assert float(good.sum()) == total
+
+
+@known_bug
+@case("promise", seconds=60)
+def replay_is_refused_under_the_limit_that_the_job_kept():
+    """docs/recovery.md: a replay "frees each value no later than the first run did". README: the
+    job "carries on".
+
+    Five lines run within 14 MiB with `spill=False`, which is how the 3 TB job is run. Their replay,
+    on the same machine, is refused as needing 16 MiB, and the error says to add a machine. About
+    one in 100 short random programs did this.
+
+    Cause (inferred): `Replay.run` in driver/recovery/replay.py plans all the wanted values as one
+    batch, with another order and other things stored. If that does not fit, it should fall back on
+    the batches of the first run, or compute the values one at a time.
+    """
+    data = np.random.default_rng(0).random((1024, 1024))
+    with sk.Mesh((2,), memory_limit="14 MiB", spill=False) as mesh:
+        x = sk.asarray(data, placements=ROWS)
+        y = sk.cumsum(x, 0)
+        noise = sk.random.default_rng(3).random((1024, 1024))
+        y = sk.sort(y, 1)
+        total = y.sum()
+        before = float(total)
+        mesh.wait()
+        kill_a_worker(mesh)
+        mesh.recover()
+        assert float(total) == before and noise.shape == x.shape
+
+
+@known_bug
+@case("promise", seconds=60)
+def program_that_a_function_started_outlives_the_mesh():
+    """The brief: every operation in flight "fails on all ranks". docs/failures.md: "every worker
+    has stopped by then", and a function may wait "for a subprocess that computes".
+
+    Another rank dies while a function waits for a model that it started. The model runs on after
+    the mesh has failed and closed. It keeps its cores, and writes its files while a recovery starts
+    a second copy of it.
+
+    Cause (inferred): `Agent.stop` in cluster/agent.py signals only the workers, and `Helper.kill`
+    in cluster/helpers.py spares the process group once the agent has ended by itself. The agent
+    should adopt orphans, and end all of its descendants before it leaves.
+    """
+    number = Path("number").absolute()
+
+    def run_model(comm):
+        if comm.rank == 0:
+            os.system(f"echo $$ > {number}.new; mv {number}.new {number}; exec sleep 50")
+        else:
+            while not number.exists():
+                time.sleep(0.05)
+            time.sleep(1)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    found = []
+    once_there_is(number, lambda: found.append(psutil.Process(int(number.read_text()))))
+    with sk.Mesh((2,)), contextlib.suppress(sk.MeshError):
+        sk.local_map(run_model, placements=ROWS)
+    time.sleep(5)
+    if is_left := runs(found[0]):
+        found[0].kill()
+    assert not is_left, "the model was still running 5 s after the mesh had closed"
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,541 @@
+"""Power cuts, damaged spill, checkpoints that have gone, and a job that is run again.
+
+Each case asserts what is right. The power cuts need root, a loop device and mkfs.ext4.
+"""
+
+import contextlib
+import fcntl
+import gc
+import os
+import struct
+import subprocess
+import sys
+import time
+import urllib.request
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import xarray as xr
+import zarr
+
+import skerry as sk
+from tests.support.cases import Skipped, case, known_bug, main
+
+warnings.simplefilter("ignore")
+
+_SHUTDOWN, _WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)  # the ioctl of ext4 and XFS
+
+
+def noise(*shape):
+    return np.random.default_rng(0).random(shape)
+
+
+def until(is_so, seconds=60):
+    end = time.monotonic() + seconds
+    while not is_so():
+        assert time.monotonic() < end, "the case was not set up: what it waits for never came"
+        time.sleep(0.001)
+
+
+def store_command(*words):
+    command = [sys.executable, "-m", "skerry", "store", *words]
+    return subprocess.run(command, capture_output=True, text=True).stdout
+
+
+def costly():
+    """16 MiB, which is too large to be kept on the driver."""
+    return sk.cumsum(sk.random.default_rng(0).random(2**21))
+
+
+def can_read(x, total):
+    try:
+        return float(x.sum()) == total
+    except (sk.MeshError, sk.StoreError):
+        return False
+
+
+@contextlib.contextmanager
+def drive(options=""):
+    """A small ext4 at "drive". It gives a function that cuts its power and mounts it again."""
+
+    def run(command):
+        return subprocess.run(command, shell=True).returncode
+
+    def cut_power():
+        with open("drive/log", "wb", buffering=0) as log:  # the journal commits, as it does in 5 s
+            log.write(b"another program syncs a file of its own")
+            os.fsync(log.fileno())
+            fcntl.ioctl(log, _SHUTDOWN, _WITHOUT_FLUSHING)
+        gc.collect()
+        assert not run("umount drive && mount -o loop image drive"), "the case was not set up"
+
+    os.mkdir("drive")
+    if run(f"truncate -s 200M image && mkfs.ext4 -qF image && mount -o loop{options} image drive"):
+        raise Skipped("it needs root, a loop device and mkfs.ext4")
+    try:
+        yield cut_power
+    finally:
+        run("umount -l drive")
+
+
+def settle():
+    subprocess.run(["sync", "-f", "drive"], check=True)
+
+
+def linked_folders():
+    """Work in "home", where "latest/.." is "scratch" to the system, and "home" to xarray."""
+    os.makedirs("scratch/run-7")
+    os.mkdir("home")
+    os.chdir("home")
+    os.symlink("../scratch/run-7", "latest")
+
+
+def spill_files(mesh):
+    for worker in mesh.workers:
+        for path in Path(f"/proc/{worker.pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if os.readlink(path).startswith(os.path.abspath("spill")):
+                    yield path
+
+
+# Checkpoints
+
+
+@known_bug
+@case("lost", seconds=90)
+def clearing_checkpoints_spares_a_released_mesh():
+    """Someone clears old checkpoints, as the page tells them to, and an idle notebook's arrays go.
+
+    docs/recovery.md: a released mesh "restores the arrays and carries on, with the same bits", and
+    of a dead job's checkpoints: "`skerry store ls` shows them, and `skerry store rm` removes them".
+    `ls` prints a live mesh's checkpoint exactly as it prints a dead one's, under a random name, and
+    `rm` takes it without a word. The mesh has no workers and has cut its lineage, so the array has
+    gone for good. On Ray a mesh releases itself after 15 idle minutes if another is queueing.
+
+    Cause, from reading: `shelve` in src/skerry/driver/data/saving.py takes no pin on a checkpoint,
+    and `is_safe` in src/skerry/driver/recovery/policy.py counts it as one that nobody can take.
+
+    Fix: pin a checkpoint as a load is pinned, and keep that pin for as long as its driver may be
+    alive. Have `ls` say which are in use.
+    """
+    with sk.Mesh(2, machines=2, store="store") as mesh:
+        total = float((x := costly()).sum())
+        mesh.release()
+        listed = [line.split("\t")[0] for line in store_command("ls", "store").splitlines()]
+        for name in listed:
+            store_command("rm", "store", name)
+        assert can_read(x, total), "`skerry store rm` took the only copy of a live array"
+
+
+@known_bug
+@case("lost", seconds=90)
+def release_keeps_an_array_whose_checkpoint_is_damaged():
+    """The workers hold a sound array. `release()` ends them, and trusts a checkpoint that is bad.
+
+    docs/recovery.md: "If the arrays cannot all be kept ... the mesh keeps its workers". An array
+    that has been checkpointed once is never written or looked at again, however long ago that
+    was. If a chunk has since been damaged, or purged from a scratch folder, the next release throws
+    away the one good copy. A pin does not help with this.
+
+    Cause, confirmed by the control, which has no damage: `CheckpointPolicy.secure` in
+    src/skerry/driver/recovery/policy.py asks `is_safe`, which looks only at the driver's own notes.
+
+    Fix: before a release, verify the checkpoints and pinned versions that it did not just write,
+    and checkpoint again whatever fails.
+    """
+    for is_damaged in False, True:
+        with sk.Mesh(2, store=f"store-{is_damaged}") as mesh:
+            total = float((x := costly()).sum())
+            mesh.release()
+            assert can_read(x, total), "the case was not set up"
+            for chunk in list(Path("store-True").glob(".skerry/versions/*/data/c*"))[:1]:
+                with chunk.open("r+b") as file:
+                    file.write(b"junk")
+            with contextlib.suppress(sk.StoreError):
+                mesh.release()
+            assert can_read(x, total), f"the array was lost in a release; damaged: {is_damaged}"
+
+
+# Power cuts
+
+
+@known_bug
+@case("lost", seconds=90)
+def a_power_cut_after_an_overwrite_leaves_one_of_the_two_arrays():
+    """An archive is corrected in place, and the power fails within half a minute. Nothing is left.
+
+    docs/data.md: "a write that fails leaves the old array as it was", and "`to_zarr(mode="w")`
+    keeps the old store until the new one is whole". The page says that the new data is not synced.
+    It does not say that the old, which was safe on the disk, is deleted in favour of it. On ext4
+    with its default options the deletions reach the disk with the journal, in 5 s, and the new
+    files' contents in 30 s. In between, a crash leaves every chunk and `zarr.json` empty. On a
+    shared file system, the same should follow from losing any worker's machine that has not yet
+    written back its cache, which was not tried.
+
+    Cause, confirmed by a trial fix: `swap_in` in src/skerry/io/formats/replacing.py calls `_clear`
+    with nothing synced. There is no fsync anywhere in src/skerry/io/formats.
+
+    Fix: when a write replaces something, sync the draft's files and folders before the old is
+    touched, and the new links before the draft is removed.
+    """
+    old = noise(1000, 500)
+    with drive() as cut_power:
+        with sk.Mesh(2):
+            sk.to_zarr(sk.asarray(old), "drive/sst.zarr")
+            settle()
+            sk.to_zarr(sk.open_zarr("drive/sst.zarr") + 1, "drive/sst.zarr", overwrite=True)
+        cut_power()
+        found = []
+        for folder in Path("drive/sst.zarr"), *Path("drive/sst.zarr").glob(".skerry-draft-*"):
+            with contextlib.suppress(Exception):
+                found.append(zarr.open_array(folder, mode="r")[...])
+    is_whole = any(np.array_equal(x, want) for x in found for want in (old, old + 1))
+    assert is_whole, "neither the old array nor the new one is on the disk"
+
+
+@known_bug
+@case("lost", seconds=90)
+def a_power_cut_after_a_netcdf_append_spares_the_old_variables():
+    """One variable is added to an old file, the power fails, and the whole file is empty.
+
+    docs/data.md: "the old file stays until the new one is whole". xarray alone appends in place,
+    and the old variable survives the same cut, which is the control. Skerry copies the file and
+    renames the copy over it, unsynced, so years of data that were safe are in the cache alone.
+    ext4 hides this by default, as it flushes a file that is renamed over another. `noauto_da_alloc`
+    turns that off, to stand for the file systems that do not.
+
+    Cause, confirmed by a trial fix: `draft_of_file` in src/skerry/io/formats/replacing.py renames
+    the draft without an fsync. Fix: sync the draft, rename it, and sync the folder.
+    """
+    old = noise(1000, 500)
+    with drive(",noauto_da_alloc") as cut_power:
+        with sk.Mesh(2):
+            for kind in np, sk:
+                xr.Dataset({"old": (("y", "x"), old)}).to_netcdf(f"drive/{kind.__name__}.nc")
+            settle()
+            for kind in np, sk:
+                more = xr.Dataset({"new": (("y", "x"), kind.asarray(old + 1))})
+                more.to_netcdf(f"drive/{kind.__name__}.nc", mode="a")
+        cut_power()
+        assert np.array_equal(xr.load_dataset("drive/numpy.nc").old, old), "the control failed"
+        assert os.path.getsize("drive/skerry.nc"), "the file is empty"
+        assert np.array_equal(xr.load_dataset("drive/skerry.nc").old, old)
+
+
+# Users' files
+
+
+@known_bug
+@case("lost")
+def netcdf_write_goes_where_xarray_reads():
+    """`to_netcdf("latest/../sst.nc")` destroys another file, and the same path still reads as old.
+
+    docs/data.md: "A write that returns is all there". xarray takes `..` off the text of a path, for
+    reading and for writing. With Skerry's arrays, only the write follows the link first. Links from
+    a home to a scratch disk are usual on clusters. With NumPy's arrays all is well.
+
+    Cause, confirmed by a trial fix: `draft_of_file` in src/skerry/io/formats/replacing.py calls
+    `Path.resolve` on the path as it was given. `_to_netcdf` and `_save_many` in
+    src/skerry/api/adapters/xarray_writers.py do not pass it through xarray's `_normalize_path`
+    first, as the writer of Zarr beside them does. Fix: do so in both.
+    """
+    linked_folders()
+
+    def holding(value, kind=np):
+        return xr.Dataset({"sst": ("x", kind.full(8, value))})
+
+    with sk.Mesh(2):
+        for kind in np, sk:
+            holding(1.0).to_netcdf("sst.nc")
+            holding(2.0).to_netcdf("../scratch/sst.nc")
+            holding(3.0, kind).to_netcdf("latest/../sst.nc")
+            paths = "latest/../sst.nc", "../scratch/sst.nc"
+            found = [float(xr.load_dataset(path).sst[0]) for path in paths]
+            assert found == [3, 2], f"{kind.__name__}: the path and the other file hold {found}"
+
+
+@known_bug
+@case("lost")
+def zarr_overwrite_goes_where_the_system_says():
+    """`sk.to_zarr(x, "latest/../sst.zarr", overwrite=True)` deletes an array that it did not name.
+
+    It is the other way round here. `ls`, `zarr.open_array` and Dask's `to_zarr` follow the link,
+    and Skerry takes `..` off the text. So it replaces an array in another folder, and zarr finds
+    the old values at the path. `sk.open_zarr` reads that other array too.
+
+    Cause, confirmed by a trial fix: `store_at` in src/skerry/io/formats/zarrs.py, and
+    `_folders_above` in groups.py beside it, use `os.path.abspath`. So does `open_store` in
+    src/skerry/io/store/places.py. Fix: make such a path absolute without dropping `..`, or refuse
+    one that the two readings disagree on.
+    """
+    linked_folders()
+    zarr.save_array("sst.zarr", np.full(8, 1.0))
+    zarr.save_array("../scratch/sst.zarr", np.full(8, 2.0))
+    with sk.Mesh(2), contextlib.suppress(ValueError, sk.StoreError):
+        sk.to_zarr(sk.full(8, 3.0), "latest/../sst.zarr", overwrite=True)
+    assert zarr.open_array("sst.zarr")[0] == 1, "an array in another folder was replaced"
+
+
+@known_bug
+@case("lost")
+def saving_a_dataset_keeps_its_coordinates_or_is_refused():
+    """`sk.save(ds, name)` returns, and the dates, latitudes, dimensions and units are nowhere.
+
+    The brief: "A saved array can be restored exactly". docs/data.md sends people from `to_zarr` to
+    `sk.save` "for data that must outlive a power cut", and no page says that a Dataset is taken in
+    part. Coordinates that were computed on the mesh go too. A mask or a unit, which would be lost
+    in the same way, is refused.
+
+    Cause, confirmed by a trial fix: `save` in src/skerry/api/storage.py tests for a `Mapping`,
+    which a Dataset is, of its data variables alone. `value_of` then makes a NumPy array of each.
+
+    Fix: raise `TypeError` for a Dataset, and say what to write instead; or save its coordinates.
+    """
+    with sk.Mesh(2, store="store"):
+        depth = ("x", sk.arange(4.0) * 10)
+        ds = xr.Dataset({"sst": ("x", sk.ones(4))}, {"x": [5.0, 6, 7, 8], "depth": depth})
+        try:
+            sk.save(ds, "ocean")
+        except TypeError:
+            return
+        loaded = sk.load("ocean")
+        assert "x" in loaded and "depth" in loaded, f"only {list(loaded)} was saved"
+
+
+@known_bug
+@case("lost", seconds=90)
+def adding_a_variable_does_not_undo_another_jobs_attributes():
+    """One job adds a variable, slowly. Another, begun later, adds its own and sets the history.
+
+    Both return, and the second job's attributes have gone. So does any that a person sets on the
+    group meanwhile. docs/data.md: two programs "may add different variables", and "A write that
+    returns is all there". With Dask the later job's attributes stay, which is the control.
+
+    Cause, from reading: `MetadataLast` in src/skerry/io/formats/metadata_last.py holds the root's
+    metadata as it was when the write began, and `commit` stores all of that at the end.
+    `_check_is_alone` compares only the shapes of arrays.
+
+    Fix: at the commit, read a group's metadata again, and apply only what this write changed and
+    nobody has changed since.
+    """
+
+    def job(name, path, options, gate=None, **attributes):
+        def wait(block):
+            if block.size > 1:
+                (gate / "waiting").touch()
+                while not (gate / "go").exists():
+                    pass
+            return block
+
+        x = xr.DataArray(np.ones((8, 4)), dims=("time", "x")).chunk(time=2, **options)
+        x = xr.apply_ufunc(wait, x, dask="parallelized", output_dtypes=[x.dtype]) if gate else x
+        xr.Dataset({name: x}, attrs=attributes).to_zarr(path, mode="a")
+
+    def on(mesh):
+        return {"chunked_array_type": "skerry", "from_array_kwargs": {"mesh": mesh}}
+
+    with sk.Mesh(1) as one, sk.Mesh(1) as two, ThreadPoolExecutor() as threads:
+        for kind, first, second in ("dask", {}, {}), ("skerry", on(one), on(two)):
+            (gate := Path(kind).absolute()).mkdir()
+            xr.Dataset({"old": (("time", "x"), np.ones((8, 4)))}).to_zarr(path := f"{kind}.zarr")
+            slow = threads.submit(job, "sst", path, first, gate)
+            try:
+                until((gate / "waiting").exists)
+                job("rain", path, second, history="rain is from ERA5")
+            finally:
+                (gate / "go").touch()
+            with contextlib.suppress(sk.StoreError):
+                slow.result()
+            found = xr.open_zarr(path, chunks=None).attrs
+            assert "history" in found, f"with {kind} the attributes are {found}"
+
+
+# Wrong answers
+
+
+@known_bug
+@case("wrong", seconds=90)
+def spill_that_is_damaged_as_it_is_written_is_noticed():
+    """The start of a spill file is damaged while its end is being computed. No error ever comes.
+
+    docs/memory.md: "Each 64 KiB has a checksum ... A damaged array, and all that is computed from
+    it, raises `StoreError`". The checksums are taken only once the whole operation has ended, by
+    reading the file back. For an array that is larger than the cache, which is what spill is for,
+    that read comes from the disk. So whatever the disk did to the data on the way there is sealed
+    in as the truth. Here a write through /proc stands in for the disk. The same damage just after
+    the operation raises, which is the control.
+
+    Cause, from reading and the control: `Executor._onto_disk` in src/skerry/worker/executor.py
+    calls `Spill.seal` after the step, while `Spill.trim` has been letting go of pages all along.
+
+    Fix: take each run's checksum when its tile has been written, and before its pages are dropped.
+    """
+
+    def damage(mesh, is_early):
+        def files():
+            return [x for x in spill_files(mesh) if os.path.getsize(x) == 2**28]
+
+        until(files)
+        with open(files()[0], "r+b", buffering=0) as file:
+            until(lambda: any(os.pread(file.fileno(), 8, 2**25)))
+            os.pwrite(file.fileno(), bytes(4096), 0)
+            if is_early and any(os.pread(file.fileno(), 8, 2**28 - 8)):
+                raise Skipped("the operation ended before the damage came")
+
+    for is_early in False, True:
+        with sk.Mesh(1, memory_limit="16 MiB", spill="spill") as mesh, ThreadPoolExecutor() as pool:
+            harm = pool.submit(damage, mesh, True) if is_early else None
+            with contextlib.suppress(sk.StoreError):
+                x = sk.sort(sk.random.default_rng(0).gamma(2.0, size=(2**14, 2**11)) + 1, axis=1)
+                x = x.persist()
+                mesh.wait()
+                harm.result() if harm else damage(mesh, False)
+                least = float(x.min())
+                assert least >= 1, f"the least of numbers above 1 is {least}; early: {is_early}"
+
+
+_S3_WITH_A_SWAP = """
+import os, sys, threading
+from moto.moto_server.werkzeug_app import DomainDispatcherApplication, create_backend_app
+from werkzeug.serving import make_server
+from werkzeug.test import Client
+
+s3, away = DomainDispatcherApplication(create_backend_app), []
+
+def app(request, start):
+    path = request["PATH_INFO"]
+    if request["REQUEST_METHOD"] != "GET" or path[-4:] != "/c/1" or not os.path.exists("swap"):
+        return s3(request, start)
+    other = Client(s3)
+    ask = dict(path=path, headers={"Authorization": request["HTTP_AUTHORIZATION"]})
+    if not away:
+        away.append(other.get(**ask).data)
+        other.delete(**ask)
+        return s3(request, start)
+    answer = list(s3(request, start))
+    other.put(data=away.pop(), **ask)
+    os.remove("swap")
+    return answer
+
+server = make_server("127.0.0.1", 0, app, threaded=True)
+threading.Thread(target=server.serve_forever, daemon=True).start()
+print(server.port, flush=True)
+sys.stdin.read()
+"""
+
+
+@known_bug
+@case("wrong", seconds=90)
+def a_chunk_that_is_away_for_a_moment_is_not_the_fill_value():
+    """An array in S3 is replaced while it is read, and an unchanged chunk reads as zeros.
+
+    docs/data.md: if a chunk "has been rewritten, added or deleted since ... whatever was computed
+    from it raises `StoreError`". A replacement deletes each chunk and copies the new one in, and a
+    chunk with the same bytes has the same ETag. A worker that gets nothing, and then asks for the
+    ETag after the copy, takes all to be well. The window is short, so the imitation of S3 deletes
+    the chunk as it is first asked for, and puts it back once the worker has missed it twice.
+
+    Cause, from reading and the server's log: `PlainZarr.read_into` in
+    src/skerry/io/formats/plain.py finds no chunk, drops the stamp that says so, and leaves it to
+    zarr, which gives the fill value. `verify` in archives.py beside it then asks for a new stamp.
+
+    Fix: a chunk that was there at opening, and is not found by a read, is an error at once.
+    """
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, "-c", _S3_WITH_A_SWAP], **pipes) as server:
+        if not (port := server.stdout.readline().strip()):
+            raise Skipped("moto is not installed")
+        url = f"http://127.0.0.1:{port}"
+        urllib.request.urlopen(urllib.request.Request(f"{url}/ocean", b"", method="PUT"))
+        os.environ.update(AWS_ENDPOINT_URL=url, AWS_REGION="us-east-1")
+        os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test")
+        with sk.Mesh(1):
+            want = noise(3000) + 1
+            sk.to_zarr(sk.asarray(want), "s3://ocean/sst", chunks=(1000,))
+            assert np.array_equal(sk.open_zarr("s3://ocean/sst").to_numpy(), want), "the control"
+            Path("swap").touch()
+            with contextlib.suppress(sk.StoreError):
+                wrong = int((sk.open_zarr("s3://ocean/sst").to_numpy() != want).sum())
+                assert not wrong, f"{wrong} elements are the fill value"
+
+
+@known_bug
+@case("promise", seconds=90)
+def a_job_that_is_run_again_has_the_bits_of_one_that_never_stopped():
+    """The recipe for a requeued job gives results that depend on when Slurm's warning came.
+
+    docs/slurm.md says that the bits are those of a run that never stopped "if the state has the
+    placements that `load` gives it; if yours does not, pass them to `load`". The README: the same
+    bits "whatever the timing". This state is a moving window, `concat([x[40:], new])`. It has the
+    very placements that `load` gives, and they are passed too, but its cuts are uneven and those of
+    a load are even. Cuts decide the order of a sum. The differences are of rounding alone.
+
+    Cause, confirmed by the control, which cuts the state evenly after each step: a save does not
+    record an array's cuts, so `load` in src/skerry/driver/data/saving.py cannot give them back.
+    src/skerry/driver/recovery/checkpoints.py keeps them, for just this reason.
+
+    Fix: record the layout in the manifest, and have `load` restore it on a mesh of the same shape,
+    unless other placements are asked for.
+    """
+
+    def run(stop, is_even):
+        x = sk.load("inputs")
+        for step in range(4):
+            if step == stop:
+                sk.save(x, "progress")
+                x = sk.load("progress", placements=x.placements)
+            x = sk.concat([x[40:], x[:40] - x.mean(axis=0)])
+            x = x.redistribute(x.placements) if is_even else x
+        return x.to_numpy()
+
+    with sk.Mesh((2, 2), store="store"):
+        sk.save(sk.random.default_rng(0).random((3000, 1000)), "inputs")
+        for is_even in True, False:
+            differ = int((run(2, is_even) != run(None, is_even)).sum())
+            assert not differ, f"{differ} elements differ; cut evenly: {is_even}"
+
+
+@known_bug
+@case("security", seconds=60)
+def a_save_does_not_undo_a_revocation():
+    """`sk.share(name, [])` returns while a job is committing that name, and Bob can still read it.
+
+    docs/saving.md and `sk.share`: "an empty list makes it private again", and "It holds for later
+    saves under that name too". The window is one round to the disks, or longer if one is slow. The
+    case reaches inside to hit it, and to give stand-in disks the namespaces of a cluster's.
+
+    Cause, confirmed by the control: `Catalog.saving` in src/skerry/io/store/catalog.py copies
+    `readers` into its record and then commits. Its stamp is above the one that `share` takes.
+
+    Fix: keep the readers in a register of their own, which a save never writes.
+    """
+    from skerry.io.store.catalog import Catalog
+    from skerry.io.store.owners import Person
+
+    commit = Catalog._commit
+
+    def after_revoking(*arguments):
+        store.share("thesis", [])
+        return commit(*arguments)
+
+    with sk.Mesh(2, machines=2, store="store") as mesh:
+        store = mesh._store
+        for is_racing in False, True:
+            store.person = Person("ann", has_namespace=True)
+            sk.save(sk.zeros(4), "thesis")
+            sk.share("thesis", "bob")
+            if not is_racing:
+                sk.share("thesis", [])
+            with mock.patch.object(Catalog, "_commit", after_revoking if is_racing else commit):
+                sk.save(sk.ones(4), "thesis")
+            store.person = Person("bob", has_namespace=True)
+            with contextlib.suppress(FileNotFoundError):
+                sk.load("~ann/thesis")
+                raise AssertionError(f"Bob can still read it; in a race: {is_racing}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,577 @@
+"""The memory promises, measured as docs/memory.md says: by each worker's VmHWM.
+
+"The bound" is the brief's: "Peak memory per worker during any redistribution stays under twice its
+shard size". "The limit" is README promise 5: "What does not fit in memory is spilled to disk, or
+refused before it runs". A worker may pass `memory_limit` by 64 MiB (docs/reliability.md).
+"""
+
+import contextlib
+import logging
+import os
+import resource
+import shutil
+import warnings
+from pathlib import Path
+
+import numpy as np
+import zarr
+
+import skerry as sk
+from skerry.plan.steps import Task
+from tests.support.cases import Skipped, case, known_bug, main
+
+MiB = 2**20
+MARGIN = 64 * MiB
+ROWS, COLUMNS = (sk.Shard(0),) * 2, (sk.Shard(1),) * 2
+logging.getLogger("skerry").setLevel(logging.ERROR)
+
+
+def status(mesh, field):
+    found = (Path(f"/proc/{worker.pid}/status").read_text().split() for worker in mesh.workers)
+    return np.array([1024 * int(words[words.index(f"{field}:") + 1]) for words in found])
+
+
+def restart_peak(mesh):
+    for worker in mesh.workers:
+        Path(f"/proc/{worker.pid}/clear_refs").write_text("5")
+
+
+def idle(mesh):
+    """What each worker takes with no arrays, once its links and libraries have been used."""
+    x = noise((1024, 1024), ROWS[: mesh.ndim]).redistribute(COLUMNS[: mesh.ndim])
+    float((x * 2 + 1).sum())
+    del x
+    mesh.wait()
+    restart_peak(mesh)
+    return status(mesh, "VmRSS")
+
+
+def grown(mesh, base):
+    return int((status(mesh, "VmHWM") - base).max())
+
+
+def noise(shape, placements=None, seed=0):
+    return sk.random.default_rng(seed).random(shape, placements=placements)
+
+
+def assert_within_limit(work, workers=2, limit=64 * MiB):
+    """`work` gives a small result and checks it. A refusal is accepted."""
+    with sk.Mesh(workers, memory_limit=limit) as mesh:
+        base = idle(mesh)
+        with contextlib.suppress(sk.PlanError):
+            work()
+        growth = grown(mesh, base)
+    assert growth <= limit + MARGIN, f"{growth // MiB} MiB under a limit of {limit // MiB}"
+
+
+def need_huge_pages():
+    if "[never]" in Path("/sys/kernel/mm/transparent_hugepage/enabled").read_text():
+        raise Skipped("transparent huge pages are off")
+
+
+@known_bug
+@case("crash", seconds=90, measured=True)
+def a_difference_of_a_long_series_takes_sixteen_shards():
+    """The limit. `diff`, `gradient`, `roll`, `convolve`, a rolling mean or a `reshape` of a series
+    that is too large to keep takes 11 to 16 shards on a worker. So it strikes just when memory is
+    short. Here the plan counts 9 MiB, and workers take 1,230 under a limit of 64. Most
+    of it stays after the result is dropped. With ample memory the same line takes 90 MiB. A
+    diagonal stencil on a large matrix does the same. A cap on each worker's data, far above the
+    limit, stands in for the machine's memory, and the mesh fails with a `MemoryError`.
+
+    Cause, confirmed by a trial fix: `_Streamed._start` in src/skerry/worker/stages/running.py cuts
+    a lazy stage's tiles to suit its first read. For a halo that is one element, so the whole shard
+    gets tiles of one element. The form then has tables with a row for each tile, and is cached.
+    Commit fb814bf mended this for later reads only.
+
+    Fix: never cut tiles much smaller than the planned ones, or compute a thin box by itself, with
+    no tables for the rest of the shard.
+    """
+    zarr.create_array("series", data=np.arange(2e7), chunks=(100_000,), compressors=None)
+    with sk.Mesh(2, memory_limit=64 * MiB) as mesh:
+        assert float(sk.open_zarr("series").max()) == 2e7 - 1
+        base = idle(mesh)
+        for worker, data in zip(mesh.workers, status(mesh, "VmData").tolist()):
+            resource.prlimit(worker.pid, resource.RLIMIT_DATA, (data + 512 * MiB,) * 2)
+        assert float(sk.diff(sk.open_zarr("series")).max()) == 1
+        growth = grown(mesh, base)
+    assert growth <= 64 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 64"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_diagonal_stores_all_of_an_operand_that_does_not_fit():
+    """The limit. `trace`, `diag`, `diagonal` and `einsum("ii->i")` of an array that is not stored
+    put its whole shard in memory. The plan counts 9 MiB here, and a worker takes 383 under a limit
+    of 64. Nothing bounds it, so a large matrix has its workers killed, with or without spill. It
+    is also one of the random programs' wrong peaks: seed 31000041 holds a shard more than planned.
+
+    Cause, confirmed by a trial fix: `Diagonal.fill` in src/skerry/ops/products.py calls `stored` on
+    its operand, though its step says `Reading.BOXES`, so the scheduler leaves that operand lazy and
+    counts one tile. `x[..., i, j]` then makes a second copy of the result, which is not counted
+    either.
+
+    Fix: read the diagonal a box at a time, once the case above is mended. Then make `stored` of a
+    large lazy operand an error under test, unless its step has declared it. Another kernel does the
+    same, and is probably behind the wrong peak of seed 31000362.
+    """
+
+    def work():
+        n = 10_000
+        total = sk.trace(sk.arange(float(n))[:, None] * sk.arange(float(n)))
+        assert float(total) == sum(k * k for k in range(n))
+
+    assert_within_limit(work)
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_plain_redistribution_passes_one_and_a_half_shards():
+    """README promise 5: "`x = x.redistribute(...)` peaks under 1.5 shards". Rows to columns on an
+    idle mesh takes 1.6 to 1.7 shards on 8 workers, 1.78 on 12, and 1.87 on 32 with 16384 x 16384.
+    Nearby sizes take 1.05. The planner counts about 1.3, so a job that was sized to fit can be
+    killed.
+
+    It is also why tests/net/test_conformance.py::test_the_memory_bound_holds fails now and then
+    (0.512 against 0.5). That exchange adds 0.31 to 0.45 of a shard, in steps of one huge page,
+    according to where its result happens to lie.
+
+    Cause, confirmed by a trial fix: `Exchanger._needs_small_pages` in src/skerry/worker/exchange.py
+    counts only the pieces that are due in round 0. With several phases that is one block of ranks,
+    but the result grows from a front for every rank, and each front takes a whole huge page at
+    once.
+
+    Fix: count the fronts of every phase of the first slice. In the trial, that test added 0.05 to
+    0.13.
+    """
+    need_huge_pages()
+    for shape, side in (((2, 4), 5909), ((3, 4), 8605)):
+        with sk.Mesh(shape) as mesh:
+            base = idle(mesh)
+            x = noise((side, side), ROWS)
+            mesh.wait()
+            x = x.redistribute(COLUMNS)
+            mesh.wait()
+            shards = grown(mesh, base) / (8 * side * -(-side // mesh.size))
+        assert shards < 1.5, f"{shards:.2f} shards on {shape}"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_redistribution_just_after_other_work_holds_two_shards():
+    """The bound, and the README's 1.5 shards. If a worker has freed a shard in the last second, as
+    after `x = x + y`, then `x = x.redistribute(...)` holds its source and its result whole, and its
+    buffers besides: 2.02 shards, where the same line after `mesh.wait()` takes 1.12. Commit 0a62b99
+    added "or more only in pages that a busy worker already had" to docs/memory.md. But the buffers
+    come on top of those pages, so the redistribution sets the worker's peak.
+
+    Cause, confirmed by a trial fix: `Exchanger.run` in src/skerry/worker/exchange.py releases no
+    source if `memory.pool.has_spare`. `Blockwise.__call__` in src/skerry/ops/blockwise.py does the
+    same. The driver counts on the release in both (`Exchange.reuses`).
+
+    Fix: always release a donated source, and give the spares back first. Then take the words out.
+    """
+    with sk.Mesh((2, 2), machines=2) as mesh:
+        base, shard = idle(mesh), 8 * 8000 * 2000
+        x, y = noise((8000, 8000), ROWS), noise((8000, 8000), ROWS, seed=1)
+        mesh.wait()
+        x = x + y
+        del y
+        float(x[0, 0])
+        restart_peak(mesh)  # only the redistribution is measured
+        before = grown(mesh, base)  # which may include a spare
+        x = x.redistribute(COLUMNS)
+        float(x[0, 0])
+        peak = grown(mesh, base)
+    assert peak < max(1.5 * shard, before + MiB), f"{peak / shard:.3f} shards"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_reshape_that_moves_rows_passes_two_shards():
+    """The bound. docs/memory.md also gives "under 1.5 shards" for a redistribution of a temporary.
+    366 days on 4 workers, reshaped to 61 groups of 6, must move a few days between neighbours. With
+    the source dropped, that takes 2.1 of its shards, and the second move here takes 2.4. Both take
+    2.02 of the largest shard on the way, which is what this asks about. The trial gave 1.1 to 1.3.
+
+    Cause, confirmed by a trial in which no exchange was lazy: `Exchange._see_as_view` in
+    src/skerry/plan/exchange.py makes a halo and a stage of any move that receives up to half a
+    shard. If the stage cannot write over its operand, as when the cuts change, the worker holds the
+    source, the halo and the result, and nothing is released.
+
+    Fix: when such a result is stored, and its source dies there and cannot be written over,
+    schedule the plain exchange, which releases as it sends.
+    """
+    moves = [
+        ((366, 360, 720), (61, 6, 360, 720), (sk.Shard(2), sk.Shard(3)), 96 * 360 * 720),
+        ((3, 1000, 5, 2000), (5, 2000, 1000, 3), (sk.Shard(3), sk.Shard(1)), 12 * 10**6),
+    ]
+    for shape, new, placements, largest in moves:
+        with sk.Mesh((2, 2)) as mesh:
+            base = idle(mesh)
+            x = noise(shape, ROWS)
+            mesh.wait()
+            x = x.reshape(new).redistribute(placements)
+            mesh.wait()
+            shards = grown(mesh, base) / (8 * largest)
+        assert shards < 2, f"{shards:.2f} shards for {shape} to {new}"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_full_spill_disk_lets_workers_grow_without_bound():
+    """The limit. docs/memory.md: "If the disk fills anyway, that one result raises `StoreError`".
+    If the disk fills after the mesh has opened, and stored arrays must make way for new ones, then
+    nothing raises and nothing is spilled. Here workers reach 640 MiB under a limit of 64, and they
+    go on until the system kills them. `bytes_spilled` says that 1.2 GB went to the disk. A limit on
+    the size of a file stands in for the full disk, as in tests/io/formats/test_spill.py.
+
+    Cause, from reading and from `held_bytes`: `Executor._move_to_disk` in
+    src/skerry/worker/executor.py keeps the array in memory if `spill.error` is set, and tells
+    nobody. The driver has already counted it as on disk (`Program._send`), and fills its room
+    again.
+
+    Fix: keep the old array, but give the error to the results of the batch that needed its room,
+    and do not make them in memory. The driver must learn where the array really is.
+    """
+    with sk.Mesh(2, memory_limit=64 * MiB, spill="spill") as mesh:
+        base, kept = idle(mesh), {}
+        for worker in mesh.workers:
+            resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, (MiB, resource.RLIM_INFINITY))
+        for k in range(20):
+            with contextlib.suppress(sk.StoreError, sk.PlanError):
+                kept[k] = sk.asarray(np.full((1024, 8192), float(k)))
+                mesh.wait()
+        growth = grown(mesh, base)
+        assert float(kept[0].max()) == 0, "a finished array must survive"
+    assert growth <= 64 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 64"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def unique_and_isin_are_refused_where_they_should_spill():
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can", and "every
+    operation works on it there". `unique` is refused whenever a shard is larger than about the
+    limit, even if it has five distinct values. So are `isin` with such a table, `union1d` and the
+    other set functions. Their buffers, a third of a shard, are within the limit here, and `sort`
+    of the same array, which has the same buffers, runs.
+
+    Cause, confirmed by a trial fix: `_distinct` in src/skerry/api/functions/sorting.py reads the
+    counts alone, so the other result of that step is unread in its batch. `Account._whole` in
+    src/skerry/driver/passes/liveness.py counts such a result, but `Account.lives` leaves it out, so
+    it can never be chosen for spill. With room to spare, the whole sort runs twice for that reason.
+
+    Fix: let every result of a step be spilled, read or not, and keep both results here.
+    """
+    with sk.Mesh((2, 2), memory_limit=64 * MiB):
+        flags = (noise((8000, 8000)) * 5).astype(np.int64)
+        assert sk.unique(flags).to_numpy().tolist() == [0, 1, 2, 3, 4]
+
+
+@known_bug
+@case("promise", seconds=120, measured=True)
+def a_time_series_of_a_cold_spill_maps_all_of_it():
+    """The limit. One time series of spilled maps grows a worker by 130 to 460 MiB under a limit of
+    8, on a kernel that has the `userfaultfd` that docs/memory.md asks for. These are pages of a
+    file, which the system can take back, but they are what the documents measure.
+
+    It is why test_time_series_from_spilled_maps_keep_to_the_limit grew by 88 MiB. The pager has no
+    part in it. That test gives 87 MiB every time if `_prepare` is skipped, which it is whenever
+    under 32 times the file's size is free, as on any machine with a full cache. It also fails if
+    the file has left the cache, which is what this case arranges.
+
+    Cause, confirmed by a trial fix: `Spill.seal` in src/skerry/worker/spill.py turns reading ahead
+    on. The file is then cached in folios of 2 MiB, and one fault maps a whole folio, in spite of
+    the `userfaultfd` (`FilePmdMapped` shows them). `_paged`, `parts` and `gathered` assume 4 KiB.
+    It needs a file system with large folios, such as XFS or a recent ext4.
+
+    Fix: `MADV_NOHUGEPAGE` in `_mapped`. The trial gave 40 MiB here, and 38 in that test.
+    """
+    need_huge_pages()
+    with sk.Mesh(2, memory_limit=8 * MiB, spill="spill") as mesh:
+        base = idle(mesh)
+        maps = np.broadcast_to(np.float32(1), (2000, 128, 1024))
+        x = sk.asarray(maps, placements=(sk.Shard(1),))
+        mesh.wait()
+        for link in (x for w in mesh.workers for x in Path(f"/proc/{w.pid}/fd").iterdir()):
+            if os.readlink(link).startswith(os.path.abspath("spill")):
+                with link.open("rb") as file:
+                    os.fsync(file)
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        assert (x[:, 5, 7].to_numpy() == 1).all()
+        growth = grown(mesh, base)
+    assert growth <= 8 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 8"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_mask_of_spill_keeps_to_the_limit_only_by_the_pager():
+    """The limit. docs/memory.md says that a late pager matters only to "a long chain of shifts"
+    (6f757ef). But `x[mask]` of a spilled array maps its source and its result whole if that thread
+    does not run: 535 MiB under a limit of 32, against 65 with it. A gather of scattered elements
+    takes 153. These are pages of files, which the system can take back. The case reaches inside to
+    stop the pager, as test_a_sort_keeps_to_the_limit_however_late_the_pager_is does.
+
+    Cause, from reading: `Push` and `Pull` in src/skerry/ops/rows.py, and the rounds of routing.py,
+    index the shards directly and never call `spill.trim`, as the sorts do.
+
+    Fix: trim in every loop over pieces or rounds, and run the tests of spill with no pager.
+    """
+
+    def stop(worker, shards):
+        from skerry.worker.spill import Spill
+
+        Spill._page_out = lambda *_: None
+
+    with sk.Mesh(2, memory_limit=32 * MiB) as mesh:
+        mesh._program.tell(Task(stop))
+        base, x = idle(mesh), sk.asarray(np.broadcast_to(1.0, (400, 400, 400)))
+        assert float(x[x > 0].max()) == 1
+        growth = grown(mesh, base)
+    assert growth <= 32 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 32"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def the_blocks_of_map_overlap_are_not_counted():
+    """The limit. docs/memory.md says that of a user's function "the copies of their operands and
+    results can be counted". `map_overlap` of the identity with a depth of 20 on a cube is planned
+    at 20 MiB, and takes 330 under a limit of 64. It grows as the depth to the power of the
+    dimensions.
+
+    Cause, from reading: `_blocks` in src/skerry/ops/windows.py makes each side of a block four to
+    eight times the reach, whatever the memory. `Overlapped` has no footprint and no `scratch`, so
+    the block, the function's copy of it and the result are in no plan.
+
+    Fix: give `Overlapped` a `scratch` from its largest block, and choose smaller blocks when that
+    is large. Blocks must still follow from the shapes alone, or the bits could change.
+    """
+
+    def work():
+        assert float(sk.map_overlap(lambda a: a, noise((400,) * 3), depth=20, dtype="f8").max()) < 1
+
+    assert_within_limit(work)
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def the_temporaries_of_a_long_window_are_not_counted():
+    """The limit. A rolling `nanmean` over 2,000,000 samples is planned at 59 MiB, and takes 227
+    under a limit of 64. With ample memory, one of 4,000,000 takes 271 MiB more than its plan.
+
+    Cause, from reading: `OverWindows` in src/skerry/ops/windows.py has no `scratch`. Its block is
+    at least as long as the window, and `_rolled` and `RollingMoment._of` hold several arrays of
+    that size. The tiling counts only the block itself.
+
+    Fix: let a kernel in a stage declare how many copies of its block it makes, and count them.
+    """
+
+    def work():
+        windows = np.lib.stride_tricks.sliding_window_view(noise(60_000_000), 2_000_000)
+        assert 0.49 < float(np.nanmean(windows, axis=-1).max()) < 0.51
+
+    assert_within_limit(work)
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def interp_copies_both_of_its_tables():
+    """The limit. `interp` of 99 points in a long series that is spilled is planned at 9 MiB, and
+    takes 363 under a limit of 64: both tables' shards, whole and in memory. Nothing bounds it.
+
+    Cause, confirmed by a trial fix: `Interpolated.__call__` in src/skerry/ops/lookups.py gives
+    `np.interp` the shards themselves. They are read-only, and NumPy copies such tables, once for
+    every batch of values. `look_up` counts only the values' buffers.
+
+    Fix: search for the values first, and give NumPy only the entries on either side of each.
+    """
+
+    def work():
+        times, wanted = sk.arange(40e6), np.arange(99) * 4e5 + 0.5
+        assert (sk.interp(sk.asarray(wanted), times, times * 2).to_numpy() == 2 * wanted).all()
+
+    assert_within_limit(work)
+
+
+@known_bug
+@case("promise", seconds=120, measured=True)
+def map_overlap_of_a_chunked_series_fills_the_driver():
+    """docs/architecture.md: the driver "holds metadata only". `map_overlap` of a series that has
+    chunks takes the driver five or six times the size of the whole series. A dry run of ten billion
+    elements raises `MemoryError`, or is killed. `map_blocks` does the same if the chunks are
+    uneven.
+
+    Cause, from the traceback: `_overlapping_chunks` in src/skerry/api/black_boxes.py, and `_split`
+    and `_rejoined` in src/skerry/api/blocks.py, make a NumPy index with an entry for every position
+    along the axis, and then check and upload it.
+
+    Fix: take runs, one for each chunk, as `views.picking` does, or make the index on the mesh.
+    """
+
+    def driver(field):
+        words = Path("/proc/self/status").read_text().split()
+        return 1024 * int(words[words.index(f"{field}:") + 1])
+
+    with sk.Mesh((2, 2)):
+        x = noise(24_000_000).rechunk(100_000)
+        before = driver("VmRSS")
+        assert float(sk.map_overlap(lambda a: a, x, depth=1, dtype="f8").max()) < 1
+        growth = driver("VmHWM") - before
+    assert growth < x.nbytes / 2, f"{growth // MiB} MiB for a series of {x.nbytes // MiB}"
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_weighted_quantile_takes_twice_its_plan():
+    """The limit. docs/memory.md: "The count includes what NumPy's FFT, LAPACK and sorts take for
+    themselves". Weighted quantiles of lines of 61 MiB are planned at 366 MiB, and take 798 under a
+    limit of 400.
+
+    Cause, from reading: `_weighted` in src/skerry/api/functions/quantiles.py goes through
+    `apply_gufunc`, so `_offer` in src/skerry/ops/blockwise.py takes it for a user's function that
+    makes one temporary. NumPy makes an argsort, two sorted copies and a running total.
+
+    Fix: give it a measured `workspace`, as `Quantiles` and `Sort` have.
+    """
+
+    def work():
+        x, weights = noise((4, 8_000_000)), sk.ones(8_000_000)
+        found = sk.quantile(x, 0.3, axis=1, weights=weights, method="inverted_cdf")
+        assert np.allclose(found.to_numpy(), 0.3, atol=0.01)
+
+    assert_within_limit(work, limit=400 * MiB)
+
+
+@known_bug
+@case("promise", seconds=120, measured=True)
+def a_write_in_other_chunks_holds_a_second_copy():
+    """The bound. docs/memory.md gives "About one shard" for a save, and "under one shard more" for
+    any other operation. `to_zarr` in chunks that cross the shards takes 2.07 to 2.26 shards, though
+    the program holds only one array. `to_numpy` of a flattened array takes 2.04 in the same way.
+
+    Cause, from reading: `_write` in src/skerry/driver/data/sinks.py, and `readable` in
+    src/skerry/ops/placing.py, redistribute the whole array beside the original. `save` had the same
+    fault, and now goes a slab at a time (`slab_alignment`).
+
+    Fix: move and write a stored value a slab at a time too.
+    """
+    with sk.Mesh((2, 2)) as mesh:
+        sk.to_zarr(noise((600, 600), ROWS), "first", chunks=(600, 50), compressors=None)
+        base = idle(mesh)
+        x = noise((8000, 8000), ROWS)
+        mesh.wait()
+        sk.to_zarr(x, "series", chunks=(8000, 20), compressors=None)
+        shards = grown(mesh, base) / (x.nbytes / 4)
+    assert shards < 2, f"{shards:.2f} shards"
+
+
+@known_bug
+@case("promise", seconds=60, measured=True)
+def unique_of_a_small_array_holds_more_than_its_dry_run():
+    """docs/memory.md: a dry run's `peak_bytes` "is never below theirs". `unique` of 800 kB holds
+    2,400,000 bytes, where 1,866,674 are planned. The excess is under 1 MiB, so it harms only tests.
+    It is seed 24200689, whose excess of 1,336 bytes is the same sum.
+
+    Cause, from reading, and the figures match to the byte: `distinct` in src/skerry/ops/sorting.py
+    counts a third of a shard for scratch, as the sorted run is given back round by round. A shard
+    of under 1 MiB has one round, so the run and the result are both whole.
+
+    Fix: work the scratch out from the number of rounds. `sort` beside it has the same formula.
+    """
+    peaks = []
+    for dry_run in (True, False):
+        with sk.Mesh(1, dry_run=dry_run) as mesh, warnings.catch_warnings(action="ignore"):
+            x = sk.asarray(np.arange(100_000))
+            distinct = sk.unique(x)
+            peaks.append(mesh.stats().peak_bytes)
+            assert distinct.shape == x.shape
+    assert peaks[1] <= peaks[0], f"planned {peaks[0]}, held {peaks[1]}"
+
+
+def refused_under(limits, program, workers, **options):
+    """The limits, in MiB, that refuse a program which a smaller one has accepted."""
+    refused, is_accepted = [], False
+    for limit in limits:
+        with sk.Mesh(workers, dry_run=True, memory_limit=limit * MiB, **options) as mesh:
+            try:
+                program(mesh)
+                is_accepted = True
+            except sk.PlanError:
+                refused += [limit] * is_accepted
+    assert is_accepted, "it is refused under every limit"
+    return refused
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def more_room_misses_the_lean_schedule():
+    """docs/memory.md: "More room should never make a program fail". With `spill=False` this runs
+    under 9 to 12 MiB, and is refused under 13. It is seed 24400212, and the "other cause, which we
+    have not found". The writer's slab, which the journal suspects, has no part in it.
+
+    Cause, confirmed by printing each schedule: `fit_without_spill` in
+    src/skerry/driver/passes/fitting.py tries the limit, half of the room and a quarter of it. The
+    lean schedule appears only when that pretended limit is below the size of one temporary
+    (`rematerialisation.mark`). A quarter of the room is below it under 12 MiB, and not under 13.
+
+    Fix: end the ladder with a rung that does not depend on the room, such as a limit just below
+    each size of stored value in turn.
+    """
+
+    def program(mesh):
+        shutil.rmtree("slope", ignore_errors=True)
+        x = sk.asarray(np.ones((9000, 37, 3), "i2")).astype("f8")
+        slope = sk.gradient(x, np.arange(3) ** 1.5, axis=2)
+        sk.to_zarr(slope[:, :, 2], "slope", chunks=(3000, 37), compressors=None)
+        mesh.wait()
+
+    assert not (refused := refused_under(range(6, 26), program, 1, spill=False)), refused
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def more_room_stores_an_array_that_crowds_out_the_next():
+    """docs/memory.md: "More room should never make a program fail". With `spill=False` this runs
+    under 40 to 64 MiB, and is refused under 72 to 88. Commits ab84cc4, 01340e4 and ffa7c2c added it
+    to that page as a caveat.
+
+    Cause, as journal/planning-for-memory.md says: `_evict_unasked` and `_is_cheap` in
+    src/skerry/driver/residency.py never give up what was computed from a file, since the file may
+    have gone. Under the smaller limits the same array stays pending, and leans on that file anyway.
+
+    Fix: give it up, before refusing, if the file's stamps show that it is still the same.
+    """
+    zarr.create_array("maps", shape=(100, 400, 400), chunks=(1, 400, 400), dtype="f8")
+
+    def program(mesh):
+        doubled = sk.open_zarr("maps") * 2
+        mesh.wait()
+        return doubled, noise((4000, 2000)).persist()
+
+    assert not (refused := refused_under(range(40, 130, 8), program, 2, spill=False)), refused
+
+
+@known_bug
+@case("promise", seconds=90, measured=True)
+def a_join_of_files_is_refused_for_a_chunk_of_our_own():
+    """docs/memory.md: "Memory limits how fast a program runs, and not whether it can". Two files
+    with chunks of 1 MiB or less can each be summed under a limit of 4 MiB. Their `concat` is
+    refused, with spill on. With slightly larger chunks, which are not joined, it runs.
+
+    Cause, from reading: `Joined.is_worthwhile` in src/skerry/io/formats/archives.py allows a common
+    chunk of 16 MiB, or four times the files' own, whatever the limit. `Opened.read` in
+    src/skerry/driver/data/sources.py then asks for three of those as buffers, which cannot spill.
+
+    Fix: keep the join's layout, so that no bit changes, but decode it by each file's own chunks,
+    and count only those.
+    """
+    for name, chunks in (("a", (8, 128, 128)), ("b", (8, 100, 100))):
+        zarr.create_array(name, data=np.ones((48, 400, 400)), chunks=chunks)
+    with sk.Mesh(2, memory_limit=4 * MiB):
+        parts = [sk.open_zarr(name) for name in "ab"]
+        assert [float(x.sum()) for x in parts] == [48 * 400 * 400] * 2
+        assert float(sk.concat(parts).sum()) == 96 * 400 * 400
+
+
+if __name__ == "__main__":
+    main()

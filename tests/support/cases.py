@@ -1,0 +1,60 @@
+"""Tests that are scripts: each *case* runs as `__main__`, in a process and a folder of its own.
+
+A file named `cases_*.py` holds them. They suit whatever depends on being a user's script, changes
+its whole process, or may hang. Past its time limit a case has hung, which is a failure.
+
+    @known_bug          # until it is fixed; the README's known issues must describe it
+    @case("lost", seconds=60)
+    def a_save_outlives_its_machine(): ...
+
+    if __name__ == "__main__":
+        main()
+
+pytest collects them without importing their file; see `tests.support.collecting`.
+"""
+
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+KINDS = ("lost", "wrong", "security", "hang", "crash", "promise")  # The worst comes first.
+SKIPPED = "skipped: "
+_CASES: dict[str, Callable[[], None]] = {}
+
+
+class Skipped(Exception):
+    """This machine lacks something that the case needs. It is reported, and is not a pass."""
+
+
+def case(kind: str, seconds: float = 120, *, measured: bool = False, long: bool = False):
+    """Register a case. `kind` is the harm that is done if it fails.
+
+    The other arguments are read by the collector, so they must be literals. `measured` and `long`
+    become pytest's marks of those names.
+    """
+    assert kind in KINDS, kind
+
+    def register(function):
+        _CASES[function.__name__] = function
+        return function
+
+    return register
+
+
+def known_bug(function):
+    """Mark a case as expected to fail."""
+    return function
+
+
+def main() -> None:
+    """Run the case that the command line names, and write its outcome to the file named next."""
+    name, verdict = sys.argv[1:3]
+    try:
+        _CASES[name]()
+        outcome = "ok"
+    except Skipped as why:
+        outcome = f"{SKIPPED}{why}"
+    except BaseException as error:
+        sys.excepthook(type(error), error, error.__traceback__)
+        outcome = f"{type(error).__name__}: {' '.join(str(error).split())[:300]}"
+    Path(verdict).write_text(outcome)

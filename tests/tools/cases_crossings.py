@@ -1,0 +1,375 @@
+"""Where two features cross: explaining, dry runs, printing, imports and the working folder.
+
+Each case asserts what is right. One that may honestly be mended by a refusal accepts that too.
+"""
+
+import collections
+import contextlib
+import functools
+import os
+import shutil
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import numpy as np
+import xarray as xr
+from xarray.core import indexing
+
+import skerry as sk
+from tests.support.cases import case, known_bug, main
+
+SKERRY = {"chunked_array_type": "skerry"}
+REFUSALS = sk.MeshError, sk.StoreError, sk.PlanError, ValueError, TypeError
+
+
+def store(name="saves"):
+    return f"file://{os.path.abspath(name)}"
+
+
+def python(*words, seconds=80):
+    return subprocess.run([sys.executable, *words], capture_output=True, text=True, timeout=seconds)
+
+
+# Looking must change nothing
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_job_that_was_explained_first_really_saves():
+    """After `sk.explain(job)`, the real `job()` computes nothing, and its `sk.save` returns
+    without saving.
+
+    README promise 3: "Once `save` has returned, `load` gives the same bits". The job keeps its
+    input in a cache, as a class keeps its state in `self.x`, or as `ds["anomaly"] = ...` keeps a
+    result in a dataset. So a stand-in outlives the explanation, and all that is later computed from
+    it is a dry run that nobody asked for. `sk.save` and `sk.to_zarr` then return as if they had
+    written, and xarray's `to_zarr` writes NaN. After `with sk.Mesh(dry_run=True)` the same job is
+    refused, since that mesh has been closed.
+
+    Cause, confirmed by a trial fix: tools/explaining/running.py `explain` never closes the meshes
+    that `Twins.program` makes, nor any that `fn` opened without `with`. Fix: end them all as
+    `explain` ends, on every path, with an error that says where the array came from. That must not
+    close the store that they share with the real mesh.
+    """
+    xr.Dataset({"sst": (("time", "x"), np.ones((40, 50)))}).to_zarr("in.zarr")
+
+    @functools.cache
+    def archive():
+        return xr.open_zarr("in.zarr", **SKERRY)
+
+    def job():
+        sk.save(archive().sst.data + 1, "result")
+
+    with sk.Mesh(2, store=store()):
+        sk.save(sk.zeros((40, 50)), "result")  # last week's
+        sk.explain(job, show=False)
+        try:
+            job()
+        except REFUSALS:
+            return
+        assert (sk.load("result").to_numpy() == 2).all(), "save returned, and nothing was saved"
+
+
+@known_bug
+@case("lost", seconds=60)
+def explain_saves_nothing_from_any_kind_of_dict():
+    """`sk.explain` really saves, and so replaces a saved state, if the dict is an `OrderedDict`, a
+    `defaultdict` or any other subclass.
+
+    docs/explain.md: "Nothing is computed, written to, donated or saved". What is saved is not even
+    the function's result, as the write in place went to a stand-in. With a plain `dict` it passes.
+
+    Cause, confirmed by a trial fix: tools/explaining/twins.py `Twins.of` looks only into exactly
+    `dict`, `list` and `tuple`, while api/calls.py `_find_program` looks into their subclasses too.
+    So the call runs on the real program. Fix: swap within whatever an operation accepts, and refuse
+    any operation that would run on a real program while `only_dry` is set.
+    """
+
+    def step(state):
+        state["t"] += 1
+        sk.save(state, "state")
+
+    with sk.Mesh(2, store=store()):
+        sk.save({"t": sk.full(8, 7.0)}, "state")  # the end of a long run
+        with contextlib.suppress(*REFUSALS):
+            sk.explain(step, collections.OrderedDict(t=sk.zeros(8)), show=False)
+        found = sk.load("state")["t"].to_numpy()
+    assert (found == 7).all(), f"the saved state is now {found}"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def explain_leaves_no_zeros_in_the_users_dataset():
+    """After `sk.explain(fn, ds, past_reads=True)`, the real `ds` holds zeros in place of its data,
+    if `fn` calls `load()`.
+
+    `explain`'s docstring: "without running it or changing any array". docs/explain.md: "`fn` works
+    on stand-ins, even for arrays that it reaches through globals or xarray". The page warns only of
+    zeros that are written to a file. Here every later result from `ds` is silently wrong.
+
+    Cause, confirmed by a trial fix for arguments: tools/explaining/twins.py `Twins.of` hands `fn`
+    the user's own xarray objects, and `Variable.load` stores what `_Run.operation` has made up.
+    Fix: give `fn` shallow copies of them. For a dataset that it reaches in another way, undo the
+    assignment afterwards or refuse it.
+    """
+    with sk.Mesh(2):
+        ds = xr.Dataset({"sst": (("time", "x"), sk.full((40, 50), 15.0))})
+        with contextlib.suppress(*REFUSALS):
+            sk.explain(lambda ds: ds.load().mean(), ds, past_reads=True, show=False)
+        mean = float(ds.sst.mean())
+    assert mean == 15, f"the mean of the user's dataset is now {mean}"
+
+
+@known_bug
+@case("promise", seconds=60)
+def explain_does_not_close_the_real_store():
+    """After explaining a job that says `with mesh:`, the real mesh still computes, but can never
+    save or load again: "this store has been closed". What it holds can then not be kept.
+
+    docs/explain.md: `fn` "works on stand-ins". The mesh that it is given is one. The pins of the
+    real mesh's loaded arrays are let go too, in any kind of store.
+
+    Cause, confirmed by a trial fix: tools/explaining/twins.py `Twins.program` gives the stand-in
+    the real mesh's `_store`, and `Mesh.close` closes that. Fix: a stand-in does not own its store.
+    """
+
+    def job(mesh):
+        with mesh:
+            sk.save(sk.ones(8) + 1, "result")
+
+    with sk.Mesh(2, machines=2, store="saves") as mesh:
+        x = sk.ones(8)
+        sk.explain(job, mesh, show=False)
+        sk.save(x, "x")
+        assert (sk.load("x").to_numpy() == 1).all()
+
+
+@known_bug
+@case("lost", seconds=60)
+def a_dry_run_does_not_swallow_another_threads_save():
+    """While one thread sizes a job on a dry run, a real job in another thread has its new arrays
+    put on that dry run, and its `sk.save` returns without saving.
+
+    README promise 3, and `Mesh`'s docstring: outside any block, arrays "go to the newest mesh that
+    is open and is not a dry run". A notebook that keeps a long job in a thread meets this when a
+    cell of docs/size-a-job.md is run.
+
+    Cause, confirmed by a trial fix: driver/current.py `innermost` falls back on the block that any
+    thread entered last, though it be a dry run's. Fix: a thread that was running before a dry run's
+    block began must not be drawn into it while a real mesh is open. Threads that the block itself
+    starts still must be, or they would really save.
+    """
+    sizing, returned = threading.Event(), threading.Event()
+
+    def job():
+        sizing.wait()
+        with contextlib.suppress(*REFUSALS):
+            sk.save(sk.ones(8), "result")
+            returned.set()
+
+    mesh = sk.Mesh(2, store=store())
+    sk.save(sk.zeros(8), "result")
+    (thread := threading.Thread(target=job)).start()
+    with sk.Mesh((16, 32), dry_run=True):
+        sizing.set()
+        thread.join()
+    found = sk.load("result").to_numpy()
+    mesh.close()
+    assert not returned.is_set() or (found == 1).all(), "save returned, and nothing was saved"
+
+
+@known_bug
+@case("lost", seconds=120)
+def explaining_a_script_that_uses_joblib_saves_nothing():
+    """`skerry explain job.py` starts real meshes, and really saves over the last results, if the
+    script runs its members through joblib, or any pool whose processes are not forked.
+
+    The command's help: "without starting a worker", and "No array is computed or saved". With
+    `cluster="slurm"` those meshes would be submitted. docs/explain.md says that other threads "use
+    the real mesh", but here there is none, and it says nothing of processes.
+
+    Cause, confirmed by a trial fix: `hooks.only_dry` is a context variable, which
+    tools/cli/explain.py sets for one thread. Fix: for the command, make it hold in the whole
+    process and in those that it starts, as by a variable of the environment.
+    """
+    with sk.Mesh(1, store=store()):
+        sk.save(sk.full(8, 7.0), "member-0")
+    Path("job.py").write_text(
+        "import joblib, skerry as sk\n"
+        "def member(k):\n"
+        f"    with sk.Mesh(1, store={store()!r}):\n"
+        "        sk.save(sk.zeros(8), f'member-{k}')\n"
+        "joblib.Parallel(2)(map(joblib.delayed(member), range(2)))\n"
+    )
+    python("-m", "skerry", "explain", "job.py", "--mesh", "2x2")
+    with sk.Mesh(1, store=store()):
+        found = sk.load("member-0").to_numpy()
+    assert (found == 7).all(), f"the saved result is now {found}"
+
+
+@known_bug
+@case("promise", seconds=60)
+def a_dry_runs_block_does_not_run_the_job_for_real():
+    """A job whose input was opened before the dry run's block really runs and really saves, once
+    for each shape that is tried, and the dry run reports a peak of 0 bytes.
+
+    docs/open-an-archive.md opens `ds`, and leads on to docs/size-a-job.md, whose dry run "plans and
+    counts everything". Neither says that the job must open its input again inside the block.
+
+    Cause, inferred: api/calls.py `operation` follows the operands' mesh, whatever block it is in.
+    Fix: in a dry run's own block, refuse to save or write a real mesh's arrays, or put stand-ins in
+    their place as `explain` does.
+    """
+    with sk.Mesh(2, store=store()):
+        sst = sk.ones((40, 50))
+        sk.save(sst, "result")
+        with contextlib.suppress(*REFUSALS), sk.Mesh((16, 32), dry_run=True):
+            sk.save(sst + 1, "result")
+        assert (sk.load("result").to_numpy() == 1).all(), "the dry run saved over the result"
+
+
+# Workers import the user's modules
+
+
+@known_bug
+@case("crash", seconds=90)
+def a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes():
+    """`import common` starts workers without end, if that module applies one of its own functions
+    at its top level, as for a mask. So does `import job`, if job.py has no `__main__` guard.
+
+    Each worker imports the module, and so starts a mesh, whose workers import the module, and so
+    on. With the default mesh, the processes multiply by the number of cores at every level, until
+    the machine has no memory. Here each mesh has one worker, and the module itself stops at the
+    fifth level. README promise 4, "Never hangs". If the module only opens a file on the mesh, each
+    worker still starts one mesh the size of its machine.
+
+    Cause, confirmed by a trial fix: ops/shipping.py `_import_for_effects` runs the module in a
+    worker, and nothing in driver/mesh.py keeps a worker from starting a mesh. Fix: refuse any mesh
+    in a worker, as `multiprocessing` refuses children while it imports the main module. That is
+    needed even if that import goes, as adapters.py asks, since a module that cannot be pickled is
+    imported too.
+    """
+    Path("common.py").write_text(
+        "import skerry as sk\n"
+        "def double(block):\n"
+        "    return 2 * block\n"
+        "with open('meshes', 'a+') as log:\n"
+        "    log.seek(0)\n"
+        "    if len(log.read()) < 5:\n"
+        "        with sk.Mesh(1):\n"
+        "            print('m', end='', file=log, flush=True)\n"
+        "            MASK = sk.apply_gufunc(double, '()->()', sk.ones(4)).to_numpy()\n"
+    )
+    python("-c", "import common")
+    depth = len(Path("meshes").read_text())
+    assert depth == 1, f"workers started meshes of their own, {depth} deep"
+
+
+# Printing, folders and copies
+
+
+@known_bug
+@case("wrong", seconds=90)
+def a_script_that_formats_its_results_fails_when_a_worker_dies():
+    """A worker dies while a script writes its table of results. The script ends with status 0, and
+    each row has `Array(float64[] (Partial('sum'),), failed)` in place of its number.
+
+    The brief: "every in-flight operation fails on all ranks with an error". README promise 4: a
+    crash "raises within 30 s". docs/explain.md admits that such an array "shows only how it lies".
+    But `f"{x:.3f}"` and `csv.writer` are reads, and a batch system then takes the job for done.
+    With `float(x)` it raises.
+
+    Cause, confirmed by a trial fix: api/forms.py `_read_if_small` turns `MeshError` into a line in
+    the log, and reads nothing from a mesh that has failed or closed. Fix: `str` and `format` must
+    raise there. Only `repr` and a notebook's display may do without the values.
+    """
+    Path("job.py").write_text(
+        "import os, skerry as sk\n"
+        "with sk.Mesh(2) as mesh, open('totals.csv', 'w') as table:\n"
+        "    totals = [sk.full(10**6, float(year)).sum() for year in range(3)]\n"
+        "    os.kill(mesh.workers[1].pid, 9)\n"
+        "    for year, total in enumerate(totals):\n"
+        "        print(f'{year},{total:.1f}', file=table)\n"
+    )
+    status, table = python("job.py").returncode, Path("totals.csv").read_text()
+    assert status or table == "0,0.0\n1,1000000.0\n2,2000000.0\n", f"status 0, with {table!r}"
+
+
+class Raw(xr.backends.BackendArray):
+    """As in xarray's guide to backends, it keeps its file's name as it was given."""
+
+    shape, dtype = (40, 50), np.dtype(float)
+
+    def __init__(self, path):
+        self.path = path
+
+    def __getitem__(self, key):
+        basic = indexing.IndexingSupport.BASIC
+        return indexing.explicit_indexing_adapter(key, self.shape, basic, self.read)
+
+    def read(self, key):
+        return np.fromfile(self.path).reshape(self.shape)[key]
+
+
+class RawBackend(xr.backends.BackendEntrypoint):
+    def open_dataset(self, filename_or_obj, *, drop_variables=None):
+        return xr.Dataset({"sst": (("y", "x"), indexing.LazilyIndexedArray(Raw(filename_or_obj)))})
+
+
+@known_bug
+@case("wrong", seconds=60)
+def each_folder_gives_its_own_file_whatever_the_backend():
+    """A loop that changes into each run's folder, and opens a file there by its bare name, gets the
+    first run's data for every run.
+
+    README promise 1. It takes a backend other than xarray's own: rioxarray 0.23 does just this with
+    GeoTIFF files. A store object with a relative path can do it too. With NumPy, or Dask's threads,
+    each run has its own mean.
+
+    Cause, confirmed by a trial fix: api/adapters/xarray_files.py `Wrapped` sends the backend's
+    array as it is, and a worker resolves its path in the folder where the mesh started, or where
+    the last function was applied. Fix: note the driver's folder at opening, and read from there, as
+    ops/shipping.py does for functions.
+    """
+    top, means = Path.cwd(), []
+    for run in range(3):
+        (top / f"run-{run}").mkdir()
+        np.full(Raw.shape, float(run)).tofile(top / f"run-{run}/sst.raw")
+    os.chdir(top / "run-0")  # where the first array would start a mesh
+    with sk.Mesh(2):
+        for run in range(3):
+            os.chdir(top / f"run-{run}")
+            ds = xr.open_dataset("sst.raw", engine=RawBackend, chunks={}, **SKERRY)
+            means.append(float(ds.sst.mean()))
+    assert means == [0, 1, 2], f"the runs' means are {means}"
+
+
+@known_bug
+@case("wrong", seconds=60)
+def a_copied_store_does_not_show_its_old_version_for_ever():
+    """In a store that was copied with `scp -r` or `shutil.copytree`, `<store>/<name>` keeps the
+    version of that day, whatever is saved later. Nothing says so.
+
+    docs/saving.md: "`<store>/<name>` links to the current version", for xarray to open. Such a copy
+    turns each link into a folder. `sk.load` is right.
+
+    Cause, inferred: io/store/places.py `Shared.publish` hides the `OSError` that `Folder.link`
+    meets at a folder. Fix: put the link back where the folder is a copy of one of this name's
+    versions, or else refuse the save.
+    """
+    with sk.Mesh(2, store=store("scratch")):
+        sk.save({"t": sk.zeros(8)}, "state")
+    shutil.copytree("scratch", "project")
+    with sk.Mesh(2, store=store("project")):
+        try:
+            sk.save({"t": sk.ones(8)}, "state")
+        except REFUSALS:
+            return
+    found = xr.open_zarr("project/state", consolidated=False, chunks=None).t.values
+    assert (found == 1).all(), f"xarray finds {found}"
+
+
+if __name__ == "__main__":
+    main()
