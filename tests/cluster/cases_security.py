@@ -367,21 +367,9 @@ def write(name, mode, on_mesh):
 """
 
 
-@known_bug
 @case("security", seconds=60)
 def netcdf_write_opens_no_other_file():
-    """README: "Slurm keeps people apart."
-
-    While Ann's `to_netcdf` runs in a folder of the group's, Bob puts a folder of his own in place
-    of the hidden draft's. The write then makes her `.profile`, or any file of hers, writable by
-    everyone. He has the whole length of the write for that. xarray alone changes no permissions.
-
-    Cause (confirmed): `draft_of_file` in io/formats/replacing.py calls `shutil.copymode` and
-    `os.chown` on the draft's path, and both follow links. Bob also supplies the mode.
-
-    Fix: make the draft first, and keep descriptors of it and of its folder. Set permissions,
-    rename and clear away only through those, and never by the path.
-    """
+    """Bob puts a folder of his own in place of the draft's, and gains no access to Ann's files."""
     need("netCDF4")
     with Lab() as lab:
         group = lab.group_folder("project")
@@ -398,19 +386,9 @@ def netcdf_write_opens_no_other_file():
         assert mode == 0o600, f"her .profile now has mode {mode:o}"
 
 
-@known_bug
 @case("security", seconds=60)
 def private_netcdf_file_is_private_while_it_is_written():
-    """README: "Slurm keeps people apart." xarray alone keeps a file of mode 600 closed throughout.
-
-    With a mesh, anyone who can list the folder can read the old contents (`mode="a"`) and the new
-    ones, for the whole write. A script that is killed leaves that open copy for good.
-
-    Cause (confirmed): `draft_of_file` in io/formats/replacing.py makes the draft's folder and the
-    copy under the umask, and copies the old file's mode only at the end.
-
-    Fix: make the draft closed to others, and open it up only when it is renamed.
-    """
+    """Nobody else can read the draft of a file of mode 600."""
     need("netCDF4")
     with Lab() as lab:
         os.chmod("ann", 0o755)
@@ -424,19 +402,9 @@ def private_netcdf_file_is_private_while_it_is_written():
         assert ann.returncode == 0, ann.stdout.read()
 
 
-@known_bug
 @case("security", seconds=60)
 def replaced_netcdf_file_keeps_its_access_list():
-    """README: "Slurm keeps people apart." xarray alone leaves a file's access list as it was.
-
-    Ann's file is closed to her group, and open to one other account by `setfacl`. After a write
-    from a mesh, the whole group can read and change it, and that one account cannot.
-
-    Cause (confirmed): `draft_of_file` in io/formats/replacing.py copies the mode and no extended
-    attributes. So the list is lost, and its mask becomes the group's rights.
-
-    Fix: copy the list with the mode. If it or the group cannot be kept, give no wider rights.
-    """
+    """A file that is closed to its group by an access list stays closed after a write."""
     need("netCDF4")
     with Lab() as lab:
         assert not (said := lab.python(ANN, NETCDF + "write('secret', 'w', False)")), said

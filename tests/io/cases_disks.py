@@ -196,20 +196,10 @@ def a_power_cut_after_an_overwrite_leaves_one_of_the_two_arrays():
     assert is_whole, "neither the old array nor the new one is on the disk"
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_power_cut_after_a_netcdf_append_spares_the_old_variables():
-    """One variable is added to an old file, the power fails, and the whole file is empty.
-
-    docs/data.md: "the old file stays until the new one is whole". xarray alone appends in place,
-    and the old variable survives the same cut, which is the control. Skerry copies the file and
-    renames the copy over it, unsynced, so years of data that were safe are in the cache alone.
-    ext4 hides this by default, as it flushes a file that is renamed over another. `noauto_da_alloc`
-    turns that off, to stand for the file systems that do not.
-
-    Cause, confirmed by a trial fix: `draft_of_file` in src/skerry/io/formats/replacing.py renames
-    the draft without an fsync. Fix: sync the draft, rename it, and sync the folder.
-    """
+    """The old variables outlive a power cut that follows an append. `noauto_da_alloc` stops ext4
+    from flushing a file that is renamed over another, as other file systems do not."""
     old = noise(1000, 500)
     with drive(",noauto_da_alloc") as cut_power:
         with sk.Mesh(2):
@@ -228,20 +218,9 @@ def a_power_cut_after_a_netcdf_append_spares_the_old_variables():
 # Users' files
 
 
-@known_bug
 @case("lost")
 def netcdf_write_goes_where_xarray_reads():
-    """`to_netcdf("latest/../sst.nc")` destroys another file, and the same path still reads as old.
-
-    docs/data.md: "A write that returns is all there". xarray takes `..` off the text of a path, for
-    reading and for writing. With Skerry's arrays, only the write follows the link first. Links from
-    a home to a scratch disk are usual on clusters. With NumPy's arrays all is well.
-
-    Cause, confirmed by a trial fix: `draft_of_file` in src/skerry/io/formats/replacing.py calls
-    `Path.resolve` on the path as it was given. `_to_netcdf` and `_save_many` in
-    src/skerry/api/adapters/xarray_writers.py do not pass it through xarray's `_normalize_path`
-    first, as the writer of Zarr beside them does. Fix: do so in both.
-    """
+    """xarray takes `..` off the text of a path, for reading and for writing, and so must we."""
     linked_folders()
 
     def holding(value, kind=np):

@@ -16,7 +16,7 @@ from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
 from skerry.io.formats import groups, netcdf, plain, replacing, zarrs
 from skerry.io.formats.archives import Watched
-from skerry.io.formats.base import File, span
+from skerry.io.formats.base import ANYWHERE, File, span
 from skerry.io.formats.targets import Target, ZarrTarget
 from skerry.layout.tiles import Box, tiles
 from skerry.units import MiB
@@ -215,13 +215,26 @@ def ranges_of(region: Box, shape: tuple[int, ...], target: Any) -> tuple[range, 
 
 
 def refuse_to_clear_a_source(arrays: Sequence[Array], place: Any) -> None:
-    """For a writer that starts by deleting whatever is at `place`, in a Zarr store."""
+    """For a writer that deletes whatever is at `place`, in a Zarr store."""
     sinks.refuse_if_saved(location := zarrs.location(place))
-    if any(_is_read_from(ticks_of(x), location) for x in arrays):
+    if are_read_from(arrays, location):
         raise ValueError(
             f"this would delete {place} before the data that comes from it had been read; write "
             f'to another place, or change the values where they are with mode="r+"'
         )
+
+
+def refuse_a_template_over_a_source(arrays: Sequence[Array], location: str) -> None:
+    """A template takes the place of what is at `location` at once, and the values come later."""
+    if are_read_from(arrays, location, ANYWHERE):
+        raise ValueError(
+            f"compute=False would overwrite {location.rstrip('/')} now, and the data may have yet "
+            f"to be read from there; write to another place, or leave out compute=False"
+        )
+
+
+def are_read_from(arrays: Sequence[Array], *locations: str) -> bool:
+    return any(_is_read_from(ticks_of(x), location) for x in arrays for location in locations)
 
 
 @operation
@@ -236,6 +249,6 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
         target[place or ...] = x[(*box, ...)].to_numpy()
 
 
-_INTERNAL = """chunks_to_write compute_together from_file persist ranges_of
-refuse_to_clear_a_source write_by_workers write_into"""
+_INTERNAL = """are_read_from chunks_to_write compute_together from_file persist ranges_of
+refuse_a_template_over_a_source refuse_to_clear_a_source write_by_workers write_into"""
 publish(globals(), but=_INTERNAL.split())

@@ -186,39 +186,18 @@ def a_dry_run_appends_nothing():
 # NetCDF, which is written as a draft and renamed
 
 
-@known_bug
 @case("lost", seconds=60)
 def netcdf_mode_r_plus_keeps_the_other_variables():
-    """`to_netcdf(path, mode="r+")` returns, and every other variable of the file is gone.
-
-    xarray hands the mode to netCDF4, for which "r+" is the same as "a". With NumPy or Dask the
-    variable is added. docs/data.md: "the old file stays until the new one is whole".
-
-    Cause, confirmed by a trial fix: api/adapters/xarray_writers.py `_to_netcdf` and `_save_many`
-    copy the old file only if the mode is exactly "a". netCDF4 makes a new file when "r+" finds
-    none, and that is renamed over the old one. Fix: treat only "w" as replacing. Any other mode
-    must see the old file, as "as" and "x" must, or be refused.
-    """
+    """`to_netcdf(path, mode="r+")` adds to the file, as "a" does."""
     dataset(sst=noise(4, 5)).to_netcdf("ocean.nc")
     with sk.Mesh((2,)), contextlib.suppress(ValueError):
         dataset(salt=noise(4, 5)).chunk(**SKERRY).to_netcdf("ocean.nc", mode="r+")
     assert "sst" in (found := list(xr.load_dataset("ocean.nc"))), f"the file has only {found}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def netcdf_append_takes_no_file_from_a_program_that_is_writing_it():
-    """Another program has the file open to append. All that it writes after our append is lost.
-
-    Neither program gets an error. With NumPy or Dask, HDF5's lock refuses the second writer. The
-    journal (readings-of-writers-and-store.md) has "mode='a' dropped another process's append" as
-    mended, but only a change that falls within our own write is noticed.
-
-    Cause, confirmed by a trial fix: io/formats/replacing.py `draft_of_file` copies the file and
-    renames the copy over it without taking HDF5's `flock`. The other program goes on writing to a
-    file that has no name. Fix: hold an exclusive `flock` on the old file from the copy to the
-    rename, and refuse if a writer has it. Writers within this process count too.
-    """
+    """A program that has the file open to append loses nothing by our append."""
     dataset(sst=noise(4, 5)).to_netcdf("ocean.nc")
     other = (
         "import netCDF4\n"
@@ -235,19 +214,9 @@ def netcdf_append_takes_no_file_from_a_program_that_is_writing_it():
     assert "rain" in (found := list(xr.load_dataset("ocean.nc"))), f"the file has only {found}"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_delayed_netcdf_write_spares_its_own_source():
-    """`to_netcdf(source, compute=False).compute()` destroys the source, and then raises.
-
-    docs/data.md: "A target may be its own source". `to_zarr(mode="w", compute=False)` is refused in
-    the same position. Here the template is written over the file that has yet to be read. NetCDF 3
-    has no lock to stop that, and NetCDF 4 has none once xarray has closed its handle.
-
-    Cause, inferred from the code: `_to_netcdf` and `_save_many` in api/adapters/xarray_writers.py
-    go straight to xarray if `compute` is false, and `NetcdfFile` has no `locations`, so nothing
-    knows what is read from it. Fix: give NetCDF sources their locations, and refuse as for Zarr.
-    """
+    """`to_netcdf(source, compute=False)` puts no template over data that has yet to be read."""
     dataset(sst=(values := noise(40, 50))).to_netcdf("ocean.nc", format="NETCDF3_64BIT")
     with sk.Mesh((2,)), contextlib.suppress(*REFUSALS):
         kelvin = xr.open_dataset("ocean.nc", chunks={}, **SKERRY) + 273
@@ -257,19 +226,9 @@ def a_delayed_netcdf_write_spares_its_own_source():
     assert is_kept, f"{np.isnan(found).mean():.0%} of the only copy is now NaN"
 
 
-@known_bug
 @case("lost", seconds=60)
 def save_mfdataset_is_guarded_however_it_was_imported():
-    """After `from xarray import save_mfdataset`, a failed write leaves NaN in the old file's place.
-
-    docs/data.md: a write that fails "leaves each element old or right, and no new file that opens.
-    That holds for xarray's ... `save_mfdataset` too". It holds only for `xr.save_mfdataset`.
-
-    Cause, confirmed by the control: the name was bound before the patches went in, so `_save_many`
-    in api/adapters/xarray_writers.py never runs, and `_to_netcdf` steps aside for `multifile=True`.
-    Fix: make the draft where every caller passes, in `_to_netcdf`, and rename it as the store that
-    it returns is closed after a write that succeeded.
-    """
+    """After `from xarray import save_mfdataset`, a failed write still leaves the old file."""
     archive("in.zarr", 10, sst=noise(40, 50))
     Path("in.zarr/sst/c/2/0").write_bytes(b"junk")
     with sk.Mesh((2,)):
@@ -281,18 +240,9 @@ def save_mfdataset_is_guarded_however_it_was_imported():
             assert np.array_equal(found, old), f"{name}: {np.isnan(found).mean():.0%} is now NaN"
 
 
-@known_bug
 @case("security", seconds=60)
 def a_private_netcdf_file_is_never_copied_where_others_can_read_it():
-    """An append to a file of mode 0600 puts a copy of mode 0644 beside it, in a folder of 0755.
-
-    Anyone who can list the folder can read all of the private file while the write lasts, and for
-    good if the script is killed. With NumPy or Dask the file is never readable by others.
-
-    Cause, confirmed by a trial fix: io/formats/replacing.py `draft_of_file` makes the folder and
-    the copy under the umask, and gives the draft the old file's mode only after the write. Fix:
-    make the draft's folder 0700. The old file's ACL is not carried over either.
-    """
+    """The draft of an append to a file of mode 0600 is as closed as the file."""
     os.umask(0o022)
     dataset(secret=noise(4, 5)).to_netcdf("private.nc")
     os.chmod("private.nc", 0o600)
@@ -313,20 +263,9 @@ def a_private_netcdf_file_is_never_copied_where_others_can_read_it():
     assert not exposed, f"everyone can read {exposed}"
 
 
-@known_bug
 @case("crash", seconds=180)
 def delayed_writes_of_several_netcdf_files_do_not_crash_the_script():
-    """`save_mfdataset(..., compute=False).compute()` ends the user's process with a segfault.
-
-    Or it raises "NetCDF: HDF error". It is xarray's own recipe for writing many files, and with
-    Dask's arrays it is sound. docs/xarray.md: "Computing what it returns writes the rest". It needs
-    variables of over 1 MiB. Most runs fail in their first round; the case does up to 40.
-
-    Cause, confirmed by a trial fix: Dask runs each file's `DelayedWrite` in a thread of its own,
-    and api/adapters/writing.py `_to_netcdf` calls HDF5 without xarray's lock:
-    `variable.chunking()`, `variable[last]`, `store.close()` and `netcdf.extent`. HDF5 allows one
-    thread at a time. Fix: hold xarray's lock round every one of those calls.
-    """
+    """Dask runs each file's delayed write in a thread of its own, and HDF5 allows one at a time."""
     script = """
 import dask, numpy as np, skerry as sk, xarray as xr
 values = np.random.default_rng(0).random((300, 500))

@@ -27,8 +27,8 @@ from zarr.storage import LocalStore
 import skerry as sk
 from skerry.api.adapters import writing
 from skerry.driver.data import sinks
+from skerry.io.formats.file_drafts import draft_of_file
 from skerry.io.formats.metadata_last import MetadataLast
-from skerry.io.formats.replacing import draft_of_file
 from skerry.io.formats.targets import ZarrTarget
 from tests.io.formats.test_replacing import files
 

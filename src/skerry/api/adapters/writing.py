@@ -13,7 +13,7 @@ from typing import Any
 
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, write_by_workers, write_into
-from skerry.io.formats import netcdf
+from skerry.io.formats import file_drafts, netcdf
 from skerry.io.formats.targets import IcechunkTarget, NetcdfTarget, NotShared
 from skerry.units import MiB
 
@@ -115,23 +115,35 @@ def _to_icechunk(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
 
 def _to_netcdf(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
     """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The
-    library makes room for it, and then the workers fill it in."""
-    variable, store = target.get_array(), target.datastore
-    whole = all(side == range(n) for side, n in zip(ranges, target.shape, strict=True))
-    path, name = variable.group().filepath(), f"{variable.group().path}/{variable.name}"
-    if not whole or variable.chunking() not in (None, "contiguous") or not os.path.isfile(path):
-        return False
-    if x.nbytes < MiB or x.dtype != variable.dtype.newbyteorder("="):
-        return False
-    if variable.quantization() or "least_significant_digit" in variable.ncattrs():
-        return False  # the library rounds these as it writes them
-    last = (-1,) * x.ndim
-    target[last] = variable[last]  # which changes no element, but has the library make the room
+    library makes room for it, and then the workers fill it in. They write only in a draft, since
+    nothing could stop one that had been paused from writing in a file that was in use."""
+    store = target.datastore
+    with store.lock:  # HDF5 allows one thread at a time
+        variable = target.get_array(needs_lock=False)
+        path, name = variable.group().filepath(), f"{variable.group().path}/{variable.name}"
+        whole = all(side == range(n) for side, n in zip(ranges, target.shape, strict=True))
+        draft = file_drafts.drafts.get(path)
+        if not (draft and whole) or variable.chunking() not in (None, "contiguous"):
+            return False
+        if x.nbytes < MiB or x.dtype != variable.dtype.newbyteorder("="):
+            return False
+        if variable.quantization() or "least_significant_digit" in variable.ncattrs():
+            return False  # the library rounds these as it writes them
+        last = (-1,) * x.ndim
+        variable[last] = variable[last]  # which changes no element, but makes the room
     store.close()  # xarray opens it again when it needs to
+    recoveries = x.mesh.recoveries
     # The file is locked if another of its groups is being written through a handle of its own.
     with contextlib.suppress(NotShared, BlockingIOError):
-        if extent := netcdf.extent(path, name):
-            return bool(write_by_workers(x, NetcdfTarget(path, extent, x.shape), ranges))
+        with store.lock:
+            extent = netcdf.extent(path, name)
+        if not (extent and os.path.samefile(path, draft.shared_path)):
+            return False
+        try:
+            filled = NetcdfTarget(draft.shared_path, extent, x.shape)
+            return bool(write_by_workers(x, filled, ranges))
+        finally:
+            draft.has_strays |= x.mesh.recoveries != recoveries
     return False
 
 

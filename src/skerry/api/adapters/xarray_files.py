@@ -13,7 +13,15 @@ import numpy as np
 
 from skerry.io.formats import packing, plain
 from skerry.io.formats.archives import Watched
-from skerry.io.formats.base import Decoder, File, Key, contiguous_grain, stamp_of_path
+from skerry.io.formats.base import (
+    ANYWHERE,
+    Decoder,
+    File,
+    Key,
+    contiguous_grain,
+    location_of_file,
+    stamp_of_path,
+)
 from skerry.io.formats.netcdf import NetcdfFile
 
 _TRANSPARENT = ("ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray")
@@ -27,7 +35,9 @@ class Wrapped(File):
         self.array, self.grain, self.shape, self._path = array, grain, tuple(array.shape), path
         self.dtype = np.dtype(np.int64 if array.dtype.kind in "mM" else array.dtype)
         self.name = source.name if source else str(path or type(array).__name__)
-        self.locations = source.locations if source else ()
+        self.locations = source.locations if source else (location_of_file(path),) if path else ()
+        if not self.locations and not isinstance(innermost(array), np.ndarray):
+            self.locations = (ANYWHERE,)
         self._source = source and Watched(source)
 
     def read(self, key: Key) -> np.ndarray:

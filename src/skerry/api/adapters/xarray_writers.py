@@ -7,15 +7,20 @@ not tell the manager which arrays are new. So the writers are wrapped, for our a
 import contextlib
 import inspect
 import os
+import threading
+import weakref
+from collections.abc import Iterator
 from functools import partial
 from typing import Any
 
 import xarray
+from xarray.backends.common import _normalize_path
 
 from skerry.api.adapters.wrapping import Function, array_in, wraps
-from skerry.api.files import refuse_to_clear_a_source
+from skerry.api.files import refuse_a_template_over_a_source, refuse_to_clear_a_source
 from skerry.driver import interrupts
-from skerry.io.formats import groups, replacing, zarrs
+from skerry.io.formats import file_drafts, groups, replacing, zarrs
+from skerry.io.formats.base import location_of_file
 
 _WRITERS = "xarray.backends.writers"
 # A Ctrl-C that lands as xarray lets go of a NetCDF lock leaves it held, and closing then hangs.
@@ -63,7 +68,7 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
         return original(**call)  # which changes no metadata
     where = call["store"]
     if isinstance(where, (str, os.PathLike)):
-        where = xarray.backends.common._normalize_path(where)
+        where = _normalize_path(where)
     place = zarrs.sync(make_store_path(where, storage_options=call["storage_options"]))
     if not zarrs.is_shared(place.store):
         return original(**call)
@@ -106,24 +111,75 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
 
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)
 def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
-    if not _arrays_of(data):
+    if not (arrays := _arrays_of(data)):
         return original(data, *args, **kwargs)
     call = _by_name(original, data, *args, **kwargs)
     name = "filepath" if "filepath" in call else "path_or_file"
-    if not call["compute"] or call.get("multifile"):
+    if not file_drafts.is_local(call[name]) or call[name] in file_drafts.drafts:
         return original(**call)
-    with replacing.draft_of_file(call[name], copy=call["mode"] == "a") as draft, _past_locks():
+    path = call[name] = _normalize_path(call[name])
+    if not call["compute"]:
+        _check_template(arrays, path)
+        return original(**call)
+    if call.get("multifile"):
+        return (postponed := _Postponed(original, call)), postponed
+    with _draft_of(path, call["mode"]) as draft, _past_locks():
         return original(**call | {name: draft})
+
+
+def _check_template(arrays: list[Any], path: str) -> None:
+    if os.path.exists(destination := file_drafts.destination_of(path)):
+        refuse_a_template_over_a_source(arrays, location_of_file(destination))
+
+
+def _draft_of(path: Any, mode: str) -> contextlib.AbstractContextManager[Any]:
+    """Only "w" replaces a file. Any other mode must see the old one, to add to it or to refuse."""
+    return file_drafts.draft_of_file(_normalize_path(path), copy=mode not in ("w", "ws"))
+
+
+class _Postponed:
+    """It stands for the writer and the store of one file of a `save_mfdataset` that was imported
+    before it could be wrapped. That function opens all its files and then fills each, so all are
+    written together when the first is asked for."""
+
+    _threads = threading.local()
+
+    def __init__(self, original: Function, call: dict[str, Any]) -> None:
+        self._original, self._call = original, call
+        vars(self._threads).setdefault("waiting", []).append(weakref.ref(self))
+
+    def sync(self, compute: bool = True) -> None:
+        batch = [file for ref in vars(self._threads).pop("waiting", []) if (file := ref())]
+        paths = [file._call["path_or_file"] for file in batch]
+        with _drafts_of(paths, self._call["mode"]) as drafts:
+            for file, draft in zip(batch, drafts, strict=True):
+                file._original(**file._call | {"path_or_file": draft, "multifile": False})
+
+    def close(self) -> None:
+        pass
+
+
+@contextlib.contextmanager
+def _drafts_of(paths: Any, mode: str) -> Iterator[list[Any]]:
+    """No file is replaced until all are whole. One that is named twice has one draft."""
+    names = [os.path.realpath(_normalize_path(x)) if file_drafts.is_local(x) else x for x in paths]
+    with contextlib.ExitStack() as stack, _past_locks():
+        drafts = {
+            name: stack.enter_context(_draft_of(path, mode))
+            for name, path in dict(zip(names, paths, strict=True)).items()
+        }
+        yield [drafts[name] for name in names]
 
 
 @wraps(f"{_WRITERS}:save_mfdataset")
 def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
     call = _by_name(original, datasets, paths, *args, **kwargs)
     if not call["compute"]:
+        arrays = [
+            x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)
+        ]
+        for path in filter(file_drafts.is_local, paths):  # one may be the source of another
+            _check_template(arrays, _normalize_path(path))
         return original(**call)
-    with contextlib.ExitStack() as stack, _past_locks():
-        drafts = {
-            path: stack.enter_context(replacing.draft_of_file(path, copy=call["mode"] == "a"))
-            for path in dict.fromkeys(paths)
-        }
-        return original(**call | {"paths": [drafts[path] for path in paths]})
+    with _drafts_of(paths, call["mode"]) as drafts:
+        return original(**call | {"paths": drafts})

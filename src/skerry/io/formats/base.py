@@ -16,6 +16,7 @@ Key = tuple[slice, ...]  # every step is positive
 Decoder = Callable[[np.ndarray], np.ndarray]
 
 EMPTY = 1  # the stamp of a part that is there, but has no bytes
+ANYWHERE = "?"  # the location of data that another library reads, from files unknown to us
 _MOST_PARTS = 2**26  # the driver keeps a stamp for each
 _LONGEST_ADVISED = 2**26  # bytes
 _RUN = 2**13  # elements that are worth one read of a file that has no chunks
@@ -33,7 +34,7 @@ class File(ABC):
     dtype: np.dtype  # once decoded
     grain: tuple[int, ...]  # the shape of the least that can be decoded
     decoders: Sequence[Decoder] = ()
-    locations: tuple[str, ...] = ()  # of the Zarr arrays that it reads; see `zarrs.location`
+    locations: tuple[str, ...] = ()  # of the arrays or files that it reads; see `zarrs.location`
 
     @property
     def part_shape(self) -> tuple[int, ...]:
@@ -115,6 +116,11 @@ def stamp_of_path(path: str) -> int:
         return 0
     # Programs that unpack archives set the time of modification, but cannot set that of change.
     return stamp_of(status.st_size, (status.st_mtime_ns, status.st_ctime_ns))
+
+
+def location_of_file(path: str) -> str:
+    """It has the form of `zarrs.location`."""
+    return os.path.join(os.path.realpath(path), "")
 
 
 def advise_reading(path: str) -> None:

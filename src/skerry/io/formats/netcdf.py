@@ -14,6 +14,7 @@ from skerry.io.formats.base import (
     NoSuchVariable,
     advise_reading,
     contiguous_grain,
+    location_of_file,
     opening,
     stamp_of_path,
 )
@@ -32,6 +33,7 @@ class NetcdfFile(File):
         self.grain = tuple(chunks) if isinstance(chunks, (list, tuple)) else contiguous_grain(shape)
         self._chunk_bytes = math.prod(self.grain) * dtype.itemsize
         self._dataset: Any = None
+        self.locations = (location_of_file(path),)
 
     def check(self) -> None:
         super().check()

@@ -14,12 +14,10 @@ import re
 import secrets
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from pathlib import Path
 from typing import Any
 
 from skerry.errors import StoreError
 from skerry.io.formats import groups
-from skerry.io.formats.base import stamp_of_path
 from skerry.io.formats.zarrs import METADATA, Stamps, sync
 
 OURS = ".skerry-"  # how the names of our temporary files and folders start
@@ -72,35 +70,6 @@ def unfinished(place: Any) -> Iterator[Callable[[], None]]:
 
     with marked(mark := place / temporary_name("unfinished"), is_half_written):
         yield check
-
-
-@contextlib.contextmanager
-def draft_of_file(path: Any, copy: bool) -> Iterator[Any]:
-    """A path for the block to write, which starts as a `copy` of the old file if that is wanted.
-    What is not an ordinary file that may be replaced is given back, to be written or refused."""
-    if not isinstance(path, (str, os.PathLike)) or "://" in os.fspath(path):
-        yield path
-        return
-    final = Path(path).expanduser().resolve()
-    if final.exists() and not (final.is_file() and os.access(final, os.W_OK)):
-        yield path
-        return
-    # It keeps its name, from which the format is chosen.
-    draft = final.parent / temporary_name("draft") / Path(path).name
-    draft.parent.mkdir()
-    before = stamp_of_path(str(final))
-    try:
-        if copy and final.exists():
-            shutil.copyfile(final, draft)
-        yield str(draft)
-        if copy and stamp_of_path(str(final)) != before:
-            raise StoreError(f"{path} was changed by another program meanwhile; append again")
-        with contextlib.suppress(OSError):  # the file may be new, or its group not one of ours
-            shutil.copymode(final, draft)
-            os.chown(draft, -1, final.stat().st_gid)
-        draft.replace(final)
-    finally:
-        shutil.rmtree(draft.parent, ignore_errors=True)
 
 
 @contextlib.contextmanager

@@ -10,7 +10,7 @@ import numpy as np
 
 from skerry.errors import StoreError
 from skerry.io.formats import plain, replacing, zarrs
-from skerry.io.formats.base import Key, stamp_of_path
+from skerry.io.formats.base import Key
 from skerry.io.formats.netcdf import Extent
 from skerry.units import MiB
 
@@ -108,17 +108,18 @@ class IcechunkTarget(Target):
 
 
 class NetcdfTarget(Target):
-    """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record."""
+    """A variable with no chunks is one run of bytes, or in NetCDF 3 one for each record. The file
+    is a draft, whose name no other write has."""
 
     def __init__(self, path: str, extent: Extent, shape: tuple[int, ...]) -> None:
-        self.location, self._stamp = os.path.abspath(path), stamp_of_path(path)
+        self.location, self._inode = os.path.abspath(path), os.stat(path).st_ino
         self._extent, self._shape, room = extent, shape, _RUN // extent.dtype.itemsize
         rows = [math.prod(shape[d + 1 :]) for d in range(len(shape))]
         self.grain = tuple(min(size, max(1, room // row)) for size, row in zip(shape, rows))
         self._strides = [extent.stride, *(row * extent.dtype.itemsize for row in rows[1:])]
 
     def open(self) -> None:
-        if stamp_of_path(self.location) != self._stamp or not os.access(self.location, os.W_OK):
+        if not os.access(self.location, os.W_OK) or os.stat(self.location).st_ino != self._inode:
             raise NotShared(f"{self.location} is not a file that every worker can write")
 
     def write(self, key: Key, block: np.ndarray) -> None:
@@ -126,6 +127,10 @@ class NetcdfTarget(Target):
         depth = max([*cut, 0 if self._extent.is_one_run(self._shape) else 1])
         corner = self._extent.start + sum(side.start * n for side, n in zip(key, self._strides))
         with open(self.location, "r+b") as file:
+            if os.fstat(file.fileno()).st_ino != self._inode:
+                raise StoreError(f"{self.location} was replaced by another program meanwhile")
             for index in np.ndindex(block.shape[:depth]):
                 file.seek(corner + sum(k * stride for k, stride in zip(index, self._strides)))
                 file.write(np.ascontiguousarray(block[index], self._extent.dtype).data)
+            file.flush()
+            os.fdatasync(file.fileno())  # the driver's own sync does not reach other machines

@@ -1,0 +1,33 @@
+# A NetCDF write lost the old file, or what another program wrote
+
+Kind: lost. State: fixed.
+
+## How it showed
+
+`mode="r+"` dropped every other variable. An append took the file from under a program that had it open. A power cut
+after an append left an empty file. `latest/../sst.nc` replaced another file. `compute=False` put a template over its
+own source. A `save_mfdataset` that was imported early left NaN when it failed.
+
+## Cause
+
+The draft was a copy only for mode "a", took no lock, was not synced, and resolved its path otherwise than xarray does.
+Two ways into the writer went round it.
+
+## Fix
+
+`io/formats/file_drafts.py`. Every mode but "w" copies the old file, and holds HDF5's lock on it until the rename. The
+workers and the driver sync the draft, which is renamed under a claim. If the mesh recovered meanwhile, the draft is
+first copied, so that a worker that wakes has only a nameless file open. The files of an early `save_mfdataset` are
+written together through drafts. A template over a source is refused.
+
+## Cost
+
+A sync for each file. An append to a file that is open for writing is refused. NetCDF 3 has no lock, so there we see
+only a change that falls within our own write.
+
+## Tests
+
+`tests/io/formats/cases_files.py`: `netcdf_mode_r_plus_keeps_the_other_variables`,
+`netcdf_append_takes_no_file_from_a_program_that_is_writing_it`, `a_delayed_netcdf_write_spares_its_own_source`,
+`save_mfdataset_is_guarded_however_it_was_imported`. `tests/io/cases_disks.py`:
+`a_power_cut_after_a_netcdf_append_spares_the_old_variables`, `netcdf_write_goes_where_xarray_reads`.

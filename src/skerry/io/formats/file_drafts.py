@@ -1,0 +1,168 @@
+"""Writing one file, such as NetCDF's, as a *draft* that replaces the old file once it is whole.
+
+The draft lies in a closed folder beside the old file, and is reached only through that folder's
+descriptor. It is synced, given the old file's permissions, and renamed under a claim.
+"""
+
+import contextlib
+import errno
+import fcntl
+import os
+import shutil
+import stat
+import zlib
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from skerry.errors import StoreError
+from skerry.io.formats import folders
+from skerry.io.formats.folders import closing
+
+_ACCESS_LISTS = "system.posix_acl_access", "system.nfs4_acl"
+_MOST_LINKS = 40
+
+
+@dataclass
+class Draft:
+    shared_path: str  # by which the workers reach it
+    has_strays: bool = False  # workers that were given up may still have it open
+
+
+drafts: dict[str, Draft] = {}  # those that are being written, by the paths that were given out
+
+
+@contextlib.contextmanager
+def draft_of_file(path: Any, copy: bool) -> Iterator[Any]:
+    """A path for the block to write, which starts as a `copy` of the old file if that is wanted.
+    What is not an ordinary file that may be replaced is given back, to be written or refused."""
+    if not is_local(path) or path in drafts:
+        yield path
+        return
+    final = destination_of(path)
+    if os.path.exists(final) and not (os.path.isfile(final) and os.access(final, os.W_OK)):
+        yield path
+        return
+    (above, name), hidden = os.path.split(final), folders.temporary_name("draft")
+    own = os.path.basename(path)  # the draft keeps this name, from which the format is chosen
+    with contextlib.ExitStack() as stack:
+        parent = stack.enter_context(closing(os.open(above, os.O_PATH | os.O_DIRECTORY)))
+        folder = stack.enter_context(_closed_folder(parent, hidden))
+        before, given = _version(parent, name), folders.path_of(folder, own)
+        if copy and before:
+            old = stack.enter_context(_kept_from_writers(parent, name, path))
+            shutil.copyfile(f"/proc/self/fd/{old}", given)
+        draft = drafts[given] = Draft(os.path.join(above, hidden, own))
+        stack.callback(drafts.pop, given)
+        yield given
+        if draft.has_strays:
+            os.replace(shutil.copyfile(given, folders.path_of(folder, hidden)), given)
+        new = stack.enter_context(closing(os.open(given, os.O_RDONLY | os.O_NOFOLLOW)))
+        folders.sync(new)
+        with folders.claimed(parent, f"{folders.CLAIM}-{zlib.crc32(os.fsencode(name)):08x}"):
+            if copy and _version(parent, name) != before:
+                raise StoreError(f"{path} was changed by another program meanwhile; append again")
+            _copy_permissions(parent, name, new)
+            os.replace(own, name, src_dir_fd=folder, dst_dir_fd=parent)
+        with contextlib.suppress(PermissionError):  # a folder that we may write in, but not list
+            folders.sync_path(".", parent)
+
+
+def is_local(path: Any) -> bool:
+    return isinstance(path, (str, os.PathLike)) and "://" not in os.fspath(path)
+
+
+def destination_of(path: Any) -> str:
+    """Where the links at `path` lead. It raises if one of them was planted."""
+    path = os.path.join(os.getcwd(), os.path.expanduser(path))
+    for _ in range(_MOST_LINKS):
+        if not os.path.islink(path):
+            break
+        with closing(os.open(path, os.O_PATH | os.O_NOFOLLOW)) as link:
+            owner, text = os.fstat(link), os.readlink("", dir_fd=link)
+        next_path = os.path.join(os.path.dirname(path), text)
+        if folders.is_planted(owner, os.lstat(next_path) if os.path.lexists(next_path) else None):
+            raise folders.planted_link(path)
+        path = next_path
+    else:
+        raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), path)
+    return os.path.join(os.path.realpath(os.path.dirname(path)), os.path.basename(path))
+
+
+@contextlib.contextmanager
+def _closed_folder(parent: int, name: str) -> Iterator[int]:
+    os.mkdir(name, 0o700, dir_fd=parent)
+    try:
+        flags = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
+        with closing(os.open(name, flags, dir_fd=parent)) as folder:
+            # A file system may give our files another owner, so one of them is the yardstick.
+            with closing(os.open(name, os.O_CREAT | os.O_EXCL, dir_fd=folder)) as file:
+                is_ours = os.fstat(file).st_uid == os.fstat(folder).st_uid
+            os.unlink(name, dir_fd=folder)
+            if not is_ours or os.listdir(folder):
+                raise StoreError(f"the draft {name} was replaced by another program; write again")
+            try:
+                yield folder
+            finally:
+                with contextlib.suppress(OSError):
+                    for left in os.listdir(folder):
+                        os.unlink(left, dir_fd=folder)
+    finally:
+        with contextlib.suppress(OSError):
+            os.rmdir(name, dir_fd=parent)
+
+
+@contextlib.contextmanager
+def _kept_from_writers(parent: int, name: str, path: Any) -> Iterator[int]:
+    """HDF5 locks a file that it writes. Such a writer would go on in a file that had no name."""
+    with closing(os.open(name, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=parent)) as old:
+        if folders.try_lock(old, fcntl.LOCK_SH) is False:
+            raise StoreError(f"{path} is open for writing elsewhere; close it, and append again")
+        try:
+            yield old
+        finally:
+            folders.try_lock(old, fcntl.LOCK_UN)
+
+
+def _version(parent: int, name: str) -> tuple[int, ...] | None:
+    """The file is opened, since NFS may otherwise answer from its cache."""
+    flags = os.O_NOFOLLOW | os.O_NONBLOCK
+    try:
+        try:
+            with closing(os.open(name, os.O_RDONLY | flags, dir_fd=parent)) as file:
+                status = os.fstat(file)
+        except PermissionError:
+            status = os.lstat(name, dir_fd=parent)
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+
+
+def _copy_permissions(parent: int, name: str, new: int) -> None:
+    """If the group or the access list cannot be kept, the group gets only what everyone had."""
+    try:
+        old = os.lstat(name, dir_fd=parent)
+    except FileNotFoundError:
+        return
+    if not stat.S_ISREG(old.st_mode):
+        raise StoreError(f"{name} was replaced by another program meanwhile; write it again")
+    for owner in -1, old.st_uid:  # only root can keep another person's file theirs
+        with contextlib.suppress(OSError):
+            os.fchown(new, owner, old.st_gid)
+    mode, is_kept = stat.S_IMODE(old.st_mode) & 0o777, os.fstat(new).st_gid == old.st_gid
+    with contextlib.suppress(OSError):  # which the folder may have handed down
+        os.removexattr(new, _ACCESS_LISTS[0])
+    with contextlib.suppress(OSError):  # some file systems have no modes
+        os.fchmod(new, mode & (0o707 | (mode & 0o7) << 3))
+    path, attributes = folders.path_of(parent, name), []
+    with contextlib.suppress(OSError):
+        attributes = os.listxattr(path, follow_symlinks=False)
+    for attribute in attributes:
+        if attribute.startswith("user.") or (is_kept and attribute in _ACCESS_LISTS):
+            try:
+                os.setxattr(new, attribute, os.getxattr(path, attribute, follow_symlinks=False))
+            except OSError:
+                is_kept &= attribute not in _ACCESS_LISTS
+    if is_kept and not set(attributes) & set(_ACCESS_LISTS):  # a list brings its own mode
+        with contextlib.suppress(OSError):
+            os.fchmod(new, mode)

@@ -1,0 +1,173 @@
+"""Users' folders, held by descriptors so that nobody can swap one between a check and its use."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import secrets
+import stat
+import threading
+import time
+from collections.abc import Callable, Iterator
+
+from skerry.errors import StoreError
+
+OURS = ".skerry-"  # how the names of our temporary files and folders start
+CLAIM = f"{OURS}claim"
+PATIENCE = 20.0  # seconds that a store, or the holder of a claim, may be silent
+_FOLDER = os.O_RDONLY | os.O_DIRECTORY
+_WITHOUT_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP
+
+
+def temporary_name(purpose: str) -> str:
+    return f"{OURS}{purpose}-{secrets.token_hex(4)}"
+
+
+class closing:
+    """Like `contextlib.closing`, for a descriptor."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+
+    def __enter__(self) -> int:
+        return self._descriptor
+
+    def __exit__(self, *_: object) -> None:
+        os.close(self._descriptor)
+
+
+def path_of(folder: int, name: str = "") -> str:
+    """A path into an open folder, for libraries that take nothing else. Only we can use it."""
+    return f"/proc/self/fd/{folder}/{name}"
+
+
+def is_planted(link: os.stat_result, destination: os.stat_result | None) -> bool:
+    """Whether a link is another person's, and leads to something that is not theirs."""
+    is_trusted = link.st_uid in (0, os.geteuid())
+    return not is_trusted and (destination is None or destination.st_uid != link.st_uid)
+
+
+def planted_link(path: str) -> StoreError:
+    return StoreError(
+        f"{path} is another person's link, so nothing was written. If you mean to write where "
+        f"it leads, give that path"
+    )
+
+
+def open_folder(name: str, parent: int | None = None, *, make: bool = False) -> int:
+    """It follows no planted link at the end of `name`."""
+    if make:
+        with contextlib.suppress(FileExistsError):
+            os.mkdir(name, dir_fd=parent)
+    with contextlib.suppress(NotADirectoryError):
+        return os.open(name, _FOLDER | os.O_NOFOLLOW, dir_fd=parent)
+    with closing(os.open(name, os.O_PATH | os.O_NOFOLLOW, dir_fd=parent)) as link:
+        if not stat.S_ISLNK((status := os.fstat(link)).st_mode):
+            raise NotADirectoryError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), name)
+        destination = os.path.join(os.path.dirname(name), os.readlink("", dir_fd=link))
+    folder = os.open(destination, _FOLDER, dir_fd=parent)
+    if is_planted(status, os.fstat(folder)):
+        os.close(folder)
+        raise planted_link(name)
+    return folder
+
+
+def sync(descriptor: int) -> None:
+    """Some file systems cannot sync a folder, and have no need to."""
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno not in (errno.EINVAL, errno.EOPNOTSUPP):
+            raise
+
+
+def sync_path(path: str, parent: int | None = None) -> None:
+    with closing(os.open(path, os.O_RDONLY | os.O_NONBLOCK, dir_fd=parent)) as descriptor:
+        sync(descriptor)
+
+
+def try_lock(descriptor: int, kind: int) -> bool | None:
+    """Whether the lock was free, or None if the file system has no locks."""
+    try:
+        fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    except OSError as error:
+        if error.errno not in _WITHOUT_LOCKS:
+            raise
+        return None
+    return True
+
+
+class Silence:
+    """How long another writer's sign of life has stayed the same, by our own clock."""
+
+    def __init__(self) -> None:
+        self._sign: object = None
+        self._since = time.monotonic()
+
+    def is_too_long(self, sign: object) -> bool:
+        if sign != self._sign:
+            self._sign, self._since = sign, time.monotonic()
+        return time.monotonic() - self._since > PATIENCE
+
+
+@contextlib.contextmanager
+def renewing(renew: Callable[[], None]) -> Iterator[None]:
+    """Call `renew` every second while the block runs."""
+    ended = threading.Event()
+
+    def keep_on() -> None:
+        while not ended.wait(1):
+            with contextlib.suppress(Exception):
+                renew()
+
+    threading.Thread(target=keep_on, name="skerry-claim", daemon=True).start()
+    try:
+        yield
+    finally:
+        ended.set()
+
+
+@contextlib.contextmanager
+def claimed(folder: int, name: str = CLAIM) -> Iterator[None]:
+    """Only one writer at a time runs the block. The claim is a lock on a file in `folder`, so it
+    ends with its holder's process, and is never taken from one that is only paused."""
+    with closing(_take_claim(folder, name)) as claim:
+        try:
+            with renewing(lambda: os.utime(name, dir_fd=folder, follow_symlinks=False)):
+                yield
+        finally:
+            with contextlib.suppress(OSError):
+                os.unlink(name, dir_fd=folder)
+            try_lock(claim, fcntl.LOCK_UN)  # a child that was forked meanwhile shares the lock
+
+
+def _take_claim(folder: int, name: str) -> int:
+    silence, flags = Silence(), os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK
+    while True:
+        with contextlib.ExitStack() as stack:
+            try:
+                claim, is_new = os.open(name, flags | os.O_CREAT | os.O_EXCL, dir_fd=folder), True
+            except FileExistsError:
+                try:
+                    claim, is_new = os.open(name, flags, dir_fd=folder), False
+                except FileNotFoundError:
+                    continue
+            stack.enter_context(closing(claim))
+            if is_new:  # whoever may write in the folder must be able to take it over
+                with contextlib.suppress(OSError):
+                    os.fchmod(claim, 0o666)
+            status, is_free = os.fstat(claim), try_lock(claim, fcntl.LOCK_EX)
+            if is_free or (is_free is None and is_new):
+                with contextlib.suppress(FileNotFoundError):  # its last holder has removed it
+                    if os.path.samestat(status, os.lstat(name, dir_fd=folder)):
+                        stack.pop_all()
+                        return claim
+            elif silence.is_too_long((status.st_ino, status.st_mtime_ns)):
+                raise StoreError(
+                    f"another program has stopped while it holds "
+                    f"{os.path.realpath(path_of(folder, name))}, so nothing was written. Let it "
+                    f"finish, or end it and delete that file. Then write again"
+                )
+        time.sleep(0.02)
