@@ -1,5 +1,6 @@
 """Other people's data in, and plain Zarr out. For the library's own saves, see `save`."""
 
+import contextlib
 import os
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -14,7 +15,7 @@ from skerry.api.time_array import ticks_of, time_dtype
 from skerry.driver import interrupts, operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
-from skerry.io.formats import groups, netcdf, plain, replacing, zarrs
+from skerry.io.formats import groups, netcdf, plain, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import ANYWHERE, File, span
 from skerry.io.formats.targets import Target, ZarrTarget
@@ -101,6 +102,8 @@ def to_zarr(
     """
     import zarr
 
+    from skerry.io.formats import metadata_last, replacing
+
     dtype, x = time_dtype(x), as_array(ticks_of(x))
     # The ticks of big-endian times are their bytes, and zarr would take those for counts.
     counts = by_element(np.ndarray.byteswap, x) if dtype and not dtype.isnative else x
@@ -114,36 +117,35 @@ def to_zarr(
     if given := options.keys() & {"name", "shape", "dtype", "data"}:
         raise TypeError(f"to_zarr takes no {min(given)}; it writes `x` as it is, at `variable`")
     options.update(name=variable, shape=x.shape, dtype=dtype or x.dtype, chunks=tuple(chunks))
-    parents = groups.above(where, variable, storage_options) if running().session else []
+    place = zarr.storage.StorePath(store, variable or "")
+    parents = groups.above(place, where, storage_options) if running().session else []
     options["zarr_format"] = groups.format_within(parents, options.get("zarr_format"))
     if options["zarr_format"] == 2:  # xarray would take the default, 0, to mean missing
         options.setdefault("fill_value", None)
     model = zarr.create_array({}, **options)
-    place = zarr.storage.StorePath(store, model.path)
     everything = tuple(map(range, value.shape))
 
     sinks.refuse_if_saved(zarrs.location(place))
-    job = sinks.Job(value, ZarrTarget(zarrs.placed_at(model, place)), everything)
     if not running().session:
-        sinks.write(job)
-    elif replacing.is_vacant(place):
-        with replacing.unfinished(place) as check_is_untouched:
-            sinks.write(job)
-            check_is_untouched()
-            zarr.create_array(store, **options)
-            groups.refresh(parents)
-    elif overwrite:
-        replacing.check_is_one_array(place)
-        if sinks.is_read_from(value, [zarrs.location(place)]):
-            sinks.confirm(value)  # so that `x` outlasts the array that it comes from
-        with replacing.draft_for(place) as draft:
-            sinks.write(job._replace(target=ZarrTarget(zarrs.placed_at(model, draft))))
-            zarrs.write_metadata(model, draft)
-        with interrupts.held_back():
-            replacing.swap_in(draft, place, parents)
-            groups.make_parents(place, model.metadata.zarr_format)
-    else:
+        sinks.write(sinks.Job(value, ZarrTarget(zarrs.placed_at(model, place)), everything))
+        return
+    replacing.recover(place, parents)
+    if not (overwrite or replacing.is_vacant(place)):
         raise FileExistsError(f"{place} is not empty; pass overwrite=True to replace it")
+    replacing.check_is_one_array(place)
+    if sinks.is_read_from(value, [zarrs.location(place)]):
+        sinks.confirm(value)  # so that `x` outlasts the array that it comes from
+    check = replacing.check_is_one_array if overwrite else replacing.check_is_still_vacant
+    attempt = metadata_last.MetadataLast(store)
+    with replacing.draft_for(place, parents) as new, attempt.abandoned_on_error():
+        attempt.write_within(new.draft.path)
+        staged = attempt.stage(zarrs.placed_at(model, new.draft), everything)
+        sinks.write(sinks.Job(value, ZarrTarget(staged), everything))
+        attempt.hold_metadata_of(staged)
+        attempt.commit(new.draft.path)
+        with interrupts.held_back():
+            version = model.metadata.zarr_format
+            new.swap_in(lambda: check(place), lambda: metadata_last.make_parents(place, version))
 
 
 @operation
@@ -186,12 +188,43 @@ def write_into(arrays: Sequence[Array], targets: Sequence[Any], regions: Sequenc
         x = given[ways] if any(side.step < 0 for side in ranges) else given
         ranges = tuple(side[way] for side, way in zip(ranges, ways, strict=True))
         if hasattr(target, "store_path") and zarrs.is_shared(target.store):
-            jobs.append(sinks.Job(x._get(), ZarrTarget(target), ranges))
+            jobs.append((x._get(), target, ranges))
         else:
             left.append((x, target, ranges))
     for x, target, ranges in left:
         _write_through_driver(x, target, ranges)
-    sinks.write(*jobs)
+    if running().session:
+        _write_through_drafts(jobs)
+    else:
+        sinks.write(*(sinks.Job(value, ZarrTarget(x), ranges) for value, x, ranges in jobs))
+
+
+def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) -> None:
+    """A target that is part of an attempt is published with the rest of that, and any other now."""
+    if not jobs:
+        return
+    from skerry.io.formats.metadata_last import MetadataLast
+
+    own: dict[int, MetadataLast] = {}  # by the identities of their stores
+    staged = []
+    with contextlib.ExitStack() as stack:
+        for value, target, ranges in jobs:
+            sinks.refuse_if_saved(zarrs.location(target.store_path))
+            array, attempt = target, target.store
+            if isinstance(attempt, MetadataLast) and not attempt.is_holding:
+                array = attempt.settled(target)
+            if not isinstance(attempt := array.store, MetadataLast):
+                if id(array.store) not in own:
+                    own[id(array.store)] = MetadataLast(array.store)
+                    stack.enter_context(own[id(array.store)].abandoned_on_error())
+                attempt = own[id(array.store)]
+            target_there = ZarrTarget(attempt.stage(array, ranges))
+            attempt.reads_itself |= sinks.is_read_from(value, [target_there.location])
+            staged.append(sinks.Job(value, target_there, ranges))
+        sinks.write(*staged)
+        with interrupts.held_back():
+            for attempt in own.values():
+                attempt.commit()
 
 
 @operation

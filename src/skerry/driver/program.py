@@ -93,6 +93,7 @@ class Program:
         self.in_operation = False  # one of the user's is running
         self.site = 0
         self.closed = False
+        self.is_unanswered = False  # the last `ask` was left while the workers were at it
         self.has_deferred = False  # some value has been, so operands need a second look
         self.next_name = 0
         self._began = 0  # a serial from the start of the running operation
@@ -209,10 +210,13 @@ class Program:
             raise PlanError("a dry run has no values to read; leave out dry_run=True to compute")
 
         def attempt() -> tuple[Replies, list[Value]]:
+            self.is_unanswered = False
             self.check()
             results = self._call(step, operands, arguments)
             try:
-                return self.wait(), list(results)
+                self.is_unanswered = True
+                replies, self.is_unanswered = self.wait(), False
+                return replies, list(results)
             finally:  # a traceback must not keep them, or a recovery would compute them
                 results.clear()
 

@@ -30,6 +30,7 @@ from skerry.driver.data import sinks
 from skerry.io.formats.file_drafts import draft_of_file
 from skerry.io.formats.metadata_last import MetadataLast
 from skerry.io.formats.targets import ZarrTarget
+from skerry.io.formats.trees import Objects
 from tests.io.formats.test_replacing import files
 
 SKERRY = {"chunked_array_type": "skerry"}
@@ -154,15 +155,27 @@ def test_a_tree_is_replaced_but_not_what_its_links_lead_to(damaged, tmp_path):
     xr.testing.assert_identical(xr.open_zarr(target, "a/b", consolidated=True), dataset())
 
 
-def test_a_failure_while_swapping_leaves_no_blanks_to_be_read(mesh, tmp_path, monkeypatch):
-    target = archive(tmp_path / "out", -MAPS, group="g")
-    monkeypatch.setattr("skerry.io.formats.replacing._copy", None)
+def test_a_failure_while_swapping_objects_leaves_no_blanks_to_be_read(mesh, s3, monkeypatch):
+    config = {name.lower(): value for name, value in s3.items()}
+    options = {"prefix": "swapping", "config": config, "client_options": {"allow_http": True}}
+    target = zarr.storage.ObjectStore(obstore.store.S3Store("ocean", **options))
+    archive(target, -MAPS, group="g", mode="w")
+    copy = Objects._copy
+    monkeypatch.setattr(Objects, "_copy", lambda *x: None if "/c/" in x[1] else copy(*x))
     with pytest.raises(sk.StoreError, match="is whole at") as error:
         dataset().chunk(**SKERRY).to_zarr(target, group="g", mode="w")
     with pytest.raises((KeyError, FileNotFoundError)):
         xr.open_zarr(target, group="g", chunks=None)
-    draft = xr.open_zarr(str(error.value).rpartition(" ")[2], consolidated=False, chunks=None)
-    xr.testing.assert_identical(draft, dataset())
+    draft = "g/" + str(error.value).rpartition("/")[2]
+    assert draft.startswith("g/skerry-new-")  # and not named as litter
+    found = xr.open_zarr(target, group=draft, consolidated=False, chunks=None)
+    xr.testing.assert_identical(found, dataset())
+    with pytest.raises(sk.StoreError, match="there is a copy in"):
+        dataset().chunk(**SKERRY).to_zarr(target, group="g", mode="a")
+    monkeypatch.undo()
+    dataset().chunk(**SKERRY).to_zarr(target, group="g", mode="w")
+    xr.testing.assert_identical(xr.open_zarr(target, group="g", chunks=None), dataset())
+    assert not [key for page in target.store.list() for key in page if "skerry" in key["path"]]
 
 
 def test_a_replaced_group_takes_its_stores_format_and_leaves_no_draft_listed(mesh, tmp_path):
@@ -217,12 +230,13 @@ def overlapping(monkeypatch):
 
 
 @pytest.mark.parametrize("version", [2, 3])
-def test_two_appends_at_once_leave_the_old_store(mesh, tmp_path, monkeypatch, version):
+def test_of_two_appends_at_once_one_is_whole_and_one_refused(mesh, tmp_path, monkeypatch, version):
     target = archive(tmp_path / "out", MAPS[:6], zarr_format=version)
     with overlapping(monkeypatch) as start:
         ends = [start(dataset(MAPS[k:][:6], k), target, append_dim="time") for k in (6, 12)]
-        assert all("another program" in str(end()) for end in ends)
-    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(MAPS[:6]))
+        assert ends[0]() is None
+        assert "another program" in str(ends[1]())
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(MAPS[:12]))
     assert not list(target.rglob(".skerry*"))
 
 
@@ -236,13 +250,14 @@ def test_a_write_that_was_overtaken_says_so(mesh, tmp_path, monkeypatch, mode):
 
 
 @pytest.mark.parametrize("name", ["sst", "other"])
-def test_a_write_whose_chunks_another_cleared_away_says_so(mesh, tmp_path, monkeypatch, name):
+def test_a_write_that_gives_up_takes_nothing_from_another(mesh, tmp_path, monkeypatch, name):
     with overlapping(monkeypatch) as start:
         first = start(dataset().rename(sst=name), tmp_path / "out", mode="a")
         second = start(dataset(), tmp_path / "out", mode="a")
         assert isinstance(first(KeyboardInterrupt), KeyboardInterrupt)
-        assert "another program" in str(second())
-    assert not list(tmp_path.rglob("zarr.json"))
+        assert second() is None
+    xr.testing.assert_identical(xr.open_zarr(tmp_path / "out", chunks=None), dataset())
+    assert sorted(os.listdir(tmp_path / "out")) == ["sst", "time", "zarr.json"]
 
 
 def test_two_jobs_may_add_their_own_variables_at_once(mesh, tmp_path, monkeypatch):
@@ -261,14 +276,16 @@ def test_nothing_that_zarr_was_still_writing_outlasts_an_interrupt(tmp_path):
 
     class Slow(LocalStore):
         async def set(self, key, value):
-            began.set()
-            await asyncio.sleep(0.2)
+            if "/c/" in key:
+                began.set()
+                await asyncio.sleep(0.2)
             await super().set(key, value)
 
     store = MetadataLast(Slow(tmp_path))
     interrupted = contextlib.suppress(KeyboardInterrupt)
     with ThreadPoolExecutor(1) as thread, interrupted, store.abandoned_on_error():
-        thread.submit(zarr.create_array, store, name="sst", data=MAPS)
+        array = zarr.create_array(store, name="sst", shape=MAPS.shape, dtype=MAPS.dtype)
+        thread.submit(store.stage(array, tuple(map(range, MAPS.shape))).__setitem__, ..., MAPS)
         began.wait()
         raise KeyboardInterrupt
     assert not files(tmp_path)
@@ -280,7 +297,7 @@ class Interrupting(LocalStore):
     driver = os.getpid()
 
     async def set(self, key, value):
-        if os.getpid() != self.driver and key == "sst/c/0/0/0":
+        if os.getpid() != self.driver and key.startswith("sst/") and key.endswith("c/0/0/0"):
             os.kill(self.driver, signal.SIGINT)
             await asyncio.sleep(0.5)
         await super().set(key, value)

@@ -59,13 +59,26 @@ def test_nothing_of_the_old_array_is_left(mesh, tmp_path, formats):
     assert (tmp_path / "elsewhere/kept").exists()
 
 
-def test_a_failure_while_swapping_leaves_the_new_array(mesh, tmp_path, monkeypatch):
+def test_a_failure_while_swapping_leaves_the_old_array(mesh, tmp_path, monkeypatch):
     zarr.create_array(tmp_path, data=OLD, chunks=(2, 3))
-    with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="is whole at") as error:
-        patch.setattr(replacing, "_copy", None)
+    before, move, calls = files(tmp_path), replacing._move_members, []
+
+    def failing(*arguments):
+        move(*arguments)
+        if calls.append(None) or len(calls) == 3:  # the new members have all come in
+            raise OSError(errno.EIO, "Input/output error")
+
+    with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="is as it was"):
+        patch.setattr(replacing, "_move_members", failing)
         sk.to_zarr(sk.asarray(NEW), tmp_path, chunks=(5,), overwrite=True)
+    assert files(tmp_path) == before
+
+
+def test_a_draft_that_an_earlier_version_left_as_the_only_copy_is_kept(mesh, tmp_path):
+    zarr.create_array(draft := tmp_path / ".skerry-draft-0a1b2c3d", data=NEW, chunks=(5,))
+    (draft / ".skerry-untouched").touch()
     with pytest.raises(sk.StoreError, match="No space"):  # nor does a second failure lose it
         sk.to_zarr(sk.asarray(NEW), Full(tmp_path), chunks=(5,), overwrite=True)
-    sk.to_zarr(sk.open_zarr(str(error.value).rpartition(" ")[2]), tmp_path, overwrite=True)
+    sk.to_zarr(sk.open_zarr(draft), tmp_path, overwrite=True)
     assert_array_equal(zarr.open_array(tmp_path)[...], NEW)
     assert sorted(os.listdir(tmp_path)) == ["c", "zarr.json"]

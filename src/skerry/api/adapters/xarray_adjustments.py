@@ -16,6 +16,7 @@ from xarray.core import indexing
 
 from skerry.api import times, trends
 from skerry.api.adapters.wrapping import Function, array_in, is_dasks, mesh_of, sk, wraps
+from skerry.api.adapters.xarray_writers import staging_writer
 from skerry.api.array import Array
 from skerry.api.black_boxes import place_by_place
 from skerry.api.chunks import labels_of, set_labels
@@ -103,8 +104,16 @@ def _grouped_arithmetic(original: Function, self: Any, other: Any, *args: Any, *
     return original(groups, other, *args, **kw)
 
 
-@wraps("xarray.backends.zarr:ZarrStore.set_variables")
-def _zarr_chunks(original: Function, self: Any, variables: Any, *args: Any, **kwargs: Any) -> Any:
+@wraps("xarray.backends.zarr:ZarrStore.set_variables", always=True)
+def _zarr_chunks(
+    original: Function,
+    self: Any,
+    variables: Any,
+    check_encoding_set: Any,
+    writer: Any,
+    *args: Any,
+    **kwargs: Any,
+) -> Any:
     """Chunks come from the encoding, or else the labels, or else the placement.
 
     Our writers never share a chunk, so xarray's check of that is shown one block. Two jobs still
@@ -117,7 +126,8 @@ def _zarr_chunks(original: Function, self: Any, variables: Any, *args: Any, **kw
             given = whole.encoding.get("chunks")
             if given is None or np.size(given) not in (1, x.ndim):
                 whole.encoding["chunks"] = whole.encoding.get("shards") or chunks_to_write(x)
-    return original(self, variables, *args, **kwargs)
+    writer = staging_writer(self.zarr_group.store, writer)
+    return original(self, variables, check_encoding_set, writer, *args, **kwargs)
 
 
 @wraps("xarray.core.indexing:apply_indexer")

@@ -15,11 +15,13 @@ from typing import Any
 
 import xarray
 from xarray.backends.common import _normalize_path
+from xarray.backends.zarr import _choose_default_mode
 
 from skerry.api.adapters.wrapping import Function, array_in, wraps
 from skerry.api.files import refuse_a_template_over_a_source, refuse_to_clear_a_source
 from skerry.driver import interrupts
-from skerry.io.formats import file_drafts, groups, replacing, zarrs
+from skerry.driver.data import sinks
+from skerry.io.formats import file_drafts, groups, zarrs
 from skerry.io.formats.base import location_of_file
 
 _WRITERS = "xarray.backends.writers"
@@ -61,11 +63,12 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
         return original(data, *args, **kwargs)
     from zarr.api.asynchronous import make_store_path
 
-    from skerry.io.formats.metadata_last import MetadataLast
+    from skerry.io.formats import metadata_last, replacing
 
     call = _by_name(original, data, *args, **kwargs)
-    if call["mode"] == "r+" or (call["mode"] is None and call["region"] is not None):
-        return original(**call)  # which changes no metadata
+    mode = _choose_default_mode(
+        mode=call["mode"], append_dim=call["append_dim"], region=call["region"]
+    )
     where = call["store"]
     if isinstance(where, (str, os.PathLike)):
         where = _normalize_path(where)
@@ -73,17 +76,22 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
     if not zarrs.is_shared(place.store):
         return original(**call)
     target = place / (call["group"] or "")
-    if call["mode"] == "w":
+    sinks.refuse_if_saved(location := zarrs.location(target))
+    replacing.recover(target)
+    store = metadata_last.MetadataLast(place.store, _shared_in(data))
+    call["storage_options"] = None
+    if mode == "w":
         refuse_to_clear_a_source(arrays, target)
-    if not call["compute"]:
-        return original(**call)
-    store, call = MetadataLast(place.store, _shared_in(data)), call | {"storage_options": None}
-    if call["mode"] == "w" and not replacing.is_vacant(target):
+        if not call["compute"] and not replacing.is_vacant(target):
+            refuse_a_template_over_a_source(arrays, location)
         return _replace_zarr(original, call, store, place, target)
+    metadata_last.refuse_if_half_replaced(store.tree, target.path)
     with store.abandoned_on_error():
         result = original(
             **call | {"store": type(place)(store, place.path) if place.path else store}
         )
+        for overwritten in [] if call["compute"] else store.overwritten():
+            refuse_a_template_over_a_source(arrays, overwritten)
         with interrupts.held_back():
             store.commit()
     return result
@@ -93,20 +101,53 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
     """xarray would begin by deleting `target`, so it is given an empty draft in its place."""
     import zarr
 
-    parents = groups.above(target.store, target.path, None)
-    call["zarr_format"] = groups.format_within(parents, call["zarr_format"])
-    store.hide(target.path)
-    with replacing.draft_for(target) as draft, store.abandoned_on_error():
-        elsewhere = {"store": type(draft)(store, draft.path), "group": None, "consolidated": False}
-        result = original(**call | elsewhere | {"mode": "w-"})
-        store.commit(draft.path)
+    from skerry.io.formats import metadata_last, replacing
+
+    call["zarr_format"] = groups.format_within(groups.above(target), call["zarr_format"])
+    parents = groups.above(target) + [x for x in groups.outside(target.store) if _may_write(x)]
+    consolidates, is_root = call["consolidated"] is not False, target.path == root.path
+
+    def finish() -> None:
+        metadata_last.make_parents(target, version)
+        if consolidates and not is_root:
+            metadata_last.consolidate(root, version)
+
+    with replacing.draft_for(target, parents) as new, store.abandoned_on_error():
+        store.write_within(new.draft.path)
+        draft = type(target)(store, new.draft.path)
+        elsewhere = {"store": draft, "group": None, "consolidated": False, "mode": "w-"}
+        result = original(**call | elsewhere)
         version = zarr.Group.open(draft, zarr_format=None).metadata.zarr_format
-    with interrupts.held_back():
-        replacing.swap_in(draft, target, parents)
-        groups.make_parents(target, version)
-        if call["consolidated"] is not False:
-            zarr.consolidate_metadata(root, zarr_format=version)
-    return result and type(result)(zarr.Group.open(target, version), close_store_on_close=False)
+        if consolidates and is_root:
+            zarr.consolidate_metadata(draft, zarr_format=version)
+        store.commit(draft.path)
+        with interrupts.held_back():
+            new.swap_in(lambda: None, finish)
+    if not call["compute"]:
+        return result
+    return type(result)(zarr.Group.open(target, version), close_store_on_close=False)
+
+
+def _may_write(group: Any) -> bool:
+    return os.access(zarrs.location(group), os.W_OK)
+
+
+class _StagingWriter:
+    """xarray's own writer puts a NumPy variable in its place at once. This gives it a draft."""
+
+    def __init__(self, writer: Any) -> None:
+        self._writer = writer
+
+    def add(self, source: Any, target: Any, region: Any = None) -> None:
+        if array_in([source]) is None:
+            sides = zip(target.shape, region or [slice(None)] * target.ndim, strict=True)
+            target = target.store.stage(target, tuple(range(size)[side] for size, side in sides))
+        self._writer.add(source, target, region)
+
+
+def staging_writer(store: Any, writer: Any) -> Any:
+    """The writer to use for the variables that xarray puts in a Zarr `store`."""
+    return _StagingWriter(writer) if getattr(store, "is_holding", False) else writer
 
 
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)

@@ -11,7 +11,7 @@ from skerry.driver import operations
 from skerry.driver.data import transfers
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.errors import Cancelled, PlanError, StoreError
+from skerry.errors import Cancelled, MeshError, PlanError, StoreError
 from skerry.io.formats import writers
 from skerry.io.formats.targets import Target
 from skerry.layout import Dim, Layout, Spec, chunks
@@ -125,16 +125,15 @@ def _write(jobs: Sequence[Job]) -> list[Any]:
     if not program.session:
         program.tell(step, values, tuple(orders))
         return []
-    with contextlib.ExitStack() as stack:
-        for job in jobs:
-            stack.enter_context(job.target.offered())
-        try:
-            finished = program.ask(step, values, tuple(orders))
-        except (KeyboardInterrupt, Cancelled):
-            # A late chunk would outlast the clearing up, or land on what the user writes next.
-            if isinstance(program.session, Supervisor):
-                program.session.stop_writers()
-            raise
+    try:
+        finished = program.ask(step, values, tuple(orders))
+    except BaseException as error:
+        # A late chunk would outlast the clearing up. A signal's handler may raise anything.
+        is_left = program.is_unanswered and not isinstance(error, MeshError)
+        is_left |= isinstance(error, (KeyboardInterrupt, Cancelled))
+        if is_left and isinstance(program.session, Supervisor):
+            program.session.stop_writers()
+        raise
     if len(finished) < math.prod(program.mesh):
         raise StoreError("not every worker finished writing, which is a bug in Skerry")
     return [receipt for reply in finished.values() for receipt in reply.values()]

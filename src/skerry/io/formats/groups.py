@@ -2,25 +2,34 @@
 
 import contextlib
 import os
-import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import PurePosixPath
 from typing import Any
 
-from skerry.io.formats.zarrs import Options, store_at, sync
+from skerry.io.formats.zarrs import Options, answered, local_root, store_at, sync
+
+_OF_GROUPS = "zarr.json", ".zgroup"
 
 
-def above(where: Any, variable: str | None, options: Options) -> list[Any]:
-    """Those that there are, nearest first. `where` may itself be a path into a group."""
+def above(place: Any, where: Any = None, options: Options = None) -> list[Any]:
+    """The places of those that there are, nearest first. `where` is how the user named the store,
+    if the groups that lie outside that are wanted too."""
     from zarr.storage import StorePath
 
-    store = store_at(where, options, read_only=False)
-    paths = PurePosixPath(StorePath(store, variable or "").path).parents
-    inner = (group_at(StorePath(store, "/".join(path.parts))) for path in paths)
-    found = [group for group in inner if group is not None]
-    with contextlib.suppress(Exception):  # what lies outside `where` may not be ours to read
-        for folder in _folders_above(where):
-            if (group := group_at(StorePath(store_at(folder, options, read_only=False)))) is None:
+    paths = PurePosixPath(place.path).parents
+    inner = (StorePath(place.store, "/".join(path.parts)) for path in paths)
+    found = [group for group in inner if _is_group(group)]
+    return found if where is None else found + outside(place.store, where, options)
+
+
+def outside(store: Any, where: Any = None, options: Options = None) -> list[Any]:
+    """The places of the groups that the store's own root lies in, nearest first."""
+    from zarr.storage import StorePath
+
+    found = []
+    with contextlib.suppress(Exception):  # what lies outside the store may not be ours to read
+        for folder in _folders_above(store, where):
+            if not _is_group(group := StorePath(store_at(folder, options, read_only=False))):
                 break
             found.append(group)
     return found
@@ -30,41 +39,35 @@ def format_within(groups: Sequence[Any], asked: int | None) -> int | None:
     """A group does not see arrays of the other version, and a second root hides the first."""
     if not groups:
         return asked
-    own: int = groups[0].metadata.zarr_format
+    own: int = group_at(groups[0]).metadata.zarr_format
     if asked not in (None, own):
-        raise ValueError(f"{groups[0].store_path} is Zarr {own}, so zarr_format cannot be {asked}")
+        raise ValueError(f"{groups[0]} is Zarr {own}, so zarr_format cannot be {asked}")
     return own
 
 
-def refresh(groups: Iterable[Any]) -> None:
-    """Readers believe a group's consolidated copy of its arrays' metadata, if it has one."""
-    import zarr
-
-    for group in groups:
-        if group.metadata.consolidated_metadata is not None:
-            with warnings.catch_warnings(action="ignore"):  # that version 3 has no standard for it
-                zarr.consolidate_metadata(group.store_path, zarr_format=group.metadata.zarr_format)
-
-
-def make_parents(place: Any, zarr_format: Any) -> None:
-    """Make a group of each folder above `place` in its store that is not one yet."""
-    import zarr
-
-    for path in PurePosixPath(place.path).parents:
-        if group_at(parent := zarr.storage.StorePath(place.store, "/".join(path.parts))) is None:
-            zarr.create_group(parent, zarr_format=zarr_format)
+def has_metadata(names: Iterable[str]) -> bool:
+    """Whether a folder with these names in it is an array or a group."""
+    return not {*_OF_GROUPS, ".zarray"}.isdisjoint(names)
 
 
 def group_at(place: Any) -> Any:
     """It looks first, as an exception from zarr is a cycle that keeps callers' arrays alive."""
     import zarr
 
-    there = any(sync((place / name).exists()) for name in ("zarr.json", ".zgroup"))
+    calls = ((place / name).exists() for name in _OF_GROUPS)
+    is_local = local_root(place.store) is not None
+    there = any(sync(call if is_local else answered(call, place.store)) for call in calls)
     return zarr.Group.open(place, zarr_format=None) if there else None
 
 
-def _folders_above(where: Any) -> Iterator[str]:
-    if isinstance(where, (str, os.PathLike)):
-        scheme, mark, path = os.fspath(where).rpartition("://")
-        path = path if mark else os.path.abspath(os.path.expanduser(path))
+def _is_group(place: Any) -> bool:
+    return group_at(place) is not None
+
+
+def _folders_above(store: Any, where: Any) -> Iterator[str]:
+    """Through a link, an array is a member of the group that it really lies in."""
+    if (root := local_root(store)) is not None:
+        yield from map(str, PurePosixPath(os.path.realpath(root)).parents[:-1])
+    elif isinstance(where, str):
+        scheme, mark, path = where.rpartition("://")
         yield from (f"{scheme}{mark}{own}" for own in PurePosixPath(path).parents if own.name)

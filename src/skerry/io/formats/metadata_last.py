@@ -1,129 +1,123 @@
-"""A Zarr store that holds back changes to metadata until the chunks have been written.
+"""One attempt to change a Zarr store, of which nobody else sees anything until it is committed.
 
 xarray creates or lengthens every array first and fills it afterwards, so a write that failed would
-open as if it were whole. Through this store it leaves no new array, and old ones keep their shapes.
-
-So a second writer cannot see that an array is being made or lengthened, and would fill the same
-chunks. Each therefore leaves a *claim* in the array's folder, in place of any other. It commits
-only if its own is still there, and at its end removes whichever is, whose work it may spoil.
+open as if it were whole. Through this store, metadata is held in the driver's memory, and chunks go
+to a draft for each array. To commit, the driver takes a *claim*, which keeps other writers out. It
+checks what they have done meanwhile, moves the chunks into place, and writes the metadata last.
 """
 
 import contextlib
 import json
 import operator
 import posixpath
-import secrets
-import time
-from collections.abc import AsyncIterator, Container, Iterable, Iterator
+import warnings
+from collections.abc import AsyncIterator, Container, Iterable, Iterator, Sequence
 from typing import Any
 
+import zarr
 from zarr.buffer import default_buffer_prototype
 from zarr.storage import StorePath, WrapperStore
 
 from skerry.errors import StoreError
-from skerry.io.formats import groups, replacing
-from skerry.io.formats.zarrs import METADATA, sync
+from skerry.io.formats import groups, staging, trees, zarrs
+from skerry.io.formats.staging import ChunkDraft, Region, SyncedStore
+from skerry.io.formats.trees import UNDO, Disk, Tree, buffer_of, join
+from skerry.io.formats.zarrs import METADATA
 
-_CLAIM = f"{replacing.OURS}claim"
+_OF_ARRAYS = ".zarray", "zarr.json"
+_COPIES = "consolidated_metadata"
+Changes = dict[str, tuple[bytes | None, bytes]]  # the old and the new content, by key
 
 
 class MetadataLast(WrapperStore[Any]):
-    """Whoever writes through it sees its own changes. Nobody else does until `commit`.
+    """Jobs that add different variables may all write the `shared` ones, if they write them alike.
 
-    Jobs that add different variables may all write the `shared` ones, so claims on those coexist.
+    Once it has been committed, it is only another name for the store within it.
     """
 
     def __init__(self, store: Any, shared: Container[str] = ()) -> None:
         super().__init__(store)
-        self._shared, self._token = shared, secrets.token_hex(8)
-        self._shapes: dict[str, Any] = {}  # as they were stored, by the keys of arrays' metadata
-        self._claims: dict[str, str] = {}  # their keys, by their arrays' folders
-        self._held: dict[str, Any] = {}
-        self._new_arrays: list[str] = []  # the keys of their metadata, in folders that were empty
-        self._is_holding, self._is_abandoned, self._writing = True, False, 0
+        self.tree, self._shared = trees.tree_of(store), shared
+        self.is_holding = True
+        self.reads_itself = False  # some of the values come from the arrays that are written
+        self._held: dict[str, bytes | None] = {}
+        self._seen: dict[str, bytes | None] = {}  # metadata, as it was when we first looked
+        self._drafts: dict[str, ChunkDraft] = {}  # by their arrays' folders
+        self._replacement: tuple[str, str, SyncedStore] | None = None
 
     def __reduce__(self) -> Any:
-        """Workers write only chunks, so they are sent the store itself."""
         return operator.getitem, ([self._store], 0)
 
     def __str__(self) -> str:
         return str(self._store)
 
-    def hide(self, folder: str) -> None:
-        """For a node that a draft within it will replace, as zarr makes nothing in an array."""
-        self._held |= {posixpath.join(folder, name): None for name in METADATA}
+    def with_read_only(self, read_only: bool = False) -> Any:
+        return self if self.is_holding else self._store.with_read_only(read_only)
+
+    def write_within(self, draft: str) -> None:
+        """All will be written in the draft of a whole node, which needs no other drafts within it.
+        The old node is hidden from us, as zarr makes nothing in an array."""
+        folder = posixpath.dirname(draft)
+        self._replacement = draft, folder, SyncedStore(self._store, draft)
+        self._held |= {join(folder, name): None for name in METADATA}
+
+    def stage(self, array: Any, region: Region) -> Any:
+        """An array through which any process may write this region of `array`."""
+        if self._replacement:
+            return zarrs.placed_at(array, StorePath(self._replacement[2], array.path))
+        if array.path not in self._drafts:
+            key = _key_of(array)
+            if key not in self._seen:
+                self._seen[key] = self.tree.read(key)
+                _check_is_current(self.tree, array, self._seen[key])
+            self._drafts[array.path] = ChunkDraft(self.tree, array, _shape(key, self._seen[key]))
+        return self._drafts[array.path].stage(array, region)
+
+    def overwritten(self) -> list[str]:
+        """The locations of the arrays, other than coordinates, whose old elements will change."""
+        arrays = (draft.array for draft in self._drafts.values() if draft.overwrites)
+        return [zarrs.location(x.store_path) for x in arrays if not _is_coordinate(x)]
+
+    def hold_metadata_of(self, array: Any) -> None:
+        """Only the array's own, where zarr would also make a group of every folder above it."""
+        for name, content in array.metadata.to_buffer_dict(default_buffer_prototype()).items():
+            self._held[join(array.path, name)] = content.to_bytes()
+
+    def settled(self, array: Any) -> Any:
+        """Where an array that was made through this store is, now that it has been committed."""
+        path = array.path
+        if self._replacement:
+            draft, folder, _ = self._replacement
+            path = join(folder, path.removeprefix(draft).lstrip("/"))
+        return zarrs.placed_at(array, StorePath(self._store, path))
+
+    async def _answer(self, call: Any) -> Any:
+        return await (call if isinstance(self.tree, Disk) else zarrs.answered(call, self._store))
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
         if key in self._held:
-            return self._held[key]
-        return await self._store.get(key, prototype, byte_range)
+            return None if (held := self._held[key]) is None else buffer_of(held)
+        if not self.is_holding or posixpath.basename(key) not in METADATA:
+            return await self._store.get(key, prototype, byte_range)
+        content = await self._answer(self._store.get(key, prototype, byte_range))
+        self._seen.setdefault(key, None if content is None else content.to_bytes())
+        return content
 
     async def exists(self, key: str) -> bool:
-        return self._held[key] is not None if key in self._held else await self._store.exists(key)
+        if self.is_holding and posixpath.basename(key) in METADATA:
+            return await self.get(key, default_buffer_prototype()) is not None
+        return bool(await self._answer(self._store.exists(key)))
 
     async def set(self, key: str, value: Any) -> None:
-        """It runs on zarr's own thread, which goes on after its caller has been interrupted."""
-        self._writing += 1
-        try:
-            if self._is_abandoned:
-                raise StoreError(f"the write to {self._store} has been given up")
-            await self._set(key, value)
-        finally:
-            self._writing -= 1
-
-    async def _set(self, key: str, value: Any) -> None:
-        folder, name = posixpath.split(key)
-        if not self._is_holding or name not in METADATA:
+        if not self.is_holding:
             return await super().set(key, value)
         self._check_writable()
-        if (shape := _shape(name, value)) is not None:
-            if key not in self._shapes:
-                old = await self._store.get(key, default_buffer_prototype())
-                self._shapes[key] = _shape(name, old)
-                if old is None and await self._store.is_empty(folder):
-                    self._new_arrays.append(key)
-            if shape != self._shapes[key] and folder not in self._claims:
-                await self._claim(folder)
-        self._held[key] = value
+        if posixpath.basename(key) not in METADATA:
+            raise _unknown_change(key)
+        if key not in self._seen:
+            await self.get(key, default_buffer_prototype())
+        self._held[key] = value.to_bytes()
         return None
-
-    async def _claim(self, folder: str) -> None:
-        name = f"{_CLAIM}-{self._token}" if self._is_shared(folder) else _CLAIM
-        key = self._claims[folder] = posixpath.join(folder, name)
-        token = default_buffer_prototype().buffer.from_bytes(self._token.encode())
-        try:
-            await self._store.set(key, token)
-        except OSError as error:
-            raise StoreError(f"{self._store}/{folder} cannot be written: {error!r}") from None
-
-    def _check_is_alone(self) -> None:
-        """A writer that is not ours leaves no claim, but it does change the shape."""
-        for key, before in self._shapes.items():
-            folder, name = posixpath.split(key)
-            allowed = [before]
-            if self._is_shared(folder):
-                allowed.append(_shape(name, self._held.get(key)))
-            is_ours = True
-            if claim := self._claims.get(folder):
-                token = self._stored(claim)
-                is_ours = token is not None and token.to_bytes() == self._token.encode()
-            if not is_ours or _shape(name, self._stored(key)) not in allowed:
-                raise StoreError(
-                    f"another program was changing {StorePath(self._store, folder)} at the same "
-                    f"time, so this write was given up. If the other has finished, check what it "
-                    f"wrote. Then write again, one at a time"
-                )
-
-    def _is_shared(self, folder: str) -> bool:
-        return posixpath.basename(folder) in self._shared
-
-    def _stored(self, key: str) -> Any:
-        return sync(self._store.get(key, default_buffer_prototype()))
-
-    def _give_up_claims(self) -> None:
-        while self._claims:
-            with contextlib.suppress(Exception):  # no reader looks at it
-                sync(self._store.delete(self._claims.popitem()[1]))
 
     async def set_if_not_exists(self, key: str, value: Any) -> None:
         if not await self.exists(key):
@@ -134,57 +128,360 @@ class MetadataLast(WrapperStore[Any]):
             await self.set(key, value)
 
     async def delete(self, key: str) -> None:
-        self._held.pop(key, None)
+        if self.is_holding:
+            raise _unknown_change(key)
         await self._store.delete(key)
 
     async def delete_dir(self, prefix: str) -> None:
-        for key in self._held_under(prefix):
-            del self._held[key]
+        if self.is_holding:
+            raise _unknown_change(prefix)
         await self._store.delete_dir(prefix)
 
     async def list_dir(self, prefix: str) -> AsyncIterator[str]:
+        """Zarr would warn of our own names. And what it finds through a planted link, it would
+        copy into the consolidated metadata, for the link's owner to read."""
+
+        async def stored() -> list[str]:
+            return [name async for name in self._store.list_dir(prefix)]
+
         depth = len(prefix.strip("/").split("/")) if prefix else 0
-        held = {key.split("/")[depth] for key in self._held_under(prefix)}
-        for name in held | {name async for name in self._store.list_dir(prefix)}:
-            if not name.startswith(replacing.OURS):  # zarr would warn that it is no member
+        held = [key.split("/")[depth] for key in self._held_under(prefix)]
+        for name in dict.fromkeys([*held, *await self._answer(stored())]):
+            if not (trees.is_ours(name) or self.tree.has_planted_link(join(prefix, name))):
                 yield name
 
-    def _held_under(self, prefix: str) -> list[str]:
-        return [key for key in self._held if key.startswith(posixpath.join(prefix, ""))]
+    def _held_under(self, prefix: str) -> dict[str, bytes]:
+        held = self._held.items()
+        return {key: x for key, x in held if x is not None and key.startswith(join(prefix, ""))}
 
     def commit(self, prefix: str = "") -> None:
-        """Write what is held, or only the part of it that is in the folder `prefix`."""
-        self._check_is_alone()
-        self._is_holding = False
-        for key in replacing.metadata_in_order(self._held_under(prefix)):
-            sync(self._store.set(key, self._held.pop(key)))
+        """Publish all. Given the draft of a whole node, it only completes that draft."""
+        if prefix:
+            held = self._held_under(prefix)
+            for key in metadata_in_order(held):
+                self.tree.write(key, held[key])
+        elif nodes := [*self._drafts, *map(posixpath.dirname, self._held)]:
+            for draft in self._drafts.values():  # the claim would make its folder again
+                self.tree.check_is_untouched(draft.key)
+            with trees.claimed(self.tree, nodes, groups.outside(self._store)):
+                undo_cut_off_append(self.tree, posixpath.commonpath(nodes))
+                self._publish()
         self._held.clear()
-        self._give_up_claims()
-        if not prefix:  # again, since other jobs may have added arrays meanwhile
-            groups.refresh(filter(None, [groups.group_at(StorePath(self._store))]))
+        self.is_holding = False
+        self._discard_drafts()
+
+    def _publish(self) -> None:
+        for folder, draft in self._drafts.items():
+            self.tree.check_is_untouched(draft.key)
+            if self.reads_itself:
+                staging.refuse_if_half_published(self.tree, folder)
+        grown = self._catch_up()
+        if self._held and (root := groups.group_at(StorePath(self))):
+            _consolidate_if_it_was(root)  # again, since other jobs may have added arrays
+        changes = self._changes()
+        for folder in grown.keys() - self._drafts.keys():  # the arrays of a template
+            self._drafts[folder] = self._blanking(folder, grown[folder])
+        drafts = list(self._drafts.values())
+        with _prepared(self.tree, changes, any(x is not None for x in grown.values())) as write:
+            for draft in drafts:
+                draft.check_is_whole()
+            for draft in drafts:
+                draft.keep()
+            try:
+                for draft in drafts:
+                    draft.begin_overwriting()
+                for draft in drafts:
+                    draft.publish()
+                write()
+            except Exception as error:
+                self._take_back(grown)
+                rest = [draft.only_copy for draft in drafts if draft.only_copy]
+                where = f". The chunks that are not yet in place are in {', '.join(rest)}"
+                raise StoreError(
+                    f"{self} cannot be written: {error!r}{where if rest else ''}"
+                ) from None
+
+    def _blanking(self, folder: str, old_shape: Sequence[int] | None) -> ChunkDraft:
+        draft = ChunkDraft(
+            self.tree, zarr.open_array(StorePath(self, folder), mode="r+"), old_shape
+        )
+        draft.blank_beyond(old_shape)
+        return draft
+
+    def _take_back(self, grown: dict[str, Any]) -> None:
+        """Chunks beyond the end would become data if another program lengthened the array."""
+        if not isinstance(self.tree, Disk):  # which may be the one that has stopped answering
+            return
+        for folder, old_shape in grown.items():
+            with contextlib.suppress(Exception):
+                key = _key_of(self._drafts[folder].array)
+                if _shape(key, self.tree.read(key)) == old_shape:
+                    draft = self._blanking(folder, old_shape)
+                    try:
+                        draft.check_is_whole()
+                        draft.publish()
+                    finally:
+                        draft.discard()
+
+    def _catch_up(self) -> dict[str, Any]:
+        """Take in what others have published since we began, or raise if it cannot stand beside
+        ours. It gives the present shapes of the arrays that we lengthen, and None for new ones."""
+        grown = {}
+        for key, ours in self._held_under("").items():
+            folder, name = posixpath.split(key)
+            before, now = self._seen[key], self.tree.read(key)
+            if (shape := _shape(key, ours)) is not None and shape != _shape(key, now):
+                grown[folder] = _shape(key, now)
+                if now is None:
+                    refuse_if_half_replaced(self.tree, folder)
+            if now != before and name != ".zmetadata":
+                self._held[key] = self._merged(key, before, now, ours)
+        for folder, draft in self._drafts.items():
+            key = _key_of(draft.array)
+            now = self._held.get(key) or self.tree.read(key)
+            if key not in self._held and not _has_only_grown(self._seen[key], now):
+                raise _overtaken(self.tree, folder)
+            draft.merge(_shape(key, now))
+        return grown
+
+    def _merged(self, key: str, before: bytes | None, now: bytes | None, ours: bytes) -> bytes:
+        """Of our attributes, it has those that we have changed and nobody else has."""
+        folder, name = posixpath.split(key)
+        if now is None:
+            raise _overtaken(self.tree, folder)
+        old, theirs, new = (json.loads(x or b"{}") for x in (before, now, ours))
+        is_array = "shape" in new if name != ".zattrs" else join(folder, ".zarray") in self._held
+        if is_array and before is None:  # both have made it
+            is_sound = posixpath.basename(folder) in self._shared and _same(theirs, new)
+        elif name == ".zattrs" or _same(_layout(theirs), _layout(old)):
+            is_sound = True
+        else:
+            may_both = not is_array or posixpath.basename(folder) in self._shared
+            is_sound = may_both and _same(_layout(theirs), _layout(new))
+        if not is_sound:
+            raise _overtaken(self.tree, folder)
+        if name == ".zattrs":
+            new = _merged_attributes(old, theirs, new)
+        elif name == "zarr.json":
+            versions = (x.get("attributes", {}) for x in (old, theirs, new))
+            new["attributes"] = _merged_attributes(*versions)
+            if theirs.get(_COPIES):
+                new[_COPIES] = theirs[_COPIES]
+        return json.dumps(new, indent=2).encode()
+
+    def _changes(self) -> Changes:
+        changes = {key: (self.tree.read(key), new) for key, new in self._held_under("").items()}
+        return {key: (old, new) for key, (old, new) in changes.items() if old != new}
 
     @contextlib.contextmanager
     def abandoned_on_error(self) -> Iterator[None]:
         try:
             yield
         except BaseException:
-            self._abandon()
+            self._discard_drafts()
             raise
 
-    def _abandon(self) -> None:
-        """Remove the chunks of new arrays, unless another job has since made the same array."""
-        self._is_abandoned = True
-        while self._writing:
-            time.sleep(0.001)
-        self._give_up_claims()
-        with contextlib.suppress(Exception):  # chunks without metadata cannot be opened anyway
-            for key in self._new_arrays:
-                if not sync(self._store.exists(key)):
-                    sync(self._store.delete_dir(posixpath.dirname(key)))
+    def _discard_drafts(self) -> None:
+        drafts, self._drafts = self._drafts, {}
+
+        def discard() -> None:
+            if self._replacement:
+                self._replacement[2].abandon()
+            for draft in drafts.values():
+                draft.discard()
+
+        self.tree.clear_up(discard)
 
 
-def _shape(name: str, content: Any) -> Any:
+def metadata_in_order(keys: Iterable[str]) -> list[str]:
+    """For writing: a group comes after its members, and a node after its attributes."""
+    names = {key: name for key in keys if (name := posixpath.basename(key)) in METADATA}
+    return sorted(names, key=lambda key: (-key.count("/"), METADATA.index(names[key])))
+
+
+def consolidate(place: Any, zarr_format: Any = None) -> None:
+    """Bring a group's copy of its members' metadata up to date. Given the `zarr_format`, it makes
+    one if there is none. Like `make_parents`, it must be called under the claim."""
+    store = MetadataLast(place.store)
+    if zarr_format:
+        zarr.consolidate_metadata(StorePath(store, place.path), zarr_format=zarr_format)
+    elif group := groups.group_at(StorePath(store, place.path)):
+        _consolidate_if_it_was(group)
+    with _prepared(store.tree, store._changes()) as write:
+        write()
+
+
+def make_parents(place: Any, zarr_format: Any) -> None:
+    """Make a group of each folder above `place` in its store that is not one yet."""
+    store = MetadataLast(place.store)
+    for folder in trees.chain_to(place.path)[:-1]:
+        if groups.group_at(parent := StorePath(store, folder)) is None:
+            zarr.create_group(parent, zarr_format=zarr_format)
+    with _prepared(store.tree, store._changes()) as write:
+        write()
+
+
+def _consolidate_if_it_was(group: Any) -> None:
+    """Readers believe a group's consolidated copy of its arrays' metadata, if it has one."""
+    has_copy = group.metadata.consolidated_metadata is not None
+    if has_copy or zarrs.sync((group.store_path / ".zmetadata").exists()):  # which may list nothing
+        with warnings.catch_warnings(action="ignore"):  # that version 3 has no standard for it
+            zarr.consolidate_metadata(group.store_path, zarr_format=group.metadata.zarr_format)
+
+
+@contextlib.contextmanager
+def _prepared(tree: Tree, changes: Changes, is_append: bool = False) -> Iterator[Any]:
+    """It gives a function that makes all the changes, or none.
+
+    They are first written to a draft, so that a full disk stops them before any is made. The arrays
+    of an append must keep one length, so it also leaves a record by which the next can undo it.
+    """
+    if not changes:
+        yield lambda: None
+        return
+    top = posixpath.commonpath([posixpath.dirname(key) for key in changes])
+    within = {key[len(join(top, "")) :]: versions for key, versions in changes.items()}
+    record = {key: [old.decode(), new.decode()] for key, (old, new) in within.items() if old}
+    draft = tree.begin_draft(top, may_be_kept=False)
+
+    def write() -> None:
+        begun = []
+        try:
+            tree.publish(draft, top, [UNDO] if is_append else [])
+            for key in metadata_in_order(within):
+                begun.append(key)
+                tree.publish(join(draft, "new"), top, [key])
+        except Exception:
+            for key in reversed(begun):
+                if within[key][0] is None:
+                    tree.delete(top, [key])
+                else:
+                    tree.publish(join(draft, "old"), top, [key])
+            tree.delete(top, [UNDO])
+            raise
+        with contextlib.suppress(OSError):  # the record of a finished append undoes nothing
+            tree.delete(top, [UNDO] if is_append else [])
+
+    try:
+        try:
+            for key, (old, new) in within.items():
+                tree.write(join(draft, "new", key), new)
+                if old is not None:
+                    tree.write(join(draft, "old", key), old)
+            if is_append:
+                tree.write(join(draft, UNDO), json.dumps(record).encode())
+        except OSError as error:
+            raise StoreError(f"{tree.name_of(top)} cannot be written: {error!r}") from None
+        yield write
+    finally:
+        tree.clear_up(lambda: tree.remove(draft))
+
+
+def has_cut_off_append(tree: Tree, folder: str) -> bool:
+    """Or one that is being committed now."""
+    return any(tree.version(join(top, UNDO)) is not None for top in trees.chain_to(folder))
+
+
+def undo_cut_off_append(tree: Tree, folder: str) -> None:
+    """Put back the old lengths, if a writer died with only some changed. It needs the claim."""
+    for top in trees.chain_to(folder):
+        if (record := tree.read(join(top, UNDO))) is None:
+            continue
+        versions = {
+            join(top, key): (old.encode(), new.encode())
+            for key, (old, new) in json.loads(record).items()
+            if posixpath.basename(key) in METADATA and not {"", ".."} & set(key.split("/"))
+        }
+        now = {key: tree.read(key) for key in versions}
+        changed = {key: (new, old) for key, (old, new) in versions.items() if now[key] == new}
+        if len(changed) < len(versions) and all(now[key] in versions[key] for key in versions):
+            with _prepared(tree, dict(changed)) as write:
+                write()
+        tree.delete(top, [UNDO])
+
+
+def refuse_if_half_replaced(tree: Tree, folder: str) -> None:
+    """For a write that would take a node for absent, whose replacement was cut off."""
+    if groups.has_metadata(names := tree.names(folder)):
+        return
+    for name in filter(trees.is_ours, sorted(names, reverse=True)):
+        if groups.has_metadata(tree.names(join(folder, name))):
+            raise StoreError(
+                f"another program is replacing {tree.name_of(folder)}, or was cut off as it did. "
+                f"In that case there is a copy in {tree.name_of(join(folder, name))}. Move that "
+                f"into its place, or replace it again"
+            )
+
+
+def _is_coordinate(array: Any) -> bool:
+    dims = getattr(array.metadata, "dimension_names", None) or array.attrs.get("_ARRAY_DIMENSIONS")
+    return array.basename in (dims or ())
+
+
+def _key_of(array: Any) -> str:
+    return join(array.path, _OF_ARRAYS[array.metadata.zarr_format - 2])
+
+
+def _shape(key: str, content: bytes | None) -> Any:
     """None unless this file of metadata is an array's."""
-    if content is None or name not in (".zarray", "zarr.json"):
+    if content is None or posixpath.basename(key) not in _OF_ARRAYS:
         return None
-    return json.loads(content.to_bytes()).get("shape")
+    return json.loads(content).get("shape")
+
+
+def _layout(document: dict[str, Any], *but: str) -> dict[str, Any]:
+    return {name: x for name, x in document.items() if name not in ("attributes", _COPIES, *but)}
+
+
+def _same(one: Any, other: Any) -> bool:
+    """As text, in which NaN is equal to itself."""
+    return json.dumps(one, sort_keys=True) == json.dumps(other, sort_keys=True)
+
+
+def _has_only_grown(before: bytes | None, now: bytes | None) -> bool:
+    if before is None or now is None:
+        return False
+    old, new = json.loads(before), json.loads(now)
+    is_alike = _same(_layout(old, "shape"), _layout(new, "shape"))
+    return is_alike and all(a <= b for a, b in zip(old["shape"], new["shape"], strict=True))
+
+
+def _check_is_current(tree: Tree, array: Any, stored: bytes | None) -> None:
+    """An array that was opened long ago, or through stale consolidated metadata, may have been
+    replaced by one that its chunks would not suit."""
+    if stored is not None:
+        now = zarr.AsyncArray(json.loads(stored), array.store_path)
+        fits = now.ndim == array.ndim and all(map(operator.le, array.shape, now.shape))
+        if fits and (now.chunks, now.shards, now.dtype) == (
+            array.chunks,
+            array.shards,
+            array.dtype,
+        ):
+            return
+    raise _overtaken(tree, array.path)
+
+
+def _merged_attributes(old: Any, theirs: Any, ours: Any) -> dict[str, Any]:
+    def entry(attributes: Any, name: str) -> list[Any]:
+        return [attributes[name]] if name in attributes else []
+
+    merged = {}
+    for name in theirs | ours:
+        source = ours if _same(entry(old, name), entry(theirs, name)) else theirs
+        if name in source:
+            merged[name] = source[name]
+    return merged
+
+
+def _overtaken(tree: Tree, folder: str) -> StoreError:
+    return StoreError(
+        f"another program has changed {tree.name_of(folder)} meanwhile, so this write was given "
+        f"up, and has changed nothing. Write again"
+    )
+
+
+def _unknown_change(key: str) -> StoreError:
+    return StoreError(
+        f"{key} was to be changed in a way that Skerry cannot make safe, so nothing was written. "
+        f"Install the xarray and zarr that are listed in Skerry's page on other packages"
+    )

@@ -1,188 +1,288 @@
-"""Putting one file or Zarr node in another's place, so that one of the two is always whole.
+"""Putting a whole Zarr array or group in its place, so that the old or the new is always whole.
 
-A file is written as a *draft* beside the old one, and renamed. Zarr cannot swap two nodes. So the
-draft of one is written in a folder within the old one, where the workers are sure to be able
-to write. Only then is the old one deleted, and the draft copied up a level: by hard links, or
-within the object store.
+The new one is written as a *draft* in a folder within the old one, where the workers are sure to be
+able to write. The driver then swaps them, under a claim. On a file system it moves the old members
+aside and the new ones in, and deletes the old only once all that is synced. An object store cannot
+rename, so there it deletes the old keys and copies the new. Either way the draft is by then not
+named as litter, since it may be the only copy.
 """
 
-import asyncio
 import contextlib
 import os
 import posixpath
 import re
-import secrets
-import shutil
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
-from skerry.errors import StoreError
-from skerry.io.formats import groups
-from skerry.io.formats.zarrs import METADATA, Stamps, sync
+import zarr
+from zarr.storage import StorePath
 
-OURS = ".skerry-"  # how the names of our temporary files and folders start
-_DRAFT = f"{OURS}draft-"
-_UNTOUCHED = f"{OURS}untouched"  # it goes with the draft, if another writer clears that away
+from skerry.errors import StoreError
+from skerry.io.formats import folders, groups, metadata_last, trees
+from skerry.io.formats.folders import CLAIM, closing
+from skerry.io.formats.metadata_last import metadata_in_order
+from skerry.io.formats.trees import DRAFT, NEW, OLD, UNTOUCHED, Disk, Tree, is_ours, join
+from skerry.io.formats.zarrs import METADATA
+
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
-_METADATA = ".zarray", "zarr.json"  # without which an array cannot be opened
-_AT_ONCE = 64
+_OF_AN_ARRAY = ".zarray", "zarr.json"  # without which it cannot be opened
+_LEAVING = "-part"  # ends the name of the folder for the old members, until it has them all
 
 
 def is_vacant(place: Any) -> bool:
-    return bool(sync(place.is_empty()))
+    tree = trees.tree_of(place.store)
+    return not (any(map(is_ours, tree.names(place.path))) or tree.keys(place.path))
 
 
-def temporary_name(purpose: str) -> str:
-    return f"{OURS}{purpose}-{secrets.token_hex(4)}"
+class Replacement:
+    """`draft` is where to write the new node. `parents` are the places of the groups above the old
+    one, nearest first, which may have copies of its metadata."""
+
+    def __init__(self, tree: Tree, place: Any, parents: Sequence[Any], draft: str) -> None:
+        self.tree, self.place, self.parents = tree, place, parents
+        self.draft = StorePath(place.store, draft)
+        self.held: int | None = None  # the place's folder, on a file system
+        self.litter = [posixpath.basename(draft)]  # what to remove from the place afterwards
+
+    def swap_in(self, check: Callable[[], None], finish: Callable[[], None]) -> None:
+        """`check` may refuse to replace what is there now. `finish` completes the groups above."""
+        tree, place = self.tree, self.place
+        tree.check_is_untouched(self.draft.path)
+        outer = [group for group in self.parents if group.store is not place.store]
+        with trees.claimed(tree, [place.path], outer or groups.outside(place.store)):
+            tree.check_is_untouched(self.draft.path)
+            check()
+            _refresh(self.parents)  # if it cannot be done, this is the time to find out
+            if self.held is None:
+                self._copy_in()
+            else:
+                self._move_in(self.held)
+            finish()
+            _refresh(self.parents)
+
+    def _copy_in(self) -> None:
+        tree, folder, draft = self.tree, self.place.path, self.draft.path
+        new = set(tree.keys(draft)) - {UNTOUCHED}
+        old = [key for key in tree.keys(folder) if not any(map(is_ours, key.split("/")[:1]))]
+        old = [key for key in old if CLAIM not in key.split("/")]
+        others = [name for name in tree.names(folder) if is_ours(name) and name != CLAIM]
+        self.litter = []
+        try:
+            # Metadata goes first and comes last, or missing chunks would read as blanks.
+            for key in reversed(metadata_in_order(old)):
+                tree.delete(folder, [key])
+            _refresh(self.parents)
+            tree.delete(folder, set(old) - set(metadata_in_order(old)))
+            tree.publish(draft, folder, new - set(metadata_in_order(new)))
+            for key in metadata_in_order(new):
+                tree.publish(draft, folder, [key])
+            tree.delete(folder, [*others, *(join(name, UNTOUCHED) for name in others)])
+        except Exception as error:
+            raise StoreError(
+                f"{self.place} could not be replaced: {error!r}. "
+                f"The new one is whole at {self.draft}"
+            ) from None
+        self.litter = others
+
+    def _move_in(self, top: int) -> None:
+        assert isinstance(self.tree, Disk)
+        with self.tree.opened(self.place.path) as now:
+            if not os.path.samestat(os.fstat(now), os.fstat(top)):
+                raise StoreError(
+                    f"{self.place} was moved by another program meanwhile; write again"
+                )
+        _put_back_if_cut_off(top)
+        draft = posixpath.basename(self.draft.path)
+        token = draft.removeprefix(DRAFT)
+        new, old = NEW + token, OLD + token
+        try:
+            with _opened(top, draft) as inner:
+                within = [name for name, is_folder in trees.walk(inner) if is_folder]
+                trees.sync_folders(inner, ["", *within])
+            _rename(top, draft, new)
+            os.mkdir(old + _LEAVING, 0o700, dir_fd=top)
+            with _opened(top, old + _LEAVING) as aside:
+                _move_members(top, aside, lambda name: name in METADATA)
+                _refresh(self.parents)
+                _move_members(top, aside)
+            _rename(top, old + _LEAVING, old)
+            with _opened(top, new) as inner:
+                _move_members(inner, top)
+        except Exception as error:
+            self._put_back(top, token, error)
+        self.litter = [_as_litter(top, name) for name in os.listdir(top) if _is_left_over(name)]
+
+    def _put_back(self, top: int, token: str, error: Exception) -> None:
+        try:
+            _put_back(top, token)
+            _refresh(self.parents)
+            outcome = "The old one is as it was"
+        except Exception:
+            outcome = (
+                f"Keep what is in {OLD}{token} and {NEW}{token} there, until it is written again"
+            )
+        raise StoreError(f"{self.place} could not be replaced: {error!r}. {outcome}") from None
 
 
 @contextlib.contextmanager
-def marked(key: Any, stays: Callable[[], bool] = lambda: False) -> Iterator[None]:
-    """An empty file is at `key` while the block runs, and afterwards if it `stays`."""
-    from zarr.buffer import default_buffer_prototype
+def draft_for(place: Any, parents: Sequence[Any]) -> Iterator[Replacement]:
+    """The block makes a whole array or group in the draft, and then swaps it in."""
+    tree = trees.tree_of(place.store)
+    with contextlib.ExitStack() as stack:
+        held = None
+        if isinstance(tree, Disk):
+            held = stack.enter_context(tree.opened(place.path, make=True))
+            _refuse_a_link_to_other_files(join(tree.root, place.path).rstrip("/"), held)
+        replacement = Replacement(tree, place, parents, tree.begin_draft(place.path, True))
+        replacement.held = held
 
-    try:
-        sync(key.set(default_buffer_prototype().buffer.from_bytes(b"")))
-    except OSError as error:
-        raise StoreError(f"{key} cannot be written: {error!r}") from None
-    try:
-        yield
-    finally:
-        with contextlib.suppress(Exception):  # no reader looks at it
-            if not stays():
-                sync(key.delete())
+        def remove_litter() -> None:
+            for name in replacement.litter:
+                with contextlib.suppress(OSError):
+                    tree.remove(join(place.path, name))
+            if place.path:
+                tree.remove_if_empty(place.path)
 
-
-@contextlib.contextmanager
-def unfinished(place: Any) -> Iterator[Callable[[], None]]:
-    """For a block that fills a vacant place. If it leaves chunks and no metadata, a mark stays to
-    tell a later `draft_for` that they are ours to delete. The block calls what it is given just
-    before it writes the metadata, in case that has already happened."""
-
-    def check() -> None:
-        if not sync(mark.exists()):
-            raise StoreError(f"{place} was replaced by another program meanwhile; write it again")
-
-    def is_half_written() -> bool:
-        return (
-            not any(sync((place / name).exists()) for name in _METADATA) and len(_keys(place)) > 1
-        )
-
-    with marked(mark := place / temporary_name("unfinished"), is_half_written):
-        yield check
+        stack.callback(tree.clear_up, remove_litter)
+        yield replacement
 
 
-@contextlib.contextmanager
-def draft_for(place: Any) -> Iterator[Any]:
-    """A folder in which the block makes a whole array or group, to `swap_in` afterwards."""
-    draft = place / temporary_name("draft")
-    try:
-        with marked(draft / _UNTOUCHED, stays=lambda: True):
-            yield draft
-    except BaseException:
-        with contextlib.suppress(Exception):  # the next to succeed will clear it away
-            sync(draft.delete_dir())
-        raise
-
-
-def swap_in(draft: Any, place: Any, parents: Sequence[Any]) -> None:
-    """`parents` are the groups above `place`, which may have copies of its metadata."""
-    keys = set(_keys(draft))
-    if _UNTOUCHED not in keys:
-        sync(draft.delete_dir())
-        raise StoreError(f"{place} was replaced by another program meanwhile; write it again")
-    keys.remove(_UNTOUCHED)
-    try:
-        _clear(place, parents)
-        chunks = (key for key in keys if posixpath.basename(key) not in METADATA)
-        _each(_copy, [(draft / key, place / key) for key in chunks])
-        for key in metadata_in_order(keys):
-            sync(_copy(draft / key, place / key))
-    except Exception as error:
-        raise StoreError(
-            f"{place} could not be replaced: {error!r}. The new one is whole at {draft}"
-        ) from None
-    for name in {key.partition("/")[0] for key in _keys(place) if key.startswith(_DRAFT)}:
-        sync((place / name / _UNTOUCHED).delete())
-        sync((place / name).delete_dir())
-    groups.refresh(parents)
-
-
-def metadata_in_order(keys: Iterable[str]) -> list[str]:
-    """For writing: a group comes after its members, and a node after its attributes."""
-    names = {key: name for key in keys if (name := posixpath.basename(key)) in METADATA}
-    return sorted(names, key=lambda key: (-key.count("/"), METADATA.index(names[key])))
+def recover(place: Any, parents: Sequence[Any] = ()) -> None:
+    """Undo what a writer that died as it published has left half done, at `place` or above it."""
+    tree = trees.tree_of(place.store)
+    for folder in trees.chain_to(place.path):
+        if isinstance(tree, Disk) and _tokens_of_swaps(tree.names(folder)):
+            with trees.claimed(tree, [folder], groups.outside(place.store)):
+                with tree.opened(folder) as top:
+                    litter = _put_back_if_cut_off(top)
+                above = [StorePath(place.store, x) for x in trees.chain_to(folder)[-2::-1]]
+                _refresh([*above, *(x for x in parents if x.store is not place.store)])
+            for name in litter:
+                with contextlib.suppress(OSError):
+                    tree.remove(join(folder, name))
+    if metadata_last.has_cut_off_append(tree, place.path):
+        with trees.claimed(tree, [place.path], groups.outside(place.store)):
+            metadata_last.undo_cut_off_append(tree, place.path)
 
 
 def check_is_one_array(place: Any) -> None:
     """Anything else there is not ours to delete."""
-    import zarr
-
-    keys = _keys(place)
-    others = [key for key in keys if not (key.startswith(OURS) or key in (*_METADATA, ".zattrs"))]
-    if strangers := [key for key in others if not re.fullmatch(_CHUNK, key)]:
+    tree = trees.tree_of(place.store)
+    keys = [key for key in tree.keys(place.path) if not is_ours(key)]
+    others = [key for key in keys if key not in (*_OF_AN_ARRAY, ".zattrs")]
+    strangers = [key for key in others if not re.fullmatch(_CHUNK, key)]
+    if strangers := [key for key in strangers if not _is_link_to_nothing(tree, place, key)]:
         raise FileExistsError(f"{place} holds something other than one Zarr array: {strangers[0]}")
-    try:
-        zarr.open_array(place, mode="r")
-    except (FileNotFoundError, ValueError):
-        # An interrupted write leaves chunks, no metadata, and a draft or a mark of ours.
-        if set(keys) & set(_METADATA) or (keys and not any(key.startswith(OURS) for key in keys)):
-            raise FileExistsError(f"{place} holds something other than one Zarr array") from None
-
-
-def _clear(place: Any, parents: Sequence[Any]) -> None:
-    """Delete all but drafts. Metadata goes first, or missing chunks would read as blanks."""
-    stamps, old = Stamps(place.store), _keys(place)
-    metadata = [key for key in metadata_in_order(old) if not key.startswith(_DRAFT)]
-    if stamps.kind == "LocalStore":  # whose folders would be in the way of files
-        top = (stamps.store.root / place.path).resolve()
-        old = os.listdir(top)
-        # What a link leads to is not ours to delete.
-        metadata = [key for key in metadata if (top / key).parent.resolve() == (top / key).parent]
-    for key in reversed(metadata):
-        sync(_delete(place / key))
-    groups.refresh(parents)
-    _each(_delete, [(place / key,) for key in {*old} - {*metadata} if not key.startswith(_DRAFT)])
-
-
-def _keys(place: Any) -> list[str]:
-    return [key for key, _ in Stamps(place.store).under(place.path)]
-
-
-def _each(function: Any, calls: list[tuple[Any, ...]]) -> None:
-    waiting = iter(calls)
-
-    async def take_turns() -> None:
-        for arguments in waiting:
-            await function(*arguments)
-
-    async def together() -> None:
-        turns = (take_turns() for _ in range(_AT_ONCE))
-        for error in filter(None, await asyncio.gather(*turns, return_exceptions=True)):
-            raise error
-
-    sync(together())
-
-
-async def _delete(place: Any) -> None:
-    found = Stamps(place.store)
-    if found.kind == "LocalStore" and (path := found.store.root / place.path).is_symlink():
-        path.unlink()  # and not what it leads to
-    else:
-        await place.delete()
-
-
-async def _copy(source: Any, target: Any) -> None:
-    found = Stamps(source.store)
-    store = found.store
-    if found.kind == "ObjectStore":
-        await store.store.copy_async(source.path, target.path)
-    elif found.kind == "FsspecStore":
-        await store.fs._copy(f"{store.path}/{source.path}", f"{store.path}/{target.path}")
-    else:
-        old, new = store.root / source.path, store.root / target.path
-        new.parent.mkdir(parents=True, exist_ok=True)
+    if set(keys) & set(_OF_AN_ARRAY):
         try:
-            os.link(old, new)
-        except OSError:  # some file systems have no links
-            shutil.copyfile(old, new)
+            zarr.open_array(place, mode="r")
+        except (FileNotFoundError, ValueError):
+            raise FileExistsError(f"{place} holds something other than one Zarr array") from None
+    # An interrupted write may leave chunks, no metadata, and a draft or a mark of ours.
+    elif keys and not any(map(is_ours, tree.names(place.path))):
+        raise FileExistsError(f"{place} holds something other than one Zarr array")
+
+
+def check_is_still_vacant(place: Any) -> None:
+    if not all(map(is_ours, trees.tree_of(place.store).keys(place.path))):
+        raise StoreError(f"{place} was written by another program meanwhile, and is left as it is")
+
+
+def _is_link_to_nothing(tree: Tree, place: Any, key: str) -> bool:
+    """Whether it leads to a folder with no files."""
+    if not isinstance(tree, Disk) or not os.path.isdir(path := join(tree.root, place.path, key)):
+        return False
+    return not any(files for _, _, files in os.walk(path))
+
+
+def _refuse_a_link_to_other_files(path: str, folder: int) -> None:
+    if not os.path.samestat(os.lstat(path or "/"), os.fstat(folder)):
+        names = os.listdir(folder)
+        if not (groups.has_metadata(names) or all(map(is_ours, names))):
+            raise FileExistsError(f"{path} is a link to a folder that is not Zarr, so it is kept")
+
+
+def _refresh(parents: Sequence[Any]) -> None:
+    for group in parents:
+        metadata_last.consolidate(group)
+
+
+def _opened(top: int, name: str) -> closing:
+    return closing(os.open(name, os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=top))
+
+
+def _rename(top: int, name: str, new: str) -> None:
+    os.rename(name, new, src_dir_fd=top, dst_dir_fd=top)
+    folders.sync(top)
+
+
+def _move_members(
+    source: int, target: int, is_wanted: Callable[[str], bool] = lambda _: True
+) -> None:
+    """The metadata moves last, once the rest is sure to have."""
+    names = [name for name in os.listdir(source) if is_wanted(name) and not is_ours(name)]
+    metadata = metadata_in_order(names)
+    for batch in filter(None, (set(names) - set(metadata), metadata)):
+        for name in batch:
+            os.rename(name, name, src_dir_fd=source, dst_dir_fd=target)
+        folders.sync(target)
+        folders.sync(source)
+
+
+def _put_back(top: int, token: str) -> None:
+    """Undo a swap from wherever it had got to. This too may be cut off, and begun again."""
+    new, old, names = NEW + token, OLD + token, os.listdir(top)
+    if old in names:
+        with _opened(top, new) as inner:
+            _move_members(top, inner, lambda name: name in METADATA)
+            _move_members(top, inner)
+        _rename(top, old, old + _LEAVING)
+    if old in names or old + _LEAVING in names:
+        with _opened(top, old + _LEAVING) as aside:
+            _move_members(aside, top)
+        os.rmdir(old + _LEAVING, dir_fd=top)
+    if new in names:
+        _rename(top, new, DRAFT + token)
+
+
+def _tokens_of_swaps(names: Sequence[str]) -> list[str]:
+    return [x.removeprefix(OLD).removesuffix(_LEAVING) for x in names if x.startswith(OLD)]
+
+
+def _put_back_if_cut_off(top: int) -> list[str]:
+    """It gives the names of what is then litter. If the place has a node again, whoever wrote that,
+    it stays, and so does the old one unless the swap had ended."""
+    litter = []
+    for token in _tokens_of_swaps(names := os.listdir(top)):
+        new, old = NEW + token, OLD + token
+        if not groups.has_metadata(names):
+            if new in names or old not in names:
+                _put_back(top, token)
+                return [DRAFT + token]
+        elif old not in names:
+            with contextlib.suppress(OSError):  # it is empty if nothing had been moved yet
+                os.rmdir(old + _LEAVING, dir_fd=top)
+                litter.append(_as_litter(top, new))
+        elif new not in names or not _has_members(top, new):
+            if new in names:
+                with _opened(top, new) as inner:
+                    _move_members(inner, top)  # the consolidated metadata of Zarr 2
+            litter += [_as_litter(top, name) for name in (old, new) if name in names]
+    return litter
+
+
+def _has_members(top: int, name: str) -> bool:
+    with _opened(top, name) as inner:
+        return any(not is_ours(x) and x != ".zmetadata" for x in os.listdir(inner))
+
+
+def _is_left_over(name: str) -> bool:
+    """Other writers' drafts count, since they were begun in the old node."""
+    return is_ours(name) and name != CLAIM
+
+
+def _as_litter(top: int, name: str) -> str:
+    with contextlib.suppress(OSError):
+        os.rename(name, litter := folders.temporary_name("litter"), src_dir_fd=top, dst_dir_fd=top)
+        return litter
+    return name

@@ -1,6 +1,5 @@
 """What workers write into: a Zarr array, an Icechunk session, or the bytes of a NetCDF file."""
 
-import contextlib
 import math
 import os
 from abc import ABC, abstractmethod
@@ -9,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from skerry.errors import StoreError
-from skerry.io.formats import plain, replacing, zarrs
+from skerry.io.formats import plain, zarrs
 from skerry.io.formats.base import Key
 from skerry.io.formats.netcdf import Extent
 from skerry.units import MiB
@@ -28,10 +27,6 @@ class Target(ABC):
     grain: tuple[int, ...]  # the shape of the least that only one worker may write
     can_be_reopened = False  # so that several steps may each write a part
 
-    def offered(self) -> contextlib.AbstractContextManager[None]:
-        """What the driver does around the write."""
-        return contextlib.nullcontext()
-
     @abstractmethod
     def open(self) -> None:
         """Raises `NotShared` if what this worker would write to is not what the driver sees."""
@@ -45,21 +40,21 @@ class Target(ABC):
 
 
 class ZarrTarget(Target):
+    """The array is one that `MetadataLast.stage` gave, so its chunks go to a draft."""
+
     can_be_reopened = True
 
     def __init__(self, array: Any) -> None:
-        self._array, self.grain = zarrs.portable(array), tuple(array.shards or array.chunks)
+        self._array, self.grain = array, tuple(array.shards or array.chunks)
         self.location = zarrs.location(array.store_path)
-        self._probe = self._array.store_path / replacing.temporary_name("probe")
-
-    def offered(self) -> contextlib.AbstractContextManager[None]:
-        return replacing.marked(self._probe)
 
     def open(self) -> None:
-        if not zarrs.sync(self._probe.exists()):
+        store = self._array.store
+        if not zarrs.sync(store.exists(store.probe)):
             raise NotShared(
-                f"{self.location} is not the same place for the workers as for this program, so "
-                f"nothing was written. Use a folder that all machines share, or an object store"
+                f"{self.location} is not the same place for the workers as for this program, or "
+                f"another program has replaced it, so nothing was written. Use a folder that all "
+                f"machines share, or an object store"
             )
 
     def write(self, key: Key, block: np.ndarray) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import functools
 import math
 import os
@@ -15,7 +16,9 @@ from typing import Any
 
 import numpy as np
 
+from skerry.errors import StoreError
 from skerry.io.formats.base import File, Key, NoSuchVariable, opening, stamp_of, stamp_of_path
+from skerry.io.formats.folders import PATIENCE
 from skerry.io.formats.packing import unpacking
 
 Options = Mapping[str, Any] | None
@@ -153,27 +156,35 @@ def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
     if where.startswith(_OBJECT_STORES):
         from obstore.store import from_url
 
-        return ObjectStore(
-            from_url(where, **_with_environment(where, options)), read_only=read_only
-        )
+        url = where.replace("#", "%23").replace("?", "%3F")  # they are parts of a name here
+        return ObjectStore(from_url(url, **_with_environment(url, options)), read_only=read_only)
     if "://" in where:
         return FsspecStore.from_url(where, dict(options or {}), read_only)
     if read_only and os.path.isfile(where):
         with opening(where), zipfile.ZipFile(where) as archive:  # which would believe any size
             if sum(own.compress_size for own in archive.infolist()) > os.path.getsize(where):
                 raise ValueError("its members are larger than it is")
-        return ZipStore(os.path.abspath(where))
-    return LocalStore(os.path.abspath(os.path.expanduser(where)), read_only=read_only)
+        return ZipStore(Path(where).absolute())
+    path = Path(where).expanduser().absolute()
+    if ".." in path.parts:  # after a link, that is not the folder that the text suggests
+        last = len(path.parts) - path.parts[::-1].index("..")
+        path = Path(os.path.realpath(Path(*path.parts[:last])), *path.parts[last:])
+    return LocalStore(path, read_only=read_only)
 
 
 def portable(array: Any) -> Any:
     """The same array, at a path that does not depend on the working directory."""
-    from zarr.storage import LocalStore, StorePath
+    from zarr.storage import StorePath
 
-    store = array.store
+    return placed_at(array, StorePath(portable_store(array.store), array.path))
+
+
+def portable_store(store: Any) -> Any:
+    from zarr.storage import LocalStore
+
     if type(store) is LocalStore:
-        store = LocalStore(store.root.absolute(), read_only=store.read_only)
-    return placed_at(array, StorePath(store, array.path))
+        return LocalStore(store.root.absolute(), read_only=store.read_only)
+    return store
 
 
 def placed_at(array: Any, place: Any) -> Any:
@@ -183,12 +194,36 @@ def placed_at(array: Any, place: Any) -> Any:
     return zarr.Array(zarr.AsyncArray(array.metadata, place, array.config))
 
 
-def write_metadata(array: Any, place: Any) -> None:
-    """Only the array's own, where zarr would also make a group of every folder above it."""
-    from zarr.buffer import default_buffer_prototype
+def local_root(store: Any) -> str | None:
+    """The store's folder, if it is on a file system."""
+    inner, kind = _unwrapped(store), _kind(store)
+    if kind == "LocalStore":
+        root = inner.root
+    elif kind == "FsspecStore" and "file" in np.ravel(inner.fs.protocol):
+        root = inner.fs._strip_protocol(inner.path)
+    elif kind == "ObjectStore" and type(inner.store).__name__ == "LocalStore":
+        root = inner.store.prefix or "/"
+    else:
+        return None
+    return str(Path(root).absolute())
 
-    for name, content in array.metadata.to_buffer_dict(default_buffer_prototype()).items():
-        sync((place / name).set(content))
+
+async def delete_key(store: Any, key: str) -> None:
+    """Zarr's own `delete` lets fsspec take a name with brackets for a pattern."""
+    if _kind(store) != "FsspecStore":
+        await store.delete(key)
+        return
+    inner = _unwrapped(store)
+    with contextlib.suppress(FileNotFoundError):
+        await inner.fs._rm_file(f"{inner.path}/{key}")
+
+
+async def answered(call: Any, store: Any, seconds: float = PATIENCE) -> Any:
+    """A call to a remote store, with a deadline."""
+    try:
+        return await asyncio.wait_for(call, seconds)
+    except TimeoutError:
+        raise StoreError(f"{store} has not answered for {seconds:.0f} s") from None
 
 
 def location(place: Any) -> str:

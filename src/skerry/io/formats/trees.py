@@ -1,0 +1,544 @@
+"""What the driver does to a Zarr store in order to publish: claim, move, sync and delete.
+
+Zarr's own interface has none of those but the last, so a file system and an object store are each
+used in their own way. Keys and folders are named as in the store.
+"""
+
+import asyncio
+import contextlib
+import errno
+import os
+import posixpath
+import secrets
+import shutil
+import threading
+import time
+from abc import ABC, abstractmethod
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import PurePosixPath
+from typing import Any
+
+from skerry.errors import StoreError
+from skerry.io.formats import folders, zarrs
+from skerry.io.formats.folders import CLAIM, OURS, PATIENCE, closing
+from skerry.io.formats.zarrs import answered
+from skerry.units import GiB, MiB
+
+DRAFT = f"{OURS}draft-"
+# These may be the only copy of some values, so they are not named as litter is.
+NEW, OLD, UNDO = "skerry-new-", "skerry-old-", "skerry-undo"
+UNTOUCHED = f"{OURS}untouched"  # a file that goes with its draft, if another writer removes that
+_AT_ONCE = 32
+_CLEARING_PATIENCE = 8.0  # seconds without progress; a mesh may already have taken 16 to fail
+_LARGEST_COPY = 4 * GiB  # S3 copies no object of over 5 GB in one request
+_SLOWEST = 10 * MiB  # bytes a second, for a copy within an object store
+
+join = posixpath.join
+
+
+def is_ours(name: str) -> bool:
+    return name.startswith((OURS, NEW, OLD, UNDO))
+
+
+def chain_to(folder: str) -> list[str]:
+    """From the store's root down to `folder`."""
+    parts = PurePosixPath(folder).parts
+    return ["/".join(parts[:depth]) for depth in range(len(parts) + 1)]
+
+
+def buffer_of(content: bytes) -> Any:
+    from zarr.buffer import default_buffer_prototype
+
+    return default_buffer_prototype().buffer.from_bytes(content)
+
+
+def tree_of(store: Any) -> "Tree":
+    root = zarrs.local_root(store)
+    return Objects(store) if root is None else Disk(store, root)
+
+
+class Tree(ABC):
+    def __init__(self, store: Any) -> None:
+        self.store, self._deleted = store, 0
+
+    def name_of(self, key: str) -> str:
+        return join(str(self.store).removeprefix("file://"), key).rstrip("/")
+
+    def read(self, key: str) -> bytes | None:
+        from zarr.buffer import default_buffer_prototype
+
+        content = self.wait(self.store.get(key, default_buffer_prototype()))
+        return None if content is None else bytes(content.to_bytes())
+
+    def write(self, key: str, content: bytes) -> None:
+        """For a key that no reader looks at."""
+        self.wait(self.store.set(key, buffer_of(content)))
+
+    def begin_draft(self, folder: str, may_be_kept: bool) -> str:
+        """Make a folder of a new name within `folder`, and give its key."""
+        draft = join(folder, self._draft_name(may_be_kept) + secrets.token_hex(4))
+        try:
+            self._make(draft)
+            self.write(join(draft, UNTOUCHED), b"")
+        except StoreError:
+            raise
+        except OSError as error:
+            self.clear_up(lambda: self.remove(draft))
+            raise StoreError(f"{self.name_of(folder)} cannot be written: {error!r}") from None
+        return draft
+
+    def check_is_untouched(self, draft: str) -> None:
+        if self.version(join(draft, UNTOUCHED)) is None:
+            raise StoreError(
+                f"{self.name_of(posixpath.dirname(draft))} was replaced by another program "
+                f"meanwhile, or our draft there was deleted; write it again"
+            )
+
+    def clear_up(self, work: Callable[[], None]) -> None:
+        """Wait for `work` only while it goes on deleting. It must touch only names of our own."""
+
+        def quietly() -> None:
+            with contextlib.suppress(Exception):
+                work()
+
+        (thread := threading.Thread(target=quietly, name="skerry-clear-up", daemon=True)).start()
+        seen = -1
+        while thread.is_alive() and seen != self._deleted:
+            seen = self._deleted
+            thread.join(_CLEARING_PATIENCE)
+
+    @abstractmethod
+    def wait(self, coroutine: Any) -> Any:
+        """For a call to the store."""
+
+    @abstractmethod
+    def names(self, folder: str) -> list[str]: ...
+
+    @abstractmethod
+    def keys(self, folder: str) -> list[str]:
+        """Of all the files under `folder`, relative to it. It raises rather than leave one out."""
+
+    @abstractmethod
+    def version(self, key: str) -> object:
+        """Something that changes when the file does, or None if there is no file."""
+
+    @abstractmethod
+    def publish(self, source: str, target: str, keys: Iterable[str]) -> None:
+        """Put each file in its place in one step, and durably. The source may then be gone."""
+
+    @abstractmethod
+    def delete(self, folder: str, keys: Iterable[str]) -> None: ...
+
+    @abstractmethod
+    def remove(self, folder: str) -> None:
+        """With all that is in it."""
+
+    @abstractmethod
+    def claimed(self, folder: str) -> contextlib.AbstractContextManager[None]:
+        """Only one writer at a time is in the block. Raises `PermissionError` if we cannot be."""
+
+    @abstractmethod
+    def kept(self, draft: str) -> str:
+        """Give a whole draft a name that is not litter's, and return its new key."""
+
+    @abstractmethod
+    def _draft_name(self, may_be_kept: bool) -> str: ...
+
+    def _make(self, draft: str) -> None:  # noqa: B027
+        """Make its folder, if this kind of store has folders."""
+
+    def remove_if_empty(self, folder: str) -> None:  # noqa: B027
+        """Zarr warns of a folder in a group that is not a member."""
+
+    def has_planted_link(self, key: str) -> bool:
+        return False
+
+
+class Disk(Tree):
+    """A file system. Each folder is opened from the one above it, and through no planted link."""
+
+    def __init__(self, store: Any, root: str) -> None:
+        super().__init__(store)
+        self.root = root
+
+    def opened(self, folder: str, make: bool = False) -> closing:
+        if make:
+            os.makedirs(os.path.dirname(self.root), exist_ok=True)
+        with closing(folders.open_folder(self.root, make=make)) as root:
+            return _opened_within(root, folder, make)
+
+    def wait(self, coroutine: Any) -> Any:
+        return zarrs.sync(coroutine)
+
+    def write(self, key: str, content: bytes) -> None:
+        with self.opened(posixpath.dirname(key), make=True) as folder:
+            super().write(key, content)
+            if content:
+                folders.sync_path(posixpath.basename(key), folder)
+
+    def names(self, folder: str) -> list[str]:
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError), self.opened(folder) as top:
+            return os.listdir(top)
+        return []
+
+    def keys(self, folder: str) -> list[str]:
+        try:
+            opened = self.opened(folder)
+        except FileNotFoundError:
+            return []
+        with opened as top:
+            return [key for key, is_folder in walk(top) if not is_folder]
+
+    def version(self, key: str) -> object:
+        """The file is opened, since NFS may otherwise answer from its cache."""
+        try:
+            with closing(os.open(join(self.root, key), os.O_RDONLY | os.O_NONBLOCK)) as file:
+                status = os.fstat(file)
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        return status.st_ino, status.st_size, status.st_mtime_ns
+
+    def publish(self, source: str, target: str, keys: Iterable[str]) -> None:
+        if not (by_folder := _by_folder(keys)):
+            return
+        with self.opened(source) as drafts, self.opened(target, make=True) as places:
+
+            def move(folder: str) -> None:
+                with (
+                    _opened_within(drafts, folder) as old,
+                    _opened_within(places, folder, True) as new,
+                ):
+                    for name in by_folder[folder]:
+                        _move(name, old, new)
+
+            _in_threads(move, by_folder)
+            sync_folders(places, {above for folder in by_folder for above in chain_to(folder)})
+
+    def delete(self, folder: str, keys: Iterable[str]) -> None:
+        for below, names in _by_folder(keys).items():
+            with contextlib.suppress(FileNotFoundError), self.opened(join(folder, below)) as top:
+                if found := [name for name in names if _unlink(name, top)]:
+                    self._deleted += len(found)
+                    folders.sync(top)
+
+    def remove(self, folder: str) -> None:
+        above, name = posixpath.split(folder)
+        with contextlib.suppress(FileNotFoundError), self.opened(above) as parent:
+            self.remove_within(parent, name)
+
+    def remove_within(self, parent: int, name: str) -> None:
+        """It follows no link at all."""
+        try:
+            folder = os.open(name, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
+        except NotADirectoryError:
+            os.unlink(name, dir_fd=parent)
+        else:
+            with closing(folder):
+                for inner in sorted(os.listdir(folder), key=lambda inner: inner != UNTOUCHED):
+                    with contextlib.suppress(OSError):  # as much as can be is removed
+                        self.remove_within(folder, inner)
+            os.rmdir(name, dir_fd=parent)
+        self._deleted += 1
+
+    def remove_if_empty(self, folder: str) -> None:
+        with contextlib.suppress(OSError):
+            os.rmdir(join(self.root, folder))
+
+    @contextlib.contextmanager
+    def claimed(self, folder: str) -> Iterator[None]:
+        with self.opened(folder, make=True) as top, folders.claimed(top):
+            yield
+
+    def kept(self, draft: str) -> str:
+        above, name = posixpath.split(draft)
+        with self.opened(above) as top:
+            os.rename(name, kept := name.replace(DRAFT, NEW), src_dir_fd=top, dst_dir_fd=top)
+            folders.sync(top)
+        return join(above, kept)
+
+    def has_planted_link(self, key: str) -> bool:
+        with contextlib.suppress(OSError):
+            path = join(self.root, key)
+            return os.path.islink(path) and folders.is_planted(os.lstat(path), os.stat(path))
+        return False
+
+    def _draft_name(self, may_be_kept: bool) -> str:
+        return DRAFT
+
+    def _make(self, draft: str) -> None:
+        """Another writer that gives up removes a folder above, if it finds that empty."""
+        with contextlib.suppress(FileNotFoundError), self.opened(draft, make=True):
+            return
+        with self.opened(draft, make=True):
+            pass
+
+
+class Objects(Tree):
+    """An object store, or anything else that fsspec reaches. Every wait for it has a deadline."""
+
+    def __init__(self, store: Any) -> None:
+        super().__init__(store)
+        self._stamps = zarrs.Stamps(store)
+        self._inner, self._is_fsspec = self._stamps.store, self._stamps.kind == "FsspecStore"
+        self._sizes: dict[str, int] = {}  # of the files that have been listed
+        self._renewed: dict[str, float] = {}  # when each claim that we hold last was
+
+    def wait(self, coroutine: Any) -> Any:
+        return zarrs.sync(answered(coroutine, self.store))
+
+    def names(self, folder: str) -> list[str]:
+        async def listing() -> list[str]:
+            self._forget_listings()
+            return [name async for name in self.store.list_dir(folder)]
+
+        return list(self.wait(listing()))
+
+    def keys(self, folder: str) -> list[str]:
+        sizes = zarrs.sync(self._listing(folder))
+        self._sizes |= {join(folder, key): size for key, size in sizes.items()}
+        return list(sizes)
+
+    async def _listing(self, folder: str) -> dict[str, int]:
+        if self._is_fsspec:
+            self._forget_listings()
+            top = self._inner.fs._strip_protocol(self._path(folder)).rstrip("/")
+            found = self._inner.fs._find(top, detail=True, **self._strictly())
+            with contextlib.suppress(FileNotFoundError):
+                entries = await answered(found, self.store, 30 * PATIENCE)  # it has no pages
+                return {path[len(top) + 1 :]: entry["size"] for path, entry in entries.items()}
+            return {}
+        pages, sizes = aiter(self._inner.store.list(folder or None, chunk_size=1000)), {}
+        while page := await answered(anext(pages, None), self.store):
+            sizes |= {entry["path"][len(join(folder, "")) :]: entry["size"] for entry in page}
+        return sizes
+
+    def _strictly(self) -> dict[str, str]:
+        """fsspec's own `_find` passes over a folder that it cannot list, unless it is told."""
+        is_generic = type(self._inner.fs)._find.__module__.startswith("fsspec.")
+        return {"on_error": "raise"} if is_generic else {}
+
+    def _forget_listings(self) -> None:
+        if self._is_fsspec:
+            self._inner.fs.invalidate_cache()
+
+    def _path(self, key: str) -> str:
+        return f"{self._inner.path}/{key}"
+
+    def version(self, key: str) -> object:
+        self._forget_listings()
+        ask = self._inner.fs._info if self._is_fsspec else self._inner.store.head_async
+        try:
+            entry = self.wait(ask(self._path(key) if self._is_fsspec else key))
+        except FileNotFoundError:
+            return None
+        return [str(entry.get(name)) for name in ("size", "e_tag", "ETag", "etag", "mtime")]
+
+    def publish(self, source: str, target: str, keys: Iterable[str]) -> None:
+        self._each(lambda key: self._copy(join(source, key), join(target, key)), keys)
+
+    async def _copy(self, source: str, target: str) -> None:
+        size = self._sizes.get(source, 0)
+        if self._is_fsspec:  # its other calls take a name with brackets for a pattern
+            copy = self._inner.fs._cp_file(self._path(source), self._path(target))
+        elif size > _LARGEST_COPY:
+            content = await answered(self._inner.store.get_async(source), self.store)
+            copy = self._inner.store.put_async(target, content.stream())
+        else:
+            copy = self._inner.store.copy_async(source, target)
+        await answered(copy, self.store, PATIENCE + size / _SLOWEST)
+
+    def delete(self, folder: str, keys: Iterable[str]) -> None:
+        self._each(lambda key: self._delete(join(folder, key)), keys)
+
+    async def _delete(self, key: str) -> None:
+        await answered(zarrs.delete_key(self.store, key), self.store)
+        self._deleted += 1
+
+    def remove(self, folder: str) -> None:
+        self.delete(folder, [UNTOUCHED])
+        self.delete(folder, self.keys(folder))
+
+    def _each(self, function: Callable[[str], Any], keys: Iterable[str]) -> None:
+        """None is begun after one has failed, or while a claim of ours may have lapsed."""
+        waiting, errors = iter(keys), list[Exception]()
+
+        async def take_turns() -> None:
+            try:
+                for key in waiting:
+                    if errors:
+                        return
+                    self._check_claims()
+                    await function(key)
+            except Exception as error:
+                errors.append(error)
+
+        async def together() -> None:
+            await asyncio.gather(*(take_turns() for _ in range(_AT_ONCE)))
+
+        zarrs.sync(together())
+        if errors:
+            raise errors[0]
+
+    def _check_claims(self) -> None:
+        if any(_now() - renewed > PATIENCE * 0.75 for renewed in list(self._renewed.values())):
+            raise StoreError(f"our claim on {self.store} could not be renewed in time")
+
+    @contextlib.contextmanager
+    def claimed(self, folder: str) -> Iterator[None]:
+        """There are no locks, so a claim is a lease. Each writer leaves a file of its own, and
+        goes on only if it then sees no other that is still being renewed."""
+        claims, own = join(folder, CLAIM), secrets.token_hex(8)
+        key, renewals = join(claims, own), threading.Lock()
+
+        def renew() -> None:
+            with renewals:
+                self._check_claims()  # one that has lapsed may be another's by now
+                if key in self._renewed:
+                    began = _now()
+                    self.write(key, secrets.token_bytes(8))
+                    self._renewed[key] = began
+
+        def withdraw() -> None:
+            with renewals:
+                self.wait(zarrs.delete_key(self.store, key))
+
+        try:
+            self._take_claim(claims, own)
+            with folders.renewing(renew):
+                yield
+        finally:
+            self._renewed.pop(key, None)
+            self.clear_up(withdraw)
+
+    def _take_claim(self, claims: str, own: str) -> None:
+        silences: dict[str, folders.Silence] = defaultdict(folders.Silence)
+        key = join(claims, own)
+        while True:
+            began = _now()
+            try:
+                self.write(key, secrets.token_bytes(8))
+            except Exception as error:
+                if type(error).__name__ == "PermissionDeniedError":  # as obstore calls it
+                    raise PermissionError(str(error)) from None
+                raise
+            if not (others := set(self.keys(claims)) - {own}):
+                self._renewed[key] = began
+                return
+            self.wait(zarrs.delete_key(self.store, key))
+            for other in others:
+                if silences[other].is_too_long(self.read(join(claims, other))):
+                    self.wait(zarrs.delete_key(self.store, join(claims, other)))
+            time.sleep(0.05 + secrets.randbelow(450) / 1000)
+
+    def kept(self, draft: str) -> str:
+        return draft
+
+    def _draft_name(self, may_be_kept: bool) -> str:
+        """Nothing can be renamed here."""
+        return NEW if may_be_kept else DRAFT
+
+
+@contextlib.contextmanager
+def claimed(tree: Tree, nodes: Sequence[str], outer: Sequence[Any] = ()) -> Iterator[None]:
+    """Keep other writers out of these nodes, and out of the groups that hold them.
+
+    `outer` are groups above the store's root, nearest first. Claims are taken from the top down, so
+    two writers never wait for each other, and wherever we may write.
+    """
+    with contextlib.ExitStack() as stack:
+
+        def take(own: Tree, folder: str) -> bool:
+            try:
+                stack.enter_context(own.claimed(folder))
+            except OSError as error:
+                if not isinstance(error, PermissionError) and error.errno != errno.EROFS:
+                    raise
+                return False
+            return True
+
+        taken = [take(tree_of(group.store), group.path) for group in reversed(outer)]
+        common = posixpath.commonpath(nodes)
+        # Two folders of the chain are one, if a link leads back up.
+        chain = {zarrs.location(_place(tree, folder)): folder for folder in chain_to(common)}
+        taken += [take(tree, folder) for folder in chain.values()]
+        if not any(taken) and not all(take(tree, node) for node in sorted(set(nodes))):
+            raise StoreError(f"{tree.name_of(common)} cannot be written: permission was denied")
+        yield
+
+
+def _place(tree: Tree, folder: str) -> Any:
+    from zarr.storage import StorePath
+
+    return StorePath(tree.store, folder)
+
+
+def walk(top: int, prefix: str = "") -> Iterator[tuple[str, bool]]:
+    """Each name under a folder, and whether it is a folder. It follows no link."""
+    with os.scandir(top) as listing:
+        entries = [(entry.name, entry.is_dir(follow_symlinks=False)) for entry in listing]
+    for name, is_folder in entries:
+        yield join(prefix, name), is_folder
+        if is_folder and (prefix or not is_ours(name)):  # other writers' drafts come and go
+            with closing(os.open(name, os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=top)) as inner:
+                yield from walk(inner, join(prefix, name))
+
+
+def sync_folders(top: int, names: Iterable[str]) -> None:
+    _in_threads(lambda name: folders.sync_path(name or ".", top), names)
+
+
+def _opened_within(top: int, folder: str, make: bool = False) -> closing:
+    current = os.dup(top)
+    for name in PurePosixPath(folder).parts:
+        with closing(current) as above:
+            current = folders.open_folder(name, above, make=make)
+    return closing(current)
+
+
+def _by_folder(keys: Iterable[str]) -> dict[str, list[str]]:
+    names = defaultdict(list)
+    for folder, name in map(posixpath.split, keys):
+        names[folder].append(name)
+    return names
+
+
+def _move(name: str, old: int, new: int) -> None:
+    try:
+        os.replace(name, name, src_dir_fd=old, dst_dir_fd=new)
+    except OSError as error:
+        if error.errno != errno.EXDEV:  # a folder within the store may be on another disk
+            raise
+        copy = folders.temporary_name("copy")
+        with (
+            open(folders.path_of(old, name), "rb") as a,
+            open(folders.path_of(new, copy), "xb") as b,
+        ):
+            shutil.copyfileobj(a, b)
+            b.flush()
+            folders.sync(b.fileno())
+        os.replace(copy, name, src_dir_fd=new, dst_dir_fd=new)
+
+
+def _unlink(name: str, folder: int) -> bool:
+    try:
+        os.unlink(name, dir_fd=folder)
+    except FileNotFoundError:
+        return False
+    return True
+
+
+def _in_threads(function: Callable[[str], None], names: Iterable[str]) -> None:
+    """A network's file system takes a round trip for each call. All have ended when this does."""
+    if len(names := list(names)) <= 4:
+        for name in names:
+            function(name)
+        return
+    with ThreadPoolExecutor(_AT_ONCE // 2, "skerry-publish") as threads:
+        list(threads.map(function, names))
+
+
+def _now() -> float:
+    """This clock also counts the time for which the machine was suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
