@@ -12,7 +12,6 @@ from skerry.plan.policy import Policy
 Route = tuple[Exchange | AllReduce | TreeGather, ...]
 
 _FEW_PEERS = 16
-_LONG_AXIS = 64  # along a longer one, linking every pair of ranks costs more than the bytes do
 
 
 def resolved(spec: Spec, policy: Policy) -> Layout:
@@ -52,7 +51,7 @@ def route(source: Spec, target: Layout, policy: Policy, in_place: bool = True) -
         return min(direct(), by_way_of(middle), key=lambda steps: sum(s.moved for s in steps))
     small = Spec(target, dtype).shard_bytes <= 4 * policy.tiny
     axes = _gathered(layout, target) if small else []
-    if any(layout.mesh[axis] > _LONG_AXIS for axis in axes):
+    if any(layout.mesh[axis] > policy.long_axis for axis in axes):
         return (TreeGather(tuple(sorted(axes)), layout, (Spec(target, dtype),)),)
     if len(axes) > 1 and layout.ways(axes) > _FEW_PEERS:
         return by_way_of(_less_split(layout, axes[-1]))

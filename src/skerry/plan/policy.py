@@ -15,6 +15,7 @@ class Policy(NamedTuple):
     large: int = 64 * MiB  # no array up to this size counts as large; see `large_beside`
     tiny: int = 64 * KiB  # shards up to this size are latency-bound: use few, long hops
     floor: int = 1 * MiB  # buffers shrink with the shard, down to this
+    long_axis: int = 64  # along a longer one, linking every pair of ranks costs more than the bytes
     lopsided: int = 3  # a result whose largest shard is this many times its share is rebalanced
     tile: int = TILE  # elements that a stage takes at a time. It changes no plan, and no bit
     forced: int | None = None  # the rule checker takes this legal candidate, and not the cheapest

@@ -117,6 +117,25 @@ def test_a_selection_has_the_bits_of_the_whole(meshes, files, thorough, shape, f
                 assert part.to_numpy().tobytes() == whole[key].tobytes(), (seed, key)
 
 
+@pytest.mark.parametrize("key", [[0, -1], [-1, 0], np.s_[::4], [0, 1, -1]], ids=str)
+def test_both_ends_of_what_one_worker_holds_keep_their_order(meshes, tmp_path, key):
+    """A tree gathers the offsets, as it does along a mesh axis of over 64 workers."""
+    mesh, rng = meshes((3,)), np.random.default_rng(0)
+    daily, field = (rng.integers(0, 99, shape).astype(float) for shape in [(90, 4), (5, 90)])
+    zarr.create_array(tmp_path / "daily", data=daily, chunks=(10, 4))
+    zarr.create_array(tmp_path / "field", data=field, chunks=(5, 10))
+
+    def ends(daily, field):
+        y = field - (2 * daily)[:5].sum(axis=1, keepdims=True)
+        return y[-1] - y[0], y[key]
+
+    policy = Policy(shard_above=0, tile=64, long_axis=1)
+    with mock.patch.object(mesh._program, "policy", policy), mesh.as_default():
+        for k, wanted in enumerate(ends(daily, field)):
+            found = ends(sk.open_zarr(tmp_path / "daily"), sk.open_zarr(tmp_path / "field"))[k]
+            np.testing.assert_array_equal(found.to_numpy(), wanted)
+
+
 @pytest.mark.parametrize(
     "analysis",
     [

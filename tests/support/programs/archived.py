@@ -294,5 +294,6 @@ def generate_archived(seed: int, *, big: bool | None = None) -> Program:
         tiny=draw.choice([0, Policy().tiny]),
         floor=draw.choice([256, 4096, Policy().floor]),
         tile=draw.choice([16, 64, 512]),
+        long_axis=draw.choice([1, Policy().long_axis, Policy().long_axis]),
     )
     return Program(seed, Policy() if draw.big else lowered, tuple(lines))

@@ -29,10 +29,6 @@ def own_region(spec: Spec) -> Region:
     return (None,) * len(spec.shape)
 
 
-def union(spec: Spec, a: Region, b: Region) -> Region:
-    return a if a == b else tuple(map(_union, spec.layout.dims, a, b))
-
-
 def resized(spec: Spec, region: Region) -> Spec:
     """The array that holds a region of another."""
     return Spec(_layout(spec.layout, region), spec.dtype) if any(region) else spec
@@ -40,6 +36,14 @@ def resized(spec: Spec, region: Region) -> Spec:
 
 class Narrowing:
     """The arithmetic of index sets, if every element is to stay on the worker that has it."""
+
+    # Whether a part's intervals may be out of order. Only an exchange is told where they lie.
+    wraps = False
+
+    def union(self, spec: Spec, a: Region, b: Region) -> Region:
+        if a == b:
+            return a
+        return tuple(_union(*sides, self.wraps) for sides in zip(spec.layout.dims, a, b))
 
     def whole(self, old: Dim) -> IndexSet:
         return None
@@ -67,6 +71,8 @@ class Narrowing:
 
 class Widening(Narrowing):
     """The same, if each worker is to compute for itself all that it needs."""
+
+    wraps = True
 
     def moved(self, side: IndexSet, mapping: DimMap | None, new: Dim, old: Dim) -> IndexSet:
         return _with_readers(side, mapping, new, old) if old.axes else None
@@ -144,12 +150,12 @@ def _intervals(dim: Dim, side: IndexSet) -> tuple[Intervals, ...]:
     return side or tuple(((a, b),) if a < b else () for a, b in itertools.pairwise(dim.cuts))
 
 
-def _normal(dim: Dim, parts: Iterable[Iterable[tuple[int, int]]]) -> IndexSet:
-    side = tuple(_merged(part, dim) for part in parts)
+def _normal(dim: Dim, parts: Iterable[Iterable[tuple[int, int]]], wraps: bool = False) -> IndexSet:
+    side = tuple(_merged(part, dim, wraps) for part in parts)
     return None if side == _intervals(dim, None) else side
 
 
-def _merged(intervals: Iterable[tuple[int, int]], dim: Dim) -> Intervals:
+def _merged(intervals: Iterable[tuple[int, int]], dim: Dim, wraps: bool) -> Intervals:
     merged: list[tuple[int, int]] = []
     for start, stop in sorted(intervals):
         if merged and start <= merged[-1][1]:
@@ -159,15 +165,15 @@ def _merged(intervals: Iterable[tuple[int, int]], dim: Dim) -> Intervals:
     if len(merged) > _MOST_INTERVALS:
         return ((merged[0][0], merged[-1][1]),)
     # Where a roll wraps, the two ends are put side by side, so that a shift stays a shift.
-    wraps = dim.parts > 1 and len(merged) == 2 and (merged[0][0], merged[1][1]) == (0, dim.size)
-    return tuple(merged[::-1] if wraps else merged)
+    are_ends = len(merged) == 2 and (merged[0][0], merged[1][1]) == (0, dim.size)
+    return tuple(merged[::-1] if wraps and are_ends and dim.parts > 1 else merged)
 
 
 @lru_cache(maxsize=4096)
-def _union(dim: Dim, a: IndexSet, b: IndexSet) -> IndexSet:
+def _union(dim: Dim, a: IndexSet, b: IndexSet, wraps: bool) -> IndexSet:
     if a == b:
         return a
-    return _normal(dim, (x + y for x, y in zip(_intervals(dim, a), _intervals(dim, b))))
+    return _normal(dim, (x + y for x, y in zip(_intervals(dim, a), _intervals(dim, b))), wraps)
 
 
 def _hull(side: IndexSet) -> IndexSet:
@@ -229,7 +235,7 @@ def _with_readers(side: IndexSet, mapping: DimMap | None, new: Dim, old: Dim) ->
     parts: list[list[tuple[int, int]]] = [[] for _ in range(old.parts)]
     for part, run, _ in _runs(new, mapping, side):
         parts[part].append(_ends(run))
-    return _normal(old, parts)
+    return _normal(old, parts, wraps=True)
 
 
 @lru_cache(maxsize=4096)

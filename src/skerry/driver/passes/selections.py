@@ -116,7 +116,8 @@ def _infer(
         for operand, needed in zip(term.operands, asked[term], strict=True):
             if needed is not None:
                 reached.add(operand)
-                needs[operand] = regions.union(operand.spec, needs.get(operand, needed), needed)
+                earlier = needs.get(operand, needed)
+                needs[operand] = regions.Narrowing().union(operand.spec, earlier, needed)
     return held, asked
 
 

@@ -48,7 +48,8 @@ class Term:
         self.become(step, operands, small)
 
     def become(self, step: Step | Spec, operands: Sequence["Term"], small: int) -> None:
-        """A step on no more than `small` elements costs less alone than it would to plan."""
+        """A step on no more than `small` elements costs less alone than it would to plan. But
+        `Patches` can run only within a stage, even if they are empty."""
         self.operands = list(operands)
         vars(self).pop("indexing", None)
         self.step = _HELD if isinstance(step, Spec) else step
@@ -56,7 +57,8 @@ class Term:
         self.elements = self.results[0].layout.largest if len(self.results) == 1 else 0
         self.nbytes = self.spec.shard_bytes if self.elements and not self.step.borrows else 0
         self.kind = Kind.HELD if isinstance(step, Spec) else Kind.WHOLE
-        if isinstance(step, Spec) or max([self.elements, *(x.elements for x in operands)]) <= small:
+        is_small = max([self.elements, *(x.elements for x in operands)]) <= small
+        if isinstance(step, Spec) or (is_small and type(step) is not Patches):
             return
         if is_view(step) or _leaves_in_place(step, operands):
             self.patches = _count_patches(step, operands)
