@@ -90,3 +90,27 @@ def test_a_sum_of_two_products_costs_one_reduction(mesh):
 
     assert cost(lambda: a @ b + c @ d) == cost(lambda: a @ b) > 0
     assert_matches(a @ b + c @ d, data[0] @ data[1] + data[2] @ data[3])
+
+
+@pytest.mark.parametrize("rows", [3, 20_000])  # reduced by a tree, and by an exchange
+@pytest.mark.parametrize(
+    ("monoid", "dtype"),
+    [("sum", "f8"), ("sum", "c16"), ("prod", "f4"), ("max", "f8"), ("min", "f4")],
+)
+def test_zeros_and_nans_of_both_signs_give_one_value_however_it_is_read(mesh, monoid, dtype, rows):
+    choices = np.array([0.0, -0.0] * 4 + [np.nan, -np.nan])
+    terms = np.random.default_rng(0).choice(choices, (6, rows, 5)).astype(dtype)
+
+    def total(order):
+        x = sk.asarray(terms[order], placements=(sk.Shard(0),) * 2)
+        return getattr(x, monoid)(axis=0)
+
+    whole = total(np.s_[:]).to_numpy()
+    assert total(np.s_[::-1]).to_numpy().tobytes() == whole.tobytes()
+    assert total(np.s_[:])[1, 2].to_numpy().tobytes() == whole[1, 2].tobytes()
+
+
+def test_a_nan_keeps_its_sign_through_a_partial(mesh):
+    data = np.array([np.nan, -np.nan, -0.0, 1.0])
+    x = sk.asarray(data).redistribute((sk.Partial("sum"),) * 2)
+    assert x.to_numpy().tobytes() == data.tobytes()

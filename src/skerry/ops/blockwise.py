@@ -15,6 +15,7 @@ from skerry.plan import Labels, Operands, Operation, Policy, common_shape, rule
 from skerry.plan.kernel import Footprint, Kernel, Shape, ShapeDtype, broadcast_labels, lies_over
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read_contiguous
+from skerry.worker.loops import trees
 from skerry.worker.spill import spill
 
 Results = tuple[ShapeDtype, ...]
@@ -116,9 +117,13 @@ class WithOptions:
     may_raise: bool = True
     separable: bool = True  # each line's or matrix's bits are the same in any batch
     block: int = _BLOCK  # elements that it is given at once
+    makes_nans: bool = False  # whose signs may depend on the batch, so they are all made alike
 
     def __call__(self, *operands: Any) -> Any:
-        return self.function(*operands, **dict(self.options))
+        result = self.function(*operands, **dict(self.options))
+        if self.makes_nans:
+            trees.tidy(result)
+        return result
 
 
 @dataclass(frozen=True)
@@ -180,8 +185,6 @@ class Blockwise(Filling):
     def __call__(self, shards: list[Local], wanted: Sequence[ShapeDtype]) -> Sequence[Local]:
         x: Any = shards[0]
         frees = self.releases and memory.is_donated(x) and x.flags.c_contiguous
-        sizes = [math.prod(shape) * dtype.itemsize for shape, dtype in wanted]
-        frees = frees and not (len(sizes) == 1 and memory.pool.has_spare(*sizes))
         outs = [(memory.untouched if frees else memory.empty)(*result) for result in wanted]
         self._fill(shards, outs, memory.Releaser(x, outs) if frees else None)
         return outs

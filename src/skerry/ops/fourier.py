@@ -55,6 +55,7 @@ def transform(
         may_raise=False,
         separable=_SAME_IN_LANES,
         block=_BLOCK,
+        makes_nans=True,
     )
     result = ShapeDtype((n // 2 + 1 if kind.gives_half else n,), dtype)
     lines = batched(operands, policy, kind.function.__name__, function, (1,), (result,))

@@ -22,6 +22,7 @@ from skerry.plan.kernel import Footprint, Shape, ShapeDtype, Strided
 from skerry.plan.steps import Generate
 from skerry.worker import memory
 from skerry.worker.lazy import Local, read, read_contiguous, stored
+from skerry.worker.loops import trees
 
 Windows = tuple[tuple[int, int], ...]  # each window's axis and length
 
@@ -168,6 +169,7 @@ class OverWindows(Filling):
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
         for box, wider in _blocks(out.shape, reach_of(self.windows, out.ndim)):
             out[box] = self._of(np.ascontiguousarray(read(operands[0], wider), out.dtype))
+            trees.tidy(out[box])
 
 
 @dataclass(frozen=True)

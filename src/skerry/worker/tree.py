@@ -1,6 +1,5 @@
 """All-reduce for tiny shards. One rank computes the total, so replicas are byte-equal."""
 
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -9,11 +8,12 @@ from skerry.layout.folding import relatives
 from skerry.layout.layout import peers
 from skerry.plan.exchange import TreeGather
 from skerry.worker.context import Worker
+from skerry.worker.loops import trees
 
 
 class Tree:
     def __init__(
-        self, worker: Worker, axes: tuple[int, ...], combine: Callable[..., Any], to_all: bool
+        self, worker: Worker, axes: tuple[int, ...], combine: np.ufunc, to_all: bool
     ) -> None:
         self._worker, self._combine, self._to_all = worker, combine, to_all
         group = peers(worker.mesh, axes, worker.rank)
@@ -29,7 +29,7 @@ class Tree:
             terms = [(child, np.empty_like(total)) for child in children]
             transfer((), terms)
             for _child, term in terms:
-                self._combine(total, term, out=total)
+                trees.fold(self._combine, total, term)
         if not self._to_all:
             transfer([] if self._parent is None else [(self._parent, total)], ())
             return [total]

@@ -75,14 +75,15 @@ class Expression:
         return self._add(Line("leaf", dtype, (place,)))
 
     def apply(self, step: Typed, operands: list[int], result: str) -> int:
+        # This comes before the hidden casts, which keep a NaN's sign when the step runs alone.
+        if step.name and step.name not in _MAKE_NANS and result in FLOATS:
+            operands = [self.tidy(line) for line in operands]
         operands = [
             line if self.lines[line].dtype == dtype else self._add(Line("cast", dtype, (line,)))
             for line, dtype in zip(operands, step.operands, strict=True)
         ]
         if not step.name:
             return operands[0]
-        if step.name not in _MAKE_NANS and result in FLOATS:
-            operands = [self.tidy(line) for line in operands]
         return self._add(Line(step.name, result, tuple(operands)))
 
     def tidy(self, line: int) -> int:

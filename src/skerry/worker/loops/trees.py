@@ -76,8 +76,7 @@ class Tree:
         total = self._totals.pop()[0]
         while self._totals:
             combined(self._combine, self._totals.pop()[0], total, total)
-        if total.dtype.kind in "fc":
-            tidy(total)
+        tidy(total)
         return total
 
 
@@ -89,9 +88,38 @@ def combined(combine: np.ufunc, a: np.ndarray, b: np.ndarray, out: np.ndarray) -
     return combine(a, b, out=out)
 
 
+def fold(combine: np.ufunc, total: np.ndarray, term: np.ndarray) -> None:
+    """Combine another shard's term into `total`. Each element's bits depend on its own two
+    operands alone, and not on how many others are combined with it."""
+    kind = total.dtype.kind
+    if kind == "c" and combine is np.multiply:
+        tidy(combined(combine, total, term, total))
+    elif kind == "c" and combine is np.add:
+        fold(combine, total.real, term.real)
+        fold(combine, total.imag, term.imag)
+    elif kind == "f":
+        ties = list(_ties(combine, total, term))
+        combine(total, term, out=total)
+        for value, places in ties:
+            np.copyto(total, value, where=places)
+    else:
+        combine(total, term, out=total)
+
+
+def _ties(combine: np.ufunc, a: np.ndarray, b: np.ndarray) -> Iterator[tuple[float, np.ndarray]]:
+    """Where NumPy's loops may keep either of two real operands, and the value to give there. A
+    single NaN keeps its bits, as it must when it only meets the identity."""
+    if (are_nan := np.isnan(b)).any():
+        yield np.nan, are_nan & np.isnan(a)
+    if combine is np.maximum and (are_zero := b == 0).any():
+        yield 0.0, are_zero & (a == 0) & ~(np.signbit(a) & np.signbit(b))
+    if combine is np.minimum and (are_zero := b == 0).any():
+        yield -0.0, are_zero & (a == 0) & (np.signbit(a) | np.signbit(b))
+
+
 def tidy(x: np.ndarray) -> None:
     """Make every NaN the usual one. Which of two NaNs survives is up to the loop that adds them."""
-    for part in (x.real, x.imag) if x.dtype.kind == "c" else (x,):
+    for part in (x.real, x.imag) if x.dtype.kind == "c" else (x,) if x.dtype.kind == "f" else ():
         np.copyto(part, np.nan, where=np.isnan(part))
 
 

@@ -13,6 +13,7 @@ from skerry.layout import MONOIDS
 from skerry.layout.layout import peers
 from skerry.units import KiB, MiB
 from skerry.worker.context import Worker
+from skerry.worker.loops import trees
 from skerry.worker.spmd.collective_check import Call, Calls, CollectiveCheck, require_same
 
 Axis = int | Sequence[int] | None
@@ -130,7 +131,7 @@ class Comm:
             arrived = [into, *(np.empty_like(into) for _ in members[1:])]
             self._swap(members, [term[start : start + stretch] for term in terms], arrived)
             for term in arrived[1:]:
-                MONOIDS[op].combine(into, term, out=into)
+                trees.fold(MONOIDS[op].combine, into, term)
 
     def _join(
         self, members: list[int], parts: list[np.ndarray], shapes: list[tuple[int, ...]], dim: int
