@@ -151,3 +151,17 @@ def test_working_in_panels_does_not_put_a_result_in_c_order(mesh, monkeypatch):
     with pytest.raises(ValueError, match="cannot be told"):
         flat[...] = 0
     assert_matches(got, want)
+
+
+@pytest.mark.parametrize("count", [2, 4000])
+@pytest.mark.parametrize(
+    "write",
+    ["x.fill(3)", "x[:] = threes", "x[::-1] = threes", "x.T[...] = 3", "x[:, :] = threes[0]"],
+)
+def test_a_write_to_every_element_drops_an_error_in_the_old_ones(mesh, write, count):
+    x = np.linalg.inv(sk.zeros((count, 3, 3)))
+    x[0] = 3
+    with pytest.raises(np.linalg.LinAlgError):
+        x.to_numpy()
+    exec(write, {"x": x, "threes": sk.full(x.shape, 3.0)})
+    assert (x.to_numpy() == 3).all()

@@ -53,28 +53,9 @@ def with_nans_of_both_signs(shape, share):
     return data
 
 
-@known_bug
 @case("wrong", seconds=240)
 def first_and_last_rows_are_swapped_on_a_long_mesh_axis():
-    """README, "Right": integers, data movement and `+ - * /` match NumPy bit for bit.
-
-    On a mesh with an axis of over 64 workers, `y[-1] - y[0]` and `y[[0, -1]]` use the first row's
-    offset for the last row, and the reverse. Nothing is raised. It takes a small array that comes
-    from a file and lies on one worker, as a statistic of the first few days does, and a selection
-    that needs both of its ends. Reading all of `y` gives the right rows, and so does a mesh of 64.
-    `fuse=False` is just as wrong. A saved array that is loaded counts as a file.
-
-    Cause: `_merged` in driver/passes/regions.py puts a part's two intervals in reverse order if
-    they touch both ends of a split dimension. That is meant for the halo of a roll, but
-    `selections.push_down` gets it too when one part holds the whole dimension. An `Exchange` is
-    given a map that undoes it. `TreeGather.resized` in plan/exchange.py is given none, and lays the
-    parts end to end. `route` uses a `TreeGather` only along axes over `_LONG_AXIS`, which no random
-    program has.
-
-    Confirmed: with `wraps = dim.longest < dim.size and ...` in `_merged`, the case passes. The
-    deeper fix is to reverse only in `Widening`, and to have `restricted` assert that a step with
-    no map of its own gets regions in ascending order. Lower `_LONG_AXIS` in the random programs.
-    """
+    """README, "Right": integers, data movement and `+ - * /` match NumPy bit for bit."""
     rng = np.random.default_rng(0)
     daily = rng.integers(0, 99, (6500, 40)).astype(float)
     field = rng.integers(0, 99, (50, 6500)).astype(float)
@@ -90,22 +71,9 @@ def first_and_last_rows_are_swapped_on_a_long_mesh_axis():
     same(found, change(daily, field))
 
 
-@known_bug
 @case("crash")
 def an_empty_piece_under_a_stencil_ends_the_mesh():
-    """README, "Right": this is plain NumPy, and `fuse=False` runs it.
-
-    Two periods are weighted by area and joined, and the first happens to be empty. A stencil along
-    a split dimension follows. Every worker then raises "no handler for Patches", and the mesh and
-    all of its arrays are lost.
-
-    Cause: `_rebuild` in driver/passes/halos.py widens the empty product, and makes it a `Patches`
-    view with `become(..., 0)`. `Term.become` in terms.py leaves a term of no more than `small`
-    elements as `WHOLE`, and 0 is no more than 0. But a `Patches` can run only within a stage.
-    `split_off` passes -1 for that reason. Confirmed: with -1 in `_rebuild`, the case passes.
-
-    Fix: never widen an empty term, or have `become` always make a `Patches` a view.
-    """
+    """README, "Right": this is plain NumPy, and `fuse=False` runs it."""
     rng = np.random.default_rng(0)
     sst, area = rng.random((12, 360, 720)), rng.random((360, 720))
 
@@ -216,21 +184,9 @@ def a_lost_worker_goes_unnoticed_while_a_long_loop_on_a_file_is_planned():
     assert late < 30, f"the error came {late:.0f} s after the worker died"
 
 
-@known_bug
 @case("promise")
 def the_same_where_gives_other_nans_the_second_time():
-    """README, "Repeatable": "the same bits, whatever the timing, the fusion or the transport".
-
-    `where` of a float32 and a float64 array keeps the sign of a NaN the first time that its stage
-    is seen, as NumPy does, and loses it from then on. Which stages are seen twice depends on where
-    batches end, and so on timing. `signbit`, `copysign` and any checksum show it.
-
-    Cause: in worker/loops/ir.py, `Expression.apply` tidies the hidden cast of an operand of
-    `where`. `makes_nans`, which `Elementwise.__call__` asks for small steps and for `Untiled`,
-    looks only at the step's own name, and does not. Confirmed by a trial fix.
-
-    Fix: one rule for both. Leave a widening cast untidied, or have `makes_nans` see hidden casts.
-    """
+    """README, "Repeatable": "the same bits, whatever the timing, the fusion or the transport"."""
     data = with_nans_of_both_signs((100, 1000), 0.1)
     with sk.Mesh(2):
         single, double = sk.asarray(data.astype(np.float32)), sk.asarray(data)
@@ -238,74 +194,34 @@ def the_same_where_gives_other_nans_the_second_time():
         same_bits(*(np.where(mask, single, double).to_numpy() for _ in range(2)))
 
 
-@known_bug
 @case("promise")
 def the_sign_of_a_rolling_sums_nan_depends_on_fusion():
-    """README, "Repeatable". This is seed 27701100, which docs/limits.md lists.
-
-    Cause: `Rolling._of` and `RollingMoment._of` in ops/windows.py add with NumPy's own loops. Of
-    two NaNs, the vector loop keeps one and the scalar loop at the end of a row keeps the other, and
-    the tiles decide where rows end. Confirmed by a trial fix.
-
-    Fix: `trees.tidy` the result, as reductions and products do. See also the next case.
-    """
+    """README, "Repeatable". This is seed 27701100."""
     data = with_nans_of_both_signs((600, 1000), 0.1)
     same_bits(*fused_and_not(lambda: sliding_window_view(sk.asarray(data), 5, 1).sum(-1)[:, 3:101]))
 
 
-@known_bug
 @case("promise")
 def the_signs_of_a_transforms_nans_depend_on_fusion():
-    """README, "Repeatable". docs/limits.md admits this only for rolling sums.
-
-    The FFT of a line with an infinity or a NaN in it has NaNs whose signs depend on which other
-    lines are in its tile. They differ with `fuse=False`, and between a row and a selection of it.
-
-    Cause: `transform` in ops/fourier.py declares NumPy's FFT `separable`. NumPy takes some lines
-    side by side in vectors and the rest alone, and the two keep different NaNs. `Blockwise._fill`
-    does not tidy them. Confirmed by a trial fix.
-
-    Fix: tidy in one place for every library kernel that does arithmetic and has a footprint, and
-    give the rule checker data with NaNs of both signs and infinities.
-    """
+    """README, "Repeatable"."""
     data = with_nans_of_both_signs((301, 1500), 0.001)
     data[np.random.default_rng(1).random(data.shape) < 0.001] = np.inf
     same_bits(*fused_and_not(lambda: np.fft.irfft(sk.asarray(data), axis=1)[::3].copy()))
 
 
-@known_bug
 @case("promise")
 def a_partial_product_of_complex_numbers_has_two_values():
-    """docs/accuracy.md: "a partial has one value, however it is viewed or moved."
-
-    For `p = z.prod(axis=1)` along a split axis, `p[k]` differs in its last bits from element k of
-    `p.to_numpy()`, for about a third of the k. There are no NaNs here.
-
-    Cause: `Tree.run` in worker/tree.py and `_fold` in worker/exchange.py combine the workers' terms
-    with the plain ufunc. NumPy's complex product uses fused arithmetic for a long array and not for
-    one element in place. Within a shard, `trees.combined` writes the product out for that reason.
-    Confirmed by a trial fix.
-
-    Fix: combine across workers with the same function as within a shard, and tidy the result. The
-    next case has the same cause.
-    """
+    """docs/accuracy.md: "a partial has one value, however it is viewed or moved.""""
     z = np.exp(1j * np.random.default_rng(0).normal(size=(300, 1500)))
     with sk.Mesh(2):
         p = sk.asarray(z, placements=(sk.Shard(1),)).prod(axis=1)
         same_bits(np.array([complex(p[k]) for k in range(40)]), p.to_numpy()[:40])
 
 
-@known_bug
 @case("promise")
 def a_maximum_across_workers_takes_the_wrong_zero():
     """docs/accuracy.md: "Where `0.0` ties with `-0.0`, `max` gives the first of those and `min` the
     second."
-
-    That holds within a shard. Between workers, the last one's zero wins. So `1 / x.max()` is -inf
-    or inf, by the mesh and the placements.
-
-    Cause and fix: as in the case above. `np.maximum` and `np.minimum` give their second operand
-    for a tie, and `_AnyOrder._of` in ops/reductions.py corrects that only within a shard.
     """
     data = np.zeros((1000, 1000))
     data[500:] = -0.0
@@ -348,21 +264,10 @@ def sorting_along_an_axis_that_is_split_in_two_takes_two_and_a_half_shards():
     assert shards < 1.6, f"a worker held {shards:.2f} shards"
 
 
-@known_bug
 @case("promise")
 def an_error_outlives_the_elements_that_had_it():
     """docs/accuracy.md: an error in the data comes at a read "of anything computed from it". The
     README says that fusion changes nothing.
-
-    After `x[...] = 3` or `x.fill(3)`, no element of `x` comes from the failed step, but every read
-    raises its error for ever. So the usual fallback after `except LinAlgError` cannot work. After
-    `x[:] = other` the error goes if `x` is large and `fuse=True`, and stays otherwise.
-
-    Cause: `assignment` in ops/views.py keeps the target as an operand even if the key covers all of
-    it, and worker/executor.py passes on every operand's fault. Only `_without_target` in
-    driver/passes/composition.py drops it, for some schedules. Inferred from reading.
-
-    Fix: in the rule, plan an assignment to everything as a move to the target's layout.
     """
     with sk.Mesh(2):
         x = np.linalg.inv(sk.zeros((4000, 3, 3)))

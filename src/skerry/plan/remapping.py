@@ -58,6 +58,9 @@ def remapped(
     for index, mapped in enumerate(maps):
         move(index, _plain_where_needed(plan.layout(slots[index]), layouts[0], mapped))
 
+    if onto and len(maps) == 1 and plan.layout(slots[0]).shape == target.shape:
+        # No element of the target is left, so neither its memory nor an error in it is needed.
+        slots, onto = slots[:1], False
     sources = tuple(Source(plan.layout(slot), mapped) for slot, mapped in zip(slots, maps))
     plans: list[Plan] = []
     for layout in layouts:

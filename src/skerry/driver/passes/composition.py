@@ -1,8 +1,7 @@
 """Composing the maps of slices with that of the exchange which reads them.
 
 `concat([x[n:], x[:n]])` is then one exchange of `x`, which can release `x` as it is sent. As two
-views of one array, neither half could be given up while the other was still being read. Likewise
-`x[:] = x[::-1]` does not read its target, which can then be released too.
+views of one array, neither half could be given up while the other was still being read.
 """
 
 import dataclasses
@@ -26,12 +25,7 @@ def compose(terms: Sequence[Term], policy: Policy) -> bool:
         if value := _just_assigned(term):
             term.become(unchanged(term.spec), [value], policy.small)
             is_changed = True
-        if term.kind is not Kind.WHOLE or type(step) is not Exchange or value:
-            continue
-        if step.onto:
-            if term.nbytes > policy.floor and (copy := _without_target(step)):
-                term.become(copy, term.operands[:1], policy.small)
-                is_changed = True
+        if term.kind is not Kind.WHOLE or type(step) is not Exchange or step.onto or value:
             continue
         slices = tuple(x.exchange if x.kind is Kind.VIEW else None for x in term.operands)
         bases = [x.operands[0] if own else x for x, own in zip(term.operands, slices)]
@@ -56,17 +50,6 @@ def _just_assigned(term: Term) -> Term | None:
 
 def _are_inverse(a: DimMap | None, b: DimMap | None) -> bool:
     return a is b is None or bool(a and b and [x[::-1] for x in a.segments] == list(b.segments))
-
-
-@lru_cache(maxsize=256)
-def _without_target(step: Exchange) -> Exchange | None:
-    """None unless the assignment covers all of its target."""
-    (_, maps), *others = step.sources
-    is_total = not others and all(
-        mapping is None or sum(len(run.target) for run in mapping.segments) == length
-        for mapping, length in zip(maps, step.results[0].layout.shape, strict=True)
-    )
-    return dataclasses.replace(step, onto=False, in_place=False) if is_total else None
 
 
 @lru_cache(maxsize=256)
