@@ -93,6 +93,7 @@ def stream(worker: Any, size: int, count: int, pause: float) -> bool | None:
     return bool(right)
 
 
+@pytest.mark.measured
 @pytest.mark.parametrize(("size", "count"), [(2000, 4000), (200_000, 100)])
 def test_a_slow_receiver_holds_up_its_sender(linked: sk.Mesh, size: int, count: int) -> None:
     on_every_rank(linked, stream, size, 40, 0)
@@ -137,6 +138,7 @@ def test_waiting_and_idle_workers_do_not_spin(linked: sk.Mesh) -> None:
     assert sum(sum(worker.cpu_times()[:2]) for worker in workers) - before < 0.1
 
 
+@pytest.mark.measured
 def test_the_memory_bound_holds(linked: sk.Mesh) -> None:
     rows, columns = (sk.Shard(0), sk.Shard(0)), (sk.Shard(1), sk.Shard(1))
     with linked.as_default():

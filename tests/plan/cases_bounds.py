@@ -69,23 +69,10 @@ def need_huge_pages():
         raise Skipped("transparent huge pages are off")
 
 
-@known_bug
 @case("crash", seconds=90, measured=True)
 def a_difference_of_a_long_series_takes_sixteen_shards():
-    """The limit. `diff`, `gradient`, `roll`, `convolve`, a rolling mean or a `reshape` of a series
-    that is too large to keep takes 11 to 16 shards on a worker. So it strikes just when memory is
-    short. Here the plan counts 9 MiB, and workers take 1,230 under a limit of 64. Most
-    of it stays after the result is dropped. With ample memory the same line takes 90 MiB. A
-    diagonal stencil on a large matrix does the same. A cap on each worker's data, far above the
-    limit, stands in for the machine's memory, and the mesh fails with a `MemoryError`.
-
-    Cause, confirmed by a trial fix: `_Streamed._start` in src/skerry/worker/stages/running.py cuts
-    a lazy stage's tiles to suit its first read. For a halo that is one element, so the whole shard
-    gets tiles of one element. The form then has tables with a row for each tile, and is cached.
-    Commit fb814bf mended this for later reads only.
-
-    Fix: never cut tiles much smaller than the planned ones, or compute a thin box by itself, with
-    no tables for the rest of the shard.
+    """The limit, for a halo of one element. A cap on each worker's data, far above the limit,
+    stands in for the machine's memory.
     """
     zarr.create_array("series", data=np.arange(2e7), chunks=(100_000,), compressors=None)
     with sk.Mesh(2, memory_limit=64 * MiB) as mesh:
@@ -98,23 +85,9 @@ def a_difference_of_a_long_series_takes_sixteen_shards():
     assert growth <= 64 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 64"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_diagonal_stores_all_of_an_operand_that_does_not_fit():
-    """The limit. `trace`, `diag`, `diagonal` and `einsum("ii->i")` of an array that is not stored
-    put its whole shard in memory. The plan counts 9 MiB here, and a worker takes 383 under a limit
-    of 64. Nothing bounds it, so a large matrix has its workers killed, with or without spill. It
-    is also one of the random programs' wrong peaks: seed 31000041 holds a shard more than planned.
-
-    Cause, confirmed by a trial fix: `Diagonal.fill` in src/skerry/ops/products.py calls `stored` on
-    its operand, though its step says `Reading.BOXES`, so the scheduler leaves that operand lazy and
-    counts one tile. `x[..., i, j]` then makes a second copy of the result, which is not counted
-    either.
-
-    Fix: read the diagonal a box at a time, once the case above is mended. Then make `stored` of a
-    large lazy operand an error under test, unless its step has declared it. Another kernel does the
-    same, and is probably behind the wrong peak of seed 31000362.
-    """
+    """The limit, for the diagonal of an array that is not stored."""
 
     def work():
         n = 10_000
@@ -124,26 +97,9 @@ def a_diagonal_stores_all_of_an_operand_that_does_not_fit():
     assert_within_limit(work)
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_plain_redistribution_passes_one_and_a_half_shards():
-    """README promise 5: "`x = x.redistribute(...)` peaks under 1.5 shards". Rows to columns on an
-    idle mesh takes 1.6 to 1.7 shards on 8 workers, 1.78 on 12, and 1.87 on 32 with 16384 x 16384.
-    Nearby sizes take 1.05. The planner counts about 1.3, so a job that was sized to fit can be
-    killed.
-
-    It is also why tests/net/test_conformance.py::test_the_memory_bound_holds fails now and then
-    (0.512 against 0.5). That exchange adds 0.31 to 0.45 of a shard, in steps of one huge page,
-    according to where its result happens to lie.
-
-    Cause, confirmed by a trial fix: `Exchanger._needs_small_pages` in src/skerry/worker/exchange.py
-    counts only the pieces that are due in round 0. With several phases that is one block of ranks,
-    but the result grows from a front for every rank, and each front takes a whole huge page at
-    once.
-
-    Fix: count the fronts of every phase of the first slice. In the trial, that test added 0.05 to
-    0.13.
-    """
+    """README promise 5: "`x = x.redistribute(...)` peaks under 1.5 shards", with huge pages."""
     need_huge_pages()
     for shape, side in (((2, 4), 5909), ((3, 4), 8605)):
         with sk.Mesh(shape) as mesh:
@@ -156,21 +112,9 @@ def a_plain_redistribution_passes_one_and_a_half_shards():
         assert shards < 1.5, f"{shards:.2f} shards on {shape}"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_redistribution_just_after_other_work_holds_two_shards():
-    """The bound, and the README's 1.5 shards. If a worker has freed a shard in the last second, as
-    after `x = x + y`, then `x = x.redistribute(...)` holds its source and its result whole, and its
-    buffers besides: 2.02 shards, where the same line after `mesh.wait()` takes 1.12. Commit 0a62b99
-    added "or more only in pages that a busy worker already had" to docs/memory.md. But the buffers
-    come on top of those pages, so the redistribution sets the worker's peak.
-
-    Cause, confirmed by a trial fix: `Exchanger.run` in src/skerry/worker/exchange.py releases no
-    source if `memory.pool.has_spare`. `Blockwise.__call__` in src/skerry/ops/blockwise.py does the
-    same. The driver counts on the release in both (`Exchange.reuses`).
-
-    Fix: always release a donated source, and give the spares back first. Then take the words out.
-    """
+    """The README's 1.5 shards, on a worker that has freed a shard in the last second."""
     with sk.Mesh((2, 2), machines=2) as mesh:
         base, shard = idle(mesh), 8 * 8000 * 2000
         x, y = noise((8000, 8000), ROWS), noise((8000, 8000), ROWS, seed=1)
@@ -268,25 +212,9 @@ def unique_and_isin_are_refused_where_they_should_spill():
         assert sk.unique(flags).to_numpy().tolist() == [0, 1, 2, 3, 4]
 
 
-@known_bug
 @case("promise", seconds=120, measured=True)
 def a_time_series_of_a_cold_spill_maps_all_of_it():
-    """The limit. One time series of spilled maps grows a worker by 130 to 460 MiB under a limit of
-    8, on a kernel that has the `userfaultfd` that docs/memory.md asks for. These are pages of a
-    file, which the system can take back, but they are what the documents measure.
-
-    It is why test_time_series_from_spilled_maps_keep_to_the_limit grew by 88 MiB. The pager has no
-    part in it. That test gives 87 MiB every time if `_prepare` is skipped, which it is whenever
-    under 32 times the file's size is free, as on any machine with a full cache. It also fails if
-    the file has left the cache, which is what this case arranges.
-
-    Cause, confirmed by a trial fix: `Spill.seal` in src/skerry/worker/spill.py turns reading ahead
-    on. The file is then cached in folios of 2 MiB, and one fault maps a whole folio, in spite of
-    the `userfaultfd` (`FilePmdMapped` shows them). `_paged`, `parts` and `gathered` assume 4 KiB.
-    It needs a file system with large folios, such as XFS or a recent ext4.
-
-    Fix: `MADV_NOHUGEPAGE` in `_mapped`. The trial gave 40 MiB here, and 38 in that test.
-    """
+    """The limit, for a spill that has left the cache. It needs a file system with large folios."""
     need_huge_pages()
     with sk.Mesh(2, memory_limit=8 * MiB, spill="spill") as mesh:
         base = idle(mesh)
@@ -373,18 +301,9 @@ def the_temporaries_of_a_long_window_are_not_counted():
     assert_within_limit(work)
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def interp_copies_both_of_its_tables():
-    """The limit. `interp` of 99 points in a long series that is spilled is planned at 9 MiB, and
-    takes 363 under a limit of 64: both tables' shards, whole and in memory. Nothing bounds it.
-
-    Cause, confirmed by a trial fix: `Interpolated.__call__` in src/skerry/ops/lookups.py gives
-    `np.interp` the shards themselves. They are read-only, and NumPy copies such tables, once for
-    every batch of values. `look_up` counts only the values' buffers.
-
-    Fix: search for the values first, and give NumPy only the entries on either side of each.
-    """
+    """The limit, for a few points in a long series that is spilled."""
 
     def work():
         times, wanted = sk.arange(40e6), np.arange(99) * 4e5 + 0.5

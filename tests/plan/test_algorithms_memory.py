@@ -9,6 +9,8 @@ from footprint import Footprint, shard_bytes
 
 import skerry as sk
 
+pytestmark = pytest.mark.measured
+
 N = 9_000_000  # 72 MB, so that it is never put whole on a worker
 
 

@@ -10,6 +10,8 @@ from footprint import Footprint, shard_bytes
 
 import skerry as sk
 
+pytestmark = pytest.mark.measured
+
 SHAPE = (300_000, 30)  # 72 MB, so that it is never put whole on a worker
 
 OPERATIONS: dict[str, Callable[[Any], Any]] = {

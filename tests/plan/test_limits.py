@@ -76,6 +76,7 @@ def test_donating_makes_no_room_while_another_array_shares_the_memory() -> None:
                 mesh.wait()
 
 
+@pytest.mark.measured
 def test_a_dropped_array_goes_back_to_the_system(roomy: sk.Mesh) -> None:
     x = numbered((4096, 4096), (S0, S1))
     shard = shard_bytes(x)
@@ -107,6 +108,7 @@ def fresh() -> Iterator[sk.Mesh]:
         yield mesh
 
 
+@pytest.mark.measured
 @pytest.mark.parametrize("name", TURNS)
 def test_a_long_loop_stays_flat(fresh: sk.Mesh, name: str, thorough: bool) -> None:
     turns = 50_000 if thorough else 1000  # of two operations or more
@@ -141,6 +143,7 @@ def test_an_array_that_fits_can_be_saved(tmp_path) -> None:
         assert float(sk.load("a").sum()) == total
 
 
+@pytest.mark.measured
 @pytest.mark.parametrize(
     "summary",
     [

@@ -19,6 +19,8 @@ from skerry.plan.movement import route
 from skerry.plan.policy import Policy
 from skerry.units import GiB, MiB
 
+pytestmark = pytest.mark.measured
+
 S0, S1, R, P = sk.Shard(0), sk.Shard(1), sk.Replicate(), sk.Partial("sum")
 FLOOR = 4 * MiB  # as in docs/memory.md
 SHAPE = (4099, 4001)  # uneven on every mesh; 31 MiB on each of four workers
@@ -59,6 +61,8 @@ def test_three_dimensions_on_an_odd_mesh(machines: int, thorough: bool) -> None:
     placements = list(itertools.product((S0, S1, sk.Shard(2), R, P), repeat=2))
     rng = np.random.default_rng(None if thorough else machines)
     with sk.Mesh((2, 3), machines=machines) as mesh:
+        # A worker's first link between machines pages in the cipher's code, which is no array's.
+        assert is_numbered(numbered((48, 48, 48), (S0, S0)).redistribute((S1, S1)))
         for _ in range(100 if thorough else 1):
             old, new = rng.choice(len(placements), 2, replace=False)
             assert_bounded(mesh, (37, 641, 701), placements[old], placements[new])

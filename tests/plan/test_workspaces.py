@@ -8,6 +8,8 @@ import skerry as sk
 from skerry.cluster.local import machine_memory
 from skerry.units import GiB, MiB, parse_bytes
 
+pytestmark = pytest.mark.measured
+
 PRIME = 1_000_003
 
 

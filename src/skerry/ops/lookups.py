@@ -149,6 +149,11 @@ class Interpolated(Lookup):
             None if end is None else np.frombuffer(end, heights.dtype)[0]
             for end in self.left_and_right
         )
+        if len(knots) > TILE:  # NumPy copies both tables, so it gets only the entries that it needs
+            after = knots.searchsorted(values.reshape(-1), "right")
+            near = np.concatenate([after - 1, after, [0, len(knots) - 1]])
+            near = np.unique(near.clip(0, len(knots) - 1))
+            knots, heights = knots[near], heights[near]
         return np.asarray(np.interp(values, knots, heights, left, right))
 
     def in_part(self, start: int, before: Sequence[np.ndarray], *operands: Any) -> np.ndarray:

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from skerry.layout import MONOIDS
-from skerry.layout.tiles import TILE, Box, box_of, tiles
+from skerry.layout.tiles import TILE, Box, box_of, extent, tiles
 from skerry.ops import blas, thin_products
 from skerry.ops.filling import Filling
 from skerry.plan import Labels, Operands, Operation, Policy, rule
@@ -203,7 +203,13 @@ class Diagonal(Filling):
     monoid: str
 
     def fill(self, operands: list[Local], out: np.ndarray) -> None:
-        x, rows, columns = map(stored, operands)
+        x, (rows, columns) = operands[0], map(stored, operands[1:])
         out[...] = MONOIDS[self.monoid].identity(out.dtype)
         _, i, j = np.intersect1d(rows, columns, assume_unique=True, return_indices=True)
-        out[..., i] = x[..., i, j]
+        side = math.isqrt(TILE)
+        for start in range(0, len(i), side):  # `x` may be lazy, and far too large to store
+            down, across = i[start : start + side], j[start : start + side]
+            square = tuple(slice(int(k.min()), int(k.max()) + 1) for k in (down, across))
+            for batch in tiles(x.shape[:-2], max(1, TILE // math.prod(extent(square)))):
+                block = read(x, (*batch, *square))
+                out[(*batch, down)] = block[..., down - down.min(), across - across.min()]

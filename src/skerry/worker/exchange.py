@@ -1,7 +1,6 @@
 """Running one exchange: every collective, halo, slice and assignment comes through here."""
 
 import contextlib
-import math
 from collections.abc import Iterator
 from functools import partial
 from typing import Any
@@ -17,6 +16,7 @@ from skerry.worker import memory, pieces
 from skerry.worker.context import Worker
 from skerry.worker.copying import assign, contiguous
 from skerry.worker.lazy import Lazy, Local, read, writable
+from skerry.worker.loops import trees
 from skerry.worker.pieces import Incoming
 from skerry.worker.release import Release, huge_page_overshoot, in_c_order, is_permuted
 from skerry.worker.send_ahead import AHEAD, SendAhead
@@ -43,12 +43,10 @@ class Exchanger:
 
     def run(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
         step = self._step
-        # Freeing a source as it goes saves memory, but the system must then clear fresh pages.
-        is_tight = not memory.pool.has_spare(math.prod(self._shape) * self._dtype.itemsize)
         releases = [
             self._release(shards, index)
             for index in range(len(step.sources))
-            if is_tight and step.rounds.total > 1 and memory.is_donated(shards[index])
+            if step.rounds.total > 1 and memory.is_donated(shards[index])
         ]
         growing = bool(releases) and not step.onto
         out = self._result(shards, growing)
@@ -89,9 +87,9 @@ class Exchanger:
         return out
 
     def _needs_small_pages(self, targets: list[tuple[Incoming, np.ndarray]]) -> bool:
-        """Pieces that lie apart grow from their own fronts, and a huge page at each adds up."""
-        views = [view for piece, view in targets if not piece.term and self._is_due(piece.peer, 0)]
-        first = [part for view in views for part in self._chunk(view, 0)]
+        """Pieces that lie apart grow from their own fronts, and a huge page at each adds up.
+        That counts the pieces of every phase, and not only those that are due first."""
+        first = [part for piece, view in targets if not piece.term for part in self._chunk(view, 0)]
         return huge_page_overshoot(first) > self._step.results[0].shard_bytes // 5
 
     def fetch_halo(self, shards: list[Any], _: tuple[Any, ...]) -> list[Local]:
@@ -240,4 +238,4 @@ class Exchanger:
 
 
 def _fold(monoid: str, into: np.ndarray, term: np.ndarray) -> None:
-    MONOIDS[monoid].combine(into, np.asarray(term, order="C"), out=into)
+    trees.fold(MONOIDS[monoid].combine, into, np.asarray(term, order="C"))

@@ -91,10 +91,6 @@ class BufferPool:
             else:
                 del self.pages[0]
 
-    def has_spare(self, nbytes: int) -> bool:
-        """Whether an array of this size could have pages that are in memory already."""
-        return any(_suits(pages, nbytes) and pages.kept >= nbytes for pages in self.pages)
-
     def clear(self) -> None:
         self.pages.clear()
         self.scratch.clear()
@@ -254,6 +250,8 @@ class Releaser:
 
 class Scratch:
     """Room for a stage's tiles, which the next stage gets while it is still in the cache."""
+
+    bytes = np.empty(0, np.uint8)  # for `__del__`, if `__init__` is cut short
 
     def __init__(self, nbytes: int) -> None:
         self.bytes = pool.scratch.pop() if pool.scratch else np.empty(0, np.uint8)

@@ -276,6 +276,9 @@ def _mapped(descriptor: int, nbytes: int) -> _File:
         map_over(file.address, nbytes, descriptor)
     # Reading ahead would bring huge pages, of which a strided pass maps too many at once.
     file.madvise(mmap.MADV_RANDOM)
+    # It is turned on again once the file is written, and one fault must still map only small pages.
+    with contextlib.suppress(OSError):  # a kernel that has no huge pages
+        file.madvise(mmap.MADV_NOHUGEPAGE)
     return file
 
 

@@ -70,6 +70,7 @@ def test_ten_times_the_memory_gives_the_same_bits(pair, maps, name):
     assert ample.tobytes() == tight.tobytes()
 
 
+@pytest.mark.measured
 def test_real_memory_stays_within_the_limit():
     with sk.Mesh(2, memory_limit="16 MiB") as mesh:
         float(sk.sum(sk.arange(2.0**20) * 2))  # the compiler is not array memory
@@ -87,6 +88,7 @@ def _stop_the_pager(worker, shards):
     Spill._page_out = lambda *_: None
 
 
+@pytest.mark.measured
 @pytest.mark.parametrize("columns", [1, 16])
 def test_a_sort_keeps_to_the_limit_however_late_the_pager_is(columns):
     """On a busy machine that thread may not run during one long call of NumPy's."""
@@ -201,6 +203,7 @@ def test_damage_is_seen_by_whatever_reads_it_however_lately_it_was_sound(tmp_pat
             read(x).to_numpy()
 
 
+@pytest.mark.measured
 def test_time_series_from_spilled_maps_keep_to_the_limit():
     """Each series touches every map. Where the kernel cannot be told to map pages singly, only a
     race with the pager keeps those within the limit."""
@@ -227,6 +230,7 @@ def test_more_arrays_spill_than_files_can_be_open(tmp_path):
             assert (x.to_numpy() == np.random.default_rng(seed).random(x.shape)).all()
 
 
+@pytest.mark.measured
 def test_calls_of_one_function_hold_one_copy_of_its_table():
     table = np.ones(MiB // 2)
     with sk.Mesh(1) as mesh:
@@ -250,6 +254,7 @@ def test_the_corner_of_a_halo_does_not_hold_all_of_a_file(tmp_path):
         assert mesh.stats().peak_bytes <= (32 + 24) * MiB
 
 
+@pytest.mark.measured
 @pytest.mark.parametrize("order", [1, -1])
 def test_a_wide_halo_of_an_array_that_is_not_stored_is_computed_a_round_at_a_time(order):
     shape = 730, 200, 300

@@ -34,6 +34,7 @@ from skerry.worker.stages.untiled import Untiled
 Handler = Callable[[list[Any], Any], Sequence[Local]]
 
 _UNCOUNTED = 4 * MiB  # a shared block up to this size is scratch. A larger one counts as an array
+_THINNEST = 8  # a stream's tiles have at least this fraction of the elements that were planned
 _BYTE = np.dtype(np.uint8)
 
 
@@ -302,6 +303,7 @@ class _Streamed(Lazy):
             for k, cuts in zip(stage.sinks[0].loops, sides(first, 2 * math.prod(extents))):
                 if k is not None:
                     suited[k] = cuts[-1].stop - cuts[-1].start
+            suited = _at_least(suited, math.prod(extents) // _THINNEST, extents)
             if suited and any(member.step.is_file for member in stage.members):
                 suited[0] = min(suited[0], extents[0])  # a tile holds every chunk that it touches
             extents = tuple(suited)
@@ -310,3 +312,13 @@ class _Streamed(Lazy):
         nest = form.nest(self._runner.worker)
         blocks = self._runner.blocks(form, self._shards, self._arguments)
         return form, nest, _Run(self._runner, form, nest, blocks, self._arguments)
+
+
+def _at_least(extents: Sequence[int], elements: int, planned: Sequence[int]) -> list[int]:
+    """A tile that has grown towards the planned one, until it has so many elements. A form has a
+    row for each tile of the shard, so tiles cut to suit a thin halo would fill the memory."""
+    grown = list(extents)
+    for k in reversed(range(len(grown))):
+        factor = -(-elements // max(1, math.prod(grown)))
+        grown[k] = max(grown[k], min(planned[k], grown[k] * factor))
+    return grown
