@@ -211,7 +211,7 @@ def the_signs_of_a_transforms_nans_depend_on_fusion():
 
 @case("promise")
 def a_partial_product_of_complex_numbers_has_two_values():
-    """docs/accuracy.md: "a partial has one value, however it is viewed or moved.""""
+    """docs/accuracy.md: "a partial has one value, however it is viewed or moved"."""
     z = np.exp(1j * np.random.default_rng(0).normal(size=(300, 1500)))
     with sk.Mesh(2):
         p = sk.asarray(z, placements=(sk.Shard(1),)).prod(axis=1)

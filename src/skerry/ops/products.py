@@ -212,4 +212,4 @@ class Diagonal(Filling):
             square = tuple(slice(int(k.min()), int(k.max()) + 1) for k in (down, across))
             for batch in tiles(x.shape[:-2], max(1, TILE // math.prod(extent(square)))):
                 block = read(x, (*batch, *square))
-                out[(*batch, down)] = block[..., down - down.min(), across - across.min()]
+                out[batch][..., down] = block[..., down - down.min(), across - across.min()]
