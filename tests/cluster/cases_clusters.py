@@ -412,22 +412,11 @@ def cancel_ends_a_wait_in_the_queue():
 # Sound meshes that fail
 
 
-@known_bug
 @case("crash", seconds=90)
 @isolated
 def last_task_of_a_job_array_can_open_a_mesh():
     """docs/slurm.md: "Inside a job, whether `sbatch`, `salloc`, `srun` or submitit started your
     script, the same call uses the nodes that you already have."
-
-    In `sbatch --array`, the last task fails with "Slurm job 1 ended before it started" if another
-    has finished by then. If it does start, it fails within 30 s of any other task's being
-    cancelled, with "Slurm job 1 was cancelled". One year to a task is a common way to work.
-
-    Cause (confirmed by a trial fix): the last task's SLURM_JOB_ID is also the array's number, so
-    `squeue --jobs=` lists every task. `status_of` in cluster/remote/slurm/commands.py takes the
-    first line, which has another task's state, nodes and time.
-
-    Fix: ask for `%A` too, and take the line that has our number. `memory_of` has the same flaw.
     """
     slurm(1)
     line = script("job.py", "with sk.Mesh(2, cluster='slurm'): print(float(sk.ones(9).sum()))")
@@ -569,22 +558,11 @@ def chain_of_short_operations_outlives_the_time_limit():
         assert float(x.mean()) == 401
 
 
-@known_bug
 @case("promise", seconds=300)
 @isolated
 def recovery_late_in_a_job_does_not_make_the_next_job_futile():
     """docs/slurm.md: if Slurm ends the job, `on_failure="recover"` submits another by itself. It
     raises only if "the next would do no better".
-
-    A worker dies with 20 s of the job left. The new workers are busy from then until the limit,
-    and the mesh raises "the next would get no further", though the work fits in a new job. With no
-    worker lost, the same script does carry on in a second job. On a real job this is any fault
-    whose replay is still running when the time is up.
-
-    Cause (confirmed by a trial fix): `TimeLimit.look` in driver/recovery/time_limit.py compares the
-    work at risk with the age of the newest session. A recovery starts a session within a job.
-
-    Fix: compare it with the length of a whole job.
     """
     import skerry as sk
 
@@ -663,22 +641,11 @@ def machine_that_no_other_can_reach_is_the_one_left_out():
         assert f"n{faulty}" not in {worker.machine for worker in mesh.workers}
 
 
-@known_bug
 @case("promise", seconds=90)
 @isolated
 def what_a_function_prints_reaches_the_log():
     """docs/slurm.md: `output` is "The job's log: all that the prologue, Slurm and your functions
     print. By default that goes to your script's standard error".
-
-    Nothing that the function prints is in the log, or anywhere else. It is the same on a local
-    mesh whose standard error is not a terminal, as in a batch job. PYTHONUNBUFFERED hides this,
-    so the case unsets it.
-
-    Cause (confirmed by a trial fix): a worker's standard output is a pipe or a file, so Python
-    buffers it. `run_rank` is followed by a flush, but `Agent.stop` in cluster/agent.py sends
-    SIGKILL at an orderly close, which comes first.
-
-    Fix: have workers write each line as it is printed.
     """
     import skerry as sk
 
@@ -690,22 +657,11 @@ def what_a_function_prints_reaches_the_log():
     assert until(lambda: text_of("job.log").count("no convergence") == 2, 8), "it is not in the log"
 
 
-@known_bug
 @case("promise", seconds=120)
 @isolated
 def submission_that_timed_out_leaves_no_job():
     """docs/slurm.md: "The job ends when the mesh closes, when you interrupt the wait, or when your
     process dies."
-
-    A busy controller answers too late, so `sbatch` gives up, but the job is accepted all the same.
-    Nobody cancels it. It holds its nodes for two minutes whenever it starts, and the next mesh
-    queues behind it. A mesh that is recovering or resuming tries five times, and leaves five.
-
-    Cause (confirmed): `SlurmJob._submit` in cluster/remote/slurm/job.py takes "timed out" to mean
-    that there is no job, and `_give_back` has no number to cancel.
-
-    Fix: mark each submission, as by `--comment`. After a timeout, look for that mark once the
-    controller answers, and use the job or cancel it.
     """
     import skerry as sk
 

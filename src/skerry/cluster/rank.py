@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import io
 import os
 import pickle
 import re
@@ -56,6 +57,8 @@ def run_rank(
         Path("/proc/self/oom_score_adj").write_text("1000")
     signal.signal(signal.SIGTERM, _interrupt)
     sys.unraisablehook = _unraisable
+    if isinstance(sys.stdout, io.TextIOWrapper):  # a worker is killed, with no chance to flush
+        sys.stdout.reconfigure(line_buffering=True)
     np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
     channel, name, board = Channel(control), monitor.name, monitor.board
     try:

@@ -34,6 +34,7 @@ class TimeLimit:
         self._checkpoints, self._launcher = checkpoints, launcher
         self._session: Session | None = None
         self._has_tried = False
+        self._whole_job = 0.0  # seconds. A recovery begins a session with only part of them left
 
     def look(self) -> None:
         launcher, session, now = self._launcher, self._supervisor.newest, time.monotonic()
@@ -41,12 +42,13 @@ class TimeLimit:
             return
         if session is not self._session:
             self._session, self._has_tried = session, False
-            self._began = self._ready = self._advanced = now
+            self._ready = self._advanced = now
             self._finished, self._longest_batch = session.finished, 0.0
         self._longest_batch = max(self._longest_batch, now - self._advanced)
         if not session.busy or session.finished != self._finished:
             self._finished, self._advanced = session.finished, now
-        launcher.is_futile = session.worked - session.secured > _BUSY * (now - self._began)
+        self._whole_job = max(self._whole_job, launcher.ends - now)
+        launcher.is_futile = session.worked - session.secured > _BUSY * self._whole_job
         if session is not self._supervisor.current:  # It is still replaying.
             self._ready, self._longest_batch = now, 0.0
         elif not self._has_tried and now > launcher.ends - self._margin():

@@ -54,14 +54,22 @@ def _run(command: Sequence[str], patience: float | None) -> tuple[str, str]:
 
 
 def status_of(job: str, patience: float | None = _ANSWER) -> JobStatus | None:
-    """None if the controller is away."""
-    command = "squeue", "--noheader", "--states=all", f"--jobs={job}", "--format=%T|%S|%L|%N|%r"
+    """None if the controller is away. The last task of a job array has the array's own number,
+    for which Slurm lists all the other tasks too."""
+    command = "squeue", "--noheader", "--states=all", f"--jobs={job}", "--format=%A|%T|%S|%L|%N|%r"
     output, complaint = _run(command, patience)
     for line in output.splitlines():
-        if len(fields := line.split("|", 4)) == 5:
-            state, start, left, nodes, reason = fields
+        if len(fields := line.split("|", 5)) == 6 and fields[0] == job:
+            state, start, left, nodes, reason = fields[1:]
             return JobStatus(state, start, _seconds(left), nodes, reason)
     return JobStatus("FORGOTTEN", "", 0.0, "", "") if "Invalid job id" in complaint else None
+
+
+def job_with_comment(comment: str) -> str | None:
+    """The number of our job that has it, if the controller answers and there is one."""
+    jobs = ask("squeue", "--noheader", f"--user={os.getuid()}", "--format=%A|%k", patience=None)
+    rows = (line.partition("|") for line in jobs.splitlines())
+    return next((number for number, _, found in rows if found == comment), None)
 
 
 def _seconds(duration: str) -> float:
@@ -74,7 +82,8 @@ def _seconds(duration: str) -> float:
 
 def memory_of(job: str) -> tuple[int, bool] | None:
     """The job's bytes, and whether they are for each CPU or each node. None if it has no limit."""
-    description = ask("scontrol", "show", "job", job, patience=None)
+    tasks = re.split(r"(?m)^(?=JobId=)", ask("scontrol", "show", "job", job, patience=None))
+    description = next((task for task in tasks if task.startswith(f"JobId={job} ")), "")
     if not (match := re.search(r"MinMemory(CPU|Node)=([\d.]+[KMGT])", description)):
         return None
     return parse_bytes(match[2]), match[1] == "CPU"

@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import re
+import secrets
 import shutil
 import signal
 import subprocess
@@ -26,6 +27,7 @@ from skerry.net.watchdog import Watchdog, attempts
 
 _ASK_SOONEST, _ASK_LATEST = 0.1, 30.0  # seconds between questions about the job
 _COMPLETING = 2.0  # seconds to wait for a job that is ending to say how
+_LATE_ANSWER = 300.0  # seconds to look for a job whose submission timed out
 _QUEUED = ("PENDING", "CONFIGURING")
 _ALIVE = (*_QUEUED, "RUNNING", "RESIZING", "SIGNALING")
 _UNENDED = (*_ALIVE, "SUSPENDED")
@@ -74,6 +76,7 @@ class SlurmJob:
         self._is_ours = not _fits_this_job(request)
         self._id = "" if self._is_ours else os.environ["SLURM_JOB_ID"]
         self._state: Waiting | Granted | Ended = Waiting("Slurm has not answered yet")
+        self._unanswered = ""  # the comment of a submission that may have been accepted late
         self._step: Step | None = None
         self._salloc: subprocess.Popen[str] | None = None
         self._ends = math.inf  # by the monotonic clock
@@ -153,7 +156,9 @@ class SlurmJob:
         """
         if self._request.spares and self._allocate(script):
             return None
-        command = "sbatch", "--parsable", "--no-requeue", "--output=/dev/null", *script.arguments
+        mark = f"skerry-{secrets.token_hex(8)}"  # A comment among the arguments overrules it.
+        options = "--parsable", "--no-requeue", "--output=/dev/null", f"--comment={mark}"
+        command = "sbatch", *options, *script.arguments
         environment = commands.environment()
         sent = subprocess.run(
             command, input=script.text, capture_output=True, text=True, env=environment
@@ -162,6 +167,8 @@ class SlurmJob:
             self._id = number[0]
             return None
         said = _quoted(sent.stderr.splitlines())
+        if "timed out" in said and "comment" not in self._options:
+            self._unanswered = mark
         if "contact slurm controller" in said or "timed out" in said:
             return Ended(f"Slurm's controller cannot be reached:{said}")
         return Ended(f"Slurm rejected the job:{said}", lasting=True)
@@ -266,6 +273,10 @@ class SlurmJob:
         """A job whose script ends by itself is recorded as completed, and not as cancelled."""
         if self._step:
             self._step.stop()
+        for _ in attempts(_LATE_ANSWER, _COMPLETING) if self._unanswered else ():
+            if number := commands.job_with_comment(self._unanswered):
+                self._id = number
+                break
         if not (self._is_ours and self._id):
             return
         if self._step and self._step.offers:

@@ -1,0 +1,23 @@
+# A recovery late in a job made the next job seem futile
+
+Kind: promise. State: fixed.
+
+## How it showed
+
+A worker died with 20 s of the job left. At the time limit the mesh refused to submit another, though the work fitted in one.
+
+## Cause
+
+The work at risk was compared with the age of the newest workers, and a recovery starts new ones within a job.
+
+## Fix
+
+It is compared with the most time that any of the mesh's jobs has had left.
+
+## Cost
+
+None.
+
+## Tests
+
+`tests/cluster/cases_clusters.py`: `recovery_late_in_a_job_does_not_make_the_next_job_futile`.
