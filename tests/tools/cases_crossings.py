@@ -35,24 +35,9 @@ def python(*words, seconds=80):
 # Looking must change nothing
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_job_that_was_explained_first_really_saves():
-    """After `sk.explain(job)`, the real `job()` computes nothing, and its `sk.save` returns
-    without saving.
-
-    README promise 3: "Once `save` has returned, `load` gives the same bits". The job keeps its
-    input in a cache, as a class keeps its state in `self.x`, or as `ds["anomaly"] = ...` keeps a
-    result in a dataset. So a stand-in outlives the explanation, and all that is later computed from
-    it is a dry run that nobody asked for. `sk.save` and `sk.to_zarr` then return as if they had
-    written, and xarray's `to_zarr` writes NaN. After `with sk.Mesh(dry_run=True)` the same job is
-    refused, since that mesh has been closed.
-
-    Cause, confirmed by a trial fix: tools/explaining/running.py `explain` never closes the meshes
-    that `Twins.program` makes, nor any that `fn` opened without `with`. Fix: end them all as
-    `explain` ends, on every path, with an error that says where the array came from. That must not
-    close the store that they share with the real mesh.
-    """
+    """A stand-in that the job has kept in a cache does not turn the real job into a dry run."""
     xr.Dataset({"sst": (("time", "x"), np.ones((40, 50)))}).to_zarr("in.zarr")
 
     @functools.cache
@@ -72,20 +57,9 @@ def a_job_that_was_explained_first_really_saves():
         assert (sk.load("result").to_numpy() == 2).all(), "save returned, and nothing was saved"
 
 
-@known_bug
 @case("lost", seconds=60)
 def explain_saves_nothing_from_any_kind_of_dict():
-    """`sk.explain` really saves, and so replaces a saved state, if the dict is an `OrderedDict`, a
-    `defaultdict` or any other subclass.
-
-    docs/explain.md: "Nothing is computed, written to, donated or saved". What is saved is not even
-    the function's result, as the write in place went to a stand-in. With a plain `dict` it passes.
-
-    Cause, confirmed by a trial fix: tools/explaining/twins.py `Twins.of` looks only into exactly
-    `dict`, `list` and `tuple`, while api/calls.py `_find_program` looks into their subclasses too.
-    So the call runs on the real program. Fix: swap within whatever an operation accepts, and refuse
-    any operation that would run on a real program while `only_dry` is set.
-    """
+    """`sk.explain` saves nothing, though the arrays are in a subclass of `dict`."""
 
     def step(state):
         state["t"] += 1
@@ -99,21 +73,9 @@ def explain_saves_nothing_from_any_kind_of_dict():
     assert (found == 7).all(), f"the saved state is now {found}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def explain_leaves_no_zeros_in_the_users_dataset():
-    """After `sk.explain(fn, ds, past_reads=True)`, the real `ds` holds zeros in place of its data,
-    if `fn` calls `load()`.
-
-    `explain`'s docstring: "without running it or changing any array". docs/explain.md: "`fn` works
-    on stand-ins, even for arrays that it reaches through globals or xarray". The page warns only of
-    zeros that are written to a file. Here every later result from `ds` is silently wrong.
-
-    Cause, confirmed by a trial fix for arguments: tools/explaining/twins.py `Twins.of` hands `fn`
-    the user's own xarray objects, and `Variable.load` stores what `_Run.operation` has made up.
-    Fix: give `fn` shallow copies of them. For a dataset that it reaches in another way, undo the
-    assignment afterwards or refuse it.
-    """
+    """The zeros that `past_reads=True` gives to `load()` do not stay in the real dataset."""
     with sk.Mesh(2):
         ds = xr.Dataset({"sst": (("time", "x"), sk.full((40, 50), 15.0))})
         with contextlib.suppress(*REFUSALS):
@@ -122,18 +84,9 @@ def explain_leaves_no_zeros_in_the_users_dataset():
     assert mean == 15, f"the mean of the user's dataset is now {mean}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def explain_does_not_close_the_real_store():
-    """After explaining a job that says `with mesh:`, the real mesh still computes, but can never
-    save or load again: "this store has been closed". What it holds can then not be kept.
-
-    docs/explain.md: `fn` "works on stand-ins". The mesh that it is given is one. The pins of the
-    real mesh's loaded arrays are let go too, in any kind of store.
-
-    Cause, confirmed by a trial fix: tools/explaining/twins.py `Twins.program` gives the stand-in
-    the real mesh's `_store`, and `Mesh.close` closes that. Fix: a stand-in does not own its store.
-    """
+    """After explaining a job that says `with mesh:`, the real mesh can still save and load."""
 
     def job(mesh):
         with mesh:
@@ -146,21 +99,9 @@ def explain_does_not_close_the_real_store():
         assert (sk.load("x").to_numpy() == 1).all()
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_dry_run_does_not_swallow_another_threads_save():
-    """While one thread sizes a job on a dry run, a real job in another thread has its new arrays
-    put on that dry run, and its `sk.save` returns without saving.
-
-    README promise 3, and `Mesh`'s docstring: outside any block, arrays "go to the newest mesh that
-    is open and is not a dry run". A notebook that keeps a long job in a thread meets this when a
-    cell of docs/size-a-job.md is run.
-
-    Cause, confirmed by a trial fix: driver/current.py `innermost` falls back on the block that any
-    thread entered last, though it be a dry run's. Fix: a thread that was running before a dry run's
-    block began must not be drawn into it while a real mesh is open. Threads that the block itself
-    starts still must be, or they would really save.
-    """
+    """A real job's save is made or refused, while another thread is in a dry run's block."""
     sizing, returned = threading.Event(), threading.Event()
 
     def job():
@@ -180,20 +121,9 @@ def a_dry_run_does_not_swallow_another_threads_save():
     assert not returned.is_set() or (found == 1).all(), "save returned, and nothing was saved"
 
 
-@known_bug
 @case("lost", seconds=120)
 def explaining_a_script_that_uses_joblib_saves_nothing():
-    """`skerry explain job.py` starts real meshes, and really saves over the last results, if the
-    script runs its members through joblib, or any pool whose processes are not forked.
-
-    The command's help: "without starting a worker", and "No array is computed or saved". With
-    `cluster="slurm"` those meshes would be submitted. docs/explain.md says that other threads "use
-    the real mesh", but here there is none, and it says nothing of processes.
-
-    Cause, confirmed by a trial fix: `hooks.only_dry` is a context variable, which
-    tools/cli/explain.py sets for one thread. Fix: for the command, make it hold in the whole
-    process and in those that it starts, as by a variable of the environment.
-    """
+    """`skerry explain job.py` saves nothing from the processes that the script starts."""
     with sk.Mesh(1, store=store()):
         sk.save(sk.full(8, 7.0), "member-0")
     Path("job.py").write_text(
@@ -209,19 +139,9 @@ def explaining_a_script_that_uses_joblib_saves_nothing():
     assert (found == 7).all(), f"the saved result is now {found}"
 
 
-@known_bug
 @case("promise", seconds=60)
 def a_dry_runs_block_does_not_run_the_job_for_real():
-    """A job whose input was opened before the dry run's block really runs and really saves, once
-    for each shape that is tried, and the dry run reports a peak of 0 bytes.
-
-    docs/open-an-archive.md opens `ds`, and leads on to docs/size-a-job.md, whose dry run "plans and
-    counts everything". Neither says that the job must open its input again inside the block.
-
-    Cause, inferred: api/calls.py `operation` follows the operands' mesh, whatever block it is in.
-    Fix: in a dry run's own block, refuse to save or write a real mesh's arrays, or put stand-ins in
-    their place as `explain` does.
-    """
+    """A dry run's block saves nothing, though the job's input was opened before it."""
     with sk.Mesh(2, store=store()):
         sst = sk.ones((40, 50))
         sk.save(sst, "result")

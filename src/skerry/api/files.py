@@ -11,7 +11,7 @@ from skerry.api.calls import operation, publish, running
 from skerry.api.chunks import labels_of, normalized
 from skerry.api.placing import Placements, layout_for
 from skerry.api.time_array import ticks_of, time_dtype
-from skerry.driver import interrupts, operations
+from skerry.driver import hooks, interrupts, looks, operations
 from skerry.driver.data import sinks, sources
 from skerry.driver.mesh import Mesh
 from skerry.io.formats import groups, netcdf, plain, replacing, zarrs
@@ -101,6 +101,7 @@ def to_zarr(
     """
     import zarr
 
+    looks.check_write(running())
     dtype, x = time_dtype(x), as_array(ticks_of(x))
     # The ticks of big-endian times are their bytes, and zarr would take those for counts.
     counts = by_element(np.ndarray.byteswap, x) if dtype and not dtype.isnative else x
@@ -164,6 +165,12 @@ def chunks_to_write(x: Array) -> tuple[int, ...]:
     return tuple(max(1, *own or ()) for own in filled)
 
 
+def check_write(x: Array) -> None:
+    """For a writer that touches its target before it comes to `x`; see `looks.check_write`."""
+    if not hooks.around.get() or not looks.explanation():  # or else a stand-in takes its place
+        looks.check_write(x._program)
+
+
 @operation
 def persist(x: Array) -> Array:
     sinks.confirm(x._get())
@@ -179,6 +186,7 @@ def compute_together(arrays: Sequence[Array]) -> None:
 @operation
 def write_into(arrays: Sequence[Array], targets: Sequence[Any], regions: Sequence[Box]) -> None:
     """`target[region] = x` for each. The workers write the Zarr arrays that they can reach."""
+    looks.check_write(running())
     jobs, left = [], []
     for given, target, region in zip(arrays, targets, regions, strict=True):
         ranges = ranges_of(region, given.shape, target)
@@ -236,6 +244,6 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
         target[place or ...] = x[(*box, ...)].to_numpy()
 
 
-_INTERNAL = """chunks_to_write compute_together from_file persist ranges_of
+_INTERNAL = """check_write chunks_to_write compute_together from_file persist ranges_of
 refuse_to_clear_a_source write_by_workers write_into"""
 publish(globals(), but=_INTERNAL.split())

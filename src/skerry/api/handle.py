@@ -12,7 +12,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from skerry.driver import operations
+from skerry.driver import looks, operations
 from skerry.driver.graph import Value
 from skerry.layout import Spec
 from skerry.ops.windows import Windowed, window_view
@@ -190,6 +190,7 @@ class Handle:
         family, chain = self._family, (*self._chain, *([through] if through else []))
         wholes = [family.root if family else self._get()]
         operations.program_of([wholes[0], new])
+        looks.check_change(wholes[0])
         layout = wholes[0].layout
         if family and family.doubtful and any(x._is_doubtful for x in self._relatives()):
             raise ValueError(_DOUBTFUL)
@@ -223,6 +224,7 @@ class Handle:
         return any(view.doubtful for view in self._chain)
 
     def _give_up(self) -> None:
+        looks.check_change(self._family.root if self._family else self._get())
         if self._family:
             del self._family.members[id(self)]
             self._family.leave(id(self))

@@ -5,6 +5,8 @@ import threading
 from contextvars import ContextVar
 from typing import TYPE_CHECKING
 
+from skerry.driver import looks
+
 if TYPE_CHECKING:
     from skerry.driver.mesh import Mesh
 
@@ -23,6 +25,7 @@ def closed(mesh: "Mesh") -> None:
 
 
 def enter(mesh: "Mesh") -> None:
+    looks.enter(mesh)
     _entered.append(mesh)
     entered_here.set((*entered_here.get(), mesh))
 
@@ -31,12 +34,17 @@ def leave(mesh: "Mesh") -> None:
     with _leaving:  # a mesh may have been entered twice, and it is the inner block that ends
         del _entered[max(k for k, other in enumerate(_entered) if other is mesh)]
     entered_here.set(entered_here.get()[:-1])
+    looks.leave(mesh)
 
 
 def innermost() -> "Mesh | None":
-    """That of this thread's innermost `with` block, or else of any thread's."""
-    entered = entered_here.get() or _entered
-    return entered[-1] if entered else None
+    """That of this thread's innermost `with` block, or of the dry run that gave it its work, or
+    else of any thread's block. Another thread's dry run never takes a real mesh's place."""
+    if entered := entered_here.get():
+        return entered[-1]
+    if (look := looks.here()) and look.is_open and look.mesh:
+        return look.mesh
+    return next((x for x in _entered[::-1] if not (x.dry_run and all_open())), None)
 
 
 def all_open() -> list["Mesh"]:

@@ -25,8 +25,6 @@ on_move: ContextVar[Callable[["Program", "Step"], None] | None] = ContextVar("mo
 on_plan: ContextVar[Callable[["Plan", tuple[Any, ...]], None] | None] = ContextVar(
     "plan", default=None
 )
-# New meshes are dry runs, whatever they ask for.
-only_dry = ContextVar("only_dry", default=False)
 
 
 @contextlib.contextmanager

@@ -21,7 +21,7 @@ from skerry.cluster import allowance
 from skerry.cluster.messages import Start
 from skerry.cluster.resources import Resources, choose_launcher, default_lease, job_script
 from skerry.cluster.session import Session
-from skerry.driver import current, hooks, interrupts, progress, sites
+from skerry.driver import current, interrupts, looks, progress, sites
 from skerry.driver.cells import cells
 from skerry.driver.data import saving
 from skerry.driver.forms.meshes import mesh_html, mesh_text
@@ -158,7 +158,8 @@ class Mesh:
             raise ValueError(f'transport must be "tcp" or "mpi"; got {transport!r}')
         if on_failure not in ("raise", "recover"):
             raise ValueError(f'on_failure must be "raise" or "recover"; got {on_failure!r}')
-        dry_run = dry_run or hooks.only_dry.get()
+        if explanation := looks.explanation():
+            dry_run = True
         self.cluster = cluster
         lease = default_lease(cluster) if lease == "auto" else lease
         self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
@@ -173,6 +174,9 @@ class Mesh:
             *(self.size, cluster, machines, workers_per_core, instruction_set),
             *(ledger.limit, job, spares),
         )
+        self._owns_store = True  # a stand-in borrows the real mesh's
+        if explanation:
+            explanation.meshes.append(self)
         if not dry_run:
             cells.make_way()
             self._launcher = choose_launcher(self._resources, queue_timeout)
@@ -299,6 +303,8 @@ class Mesh:
         called from any thread: one that is waiting for the mesh gets
         `concurrent.futures.CancelledError`. See docs/failures.md.
         """
+        if self._is_only_looked_at:
+            return
         program = self._program
         program.cancel()
         if program.lock._is_owned():  # type: ignore[attr-defined]
@@ -312,6 +318,8 @@ class Mesh:
 
         Returns False, and keeps the workers, if some array could not then be had again.
         """
+        if self._is_only_looked_at:
+            return False
         program = self._program
         with program.locked():
             if self._supervisor and self._supervisor.released:
@@ -323,6 +331,8 @@ class Mesh:
         """End the workers. The mesh's arrays can no longer be used."""
         if os.getpid() != self._pid:
             return  # a forked copy of the driver does not own the workers
+        if self._is_only_looked_at:
+            return
         self._program.closed = True
         with interrupts.held_back():  # or its lock could stay held, and hang a second call
             self._closing.set()
@@ -332,8 +342,14 @@ class Mesh:
         if self._program.session:
             self._program.session.close()
             self._launcher.close()  # a failed mesh may have kept its machines
-        if self._store:
+        if self._store and self._owns_store:
             self._cleanup.close(self._store)
+
+    @property
+    def _is_only_looked_at(self) -> bool:
+        """Whether the caller is being explained, and has reached this real mesh by a global."""
+        look = looks.explanation()
+        return bool(look and look.is_open and not self.dry_run)
 
     @contextlib.contextmanager
     def as_default(self) -> Iterator[Self]:

@@ -93,6 +93,7 @@ class Program:
         self.in_operation = False  # one of the user's is running
         self.site = 0
         self.closed = False
+        self.why_closed = "this mesh is closed, and its arrays are gone; open a new sk.Mesh"
         self.has_deferred = False  # some value has been, so operands need a second look
         self.next_name = 0
         self._began = 0  # a serial from the start of the running operation
@@ -153,7 +154,7 @@ class Program:
                 "open a new sk.Mesh here"
             )
         if self.closed:
-            raise MeshError("this mesh is closed, and its arrays are gone; open a new sk.Mesh")
+            raise MeshError(self.why_closed)
         if self.session is not None and self.session.failure is not None:
             self.session.check()
 

@@ -137,22 +137,9 @@ def cluster():
 # A plan that is only a plan
 
 
-@known_bug
 @case("lost", seconds=90)
 def explaining_a_script_leaves_its_last_output_alone():
-    """`skerry explain job.py` replaces the job's real output with a store that is all NaN.
-
-    docs/size-a-job.md tells users to size a script this way "without changing it", and
-    docs/explain.md says "Nothing is computed, written to, donated or saved". The script ends with
-    `to_zarr(mode="w")`. The same happens on `Mesh(dry_run=True)` and in `sk.explain`. An append
-    lengthens the real store with NaN, and a new store is made that opens as if it were whole.
-
-    Cause, confirmed by a trial fix: api/adapters/xarray_writers.py `_to_zarr` never asks whether
-    the mesh has workers. `sinks._write` then only plans, but the draft is committed and swapped in
-    all the same. `sk.to_zarr` does ask. Fix: in a dry run, none of the wrapped writers may change
-    the target. That includes `mode="r+"`, whose NumPy variables are written, `compute=False`, and
-    NetCDF.
-    """
+    """`skerry explain job.py` leaves the store that the job would replace as it is."""
     archive("in.zarr", 10, sst=(values := noise(40, 50)))
     Path("job.py").write_text(
         "import xarray as xr\n"
@@ -166,15 +153,9 @@ def explaining_a_script_leaves_its_last_output_alone():
     assert np.array_equal(found, values + 1), f"{np.isnan(found).mean():.0%} of it is now NaN"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_dry_run_appends_nothing():
-    """An append on `Mesh(dry_run=True)` really lengthens the user's store, with NaN for data.
-
-    docs/size-a-job.md: a dry run "plans and counts everything". The real run that follows then
-    appends the same days a second time. The cause is that of the case above, but here it is
-    `MetadataLast.commit` that publishes, and no draft is involved.
-    """
+    """An append on `Mesh(dry_run=True)` does not lengthen the user's store."""
     archive("in.zarr", 10, sst=noise(40, 50))
     archive("out.zarr", 10, sst=(old := -noise(40, 50)))
     with sk.Mesh((2,), dry_run=True), contextlib.suppress(sk.PlanError):

@@ -13,6 +13,7 @@ from typing import Any
 
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, write_by_workers, write_into
+from skerry.driver import looks
 from skerry.io.formats import netcdf
 from skerry.io.formats.targets import IcechunkTarget, NetcdfTarget, NotShared
 from skerry.units import MiB
@@ -81,7 +82,7 @@ def _report(error: Exception | None) -> Callable[[], None]:
 def _write_special(x: Array, target: Any, region: Box) -> bool:
     """Whether the target is of a kind that has a way of its own, which has now written it."""
     kind = type(getattr(target, "store", target)).__name__
-    if x.size and x.ndim and not x.mesh.dry_run and kind in _BY_WORKERS:
+    if x.size and x.ndim and not (x.mesh.dry_run or looks.here()) and kind in _BY_WORKERS:
         ranges = ranges_of(region, x.shape, target)
         return all(side.step == 1 for side in ranges) and bool(_BY_WORKERS[kind](x, target, ranges))
     return False

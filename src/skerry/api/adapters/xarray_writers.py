@@ -12,6 +12,7 @@ from typing import Any
 
 import xarray
 
+from skerry.api.adapters.dry_writing import unless_looking
 from skerry.api.adapters.wrapping import Function, array_in, wraps
 from skerry.api.files import refuse_to_clear_a_source
 from skerry.driver import interrupts
@@ -50,6 +51,7 @@ def _shared_in(data: Any) -> set[str]:
 
 
 @wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
+@unless_looking
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     """A template, made with `compute=False`, is meant to open before it has been filled."""
     if not (arrays := _arrays_of(data)):
@@ -105,6 +107,7 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
 
 
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)
+@unless_looking
 def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not _arrays_of(data):
         return original(data, *args, **kwargs)
@@ -117,6 +120,7 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
 
 
 @wraps(f"{_WRITERS}:save_mfdataset")
+@unless_looking
 def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
     call = _by_name(original, datasets, paths, *args, **kwargs)
     if not call["compute"]:

@@ -85,7 +85,7 @@ class Flags:
     def writeable(self, allowed: bool) -> None:
         if self._array._is_scalar or (allowed and self._array._read_only):
             raise ValueError("cannot set the WRITEABLE flag of this array; copy() it")
-        self._array._locked = not allowed
+        _set_writeable(self._array, allowed)
 
     def __getitem__(self, key: str) -> bool:
         return getattr(self, _attribute(key))
@@ -95,6 +95,12 @@ class Flags:
 
     def __repr__(self) -> str:
         return "".join(f"  {name} : {self[name]}\n" for name in _FLAGS.values())
+
+
+@operation
+def _set_writeable(x: Array, allowed: bool) -> None:
+    """It is an operation so that `explain` can put a stand-in in the array's place."""
+    x._locked = not allowed
 
 
 _FLAGS = {

@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from skerry.driver import operations, progress
+from skerry.driver import looks, operations, progress
 from skerry.driver.graph import Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
@@ -72,6 +72,7 @@ class LoadByChunks(Read):
 def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
     specs = {label: _reduced(value) for label, value in values.items()}
     check_names(name, specs)
+    looks.check_write(program)
     if program.checkpoints is None:
         program.flush()  # as a real save does
         for labels in batches(specs):

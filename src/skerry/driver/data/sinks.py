@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from skerry.driver import operations
+from skerry.driver import looks, operations
 from skerry.driver.data import transfers
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.recovery.supervisor import Supervisor
@@ -49,6 +49,8 @@ def chunk_bytes(spec: Spec) -> int:
 def write(*jobs: Job) -> list[Any]:
     """It returns the writers' receipts once all is written. In a dry run it only plans. Values that
     come from the same files are written together, to share a pass, if there is room for that."""
+    for job in jobs:
+        looks.check_write(job.value.program)
     locations = [job.target.location for job in jobs]
     for location in locations:
         refuse_if_saved(location)

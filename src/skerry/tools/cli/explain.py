@@ -7,6 +7,7 @@ from typing import Any
 import click
 
 import skerry as sk
+from skerry.driver import looks
 from skerry.tools.cli import _scripts
 from skerry.tools.cli._options import count, option
 
@@ -39,7 +40,11 @@ def main(script: str, arguments: list[str], top: int | None, why: int | None, **
             return end  # its frames hold the script's arrays
 
     for_explain = {name: given.pop(name) for name in ("costliest_first", "past_reads")}
-    with sk.Mesh(**given, dry_run=True), contextlib.redirect_stdout(sys.stderr):
+    with (
+        looks.explaining("script"),
+        sk.Mesh(**given, dry_run=True),
+        contextlib.redirect_stdout(sys.stderr),
+    ):
         try:
             explanation = sk.explain(run_to_its_exit, **for_explain, show=False)
         except Exception as error:

@@ -1,22 +1,30 @@
 """Running the user's function with every operation turned aside to a recorder."""
 
 import sys
+import traceback
 from collections.abc import Callable
 from inspect import unwrap
 from typing import Any
 
 import numpy as np
 
+from skerry.api.adapters import for_xarray
 from skerry.api.array import Array
 from skerry.api.calls import program_for
 from skerry.api.functions.subscripts import set_item
-from skerry.driver import hooks, sites
+from skerry.driver import hooks, looks, sites
 from skerry.driver.current import entered_here
 from skerry.driver.passes.printing import format_schedule
+from skerry.driver.program import Program
 from skerry.errors import PlanError
-from skerry.tools.explaining.recorder import Entry, ValueRead
+from skerry.tools.explaining.recorder import Entry, Recorder, ValueRead
 from skerry.tools.explaining.report import Explanation
 from skerry.tools.explaining.twins import Twins, arrays_in
+
+_ENDED = (
+    "this array is a stand-in that was made during sk.explain, and has no values. The job has kept "
+    "it, perhaps in a cache, an attribute or a dataset; make or open it again"
+)
 
 
 def explain(
@@ -56,16 +64,28 @@ def explain(
     >>> plan.bytes_moved
     0
     """
-    run = _Run(past_reads)
     real = program_for(arrays, {})
+    with looks.explaining("function") as look:
+        run = _Run(look, past_reads)
+        try:
+            explanation = _explain(run, real, fn, arrays, costliest_first)
+        finally:
+            run.end()
+    if show:
+        print(explanation)
+    return explanation
+
+
+def _explain(
+    run: "_Run", real: Program, fn: Callable[..., Any], arrays: Any, costliest_first: bool
+) -> Explanation:
     notes: list[str] = []
     with (
-        hooks.setting(hooks.only_dry, True),
         hooks.setting(entered_here, (run.twins.program(real).owner,)),
         hooks.intercepting(run.operation),
     ):
         try:
-            kept = fn(*run.twins.of(arrays))
+            kept = fn(*run.twins.of_argument(arrays))
         except ValueRead as stop:
             kept = stop
             notes.append(f"Stopped where a value is read, at {run.last_line()}")
@@ -92,17 +112,39 @@ def explain(
     explanation.stopped, explanation.refused = bool(notes), refused
     if run.reads:
         notes.append(f"Zeros were made up for each read ({run.reads}), so a real run may differ.")
-    if show:
-        print(explanation)
     return explanation
 
 
 class _Run:
-    def __init__(self, past_reads: bool) -> None:
-        self.twins, self.past_reads = Twins(), past_reads
+    def __init__(self, look: looks.Look, past_reads: bool) -> None:
+        self.look, self.twins, self.past_reads = look, Twins(), past_reads
+        self._loaded: dict[int, tuple[Any, Any]] = {}  # xarray's variables, with what they held
         self.entries: list[Entry] = []
         self.reads = 0
         self.mesh: tuple[int, ...] = ()  # a script may open its own
+
+    def end(self) -> None:
+        """Stand-ins must not outlive it, or a real job that met one would only pretend to run."""
+        for variable, data in self._loaded.values():
+            variable._data = data
+        for mesh in self.look.meshes:
+            if isinstance(mesh._program, Recorder):
+                mesh._program.has_ended = True
+            mesh._program.why_closed = _ENDED
+            mesh.close()
+
+    def _note_zeros(self) -> None:
+        """They must reach neither a file nor, by xarray's `load`, one of the user's datasets."""
+        self.reads += 1
+        self.look.made_up[:] = [True]
+        if "xarray" not in sys.modules:
+            return
+        for_xarray.turn_on(for_good=True)
+        for frame, _ in traceback.walk_stack(sys._getframe()):
+            is_xarrays = frame.f_globals.get("__name__", "").startswith("xarray.")
+            if is_xarrays and frame.f_code.co_name in ("load", "load_async"):
+                for x in _variables_of(frame.f_locals.get("self")):
+                    self._loaded.setdefault(id(x), (x, x._data))
 
     def last_line(self) -> str:
         return sites.describe(self.entries[-1].site if self.entries else 0)
@@ -125,7 +167,7 @@ class _Run:
         except ValueRead:
             if not self.past_reads or unwrap(call) is not unwrap(Array.to_numpy):
                 raise
-            self.reads += 1
+            self._note_zeros()
             return np.zeros(operands[0].shape, operands[0].dtype)
         finally:
             program.entry, entry.upper_bound = None, program.ledger.bounds > bounds
@@ -135,3 +177,12 @@ class _Run:
                 program.returned(x._value, entry)
         # `x += 1` must leave the name with the user's own array.
         return args[0] if operands and result is operands[0] else result
+
+
+def _variables_of(owner: Any) -> list[Any]:
+    xarray = sys.modules["xarray"]
+    if isinstance(owner, xarray.DataTree):
+        return [x for node in owner.subtree for x in node.variables.values()]
+    if isinstance(owner, xarray.Dataset):
+        return list(owner.variables.values())
+    return [owner] if isinstance(owner, xarray.Variable) else []

@@ -1,6 +1,7 @@
 """Stand-ins on a dry-run mesh for real arrays, which are only ever read here."""
 
 import copy
+import sys
 import weakref
 from collections.abc import Iterator
 from typing import Any
@@ -26,6 +27,7 @@ class Twins:
         self._values = weakref.WeakKeyDictionary[Value, weakref.ref[Value]]()
         self._nodes: dict[Node, Node] = {}
         self._generators: dict[Generator, Generator] = {}
+        self._objects: dict[int, Any] = {}  # copies of xarray's
         self._files: dict[Opened, Opened] = {}
 
     def of(self, x: Any) -> Any:
@@ -34,7 +36,7 @@ class Twins:
             return with_dtype(self.of(x.ticks), x.dtype)
         if isinstance(x, Generator):  # a draw would use up one of its keys
             return self._generators.setdefault(x, copy.deepcopy(x))
-        if isinstance(x, Handle) and not isinstance(x._program, Recorder):
+        if isinstance(x, Handle) and not _is_standing_in(x._program):
             if id(x) not in self._arrays:
                 with x._program.lock:
                     self._add_family(x)
@@ -43,15 +45,43 @@ class Twins:
             return self.program(x._program).owner
         if type(x) in (list, tuple):
             return type(x)(map(self.of, x))
-        return {key: self.of(item) for key, item in x.items()} if type(x) is dict else x
+        if type(x) is dict:
+            return {key: self.of(item) for key, item in x.items()}
+        return self._of_subclass(x) if isinstance(x, (list, tuple, dict)) else x
+
+    def of_argument(self, x: Any) -> Any:
+        """The function may also assign to the variables of xarray's objects, so it gets copies."""
+        xarray = sys.modules.get("xarray")
+        kinds = (xarray.Dataset, xarray.DataArray, xarray.DataTree) if xarray else ()
+        if isinstance(x, kinds):
+            return self._objects.setdefault(id(x), x.copy(deep=False))
+        if type(x) in (list, tuple):
+            return type(x)(map(self.of_argument, x))
+        if type(x) is dict:
+            return {key: self.of_argument(item) for key, item in x.items()}
+        return self.of(x)
+
+    def _of_subclass(self, x: Any) -> Any:
+        """Its constructor may take anything, so that is not called."""
+        items = list(x.items() if isinstance(x, dict) else enumerate(x))
+        twins = [self.of(item) for _, item in items]
+        if all(twin is item for twin, (_, item) in zip(twins, items, strict=True)):
+            return x
+        if isinstance(x, tuple):
+            return tuple.__new__(type(x), twins)
+        container = copy.copy(x)
+        for (key, _), twin in zip(items, twins, strict=True):
+            container[key] = twin
+        return container
 
     def program(self, real: Program) -> Recorder:
-        if isinstance(real, Recorder):
+        if isinstance(real, Recorder) and _is_standing_in(real):
             return real
         if real not in self.recorders:
             mesh = Mesh(real.mesh, dry_run=True)
             mesh._program = self.recorders[real] = Recorder(real)
             mesh._program.owner, mesh._store = mesh, real.owner._store
+            mesh._owns_store = False
         return self.recorders[real]
 
     def _add_family(self, x: Handle) -> None:
@@ -61,7 +91,7 @@ class Twins:
             for slot in set(Handle.__slots__) - {"__weakref__"}:
                 setattr(twin, slot, getattr(member, slot))
             chunks.alike(twin, member)
-            twin._program, twin._family = self.program(x._program), None
+            twin._program, twin._family, twin._copies = self.program(x._program), None, None
             if member._value is not None:
                 twin._value = self._value(member._value)
             if family and x._family:
@@ -102,6 +132,11 @@ class Twins:
                 twin.held = weakref.WeakValueDictionary()
             return self._files[x]
         return tuple(map(self._part, x)) if type(x) is tuple else x
+
+
+def _is_standing_in(program: Program) -> bool:
+    """One that a job has kept from an earlier explanation gets a twin, as a real one does."""
+    return isinstance(program, Recorder) and not program.has_ended
 
 
 def arrays_in(x: Any) -> Iterator[Handle]:

@@ -1,0 +1,90 @@
+"""xarray's writers within a dry run or an explanation.
+
+xarray opens, clears and writes its target before any of our code sees an array. So it is never
+given the real target, and none of the protocol for real writes runs.
+"""
+
+import functools
+import importlib
+import inspect
+import os
+from types import SimpleNamespace
+from typing import Any
+
+import xarray
+
+from skerry.api.adapters.wrapping import Function, array_in
+from skerry.api.files import check_write, refuse_to_clear_a_source
+from skerry.driver import looks
+from skerry.errors import PlanError
+from skerry.io.formats import zarrs
+
+
+def unless_looking(wrapper: Function) -> Function:
+    """For the wrapper of each of xarray's writers, which then runs only for real writes."""
+
+    @functools.wraps(wrapper)
+    def guarded(original: Function, /, *args: Any, **kwargs: Any) -> Any:
+        try:
+            bound = inspect.signature(original).bind(*args, **kwargs)
+        except TypeError:
+            return original(*args, **kwargs)  # which says what is wrong with the call
+        bound.apply_defaults()
+        extra = bound.arguments.pop("kwargs", {})
+        call = bound.arguments | extra
+        arrays = _arrays_of(next(iter(call.values())))
+        for x in {x.mesh: x for x in arrays}.values():
+            check_write(x)
+        # A dry run's block is no reason to drop NumPy's data, such as a table of the sizes tried.
+        if not (look := looks.here() if arrays else looks.explanation()):
+            return wrapper(original, *args, **kwargs)
+        if "datasets" in call:  # `save_mfdataset` passes each one on to `to_netcdf`
+            return original(**call)
+        write = _to_zarr if "store" in call else _to_netcdf
+        return write(look, original, call, arrays)
+
+    return guarded
+
+
+def _arrays_of(data: Any) -> list[Any]:
+    if not isinstance(data, (list, tuple)):
+        data = data.subtree if isinstance(data, xarray.DataTree) else [data]
+    held = (array_in([x]) for node in data for x in getattr(node, "variables", {}).values())
+    return [x for x in held if x is not None]
+
+
+def _to_zarr(look: looks.Look, original: Function, call: Any, arrays: list[Any]) -> Any:
+    from skerry.io.formats.imagined import Imagined, read_only_place
+
+    place = read_only_place(call["store"], call["storage_options"])
+    root = zarrs.location(type(place)(place.store))
+    store = look.written.get(root) or Imagined(place.store)
+    # The script may go on to read a new store of its own data, and that destroys nothing.
+    if not (arrays or look.made_up or root in look.written or store.has_any(place.path)):
+        return original(**call)
+    look.written[root] = store
+    if call["mode"] == "w":
+        refuse_to_clear_a_source(arrays, place / (call["group"] or ""))
+    target = type(place)(store, place.path) if place.path else store
+    return original(**call | {"store": target, "storage_options": None})
+
+
+def _to_netcdf(look: looks.Look, original: Function, call: Any, arrays: list[Any]) -> Any:
+    """How NetCDF is written depends on the file, so a plan ends here as it does at a read."""
+    path = call["filepath" if "filepath" in call else "path_or_file"]
+    is_new = isinstance(path, (str, os.PathLike)) and not os.path.lexists(os.path.expanduser(path))
+    if path is None or (is_new and not (arrays or look.made_up)):
+        return original(**call)
+
+    def check() -> None:
+        """A delayed write may be asked for after the look, when it must not pretend."""
+        if not (looks.here() and look.is_open):
+            raise PlanError("this write comes from a dry run, so nothing would be written")
+
+    is_later = not call["compute"]
+    for x in () if is_later else arrays:
+        x[(*[slice(1)] * x.ndim, ...)].to_numpy()
+    if call.get("multifile"):
+        store = SimpleNamespace(sync=lambda: None, close=lambda: check() if is_later else None)
+        return xarray.backends.common.ArrayWriter(), store
+    return importlib.import_module("dask").delayed(check)() if is_later else None

@@ -1,0 +1,254 @@
+"""A *look* is a dry run's block, or a call of `explain`. It must change nothing that is real.
+
+A look belongs to the thread that began it, and follows the work that this hands on: to a new
+thread, to a pool of `concurrent.futures` or joblib, or to a new process. Everything that publishes
+asks `check_write` first. So a write within a look is only planned, or else refused, and one that
+returns outside a look has really happened.
+"""
+
+import contextlib
+import functools
+import mmap
+import os
+import sys
+import threading
+import weakref
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from typing import TYPE_CHECKING, Any, Literal, cast
+
+from skerry.driver.graph import next_serial
+from skerry.errors import PlanError
+
+if TYPE_CHECKING:
+    from skerry.driver.graph import Value
+    from skerry.driver.mesh import Mesh
+    from skerry.driver.program import Program
+
+# A dry run's block, `sk.explain`, and `skerry explain`, which has the whole process to itself.
+Kind = Literal["block", "function", "script"]
+_KINDS: tuple[Kind, ...] = "block", "function", "script"
+_VARIABLE = "SKERRY_LOOKING"  # tells a child process which kind of look started it
+_POOLS = (
+    ("concurrent.futures.thread", "ThreadPoolExecutor"),
+    ("concurrent.futures.process", "ProcessPoolExecutor"),
+    ("joblib.externals.loky.process_executor", "ProcessPoolExecutor"),
+    ("loky.process_executor", "ProcessPoolExecutor"),
+)
+
+
+class Look:
+    def __init__(self, kind: Kind, mesh: "Mesh | None" = None, outer: "Look | None" = None) -> None:
+        self.kind: Kind = max(kind, outer.kind, key=_KINDS.index) if outer else kind
+        self.mesh: Mesh | None = mesh or (outer.mesh if outer else None)  # of the innermost block
+        # A block within an explanation adds to the explanation's lists.
+        within = outer if kind == "block" and outer and outer.explains else None
+        self.meshes: list[Mesh] = within.meshes if within else []  # made while explaining
+        self.made_up: list[bool] = outer.made_up if outer else []  # has an item if zeros were read
+        self.written: dict[str, Any] = outer.written if outer else {}  # imagined stores, by place
+        self.began = next_serial()
+        self._ended = mmap.mmap(-1, 1)  # which forked processes share
+
+    @property
+    def explains(self) -> bool:
+        """Whether every new mesh is a dry run, whatever it asks for."""
+        return self.kind != "block"
+
+    @property
+    def is_open(self) -> bool:
+        return self.kind == "script" or not self._ended[0]
+
+    def end(self) -> None:
+        self._ended[0] = 1
+
+
+def _from_parent() -> Look | None:
+    """Any thread of the parent may have started this process, and it may outlive the look. So it
+    cannot be known to be within it, and its writes are refused, which is never silent."""
+    if (kind := os.environ.get(_VARIABLE)) not in _KINDS:
+        return None
+    look = Look(cast(Kind, kind))
+    look.end()
+    return look
+
+
+# This context's looks, innermost last. A real mesh's block within a dry run's is None.
+_entered: ContextVar[tuple[Look | None, ...]] = ContextVar("looks", default=())
+_of_threads = weakref.WeakKeyDictionary[threading.Thread, Look]()
+_of_process = _from_parent()
+_open: list[Look] = []
+_originals: dict[tuple[type, str], Any] = {}  # of the methods that are wrapped while any is open
+_lock = threading.RLock()
+
+
+def here() -> Look | None:
+    """The look that the calling code is within, or that started it."""
+    if entered := _entered.get():
+        return entered[-1]
+    return _of_threads.get(threading.current_thread(), _of_process) if _of_threads else _of_process
+
+
+def explanation() -> Look | None:
+    return look if (look := here()) and look.explains else None
+
+
+def enter(mesh: "Mesh") -> None:
+    """A mesh's block begins."""
+    look = explanation()
+    if mesh.dry_run:
+        _begin(look := Look("block", mesh, here()))
+    _entered.set((*_entered.get(), look))
+
+
+def leave(mesh: "Mesh") -> None:
+    innermost = _entered.get()[-1:]
+    _entered.set(_entered.get()[:-1])
+    if mesh.dry_run:  # a block may end in another context than it began in
+        candidates = (*innermost, *reversed(_open))
+        if look := next((x for x in candidates if x in _open and x and x.mesh is mesh), None):
+            _finish(look)
+
+
+@contextlib.contextmanager
+def explaining(kind: Kind) -> Iterator[Look]:
+    look = Look(kind, None, here())
+    try:
+        _begin(look)
+        with _within(look):
+            yield look
+    finally:
+        _finish(look)
+
+
+def check_write(program: "Program") -> None:
+    """To be called before a file or a save is touched. It returns if `program` has workers and may
+    really write, or if it has none and may pretend to."""
+    look = here()
+    if look is None:
+        if program.session is None:
+            raise PlanError(
+                "these arrays are on a dry run, so nothing would be written. To plan the write, "
+                "do it inside the dry run's `with` block. To make it, use a real mesh's arrays"
+            )
+    elif not look.is_open:
+        raise PlanError(
+            "nothing was written, since this thread or process was started during a dry run or "
+            "sk.explain. To write, start a new one outside it"
+        )
+    elif program.session is not None:
+        raise _refusal(look, "write")
+
+
+def check_change(value: "Value") -> None:
+    """To be called before an array that has this value is given another."""
+    if value.program.session is None or not (look := here()):
+        return
+    if look.is_open and value.node.serial < look.began:
+        raise _refusal(look, "change")
+
+
+def _refusal(look: Look, verb: str) -> PlanError:
+    if look.explains:
+        return PlanError(
+            f"this would really {verb} a real mesh's arrays during sk.explain, which has stand-ins "
+            f"only in the thread that called it. Do this part of the job in that thread"
+        )
+    return PlanError(
+        f"this would really {verb} a real mesh's arrays inside a dry run's block. Open or make the "
+        f"job's arrays inside the block, or use sk.explain(job)"
+    )
+
+
+@contextlib.contextmanager
+def _within(look: Look | None) -> Iterator[None]:
+    token = _entered.set((*_entered.get(), look))
+    try:
+        yield
+    finally:
+        _entered.reset(token)
+
+
+def _begin(look: Look) -> None:
+    """Python has no hook for new threads and tasks, so two methods are wrapped for the time."""
+    with _lock:
+        _open.append(look)
+        _tell_children()
+        _wrap(threading.Thread, "start", _start)
+        for module, name in _POOLS:
+            if module.startswith("concurrent."):
+                __import__(module)
+            if pool := getattr(sys.modules.get(module), name, None):
+                _wrap(pool, "submit", _submit if "Thread" in name else _submit_to_process)
+
+
+def _finish(look: Look) -> None:
+    with _lock:
+        look.end()
+        if look in _open:
+            _open.remove(look)
+        _tell_children()
+        while _originals and not _open:
+            (owner, name), original = _originals.popitem()
+            if getattr(vars(owner)[name], "__wrapped__", None) is original:
+                setattr(owner, name, original)
+
+
+def _wrap(owner: type, name: str, wrapper: Callable[..., Any]) -> None:
+    if (owner, name) not in _originals:
+        original = _originals[owner, name] = vars(owner)[name]
+
+        @functools.wraps(original)
+        def wrapped(self: Any, /, *args: Any, **kwargs: Any) -> Any:
+            return wrapper(original, self, *args, **kwargs)
+
+        setattr(owner, name, wrapped)
+
+
+def _tell_children(nothing: bool = False) -> None:
+    kinds = [x.kind for x in (*_open, _of_process) if x and not nothing]
+    if kinds:
+        os.environ[_VARIABLE] = max(kinds, key=_KINDS.index)
+    else:
+        os.environ.pop(_VARIABLE, None)
+
+
+def _start(original: Callable[..., None], thread: threading.Thread) -> None:
+    if look := here():
+        _of_threads[thread] = look
+    original(thread)
+
+
+def _submit(original: Callable[..., Any], pool: Any, fn: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """The look goes with the task. The pool's threads do not get it, as they serve others too."""
+    with _within(None) if (look := here()) else contextlib.nullcontext():
+        return original(pool, functools.partial(_run, look, fn) if look else fn, *args, **kwargs)
+
+
+def _submit_to_process(
+    original: Callable[..., Any], pool: Any, fn: Any, /, *args: Any, **kwargs: Any
+) -> Any:
+    look = here()
+    if look and look.is_open:
+        fn = functools.partial(_run, look.kind, fn)
+    if look and (look.kind == "script" or not look.is_open):
+        return original(pool, fn, *args, **kwargs)
+    with _lock, _within(None):
+        try:
+            _tell_children(nothing=True)  # a pool starts its processes as it is given tasks
+            return original(pool, fn, *args, **kwargs)
+        finally:
+            _tell_children()
+
+
+def _run(look: Look | Kind, task: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    """A pool's task. In another process, it has a look of its own."""
+    with _within(look) if isinstance(look, Look) else explaining(look):
+        return task(*args, **kwargs)
+
+
+def _new_lock() -> None:
+    global _lock
+    _lock = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_new_lock)

@@ -1,0 +1,190 @@
+"""A dry run or an explanation changes nothing, through any writer, thread or process."""
+
+import collections
+import contextlib
+import multiprocessing
+import os
+import subprocess
+import sys
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import skerry as sk
+
+DATA = np.arange(24.0).reshape(6, 4)
+
+
+def dataset(data):
+    return xr.Dataset({"sst": (("t", "x"), data), "depth": ("t", np.ones(6))}, {"t": np.arange(6)})
+
+
+def contents(folder):
+    return {x: x.is_file() and x.read_bytes() for x in folder.rglob("*")}
+
+
+def in_a_block(job):
+    with sk.Mesh(2, dry_run=True), contextlib.suppress(sk.PlanError):
+        job()
+
+
+def explained(job):
+    sk.explain(job, past_reads=True, show=False)
+
+
+WRITERS = {
+    "replace": lambda ds: ds.to_zarr("old.zarr", mode="w"),
+    "new": lambda ds: ds.to_zarr("new/deeper.zarr"),
+    "group": lambda ds: ds.to_zarr("old.zarr", group="more", mode="w"),
+    "append": lambda ds: ds.to_zarr("old.zarr", append_dim="t"),
+    "update": lambda ds: ds.to_zarr("old.zarr", mode="r+"),
+    "region": lambda ds: ds.isel(t=slice(6)).to_zarr("old.zarr", region="auto"),
+    "template": lambda ds: ds.to_zarr("old.zarr", mode="w", compute=False),
+    "tree": lambda ds: xr.DataTree.from_dict({"a": ds}).to_zarr("old.zarr", mode="w"),
+    "plain": lambda ds: sk.to_zarr(ds.sst.data, "old.zarr", "sst", overwrite=True),
+    "netcdf": lambda ds: ds.to_netcdf("old.nc"),
+    "netcdf update": lambda ds: ds.to_netcdf("old.nc", mode="a"),
+    "netcdf later": lambda ds: ds.to_netcdf("old.nc", compute=False),
+    "many": lambda ds: xr.save_mfdataset([ds, ds], ["old.nc", "new.nc"]),
+    "many later": lambda ds: xr.save_mfdataset([ds], ["old.nc"], compute=False),
+}
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch):
+    """It holds the last run's output, and must be the same after the test."""
+    monkeypatch.chdir(tmp_path)
+    (-dataset(DATA)).to_zarr("old.zarr")
+    (-dataset(DATA)).to_netcdf("old.nc")
+    before = contents(tmp_path)
+    yield
+    assert contents(tmp_path) == before
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+@pytest.mark.parametrize("is_real", [False, True])
+@pytest.mark.parametrize("writer", WRITERS)
+def test_no_writer_touches_its_target(mesh, folder, look, is_real, writer):
+    real = dataset(sk.asarray(DATA)).chunk()
+    look(lambda: WRITERS[writer](real if is_real else dataset(sk.asarray(DATA)).chunk()))
+
+
+@pytest.mark.parametrize("writer", ["replace", "new", "update", "netcdf", "many"])
+def test_zeros_that_were_made_up_reach_no_file(mesh, folder, writer):
+    explained(lambda: WRITERS[writer](dataset(sk.asarray(DATA).to_numpy())))
+
+
+def test_a_write_is_planned_on_top_of_an_imagined_one(mesh, folder):
+    def job():
+        ds = dataset(sk.asarray(DATA))
+        ds.drop_vars("sst").to_zarr("old.zarr", mode="w")
+        ds.to_zarr("new.zarr")
+        ds.assign_coords(t=ds.t + 6).to_zarr("new.zarr", append_dim="t")
+        ds.to_zarr("new.zarr", region="auto")
+
+    assert not sk.explain(job, show=False).stopped
+
+
+def test_a_delayed_write_of_a_dry_run_does_not_pretend_later(mesh, folder):
+    with sk.Mesh(2, dry_run=True).as_default():
+        ds = dataset(sk.asarray(DATA))
+        writes = [ds.to_netcdf("new.nc", compute=False), ds.to_zarr("new.zarr", compute=False)]
+    for write in writes:
+        with pytest.raises(sk.PlanError, match="nothing would be written"):
+            write.compute()
+
+
+def write_on_a_mesh_of_its_own(path):
+    with sk.Mesh(1):
+        sk.to_zarr(sk.ones(4), path)
+
+
+@pytest.mark.parametrize("kind", ["threads", "processes"])
+def test_a_pool_looks_only_for_the_tasks_of_a_look(mesh, tmp_path, kind):
+    spawning = multiprocessing.get_context("spawn")
+    with ThreadPoolExecutor(1) if kind == "threads" else ProcessPoolExecutor(1, spawning) as pool:
+
+        def job(name):
+            pool.submit(write_on_a_mesh_of_its_own, tmp_path / name).result()
+
+        sk.explain(job, "as the pool starts", show=False)
+        job("real")
+        sk.explain(job, "later", show=False)
+    assert os.listdir(tmp_path) == ["real"]
+
+
+def test_a_process_that_an_explained_function_starts_writes_nothing(mesh, folder):
+    command = [sys.executable, "-c", "import skerry as sk; sk.to_zarr(sk.ones(4), 'new.zarr')"]
+    ends = []
+    explained(lambda: ends.append(subprocess.run(command, capture_output=True, text=True)))
+    assert "started during a dry run or sk.explain" in ends[0].stderr
+    assert "SKERRY_LOOKING" not in os.environ
+
+
+@pytest.mark.parametrize("look", [in_a_block, explained])
+def test_a_thread_that_a_look_starts_changes_nothing(mesh, folder, look):
+    x, refusals = sk.asarray(DATA), []
+
+    def vandal():
+        for harm in (lambda: x.fill(0), lambda: sk.to_zarr(x, "new.zarr")):
+            try:
+                harm()
+            except sk.PlanError as refusal:
+                refusals.append(refusal)
+
+    def job():
+        (thread := threading.Thread(target=vandal)).start()
+        thread.join()
+
+    look(job)
+    assert len(refusals) == 2
+    np.testing.assert_array_equal(x, DATA)
+
+
+def test_a_real_job_goes_on_beside_a_dry_run_and_so_do_its_new_threads(mesh, tmp_path):
+    sizing = threading.Event()
+
+    def job():
+        sizing.wait()
+        with ThreadPoolExecutor(1) as helpers:
+            helpers.submit(lambda: sk.to_zarr(sk.ones(4), tmp_path / "real")).result()
+
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(job)
+        with sk.Mesh(2, dry_run=True):
+            sizing.set()
+            running.result()
+            pool.submit(lambda: sk.to_zarr(sk.ones(4), tmp_path / "planned")).result()
+    assert os.listdir(tmp_path) == ["real"]
+
+
+def test_what_an_explained_function_reaches_by_closure_is_unharmed():
+    State = collections.namedtuple("State", "t")
+    with sk.Mesh(1) as mesh:
+        ds, x = dataset(sk.asarray(DATA)), sk.asarray(DATA)
+
+        def job(state):
+            with mesh:
+                x.setflags(write=False)
+                state.t[0] = 1
+                ds.sst.load()
+                ds.load()
+
+        sk.explain(job, State(x.copy()), past_reads=True, show=False)
+        assert x.flags.writeable
+        np.testing.assert_array_equal(ds.sst, DATA)
+
+
+def test_a_job_with_a_cache_can_be_explained_twice_but_not_then_run(mesh):
+    cache = {}
+
+    def job():
+        return cache.setdefault("x", sk.ones(8)) + 1
+
+    for _ in range(2):
+        assert not sk.explain(job, show=False).stopped
+    with pytest.raises(sk.MeshError, match=r"stand-in that was made during sk\.explain"):
+        job()
