@@ -129,44 +129,18 @@ def small_disk(folder, size):
         subprocess.run(["umount", "-l", folder])
 
 
-@known_bug
 @case("lost")
 def folder_of_stand_ins_keeps_its_saves_when_a_cluster_uses_it():
-    """saving.md: "A folder stays what it first was: [...] one with `machine-<k>` folders is
-    stand-in disks". README: "`load` gives the same bits on any mesh".
-
-    Save with `machines=2`, then give the same folder to a mesh with `cluster=`, or as `file://`.
-    That mesh says that nothing is saved. Its first save or checkpoint makes `.skerry`, and from
-    then on every mesh and `skerry store ls` take the folder for a plain one. All the earlier saves
-    raise FileNotFoundError, which the loop in slurm.md takes as its cue to start afresh. Their
-    chunks are still on the disk, but nothing says so.
-
-    Cause, confirmed: `open_store` in src/skerry/io/store/places.py returns `Shared` for a URL or a
-    cluster before it looks for stand-ins, and later lets `.skerry` hide them.
-    Fix: serve or refuse a folder of stand-ins by whichever way it is opened, and refuse one that
-    has both kinds.
-    """
+    """A folder of stand-in disks stays one, by whichever way it is opened."""
     save("thesis", field(0), "store", machines=2)
     with contextlib.suppress(sk.StoreError, ValueError):  # the same branch as cluster="slurm"
         save("other", field(1), f"file://{os.path.abspath('store')}")
     assert np.array_equal(load("thesis", "store", machines=2), field(0))
 
 
-@known_bug
 @case("wrong")
 def two_meshes_that_open_a_new_folder_share_one_store():
-    """saving.md: "Saving over a name removes the old version", and "A folder stays what it first
-    was". reliability.md: a load is "never older than one whose save had returned".
-
-    Two meshes are open on a folder that is still empty, one with `machines=2` and one without.
-    Each makes a store of its own kind there. The first saves "x", the second saves over it, and
-    every later mesh silently loads the OLDER version.
-
-    Cause, confirmed: `open_store` in src/skerry/io/store/places.py chooses the kind when the mesh
-    opens, but the folder shows its kind only after the first save, and nobody looks again.
-    Fix: claim the kind atomically, at the latest when the roster is founded, and have the loser
-    follow or refuse. Mending `open_store` for `file://` alone does not mend this.
-    """
+    """Two meshes that are open on an empty folder never make two kinds of store in it."""
     newest = None
     with contextlib.suppress(sk.StoreError, ValueError):
         with sk.Mesh(2, store="store") as one, sk.Mesh(2, machines=2, store="store") as two:

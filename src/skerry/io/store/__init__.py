@@ -4,6 +4,7 @@
     disks      folders, buckets, and the link to another machine's disk
     format     manifests, chunk grids and Zarr
     places     `Store`, which is the way in, and its kinds
+    kinds      whether a folder is plain or holds stand-in disks
     catalog    names and versions; `saving` is a whole save, and `pins` holds what is being read
     owners     whose a name is; `standalone` and `cluster` find the machines' own disks
     chunks     the workers' part

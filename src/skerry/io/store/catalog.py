@@ -7,7 +7,7 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.io.store.disks.fleet import Fleet
@@ -28,6 +28,9 @@ from skerry.io.store.protocol.records import Found
 from skerry.io.store.protocol.terms import Busy, Document, NoQuorum, Procedure, Roster, just_above
 from skerry.net.threads import in_background
 from skerry.net.watchdog import Watchdog
+
+if TYPE_CHECKING:
+    from skerry.io.store.places import Store
 
 _log = logging.getLogger("skerry")
 
@@ -71,8 +74,8 @@ class Version(NamedTuple):
 class Catalog:
     """It lasts for one operation. `copies` is how many disks each chunk must be on."""
 
-    def __init__(self, fleet: Fleet, copies: int, person: Person) -> None:
-        self.fleet, self.copies, self.person = fleet, copies, person
+    def __init__(self, fleet: Fleet, copies: int, person: Person, store: "Store") -> None:
+        self.fleet, self.copies, self.person, self.store = fleet, copies, person, store
         self.current: dict[str, str] = {}  # the folders that this operation's commits left current
         self.gives_way = False  # to jobs, as nobody is waiting for this operation
         self.collects = True  # a commit removes the version that it replaces before it returns
@@ -123,6 +126,8 @@ class Catalog:
                 if not self.view().roster.epoch:
                     raise Busy("a new store needs all its disks to answer once")
                 return self.view().roster
+            if not view.roster.epoch:
+                self.store.found(self.fleet)
             self.fleet.run(membership.change(view, members, nonce(), dead))
         raise NoQuorum("its disks could not all be brought up to date")
 

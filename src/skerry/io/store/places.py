@@ -2,23 +2,25 @@
 
 import contextlib
 import os
-import re
 import secrets
 import socket
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
+from urllib.parse import unquote
 
 from skerry.cluster import helpers
 from skerry.errors import StoreError
+from skerry.io.store import kinds
 from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
 from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.disks.server import ServerSettings
 from skerry.io.store.disks.stalls import unless_hung
 from skerry.io.store.disks.volume import Folder
+from skerry.io.store.kinds import INSIDE, STAND_IN, Kind
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
 from skerry.io.store.pins import Holder, Pin
 from skerry.io.store.protocol.terms import NoQuorum
@@ -32,6 +34,8 @@ if TYPE_CHECKING:  # a disk server has a store too, and has no use for the worke
     from skerry.io.store.saving import Write
     from skerry.layout import Spec
 
+_T = TypeVar("_T")
+
 Check = Callable[[], object]
 Machines = Mapping[int, int | str]  # of each rank
 
@@ -39,8 +43,6 @@ Machines = Mapping[int, int | str]  # of each rank
 _CROWD, _SMALL, _MOST_CARRIED = 64, 1 * MiB, 16 * MiB
 _REMOVED_LATER = 64 * MiB  # a larger save does not wait while the version that it replaces goes
 _PATIENCE = 2.0  # seconds for killed servers to go
-_INSIDE = ".skerry"  # a shared folder keeps everything here, and links each name to its version
-_STAND_IN = re.compile(r"machine-\d+")
 
 
 class Store:
@@ -64,11 +66,18 @@ class Store:
     @contextlib.contextmanager
     def catalog(self, check: Check = bool) -> Iterator[Catalog]:
         """`check` is called while a head or a disk is slow, and may raise to end the wait."""
-        addresses = attended(self.addresses, check)
-        with contextlib.closing(Fleet(addresses, check=check)) as fleet:
+        with contextlib.closing(Fleet([], check=check)) as fleet:
+            self.locate(fleet)
             self._known = self._known | fleet.addresses
-            yield Catalog(fleet, self.copies, self.person)
+            yield Catalog(fleet, self.copies, self.person, self)
             self._absent = frozenset(self._known.keys() - fleet.addresses.keys() | fleet.silent)
+
+    def locate(self, fleet: Fleet) -> None:
+        """Tell a fleet where the disks are now."""
+        fleet.add(attended(self.addresses, fleet.check))
+
+    def found(self, fleet: Fleet) -> None:
+        """All the disks are blank, and are about to be made a store."""
 
     def look_for_disks(self) -> None:
         """Learn of those that have come back or moved, for the sources that are made next."""
@@ -171,16 +180,39 @@ class Served(Store):
         """The daemons repair it."""
 
 
-class Shared(Store):
+class InFolder(Store):
+    """Another mesh may make its folder the other kind of store, until this one has saved there."""
+
+    def __init__(
+        self, root: str, kind: Kind, addresses: Callable[[], Sequence[DiskAddress]]
+    ) -> None:
+        self._root, self._kind, self._is_bucket = root, kind, root.startswith("s3://")
+        self._has_its_kind = self._is_bucket
+        super().__init__(addresses)
+
+    def locate(self, fleet: Fleet) -> None:
+        if not self._has_its_kind:
+            look = partial(_in_time, kinds.check, self._root, self._kind)
+            self._has_its_kind = attended(look, fleet.check)
+        super().locate(fleet)
+
+    def found(self, fleet: Fleet) -> None:
+        if self._kind is Kind.STAND_INS:
+            make = partial(_in_time, kinds.make_stand_ins, self._root, list(fleet.addresses))
+            attended(make, fleet.check)
+        elif not self._is_bucket:
+            attended(partial(_in_time, kinds.make_plain, self._root), fleet.check)
+
+
+class Shared(InFolder):
     """A folder or a bucket that every machine sees. Keeping it safe is its owner's business."""
 
     copies = 1
 
     def __init__(self, root: str, has_one_disk: bool) -> None:
-        self._root, self.has_one_disk = root, has_one_disk
-        self._is_bucket = root.startswith("s3://")
-        self._where = root if self._is_bucket else f"{root}/{_INSIDE}"
-        super().__init__(lambda: [DiskAddress("store", self._where)])
+        super().__init__(root, Kind.PLAIN, lambda: [DiskAddress("store", self._where)])
+        self.has_one_disk = has_one_disk
+        self._where = root if self._is_bucket else f"{root}/{INSIDE}"
 
     def location(self, folder: str) -> str:
         return f"{self._where}/versions/{folder}"
@@ -188,30 +220,30 @@ class Shared(Store):
     def publish(self, name: str, folder: str | None) -> None:
         """The link is a convenience that no load relies on. It never replaces anything else."""
         first, is_nested, _ = name.partition("/")
-        if not (self._is_bucket or (is_nested and _STAND_IN.fullmatch(first))):
+        if not (self._is_bucket or (is_nested and STAND_IN.fullmatch(first))):
             with contextlib.suppress(OSError):
-                root, versions = partial(os.path.realpath, self._root), f"{_INSIDE}/versions"
+                root, versions = partial(os.path.realpath, self._root), f"{INSIDE}/versions"
                 unless_hung(lambda: Folder(root()).link(name, folder, among=versions))
 
 
-class StandIns(Store):
+class StandIns(InFolder):
     """Folders that stand in for machines' disks, each behind a server process of its own.
 
     One that is there is served even if this mesh has fewer machines, as a real one would be.
     """
 
     def __init__(self, root: str, machines: int) -> None:
-        self._root, self._secret, self._lock = root, secrets.token_bytes(32), threading.Lock()
+        self._secret, self._lock = secrets.token_bytes(32), threading.Lock()
         self._needed = {f"machine-{k}" for k in range(machines)}
         self._servers: dict[str, helpers.Helper] = {}
         self._found: dict[str, DiskAddress] = {}
         self._end = weakref.finalize(self, _end, self._servers, os.getpid())
-        super().__init__(self._running)
+        super().__init__(root, Kind.STAND_INS, self._running)
         self._running()
 
     def _running(self) -> list[DiskAddress]:
         """Folders come and go, as when a larger mesh uses the same store, and servers may die."""
-        names = sorted({*self._needed, *_stand_ins(self._root)})
+        names = sorted({*self._needed, *kinds.stand_ins(self._root)})
         with self._lock:
             if not self._end.alive:
                 raise StoreError("this store has been closed")
@@ -266,14 +298,26 @@ def open_store(
             f"store must be a folder, or a file://, s3:// or disks:// URL; got {text!r}"
         )
     root = os.path.abspath(os.path.expanduser(rest if is_url else text))
-    if is_url or not local:
-        return Shared(root, has_one_disk=False)
-    if os.path.isdir(f"{root}/{_INSIDE}") or (machines == 1 and not _stand_ins(root)):
-        return Shared(root, has_one_disk=True)
-    if idle:
-        return Store(lambda: [DiskAddress(name, f"{root}/{name}") for name in _stand_ins(root)])
+    if is_url and not os.path.isdir(root):  # Earlier releases took a URL's escapes literally.
+        root = unquote(root)
+    is_own = local and not is_url
+    new = Kind.STAND_INS if is_own and machines > 1 else Kind.PLAIN
+    if (_in_time(kinds.kind_of, root) or new) is Kind.PLAIN:
+        return Shared(root, has_one_disk=is_own)
+    if idle or not local:  # Other machines could not reach servers on this one's loopback.
+        return InFolder(root, Kind.STAND_INS, partial(_unserved, root))
     return StandIns(root, machines if machines > 1 else 0)
 
 
-def _stand_ins(root: str) -> list[str]:
-    return list(filter(_STAND_IN.fullmatch, os.listdir(root) if os.path.isdir(root) else ()))
+def _unserved(root: str) -> list[DiskAddress]:
+    return [DiskAddress(name, f"{root}/{name}") for name in kinds.stand_ins(root)]
+
+
+def _in_time(function: Callable[..., _T], root: str, *arguments: object) -> _T:
+    """Look at a store's folder, which may be on a file system that is stuck."""
+    try:
+        return unless_hung(partial(function, root, *arguments))
+    except StoreError:
+        raise
+    except OSError as error:
+        raise StoreError(f"cannot use the store at {root}: {error}") from None

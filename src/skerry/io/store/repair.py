@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from skerry.errors import StoreError
 from skerry.io.store.catalog import RENEWAL, Catalog, Version, nonce
+from skerry.io.store.disks.disk import is_sound
 from skerry.io.store.disks.keys import split_version, version_folder
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.protocol import records
@@ -168,10 +169,15 @@ def copy(
     def fetch(index: Index) -> str | None:
         (source,) = holders[index]
         chunk = saved.key(index), saved.file_size, saved.mark(index)
-        request = *chunk, source, fleet.addresses[source].server
+        server = fleet.addresses[source].server
         for disk in itertools.islice(saved.preference(index, set(disks) - {source}), 3):
             with contextlib.suppress(OSError):
-                fleet.call(disk, "fetch", *request)
+                if server:
+                    fleet.call(disk, "fetch", *chunk, source, server)
+                elif is_sound(data := fleet.call(source, "get", chunk[0]), *chunk[1:]):
+                    fleet.call(disk, "repair", chunk[0], data)
+                else:
+                    break
                 return disk
         return None
 

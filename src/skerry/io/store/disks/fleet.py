@@ -18,11 +18,15 @@ class Fleet:
     def __init__(
         self, addresses: Iterable[DiskAddress], check: Callable[[], object] = bool
     ) -> None:
-        self.addresses = {address.name: address for address in addresses}
+        self.addresses: dict[str, DiskAddress] = {}
         self.check = check  # may raise, to end a wait for `each`
         self.errors: dict[str, OSError] = {}  # each disk's latest
         self._open: dict[str, Any] = {}
         self.silent = set[str]()
+        self.add(addresses)
+
+    def add(self, addresses: Iterable[DiskAddress]) -> None:
+        self.addresses = self.addresses | {address.name: address for address in addresses}
 
     def call(self, disk: str, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         if disk not in self.addresses:

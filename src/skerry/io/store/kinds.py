@@ -1,0 +1,91 @@
+"""Which kind of store a folder is. It gets its kind with its first save, and keeps it.
+
+A plain folder has a folder called `.skerry`, and one of stand-in disks has `machine-<k>` folders.
+Whoever makes the stand-ins' folders first makes a *file* called `.skerry`, and removes it
+afterwards. A name cannot be both a file and a folder, so only one kind can win.
+"""
+
+import contextlib
+import os
+import re
+from collections.abc import Collection
+from enum import Enum
+
+from skerry.errors import StoreError
+from skerry.io.store.disks.volume import Folder
+
+INSIDE = ".skerry"  # a plain folder keeps everything here, and links each name to its version
+STAND_IN = re.compile(r"machine-\d+")
+
+
+class Kind(Enum):
+    PLAIN = "a plain folder"
+    STAND_INS = "a folder of stand-in disks"
+
+
+def stand_ins(root: str) -> list[str]:
+    return list(filter(STAND_IN.fullmatch, os.listdir(root) if os.path.isdir(root) else ()))
+
+
+def kind_of(root: str) -> Kind | None:
+    """None if it has yet to become a store."""
+    inside, disks = f"{root}/{INSIDE}", [f"{root}/{name}" for name in stand_ins(root)]
+    if _has_records(inside):
+        # A saved name may look like a stand-in disk, but then it links to a version.
+        if any(_has_records(x) and not os.path.exists(f"{x}/zarr.json") for x in disks):
+            raise StoreError(
+                f"{root} holds two stores, and each would hide the other's saves: one in {INSIDE}, "
+                f"and one in the machine-<k> folders. Move the machine-<k> folders to a new "
+                f"folder, and then both can be opened"
+            )
+        return Kind.PLAIN
+    if any(map(_has_records, disks)) or os.path.isfile(inside):
+        return Kind.STAND_INS
+    if os.path.isdir(inside) and (not disks or os.listdir(inside)):
+        return Kind.PLAIN
+    if not disks and os.path.isfile(f"{root}/records/roster"):
+        raise StoreError(
+            f"{root} is only a part of a store. Give the folder that it is in, or the address of "
+            f"the machines that serve it"
+        )
+    return Kind.STAND_INS if disks else None
+
+
+def check(root: str, kind: Kind) -> bool:
+    """Whether the folder is a store of this kind by now. It raises if it has become the other."""
+    if (actual := kind_of(root)) not in (kind, None):
+        raise StoreError(
+            f"since this mesh opened, another has made {root} {actual.value}. Open the mesh "
+            f"again, and it will use that store"
+        )
+    return actual is kind
+
+
+def make_plain(root: str) -> None:
+    inside = f"{root}/{INSIDE}"
+    check(root, Kind.PLAIN)
+    with contextlib.suppress(NotADirectoryError):
+        Folder(inside).make_folder("")
+    try:
+        check(root, Kind.PLAIN)
+    except StoreError:
+        with contextlib.suppress(OSError):
+            os.rmdir(inside)
+        raise
+
+
+def make_stand_ins(root: str, names: Collection[str]) -> None:
+    if check(root, Kind.STAND_INS) and stand_ins(root):
+        return
+    (folder := Folder(root)).make_folder("")
+    with contextlib.suppress(FileExistsError):
+        os.close(os.open(f"{root}/{INSIDE}", os.O_CREAT | os.O_EXCL, 0o600))
+    check(root, Kind.STAND_INS)
+    for name in names:
+        folder.make_folder(name)
+    with contextlib.suppress(OSError):
+        os.unlink(f"{root}/{INSIDE}")
+
+
+def _has_records(disk: str) -> bool:
+    return os.path.isdir(f"{disk}/records")

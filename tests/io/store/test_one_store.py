@@ -1,0 +1,78 @@
+"""A store is one store, of one kind, however it is opened and whoever founds it."""
+
+import contextlib
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import skerry as sk
+from skerry.io.store import repair
+from skerry.io.store.places import open_store
+from tests.io.store.support import field, is_whole, same_bits
+from tests.io.store.test_crashes import load, save
+
+pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
+
+
+def test_a_cluster_loads_saves_and_repairs_a_folder_of_stand_ins(tmp_path):
+    with contextlib.closing(open_store(tmp_path, 2)) as store:
+        save(store, 1)
+    store = open_store(tmp_path, local=False)
+    assert load(store) == 1
+    save(store, 2)
+    shutil.rmtree(tmp_path / "machine-0/versions")
+    with store.catalog() as catalog:
+        repair.repair(catalog, deep=True)
+    assert is_whole(tmp_path) and load(open_store(tmp_path, idle=True)) == 2
+
+
+@pytest.mark.parametrize("machines", [(1, 2), (2, 1)])
+def test_a_mesh_that_chose_the_other_kind_does_not_say_that_nothing_is_saved(tmp_path, machines):
+    with contextlib.ExitStack() as stack:
+        first, second = (
+            stack.enter_context(contextlib.closing(open_store(tmp_path, n))) for n in machines
+        )
+        assert load(second) is None
+        save(first, 1)
+        with pytest.raises(sk.StoreError, match="Open the mesh again"):
+            load(second)
+
+
+def test_only_one_kind_wins_a_race_to_found_a_store(tmp_path):
+    from skerry.io.store import kinds
+
+    def wins(make, *arguments):
+        together.wait()
+        with contextlib.suppress(OSError):
+            make(*arguments)
+            return True
+        return False
+
+    together = threading.Barrier(2)
+    with ThreadPoolExecutor(2) as pool:
+        for root in (f"{tmp_path}/{k}" for k in range(100)):
+            plain = pool.submit(wins, kinds.make_plain, root)
+            stand_ins = pool.submit(wins, kinds.make_stand_ins, root, ["machine-0", "machine-1"])
+            assert plain.result() != stand_ins.result()
+            assert (kinds.kind_of(root) is kinds.Kind.PLAIN) == plain.result()
+
+
+def test_a_folder_with_both_kinds_or_with_a_part_of_one_is_refused(tmp_path):
+    for machines in 1, 2:
+        with contextlib.closing(open_store(tmp_path / str(machines), machines)) as store:
+            save(store, machines)
+    for part in "1/.skerry", "2/machine-0":
+        with pytest.raises(sk.StoreError, match="only a part"):
+            open_store(tmp_path / part)
+    (tmp_path / "1/.skerry").rename(tmp_path / "2/.skerry")
+    with pytest.raises(sk.StoreError, match="two stores"):
+        open_store(tmp_path / "2")
+
+
+def test_a_folders_url_and_its_path_name_one_store(tmp_path):
+    with sk.Mesh(1, store=tmp_path / "my saves"):
+        sk.save({"records": sk.ones(3), "x": sk.asarray(field(0))}, "machine-1")
+    with sk.Mesh(1, store=(tmp_path / "my saves").as_uri()):
+        assert same_bits(sk.load("machine-1")["x"], field(0))
