@@ -80,22 +80,10 @@ def a_sound_disk_is_not_given_up_because_many_workers_call_it():
     assert np.array_equal(found, field)
 
 
-@known_bug
-@case("promise", measured=True, long=True)
+@case("promise")
 def a_stand_in_disk_takes_more_links_than_the_soft_limit_on_files():
-    """README, "Saved": `load` gives the same bits on any mesh, after any one machine is lost.
-
-    Most shells have a soft limit of 1,024 open files. A load onto 16 x 32 workers was seen to need
-    1,039 in the server of one disk. Past its limit the server accepts nobody, and the load raises
-    "the store has stopped answering", with no word about files. The case scales both down, to a
-    soft limit of 64 and 48 workers. It passes with a soft limit of 1,024.
-
-    Cause: agents, nodes and launchers call `allow_many_files`, but `main` in
-    io/store/disks/server.py does not, and nor does `StandIns` in io/store/places.py. Then
-    `Acceptor._greet` in net/connections.py drops the error from `accept` without a word.
-
-    Confirmed: with `allow_many_files()` in that `main`, the case passes. A server that still runs
-    out should hang up on its idle links, or say what is wrong.
+    """README, "Saved". A load onto 16 x 32 workers needs more than the usual soft limit of 1,024
+    open files in a disk's server. The case scales both down, to 48 workers and a limit of 64.
     """
     field = save_and_lose_a_machine()
     hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -115,7 +103,7 @@ def use_ethernets_packets():
 
 
 @known_bug
-@case("promise", seconds=180, measured=True, long=True)
+@case("promise", seconds=180, measured=True)
 def sending_one_shard_to_many_machines_holds_under_two_shards():
     """The brief: "Peak memory per worker during any redistribution stays under twice its shard
     size". README promise 5 says 1.5 shards, and docs/memory.md adds a floor of 4 MiB.
@@ -178,7 +166,7 @@ def an_all_to_all_of_512_workers_holds_under_two_shards():
 
 
 @known_bug
-@case("promise", measured=True, long=True)
+@case("promise", measured=True)
 def the_first_of_each_group_keeps_to_the_memory_limit():
     """README promise 5: what does not fit is spilled or refused. docs/reliability.md: a worker's
     growth stays "within the limit and 64 MiB".

@@ -231,20 +231,9 @@ def a_time_series_of_a_cold_spill_maps_all_of_it():
     assert growth <= 8 * MiB + MARGIN, f"{growth // MiB} MiB under a limit of 8"
 
 
-@known_bug
 @case("promise", seconds=90, measured=True)
 def a_mask_of_spill_keeps_to_the_limit_only_by_the_pager():
-    """The limit. docs/memory.md says that a late pager matters only to "a long chain of shifts"
-    (6f757ef). But `x[mask]` of a spilled array maps its source and its result whole if that thread
-    does not run: 535 MiB under a limit of 32, against 65 with it. A gather of scattered elements
-    takes 153. These are pages of files, which the system can take back. The case reaches inside to
-    stop the pager, as test_a_sort_keeps_to_the_limit_however_late_the_pager_is does.
-
-    Cause, from reading: `Push` and `Pull` in src/skerry/ops/rows.py, and the rounds of routing.py,
-    index the shards directly and never call `spill.trim`, as the sorts do.
-
-    Fix: trim in every loop over pieces or rounds, and run the tests of spill with no pager.
-    """
+    """The limit, however late the pager is. The case reaches inside to stop that thread."""
 
     def stop(worker, shards):
         from skerry.worker.spill import Spill
@@ -384,19 +373,9 @@ def a_write_in_other_chunks_holds_a_second_copy():
     assert shards < 2, f"{shards:.2f} shards"
 
 
-@known_bug
 @case("promise", seconds=60, measured=True)
 def unique_of_a_small_array_holds_more_than_its_dry_run():
-    """docs/memory.md: a dry run's `peak_bytes` "is never below theirs". `unique` of 800 kB holds
-    2,400,000 bytes, where 1,866,674 are planned. The excess is under 1 MiB, so it harms only tests.
-    It is seed 24200689, whose excess of 1,336 bytes is the same sum.
-
-    Cause, from reading, and the figures match to the byte: `distinct` in src/skerry/ops/sorting.py
-    counts a third of a shard for scratch, as the sorted run is given back round by round. A shard
-    of under 1 MiB has one round, so the run and the result are both whole.
-
-    Fix: work the scratch out from the number of rounds. `sort` beside it has the same formula.
-    """
+    """docs/memory.md: a dry run's `peak_bytes` "is never below theirs". This is seed 24200689."""
     peaks = []
     for dry_run in (True, False):
         with sk.Mesh(1, dry_run=dry_run) as mesh, warnings.catch_warnings(action="ignore"):

@@ -16,6 +16,7 @@ from skerry.ops.group import Group
 from skerry.ops.sorting import stable_order
 from skerry.plan import Policy
 from skerry.units import KiB, MiB
+from skerry.worker.spill import spill
 
 ITEM = 64  # bytes of indices, orders and owners that routing one item takes
 BUFFERS = 4  # copies of a batch's data that a worker holds at once, when owners are skewed
@@ -87,6 +88,7 @@ def rounds(
     idle = Batch(slice(0, 0), None, np.empty(0, dtype))
     upcoming, more, swamped = next(batches, idle), True, False
     while more:
+        spill.trim()
         batch, ends = _by_owner(_merged(upcoming) if merge and swamped else upcoming, group)
         upcoming = next(batches, idle)
         incoming = group.transpose(np.diff(ends))

@@ -55,7 +55,7 @@ def sort(
     most = _ARGSORT_ROUNDS if positions else _SORT_ROUNDS
     rounds = _rounds(policy, even.dims[axis].longest * sent, most)
     line = dim.longest * (sent + _INTP.itemsize * positions)
-    scratch = line // 3 + max(0, dim.longest * itemsize - result.shard_bytes)
+    scratch = line // min(3, rounds) + max(0, dim.longest * itemsize - result.shard_bytes)
     moved = (dim.parts > 1) * math.prod(even.mesh) * even.largest * sent
     task = SortLines(plan.layout(slot), even, axis, descending, positions, rounds)
     yield plan.returning(plan.task(task, [slot], result, moved=moved, scratch=scratch))
@@ -72,7 +72,8 @@ def distinct(operands: Operands, policy: Policy) -> Plan:
     padded = Spec(Layout(mesh, [Dim.balanced(ways * capacity, axes, mesh)]), x.dtype)
     counts = Spec(Layout.replicated(mesh, [ways]), _INTP)
     task = Distinct(axes, capacity, _rounds(policy, x.shard_bytes, _SORT_ROUNDS))
-    moved, scratch = (ways > 1) * math.prod(mesh) * x.shard_bytes, x.shard_bytes // 3
+    moved = (ways > 1) * math.prod(mesh) * x.shard_bytes
+    scratch = x.shard_bytes // min(3, task.rounds)  # the sorted run is given back round by round
     first = plan.task(task, [slot], padded, counts, moved=moved, scratch=scratch)
     return plan.returning(first, first + 1)
 

@@ -13,6 +13,7 @@ from skerry.io.store.disks.disk import Disk, is_sound
 from skerry.io.store.disks.guard import Guard
 from skerry.io.store.disks.link import TRUSTED, DiskAddress, link_name, person_in
 from skerry.io.store.disks.stalls import Stalls
+from skerry.linux import allow_many_files
 from skerry.net import rpc, tls
 from skerry.net.quotas import Limits
 from skerry.units import MiB
@@ -87,6 +88,7 @@ def _limits(caller: str) -> Limits:
 
 def main() -> None:
     """A stand-in machine's server."""
+    allow_many_files()  # Each worker of a large mesh has links to it.
     starter = helpers.link_to_starter()
     with contextlib.suppress(ConnectionError):
         name, folder, secret, fd = starter.take(ServerSettings, math.inf)
