@@ -17,6 +17,7 @@ import xarray
 from xarray.backends.common import _normalize_path
 from xarray.backends.zarr import _choose_default_mode
 
+from skerry.api.adapters.dry_writing import unless_looking
 from skerry.api.adapters.wrapping import Function, array_in, wraps
 from skerry.api.files import refuse_a_template_over_a_source, refuse_to_clear_a_source
 from skerry.driver import interrupts
@@ -57,6 +58,7 @@ def _shared_in(data: Any) -> set[str]:
 
 
 @wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
+@unless_looking
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     """A template, made with `compute=False`, is meant to open before it has been filled."""
     if not (arrays := _arrays_of(data)):
@@ -151,6 +153,7 @@ def staging_writer(store: Any, writer: Any) -> Any:
 
 
 @wraps(f"{_WRITERS}:to_netcdf", f"{_WRITERS}:_datatree_to_netcdf", always=True)
+@unless_looking
 def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (arrays := _arrays_of(data)):
         return original(data, *args, **kwargs)
@@ -213,6 +216,7 @@ def _drafts_of(paths: Any, mode: str) -> Iterator[list[Any]]:
 
 
 @wraps(f"{_WRITERS}:save_mfdataset")
+@unless_looking
 def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwargs: Any) -> Any:
     call = _by_name(original, datasets, paths, *args, **kwargs)
     if not call["compute"]:
