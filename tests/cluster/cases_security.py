@@ -207,22 +207,9 @@ def need(module):
 # A folder that a group shares
 
 
-@known_bug
 @case("lost", seconds=60)
 def zarr_write_does_not_empty_what_a_link_leads_to():
-    """README: "Slurm keeps people apart." xarray alone refuses this write, and deletes nothing.
-
-    In a folder of the group's, Bob leaves a link from `out.zarr` to Ann's home. Her
-    `ds.to_zarr("out.zarr", mode="w")` returns, having deleted everything in her home, which is
-    closed to him. A link of her own to any folder does the same, as does one at `group=`.
-
-    Cause (confirmed): `_clear` in io/formats/replacing.py resolves the place, and deletes all that
-    it finds there. `_replace_zarr` in api/adapters/xarray_writers.py does not ask what that is.
-
-    Fix: do not clear through a link, as zarr does not, or only through the user's own link to a
-    Zarr node. Hold the folder by a descriptor from the check to the swap: `sk.to_zarr` checks
-    first and clears by path much later, so a link that arrives in between is followed too.
-    """
+    """Bob leaves a link from `out.zarr` to Ann's home, and her write deletes nothing there."""
     with Lab() as lab:
         group = lab.group_folder("project")
         lab.shell(ANN, "mkdir -m 700 thesis; echo text > thesis/one.tex")

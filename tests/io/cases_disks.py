@@ -162,25 +162,9 @@ def release_keeps_an_array_whose_checkpoint_is_damaged():
 # Power cuts
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_power_cut_after_an_overwrite_leaves_one_of_the_two_arrays():
-    """An archive is corrected in place, and the power fails within half a minute. Nothing is left.
-
-    docs/data.md: "a write that fails leaves the old array as it was", and "`to_zarr(mode="w")`
-    keeps the old store until the new one is whole". The page says that the new data is not synced.
-    It does not say that the old, which was safe on the disk, is deleted in favour of it. On ext4
-    with its default options the deletions reach the disk with the journal, in 5 s, and the new
-    files' contents in 30 s. In between, a crash leaves every chunk and `zarr.json` empty. On a
-    shared file system, the same should follow from losing any worker's machine that has not yet
-    written back its cache, which was not tried.
-
-    Cause, confirmed by a trial fix: `swap_in` in src/skerry/io/formats/replacing.py calls `_clear`
-    with nothing synced. There is no fsync anywhere in src/skerry/io/formats.
-
-    Fix: when a write replaces something, sync the draft's files and folders before the old is
-    touched, and the new links before the draft is removed.
-    """
+    """The old array is not deleted in favour of one that has yet to reach the disk."""
     old = noise(1000, 500)
     with drive() as cut_power:
         with sk.Mesh(2):
@@ -236,20 +220,9 @@ def netcdf_write_goes_where_xarray_reads():
             assert found == [3, 2], f"{kind.__name__}: the path and the other file hold {found}"
 
 
-@known_bug
 @case("lost")
 def zarr_overwrite_goes_where_the_system_says():
-    """`sk.to_zarr(x, "latest/../sst.zarr", overwrite=True)` deletes an array that it did not name.
-
-    It is the other way round here. `ls`, `zarr.open_array` and Dask's `to_zarr` follow the link,
-    and Skerry takes `..` off the text. So it replaces an array in another folder, and zarr finds
-    the old values at the path. `sk.open_zarr` reads that other array too.
-
-    Cause, confirmed by a trial fix: `store_at` in src/skerry/io/formats/zarrs.py, and
-    `_folders_above` in groups.py beside it, use `os.path.abspath`. So does `open_store` in
-    src/skerry/io/store/places.py. Fix: make such a path absolute without dropping `..`, or refuse
-    one that the two readings disagree on.
-    """
+    """`sk.to_zarr(x, "latest/../sst.zarr")` follows the link first, as `ls` and zarr do."""
     linked_folders()
     zarr.save_array("sst.zarr", np.full(8, 1.0))
     zarr.save_array("../scratch/sst.zarr", np.full(8, 2.0))
@@ -284,22 +257,9 @@ def saving_a_dataset_keeps_its_coordinates_or_is_refused():
         assert "x" in loaded and "depth" in loaded, f"only {list(loaded)} was saved"
 
 
-@known_bug
 @case("lost", seconds=90)
 def adding_a_variable_does_not_undo_another_jobs_attributes():
-    """One job adds a variable, slowly. Another, begun later, adds its own and sets the history.
-
-    Both return, and the second job's attributes have gone. So does any that a person sets on the
-    group meanwhile. docs/data.md: two programs "may add different variables", and "A write that
-    returns is all there". With Dask the later job's attributes stay, which is the control.
-
-    Cause, from reading: `MetadataLast` in src/skerry/io/formats/metadata_last.py holds the root's
-    metadata as it was when the write began, and `commit` stores all of that at the end.
-    `_check_is_alone` compares only the shapes of arrays.
-
-    Fix: at the commit, read a group's metadata again, and apply only what this write changed and
-    nobody has changed since.
-    """
+    """One job adds a variable, slowly. The attributes that another sets meanwhile stay."""
 
     def job(name, path, options, gate=None, **attributes):
         def wait(block):

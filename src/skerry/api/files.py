@@ -290,6 +290,6 @@ def _write_through_driver(x: Array, target: Any, ranges: Sequence[range]) -> Non
         target[place or ...] = x[(*box, ...)].to_numpy()
 
 
-_INTERNAL = """are_read_from check_write chunks_to_write compute_together from_file persist ranges_of
-refuse_a_template_over_a_source refuse_to_clear_a_source write_by_workers write_into"""
+_INTERNAL = """are_read_from check_write chunks_to_write compute_together from_file persist
+ranges_of refuse_a_template_over_a_source refuse_to_clear_a_source write_by_workers write_into"""
 publish(globals(), but=_INTERNAL.split())

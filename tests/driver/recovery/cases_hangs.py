@@ -152,21 +152,9 @@ def runs(process):
 # Lost data
 
 
-@known_bug
 @case("lost", seconds=180)
 def machine_that_wakes_writes_over_a_finished_file():
-    """docs/data.md: "A write that returns is all there." docs/failures.md: a worker on a paused
-    machine may wake, but "nothing will listen to it".
-
-    A machine is paused during `to_zarr`, which raises. The user writes other values to that path,
-    and that write returns and is right. The machine then wakes, and the chunks that its worker had
-    in hand land in the new array. A million elements or so are wrong, and nothing says so.
-
-    Cause (inferred): `ZarrTarget` in io/formats/targets.py looks for its probe once, in `open`, and
-    chunks then go straight to their final names. A look before each chunk would only narrow this,
-    as the pause may come after it. Each attempt should write under names of its own, which the
-    driver takes away when it gives up, and only the driver should move them to their places.
-    """
+    """The chunks that a paused worker had in hand do not land in a later array when it wakes."""
     how = {"chunks": (100, 1000), "compressors": zarr.codecs.ZstdCodec(level=15)}
     with one_machine() as (address, signal_all):
         with contextlib.suppress(sk.MeshError), sk.Mesh((1,), cluster=address, deadline=4):

@@ -266,21 +266,9 @@ with sk.Mesh((2,)), dask.config.set(num_workers=8):
 # A target that is its own source
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_write_in_place_is_finished_after_a_worker_dies():
-    """A store is flipped in place on a mesh that recovers. A worker dies, and 40% of it is gone.
-
-    README: with `on_failure="recover"` "the job carries on, and ends with the same bits".
-    docs/data.md: "A target may be its own source". The mesh comes back, finds that the source has
-    changed, which it did itself, and raises. The rows that were overwritten were only in the dead
-    workers' memory. The mesh has a store. An append to its own source fails likewise, without loss.
-
-    Cause, inferred from the code: driver/data/sinks.py `write` only has `confirm` compute the
-    values, whose lineage still leads to the chunks that it then overwrites. Fix: write the new
-    chunks to a draft and move them in once all are there, or checkpoint the values before the first
-    is written.
-    """
+    """A store that is flipped in place loses no values when a worker dies."""
     archive("ocean.zarr", 1, sst=(values := noise(600, 2000)))
     chunk = Path("ocean.zarr/sst/c/20/0")
     inode, store = chunk.stat().st_ino, Path("store").absolute().as_uri()
@@ -299,19 +287,10 @@ def a_write_in_place_is_finished_after_a_worker_dies():
     assert is_whole, f"{1 - np.isin(values, found).mean():.0%} of the values exist nowhere now"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_numpy_variable_is_not_written_before_its_old_values_are_read():
-    """`ds["previous"] = ds.sst; ds["sst"] = new; ds.to_zarr(source, mode="r+")` loses the old sst.
-
-    docs/data.md: "A target may be its own source. With mode="r+" or an append, the values are then
-    worked out in full before any is written". The call raises `StoreError`, but too late.
-
-    Cause, confirmed by a trial fix: xarray's `ArrayWriter.add` writes a NumPy variable at once, and
-    `sinks.write` looks for sources among the targets only afterwards, and only among its own jobs.
-    Fix: in api/adapters/xarray_writers.py `_to_zarr`, confirm every array that is read from the
-    store before xarray is called, in all the modes that write in place.
-    """
+    """`ds["previous"] = ds.sst; ds["sst"] = new; ds.to_zarr(source, mode="r+")` keeps the old
+    sst."""
     archive("ocean.zarr", 10, sst=(old := noise(40, 50)), previous=np.zeros((40, 50)))
     with sk.Mesh((2,)), contextlib.suppress(*REFUSALS):
         ds = xr.open_zarr("ocean.zarr", **SKERRY)
@@ -322,19 +301,9 @@ def a_numpy_variable_is_not_written_before_its_old_values_are_read():
     assert any(np.array_equal(x, old) for x in found), "the old values are in neither variable"
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_source_that_came_by_way_of_dask_is_not_overwritten_as_it_is_read():
-    """A store is opened with xarray's default, handed to Skerry by `.chunk`, and flipped in place.
-
-    The write returns, and half of the store is wrong and its values gone. docs/data.md: "A write
-    that returns is all there", and "A target may be its own source".
-
-    Cause, inferred from the code: api/adapters/xarray_files.py `file_behind` wraps a Dask array as
-    a `Wrapped` file with no `locations` and no stamps. So `sinks.is_read_from` says no, and the
-    workers stream it while they overwrite it. Fix: take a source of unknown whereabouts to overlap
-    any existing target, and work it out in full first; or refuse Dask's arrays in `from_array`.
-    """
+    """A store may be its own source even if we cannot tell that it is."""
     archive("ocean.zarr", 10, sst=(values := noise(4000, 5000)))
     with sk.Mesh((2,)), contextlib.suppress(*REFUSALS):
         flipped = xr.open_zarr("ocean.zarr").isel(time=slice(None, None, -1))
@@ -347,20 +316,10 @@ def a_source_that_came_by_way_of_dask_is_not_overwritten_as_it_is_read():
 # Two programs and one store
 
 
-@known_bug
 @case("lost", seconds=90)
 def two_jobs_that_add_variables_keep_the_dates_right():
-    """Two jobs add a variable each to a new store. Both return, and 2020 has become 2022.
-
-    docs/data.md: two programs "may add different variables". Their time axes have the same dates,
-    but other units, as data from two sources has. With Dask the second job sees the first's axis
-    and encodes its own to match, and the dates are right.
-
-    Cause, confirmed by the control: io/formats/metadata_last.py `MetadataLast` hides the first
-    job's axis, so the second writes its own chunks there. The first then commits its units over
-    those chunks, as `_check_is_alone` compares only the shapes of shared arrays. Fix: commit a
-    shared array's metadata with its chunks, at once; or refuse if what is stored differs from it.
-    """
+    """Two jobs add a variable each to a new store. Their time axes have the same dates in other
+    units, and one's units never meet the other's chunks."""
     days = xr.date_range("2020", periods=8)
 
     def job(name, units, mesh):
@@ -381,19 +340,9 @@ def two_jobs_that_add_variables_keep_the_dates_right():
     assert np.array_equal(found, days.values), f"the first day is now {found[0]}"
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_write_that_returned_is_not_overwritten_by_a_slower_one():
-    """An append begins and returns within another's. The slower raises, but its chunks are stored.
-
-    The quicker one's days then hold the slower one's values, and nothing tells its user.
-    docs/data.md: "A write that returns is all there". The page admits this, which does not mend it.
-
-    Cause, inferred from the code: in io/formats/metadata_last.py a later writer takes over the
-    claim, and the earlier learns of it only in `commit`, after its workers have written to the
-    final keys. Fix: write chunks under a draft's keys and move them in under the claim; or refuse
-    the later writer while the claim's owner is alive, which a renewed lease can show.
-    """
+    """An append begins and returns within another's, and keeps its values."""
     archive("ocean.zarr", 2, sst=(old := noise(4, 4)))
 
     def append(value, mesh, delay=lambda x: x):
@@ -414,20 +363,9 @@ def a_write_that_returned_is_not_overwritten_by_a_slower_one():
     assert np.array_equal(found, confirmed), f"{confirmed[4:, 0]} was written; {found[4:, 0]} is"
 
 
-@known_bug
 @case("lost", seconds=90)
 def two_replacements_at_once_leave_the_one_that_returned():
-    """Two programs replace one array. One returns, and then the other deletes what it wrote.
-
-    The other raises, saying that its new array "is whole" in a draft that no longer exists. Nothing
-    is left: not the old array, nor either new one. docs/data.md: "A write that returns is all
-    there". Two plain processes with 3,000 chunks each did this in one try of three. Here a store
-    that is slow to delete makes it certain. In an object store the swap can take minutes.
-
-    Cause, inferred from the code: io/formats/replacing.py `swap_in` looks for its mark once, and
-    then clears and copies with nothing to keep a second swap out. Fix: let only one swap run at a
-    time, by a claim that is made exclusively, and look for the mark under that claim.
-    """
+    """Two programs replace one array, and neither deletes what the other has returned from."""
     here = Path.cwd()
 
     class SlowToDelete(zarr.storage.WrapperStore):
@@ -456,22 +394,9 @@ def two_replacements_at_once_leave_the_one_that_returned():
     assert np.unique(zarr.open("a.zarr", mode="r")[:]).item() in (returned or {1})
 
 
-@known_bug
 @case("lost", seconds=150)
 def a_paused_machine_writes_nothing_when_it_wakes():
-    """A machine is paused during a write. It wakes later, and overwrites a write that has returned.
-
-    The first write raised `MeshError`. The user wrote other values from another mesh, and that
-    returned. From 50 to 900 of its 2,000 chunks then changed, with no error anywhere. The brief:
-    never "a wrong or partly updated array". docs/failures.md: "every worker has stopped by then",
-    and of one that wakes, "nothing will listen to it". But the file system does.
-
-    Cause, inferred from the code: after its vote, io/formats/writers.py `write_shards` goes on
-    alone, and `ZarrTarget.write` puts each chunk under its final key with no sign that the write is
-    still wanted. Fix: fence it. Write each chunk in a folder of that write's own, rename it from
-    there, and have the driver remove the folder as it gives up. Where there is no rename, look for
-    the probe before each chunk. `NetcdfTarget` needs the same when a recovery reuses the draft.
-    """
+    """A machine that was paused during a write does not overwrite a later one when it wakes."""
     import psutil
 
     archive("ocean.zarr", 1, sst=np.zeros(shape := (2000, 2000)))
@@ -503,19 +428,9 @@ def a_paused_machine_writes_nothing_when_it_wakes():
 # Writes that fail
 
 
-@known_bug
 @case("lost", seconds=60)
 def no_worker_goes_on_writing_once_a_timeout_has_been_raised():
-    """A signal's handler raises during a write, which then goes on unseen, over what comes next.
-
-    The handler is the usual one for a time limit, and raises `TimeoutError`. The script then stores
-    a fallback with plain zarr. That returns, and is overwritten. docs/data.md: "A write that
-    returns is all there". The same fault was mended for Ctrl-C alone.
-
-    Cause, confirmed by a trial fix: driver/data/sinks.py `_write` stops the writers only for
-    `KeyboardInterrupt` and `Cancelled`. Fix: stop them whenever `ask` is left before the workers
-    have answered, whatever was raised. `SystemExit` from a handler of SIGTERM is another.
-    """
+    """Whatever a signal's handler raises during a write, no chunk lands afterwards."""
     with sk.Mesh((2,)):
         for error in KeyboardInterrupt, TimeoutError:
             archive(path := Path(error.__name__), 1, sst=np.full((4000, 4), np.nan))
@@ -530,21 +445,10 @@ def no_worker_goes_on_writing_once_a_timeout_has_been_raised():
             assert (last == 7).all(), f"after {error.__name__}, 7s were written, and became {last}"
 
 
-@known_bug
 @case("lost", seconds=90)
 def a_script_killed_as_it_replaces_a_store_leaves_one_of_the_two():
-    """A job is killed in the last step of `to_zarr(mode="w")`. Neither store is at the path.
-
-    The old one has been deleted, and the only copy of the new one is in `.skerry-draft-...`.
-    docs/data.md says of what a killed script leaves under such names: "They can be deleted". Doing
-    so loses everything. The same page: a write that fails "leaves each element old or right". In an
-    object store this step copies every chunk, so a batch job's time limit can well fall within it.
-
-    Cause, inferred from the code: io/formats/replacing.py `swap_in` deletes the old node before the
-    new one is in place. Fix: on a file system, move the old members aside and the new ones in by
-    renames, or exchange the folders. Elsewhere, the draft must not be named as litter once it is
-    the only copy. The case accepts a whole store in any folder that is not so named.
-    """
+    """A job that is killed in the last step of `to_zarr(mode="w")` leaves a whole store, in a
+    folder that is not named as litter."""
     script = (
         "import skerry as sk, xarray as xr\n"
         "with sk.Mesh((2,)):\n"
@@ -562,19 +466,9 @@ def a_script_killed_as_it_replaces_a_store_leaves_one_of_the_two():
     assert any((x == 1).all() or (x == 2).all() for x in left), "no whole copy of sst is left"
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_neighbour_that_cannot_be_parsed_does_not_cost_the_old_array():
-    """`overwrite=True` deletes the old array and then raises, if its group cannot be consolidated.
-
-    Here another variable of the group has a codec that is not installed. A root that belongs to
-    someone else should do too. Every retry fails alike, and the new array is left in a hidden
-    draft. docs/data.md: "a write that fails leaves the old array as it was".
-
-    Cause, confirmed by a trial fix: io/formats/replacing.py `_clear` deletes the old metadata, and
-    only then calls `groups.refresh`, for the first time. Fix: refresh once before anything is
-    deleted, and put the old node back if the swap fails.
-    """
+    """`overwrite=True` keeps the old array if its group cannot be consolidated."""
     archive("ocean.zarr", 2, sst=np.ones((4, 4)), photo=np.ones((4, 4)))
     header = Path("ocean.zarr/photo/zarr.json")
     header.write_text(header.read_text().replace('"zstd"', '"imagecodecs_jpegxl"'))
@@ -584,19 +478,9 @@ def a_neighbour_that_cannot_be_parsed_does_not_cost_the_old_array():
     assert np.unique(zarr.open("ocean.zarr/sst", mode="r")[:]).item() in (1, 2)
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_name_with_brackets_does_not_cost_the_old_store():
-    """Through fsspec, `mode="w"` of a variable "sst [K]" deletes the old store, and then raises.
-
-    It does so every time, and also if the store's own path has brackets. Every URL that xarray is
-    given goes through fsspec, "s3://" among them, where this was seen too. With Dask the write
-    succeeds. docs/data.md: "`to_zarr(mode="w")` keeps the old store until the new one is whole".
-
-    Cause, confirmed by a trial fix: io/formats/replacing.py `_copy` calls fsspec's `_copy`, which
-    takes its source for a pattern. Fix: call `_cp_file`, which takes it as it is. zarr's `delete`
-    takes patterns too, so `_delete` should call `_rm_file`.
-    """
+    """Through fsspec, a name such as "sst [K]" is not taken for a pattern."""
     url, options = Path("ocean.zarr").absolute().as_uri(), {"auto_mkdir": True}
     new = dataset(**{"sst [K]": noise(4, 5)})
     with sk.Mesh((2,)):
@@ -609,18 +493,9 @@ def a_name_with_brackets_does_not_cost_the_old_store():
             assert stored("ocean.zarr").equals(new) or "old" in stored("ocean.zarr")
 
 
-@known_bug
 @case("lost", seconds=60)
 def a_folder_that_cannot_be_listed_is_not_left_out_of_a_replacement():
-    """One listing of the draft fails, as on NFS it may. The write returns, with chunks missing.
-
-    They read as the fill value, and the draft that had them has been deleted. docs/data.md: "A
-    write that returns is all there". The case reaches into `os.scandir`, to fail it just once.
-
-    Cause, confirmed by a trial fix: io/formats/zarrs.py `Stamps.under` uses `os.walk`, which passes
-    over a folder that it cannot list, and `swap_in` copies only the keys that it gives. Fix: raise
-    from `onerror`, and likewise from fsspec's `_find`, unless the folder is simply absent.
-    """
+    """One listing of the draft fails, as on NFS it may, and no chunk goes missing."""
     scandir, failed = os.scandir, []
 
     def flaky(path="."):
@@ -636,19 +511,9 @@ def a_folder_that_cannot_be_listed_is_not_left_out_of_a_replacement():
     assert (found == 1).all() or (found == 2).all(), f"the write of 2s left {found}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_failed_appends_chunks_never_become_later_data():
-    """An append fails. A template then lengthens the store, which shows the failed one's values.
-
-    They stand under other dates, where there should be NaN, so a job that fills what is missing
-    passes them over. docs/data.md: a write that fails "leaves each element old or right".
-
-    Cause, inferred from the code: io/formats/metadata_last.py `_abandon` removes the chunks of new
-    arrays only, and leaves those beyond the end of a lengthened one. Fix: remove those too, and
-    blank the tail of the last chunk. A kill leaves no chance to, so whoever lengthens an array must
-    also clear what lies beyond its end.
-    """
+    """An append fails. A template that then lengthens the store shows none of its values."""
     archive("in.zarr", 10, sst=noise(4000, 500))
     Path("in.zarr/sst/c/399/0").write_bytes(b"junk")
     archive("out.zarr", 10, sst=noise(10, 500))
@@ -661,18 +526,9 @@ def a_failed_appends_chunks_never_become_later_data():
     assert unwritten.isnull().all(), f"{int(unwritten.count())} of its elements have values"
 
 
-@known_bug
 @case("promise", seconds=60)
 def an_append_that_fails_as_it_commits_leaves_the_old_length():
-    """The disk fills as an append's metadata is written. One variable is longer and the other not.
-
-    docs/data.md: "A failed append leaves the old length". The store no longer opens without its
-    consolidated metadata, and appending again makes it worse.
-
-    Cause, inferred from the code: io/formats/metadata_last.py `commit` writes one file after
-    another, and `_abandon` puts none back. Fix: keep the old contents, and restore them if a later
-    one fails.
-    """
+    """The disk fills as an append's metadata is written, and all variables keep one length."""
     written = []
 
     class Filling(zarr.storage.WrapperStore):
@@ -718,17 +574,10 @@ def a_file_replaced_after_opening_is_not_decoded_with_the_old_scale():
         assert found == 10, f"the mean is {found}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_groups_consolidated_metadata_follows_an_array_however_it_is_named():
-    """An array of a group is replaced through a link. xarray then scales the new values as the old.
-
-    A `LocalStore` for the array's own folder does the same. docs/data.md: "the group's consolidated
-    metadata, if it has any, is then brought up to date".
-
-    Cause, confirmed by the control: io/formats/groups.py `_folders_above` climbs only a path that
-    was given as text, and does not resolve its links. Fix: climb from `zarrs.location`.
-    """
+    """An array of a group is replaced through a link, or a store for its own folder, and the
+    group's consolidated metadata is brought up to date."""
     os.symlink("ocean.zarr/sst", "latest")
     packing = {"sst": {"dtype": "int16", "scale_factor": 0.1, "_FillValue": -1}}
     with sk.Mesh((2,)):
@@ -739,18 +588,9 @@ def a_groups_consolidated_metadata_follows_an_array_however_it_is_named():
             assert found == 20, f"20s were written to {name}, and xarray reads {found}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def a_hash_in_an_object_stores_path_is_part_of_the_name():
-    """`s3://ocean/member#1` and `s3://ocean/member#2` are one array, which is named "member".
-
-    The second write replaces the first, and reading the first gives the second's values, with no
-    error. A "?" does the same. S3 takes both as part of a name. docs/data.md:
-    "A write that returns is all there".
-
-    Cause, confirmed by a trial fix: io/formats/zarrs.py `store_at` gives the text to obstore's
-    `from_url`, which drops a fragment and a query. Fix: quote the path, or refuse it.
-    """
+    """`s3://ocean/member#1` and `s3://ocean/member#2` are two arrays."""
     with s3_server(), sk.Mesh((2,)), contextlib.suppress(ValueError, sk.StoreError):
         for k in 1, 2:
             sk.to_zarr(sk.full((4, 4), k), f"s3://ocean/member#{k}", overwrite=True)
@@ -916,19 +756,9 @@ def an_enormous_length_in_a_header_is_a_store_error():
 # A target that hangs
 
 
-@known_bug
 @case("hang", seconds=90, measured=True)
 def a_write_to_a_silent_object_store_raises_within_30_s():
-    """S3 stops answering during `sk.to_zarr`. The mesh fails at 16 s, and the user hears at 103 s.
-
-    README: "Never hangs ... a long pause or a cut link raises within 30 s". On a frozen file
-    system, the error came only with the thaw. A read from the same store does raise in time.
-
-    Cause, confirmed by the driver's stack: with the `MeshError` in hand, the driver clears up in
-    the same store with no deadline: io/formats/replacing.py `marked`, `unfinished` and `draft_for`,
-    and `MetadataLast._abandon`. `swap_in` and `commit` wait likewise, with Ctrl-C held back. Fix:
-    give every wait of the driver's on a user's store a deadline, and clear up only as time allows.
-    """
+    """S3 stops answering during `sk.to_zarr`, and clearing up does not hold the error back."""
     with s3_server() as (server, url), sk.Mesh((2,)), ThreadPoolExecutor() as threads:
         x = sk.random.default_rng(0).random((400, 5000))
         write = threads.submit(sk.to_zarr, x, "s3://ocean/a", chunks=(1, 5000))

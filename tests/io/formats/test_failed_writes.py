@@ -585,3 +585,25 @@ def test_ctrl_c_as_xarray_lets_go_of_its_lock_does_not_hang(tmp_path):
             sys.settrace(None)
             signal.signal(signal.SIGINT, earlier)
         dataset.to_netcdf(tmp_path / "second.nc", engine="netcdf4")
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+@pytest.mark.parametrize("many", [False, True])
+def test_a_delayed_netcdf_that_fails_brings_the_old_file_back(damaged, tmp_path, engine, many):
+    def delayed(ds):
+        if many:
+            return xr.save_mfdataset([ds], [folder / "a.nc"], engine=engine, compute=False)
+        return ds.to_netcdf(folder / "a.nc", engine=engine, compute=False)
+
+    (folder := tmp_path / "out").mkdir()
+    dataset(-MAPS).to_netcdf(folder / "a.nc", engine=engine)
+    (folder / "a.nc").chmod(0o600)
+    before, failing = files(folder), delayed(damaged)
+    for complaint in "cannot be read", "has been replaced":
+        with pytest.raises(sk.StoreError, match=complaint):
+            failing.compute()
+        assert files(folder) == before
+    delayed(dataset().chunk(**SKERRY)).compute()
+    xr.testing.assert_equal(xr.load_dataset(folder / "a.nc", engine=engine), dataset())
+    assert os.listdir(folder) == ["a.nc"]
+    assert (folder / "a.nc").stat().st_mode & 0o777 == 0o600

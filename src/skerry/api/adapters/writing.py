@@ -11,6 +11,7 @@ from contextvars import ContextVar
 from types import FrameType
 from typing import Any
 
+from skerry.api.adapters.xarray_files import path_behind
 from skerry.api.array import Array
 from skerry.api.files import ranges_of, write_by_workers, write_into
 from skerry.driver import looks
@@ -42,7 +43,22 @@ def store(sources: Any, targets: Any, lock: Any = None, regions: Any = None, **k
 
     if kwargs.get("compute", True):
         return write_all()
-    return importlib.import_module("dask").delayed(DelayedWrite(write_all), "store", pure=False)()
+    write = _filling(targets[0], write_all) if targets else write_all
+    return importlib.import_module("dask").delayed(DelayedWrite(write), "store", pure=False)()
+
+
+def _filling(target: Any, write: Callable[[], None]) -> Callable[[], None]:
+    """If `target` is in a NetCDF template that has replaced a file, a failure brings that back."""
+    if (template := file_drafts.templates.pop(path_behind(target) or "", None)) is None:
+        return write
+    target.datastore.sync()  # as xarray is about to, which must not look like another's change
+    template.note_version()
+
+    def fill() -> None:
+        with template.filled(target.datastore.close):
+            write()
+
+    return fill
 
 
 class DelayedWrite:

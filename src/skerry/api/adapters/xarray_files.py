@@ -98,7 +98,7 @@ def file_behind(data: Any, chunks: tuple[int, ...] | None) -> tuple[File, Any]:
         isinstance(side, slice) and side.step in (None, 1) for own in indexed for side in own
     )
     grain = file.grain if file and untouched else chunks or contiguous_grain(data.shape)
-    return Wrapped(data, grain, file, _path(backend)), ...
+    return Wrapped(data, grain, file, path_behind(backend)), ...
 
 
 def _layers(data: Any) -> list[Any]:
@@ -113,7 +113,11 @@ def _backend_file(backend: Any) -> File | None:
     if kind == "ZarrArrayWrapper":
         return plain.file_of(backend.get_array())
     # A complex number is a compound type, which only xarray's own handle knows to convert.
-    if kind == "NetCDF4ArrayWrapper" and backend.dtype.kind != "c" and (path := _path(backend)):
+    if (
+        kind == "NetCDF4ArrayWrapper"
+        and backend.dtype.kind != "c"
+        and (path := path_behind(backend))
+    ):
         with backend.datastore.lock:  # HDF5 allows one thread at a time, and Dask may use several
             stored = backend.get_array(needs_lock=False)
             place = f"{stored.group().path}/{stored.name}".lstrip("/")
@@ -121,7 +125,7 @@ def _backend_file(backend: Any) -> File | None:
     return None
 
 
-def _path(backend: Any) -> str | None:
+def path_behind(backend: Any) -> str | None:
     manager = getattr(getattr(backend, "datastore", None), "_manager", None)
     path = next(iter(getattr(manager, "_args", ())), None)
     named = isinstance(path, (str, os.PathLike)) and os.path.isfile(path)

@@ -164,7 +164,8 @@ def _to_netcdf(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> A
     path = call[name] = _normalize_path(call[name])
     if not call["compute"]:
         _check_template(arrays, path)
-        return original(**call)
+        with file_drafts.template_at(path) if call["mode"] == "w" else contextlib.nullcontext():
+            return original(**call)
     if call.get("multifile"):
         return (postponed := _Postponed(original, call)), postponed
     with _draft_of(path, call["mode"]) as draft, _past_locks():

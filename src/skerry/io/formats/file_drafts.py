@@ -8,16 +8,18 @@ import contextlib
 import errno
 import fcntl
 import os
+import secrets
 import shutil
 import stat
+import weakref
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 from skerry.errors import StoreError
 from skerry.io.formats import folders
-from skerry.io.formats.folders import closing
+from skerry.io.formats.folders import OLD, closing
 
 _ACCESS_LISTS = "system.posix_acl_access", "system.nfs4_acl"
 _MOST_LINKS = 40
@@ -68,6 +70,86 @@ def draft_of_file(path: Any, copy: bool) -> Iterator[Any]:
             folders.sync_path(".", parent)
 
 
+class Template:
+    """A file that is made now, in place of an old one, and filled later. Until then the old one is
+    kept beside it, in a folder that is not named as litter. It goes when this object does."""
+
+    def __init__(self, final: str) -> None:
+        above, self._name = os.path.split(final)
+        self._parent, aside = os.open(above, os.O_PATH | os.O_DIRECTORY), OLD + secrets.token_hex(4)
+        self._kept = contextlib.ExitStack()
+        self._kept.enter_context(closing(self._parent))
+        self._folder = self._kept.enter_context(_closed_folder(self._parent, aside))
+        self._release = weakref.finalize(self, self._kept.close)
+        self._release.atexit = False  # a script that fails before it computes must leave it
+        self._final, self._aside, self._has_failed = final, os.path.join(above, aside), False
+        self._version: object = None  # of the template, once xarray has made it
+        try:
+            os.link(self._name, self._name, src_dir_fd=self._parent, dst_dir_fd=self._folder)
+        except OSError:  # some file systems have no links, or allow none to another person's file
+            copy = shutil.copyfile(final, folders.path_of(self._folder, self._name))
+            with closing(os.open(copy, os.O_RDONLY)) as file:
+                _copy_permissions(self._parent, self._name, file)
+                folders.sync(file)
+        folders.sync(self._folder)
+        with draft_of_file(final, copy=False) as draft:  # so that the two are different files
+            os.close(os.open(draft, os.O_CREAT, 0o666))
+        self._inode = os.lstat(self._name, dir_fd=self._parent).st_ino
+
+    def note_version(self) -> None:
+        self._version = _version(self._parent, self._name)
+
+    def put_back(self) -> None:
+        self._has_failed = True
+        os.replace(self._name, self._name, src_dir_fd=self._folder, dst_dir_fd=self._parent)
+        self._release()
+
+    @contextlib.contextmanager
+    def filled(self, close: Callable[[], None]) -> Iterator[None]:
+        """For the block that fills it. `close` makes the library write all that it holds."""
+        if self._has_failed or os.stat(self._final).st_ino != self._inode:
+            raise StoreError(f"the template at {self._final} has been replaced; write it anew")
+        if not self._release.alive:  # it has been filled before
+            yield
+            return
+        is_alone = _version(self._parent, self._name) == self._version
+        try:
+            yield
+            close()
+            folders.sync_path(self._name, self._parent)
+        except BaseException as error:
+            with contextlib.suppress(Exception):
+                close()
+            if is_alone and os.stat(self._final).st_ino == self._inode:
+                self.put_back()
+            else:  # something else has been written there, which must stay
+                _kept_for_good.append(self)
+                error.add_note(f"The file that this replaced is in {self._aside}")
+            raise
+        self._release()
+
+
+templates: dict[str, Template] = {}  # by their paths, until a delayed write takes them
+_kept_for_good: list[Template] = []
+
+
+@contextlib.contextmanager
+def template_at(path: str) -> Iterator[None]:
+    """For a block in which xarray empties the file at `path`, and writes all but its data."""
+    final = destination_of(path)
+    if not (os.path.isfile(final) and os.access(final, os.W_OK)):
+        yield
+        return
+    template = templates[path] = Template(final)
+    try:
+        yield
+    except BaseException:
+        templates.pop(path, None)
+        template.put_back()
+        raise
+    template.note_version()
+
+
 def is_local(path: Any) -> bool:
     return isinstance(path, (str, os.PathLike)) and "://" not in os.fspath(path)
 
@@ -76,6 +158,7 @@ def destination_of(path: Any) -> str:
     """Where the links at `path` lead. It raises if one of them was planted."""
     path = os.path.join(os.getcwd(), os.path.expanduser(path))
     for _ in range(_MOST_LINKS):
+        folders.refuse_planted_folders(path)
         if not os.path.islink(path):
             break
         with closing(os.open(path, os.O_PATH | os.O_NOFOLLOW)) as link:

@@ -9,11 +9,14 @@ import stat
 import threading
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 from skerry.errors import StoreError
 
 OURS = ".skerry-"  # how the names of our temporary files and folders start
 CLAIM = f"{OURS}claim"
+# These may be the only copy of some values, so they are not named as litter is.
+NEW, OLD, UNDO = "skerry-new-", "skerry-old-", "skerry-undo"
 PATIENCE = 20.0  # seconds that a store, or the holder of a claim, may be silent
 _FOLDER = os.O_RDONLY | os.O_DIRECTORY
 _WITHOUT_LOCKS = errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP
@@ -52,6 +55,16 @@ def planted_link(path: str) -> StoreError:
         f"{path} is another person's link, so nothing was written. If you mean to write where "
         f"it leads, give that path"
     )
+
+
+def refuse_planted_folders(path: str) -> None:
+    """People link to each other's folders, so of the links on the way to `path`, it refuses only
+    another person's that leads to a folder of our own."""
+    for folder in Path(path).parents:
+        if folder.is_symlink() and folder.exists():
+            destination = folder.stat()
+            if is_planted(folder.lstat(), destination) and destination.st_uid == os.geteuid():
+                raise planted_link(str(folder))
 
 
 def open_folder(name: str, parent: int | None = None, *, make: bool = False) -> int:

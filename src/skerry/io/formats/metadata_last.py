@@ -20,8 +20,9 @@ from zarr.storage import StorePath, WrapperStore
 
 from skerry.errors import StoreError
 from skerry.io.formats import groups, staging, trees, zarrs
+from skerry.io.formats.folders import UNDO
 from skerry.io.formats.staging import ChunkDraft, Region, SyncedStore
-from skerry.io.formats.trees import UNDO, Disk, Tree, buffer_of, join
+from skerry.io.formats.trees import Disk, Tree, buffer_of, join
 from skerry.io.formats.zarrs import METADATA
 
 _OF_ARRAYS = ".zarray", "zarr.json"
@@ -176,7 +177,7 @@ class MetadataLast(WrapperStore[Any]):
             if self.reads_itself:
                 staging.refuse_if_half_published(self.tree, folder)
         grown = self._catch_up()
-        if self._held and (root := groups.group_at(StorePath(self))):
+        if self._held and (root := groups.group_at(StorePath(self))) is not None:
             _consolidate_if_it_was(root)  # again, since other jobs may have added arrays
         changes = self._changes()
         for folder in grown.keys() - self._drafts.keys():  # the arrays of a template
@@ -241,6 +242,8 @@ class MetadataLast(WrapperStore[Any]):
             now = self._held.get(key) or self.tree.read(key)
             if key not in self._held and not _has_only_grown(self._seen[key], now):
                 raise _overtaken(self.tree, folder)
+            if grown and key not in self._held and _shape(key, now) != list(draft.array.shape):
+                raise _overtaken(self.tree, folder)  # our new arrays would be too short
             draft.merge(_shape(key, now))
         return grown
 
@@ -305,7 +308,7 @@ def consolidate(place: Any, zarr_format: Any = None) -> None:
     store = MetadataLast(place.store)
     if zarr_format:
         zarr.consolidate_metadata(StorePath(store, place.path), zarr_format=zarr_format)
-    elif group := groups.group_at(StorePath(store, place.path)):
+    elif (group := groups.group_at(StorePath(store, place.path))) is not None:
         _consolidate_if_it_was(group)
     with _prepared(store.tree, store._changes()) as write:
         write()
@@ -323,8 +326,7 @@ def make_parents(place: Any, zarr_format: Any) -> None:
 
 def _consolidate_if_it_was(group: Any) -> None:
     """Readers believe a group's consolidated copy of its arrays' metadata, if it has one."""
-    has_copy = group.metadata.consolidated_metadata is not None
-    if has_copy or zarrs.sync((group.store_path / ".zmetadata").exists()):  # which may list nothing
+    if group.metadata.consolidated_metadata is not None:
         with warnings.catch_warnings(action="ignore"):  # that version 3 has no standard for it
             zarr.consolidate_metadata(group.store_path, zarr_format=group.metadata.zarr_format)
 

@@ -19,9 +19,9 @@ from zarr.storage import StorePath
 
 from skerry.errors import StoreError
 from skerry.io.formats import folders, groups, metadata_last, trees
-from skerry.io.formats.folders import CLAIM, closing
+from skerry.io.formats.folders import CLAIM, NEW, OLD, closing
 from skerry.io.formats.metadata_last import metadata_in_order
-from skerry.io.formats.trees import DRAFT, NEW, OLD, UNTOUCHED, Disk, Tree, is_ours, join
+from skerry.io.formats.trees import DRAFT, UNTOUCHED, Disk, Tree, is_ours, join
 from skerry.io.formats.zarrs import METADATA
 
 _CHUNK = r"c?[\d./]*([0-9a-f]+\.partial)?"  # or one that zarr was in the middle of writing
@@ -54,13 +54,11 @@ class Replacement:
             check()
             _refresh(self.parents)  # if it cannot be done, this is the time to find out
             if self.held is None:
-                self._copy_in()
+                self._copy_in(finish)
             else:
-                self._move_in(self.held)
-            finish()
-            _refresh(self.parents)
+                self._move_in(self.held, finish)
 
-    def _copy_in(self) -> None:
+    def _copy_in(self, finish: Callable[[], None]) -> None:
         tree, folder, draft = self.tree, self.place.path, self.draft.path
         new = set(tree.keys(draft)) - {UNTOUCHED}
         old = [key for key in tree.keys(folder) if not any(map(is_ours, key.split("/")[:1]))]
@@ -76,6 +74,8 @@ class Replacement:
             tree.publish(draft, folder, new - set(metadata_in_order(new)))
             for key in metadata_in_order(new):
                 tree.publish(draft, folder, [key])
+            finish()
+            _refresh(self.parents)
             tree.delete(folder, [*others, *(join(name, UNTOUCHED) for name in others)])
         except Exception as error:
             raise StoreError(
@@ -84,7 +84,7 @@ class Replacement:
             ) from None
         self.litter = others
 
-    def _move_in(self, top: int) -> None:
+    def _move_in(self, top: int, finish: Callable[[], None]) -> None:
         assert isinstance(self.tree, Disk)
         with self.tree.opened(self.place.path) as now:
             if not os.path.samestat(os.fstat(now), os.fstat(top)):
@@ -108,13 +108,19 @@ class Replacement:
             _rename(top, old + _LEAVING, old)
             with _opened(top, new) as inner:
                 _move_members(inner, top)
+            finish()
+            _refresh(self.parents)
         except Exception as error:
             self._put_back(top, token, error)
         self.litter = [_as_litter(top, name) for name in os.listdir(top) if _is_left_over(name)]
 
+    def _try_to_refresh(self) -> None:
+        with contextlib.suppress(Exception):  # the old node must come back all the same
+            _refresh(self.parents)
+
     def _put_back(self, top: int, token: str, error: Exception) -> None:
         try:
-            _put_back(top, token)
+            _put_back(top, token, self._try_to_refresh)
             _refresh(self.parents)
             outcome = "The old one is as it was"
         except Exception:
@@ -229,12 +235,13 @@ def _move_members(
         folders.sync(source)
 
 
-def _put_back(top: int, token: str) -> None:
+def _put_back(top: int, token: str, before_the_rest: Callable[[], None] = lambda: None) -> None:
     """Undo a swap from wherever it had got to. This too may be cut off, and begun again."""
     new, old, names = NEW + token, OLD + token, os.listdir(top)
     if old in names:
         with _opened(top, new) as inner:
             _move_members(top, inner, lambda name: name in METADATA)
+            before_the_rest()
             _move_members(top, inner)
         _rename(top, old, old + _LEAVING)
     if old in names or old + _LEAVING in names:

@@ -20,7 +20,8 @@ from zarr.storage import MemoryStore, StorePath, WrapperStore
 from skerry.errors import StoreError
 from skerry.io.formats import folders, zarrs
 from skerry.io.formats.base import span
-from skerry.io.formats.trees import NEW, UNTOUCHED, Tree, buffer_of, join
+from skerry.io.formats.folders import NEW
+from skerry.io.formats.trees import UNTOUCHED, Tree, buffer_of, join
 
 Region = tuple[range, ...]
 Index = tuple[int, ...]

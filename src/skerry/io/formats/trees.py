@@ -11,6 +11,8 @@ import os
 import posixpath
 import secrets
 import shutil
+import stat
+import sys
 import threading
 import time
 from abc import ABC, abstractmethod
@@ -22,16 +24,14 @@ from typing import Any
 
 from skerry.errors import StoreError
 from skerry.io.formats import folders, zarrs
-from skerry.io.formats.folders import CLAIM, OURS, PATIENCE, closing
+from skerry.io.formats.folders import CLAIM, NEW, OLD, OURS, PATIENCE, UNDO, closing
 from skerry.io.formats.zarrs import answered
 from skerry.units import GiB, MiB
 
 DRAFT = f"{OURS}draft-"
-# These may be the only copy of some values, so they are not named as litter is.
-NEW, OLD, UNDO = "skerry-new-", "skerry-old-", "skerry-undo"
 UNTOUCHED = f"{OURS}untouched"  # a file that goes with its draft, if another writer removes that
 _AT_ONCE = 32
-_CLEARING_PATIENCE = 8.0  # seconds without progress; a mesh may already have taken 16 to fail
+_AFTER_AN_ERROR = 5.0  # seconds to wait for clearing up, as the error may itself have taken 20
 _LARGEST_COPY = 4 * GiB  # S3 copies no object of over 5 GB in one request
 _SLOWEST = 10 * MiB  # bytes a second, for a copy within an object store
 
@@ -61,7 +61,7 @@ def tree_of(store: Any) -> "Tree":
 
 class Tree(ABC):
     def __init__(self, store: Any) -> None:
-        self.store, self._deleted = store, 0
+        self.store, self._progress, self._is_silent = store, 0, False
 
     def name_of(self, key: str) -> str:
         return join(str(self.store).removeprefix("file://"), key).rstrip("/")
@@ -97,17 +97,18 @@ class Tree(ABC):
             )
 
     def clear_up(self, work: Callable[[], None]) -> None:
-        """Wait for `work` only while it goes on deleting. It must touch only names of our own."""
+        """Wait for `work` only while it makes progress. It must touch only names of our own."""
 
         def quietly() -> None:
             with contextlib.suppress(Exception):
                 work()
 
         (thread := threading.Thread(target=quietly, name="skerry-clear-up", daemon=True)).start()
-        seen = -1
-        while thread.is_alive() and seen != self._deleted:
-            seen = self._deleted
-            thread.join(_CLEARING_PATIENCE)
+        seen, patience = -1, _AFTER_AN_ERROR if sys.exception() else PATIENCE
+        while thread.is_alive() and seen != self._progress and not self._is_silent:
+            seen = self._progress
+            thread.join(patience)
+        self._is_silent |= thread.is_alive()
 
     @abstractmethod
     def wait(self, coroutine: Any) -> Any:
@@ -164,6 +165,7 @@ class Disk(Tree):
         self.root = root
 
     def opened(self, folder: str, make: bool = False) -> closing:
+        folders.refuse_planted_folders(self.root)
         if make:
             os.makedirs(os.path.dirname(self.root), exist_ok=True)
         with closing(folders.open_folder(self.root, make=make)) as root:
@@ -220,7 +222,7 @@ class Disk(Tree):
         for below, names in _by_folder(keys).items():
             with contextlib.suppress(FileNotFoundError), self.opened(join(folder, below)) as top:
                 if found := [name for name in names if _unlink(name, top)]:
-                    self._deleted += len(found)
+                    self._progress += len(found)
                     folders.sync(top)
 
     def remove(self, folder: str) -> None:
@@ -240,7 +242,7 @@ class Disk(Tree):
                     with contextlib.suppress(OSError):  # as much as can be is removed
                         self.remove_within(folder, inner)
             os.rmdir(name, dir_fd=parent)
-        self._deleted += 1
+        self._progress += 1
 
     def remove_if_empty(self, folder: str) -> None:
         with contextlib.suppress(OSError):
@@ -269,10 +271,14 @@ class Disk(Tree):
 
     def _make(self, draft: str) -> None:
         """Another writer that gives up removes a folder above, if it finds that empty."""
-        with contextlib.suppress(FileNotFoundError), self.opened(draft, make=True):
-            return
-        with self.opened(draft, make=True):
-            pass
+        try:
+            opened = self.opened(draft, make=True)
+        except FileNotFoundError:
+            opened = self.opened(draft, make=True)
+        with opened as folder, contextlib.suppress(OSError):  # it is as closed as the chunks are
+            chunks = os.stat("../c", dir_fd=folder).st_mode
+            if stat.S_ISDIR(chunks):
+                os.fchmod(folder, stat.S_IMODE(os.fstat(folder).st_mode) & (chunks | 0o7700))
 
 
 class Objects(Tree):
@@ -311,6 +317,7 @@ class Objects(Tree):
             return {}
         pages, sizes = aiter(self._inner.store.list(folder or None, chunk_size=1000)), {}
         while page := await answered(anext(pages, None), self.store):
+            self._progress += 1
             sizes |= {entry["path"][len(join(folder, "")) :]: entry["size"] for entry in page}
         return sizes
 
@@ -354,7 +361,7 @@ class Objects(Tree):
 
     async def _delete(self, key: str) -> None:
         await answered(zarrs.delete_key(self.store, key), self.store)
-        self._deleted += 1
+        self._progress += 1
 
     def remove(self, folder: str) -> None:
         self.delete(folder, [UNTOUCHED])
