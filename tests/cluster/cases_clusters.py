@@ -341,24 +341,9 @@ def script_in_a_job_gives_the_bits_of_one_on_the_login_node():
 # Hangs
 
 
-@known_bug
 @case("hang", seconds=90, measured=True)
 def disagreement_fails_the_mesh_though_the_function_catches_it():
-    """docs/local-map.md: "If they disagree ... the mesh fails at once", and "Catching the error
-    inside `fn` changes nothing." The brief: "fails on all ranks with an error within 30 seconds."
-
-    The function loops over time steps, and skips one that raises. One rank calls another
-    collective. Nobody is told until the whole loop has ended, so a loop of hours runs for hours in
-    vain, and one that tries again never ends. A cut link is hidden in the same way: a loop of 60 s
-    raised after 78 s.
-
-    Cause (confirmed by a trial fix): `Comm` in worker/spmd/comm.py only stores `_failure`, and
-    `run` in worker/spmd/tasks.py raises it once the function has returned. Until then the rank is
-    computing, so its agent sees nothing wrong.
-
-    Fix: tell the agent at the moment of the failure, whether it is a disagreement, a timeout or a
-    broken link. An exception alone will not do, as a bare `except:` catches any.
-    """
+    """Ranks that disagree on a collective fail the mesh at once, whatever the function catches."""
     import skerry as sk
 
     def model(comm):

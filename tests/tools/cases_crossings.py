@@ -270,21 +270,9 @@ def a_module_that_uses_the_mesh_as_it_is_imported_starts_no_more_meshes():
 # Printing, folders and copies
 
 
-@known_bug
 @case("wrong", seconds=90)
 def a_script_that_formats_its_results_fails_when_a_worker_dies():
-    """A worker dies while a script writes its table of results. The script ends with status 0, and
-    each row has `Array(float64[] (Partial('sum'),), failed)` in place of its number.
-
-    The brief: "every in-flight operation fails on all ranks with an error". README promise 4: a
-    crash "raises within 30 s". docs/explain.md admits that such an array "shows only how it lies".
-    But `f"{x:.3f}"` and `csv.writer` are reads, and a batch system then takes the job for done.
-    With `float(x)` it raises.
-
-    Cause, confirmed by a trial fix: api/forms.py `_read_if_small` turns `MeshError` into a line in
-    the log, and reads nothing from a mesh that has failed or closed. Fix: `str` and `format` must
-    raise there. Only `repr` and a notebook's display may do without the values.
-    """
+    """`str` and `format` are reads, so a script whose worker dies does not end with status 0."""
     Path("job.py").write_text(
         "import os, skerry as sk\n"
         "with sk.Mesh(2) as mesh, open('totals.csv', 'w') as table:\n"

@@ -110,7 +110,10 @@ def test_a_scalar_with_no_value_says_why():
     with sk.Mesh(2) as mesh:
         total = sk.ones(3).sum()
         os.kill(mesh.workers[0].pid, signal.SIGKILL)
-        assert all("failed" in text for text in (str(total), f"{total:.1f}", total._repr_html_()))
+        for read in (str, "{:.1f}".format):
+            with pytest.raises(sk.MeshError, match="killed"):
+                read(total)
+        assert "failed" in repr(total) and "failed" in total._repr_html_()
 
 
 def test_a_mesh_that_recovers_by_itself_prints_the_number():

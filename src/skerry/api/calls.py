@@ -3,7 +3,6 @@
 import functools
 import inspect
 import sys
-import threading
 import traceback
 from collections.abc import Callable, Iterable
 from typing import Any, Concatenate, ParamSpec, TypeVar
@@ -18,6 +17,7 @@ from skerry.driver.data import transfers
 from skerry.driver.graph import Value
 from skerry.driver.mesh import Mesh, default_mesh
 from skerry.driver.program import Program
+from skerry.driver.program import running as _running
 from skerry.ops.placing import layout_for
 
 _P = ParamSpec("_P")
@@ -27,11 +27,7 @@ _R = TypeVar("_R")
 SCALARS = (bool, int, float, complex, np.generic)
 
 
-class _Running(threading.local):
-    program: Program | None = None
-
-
-_running, _hook, _all_plain = _Running(), hooks.around.get, wrappers.PLAIN.issuperset
+_hook, _all_plain = hooks.around.get, wrappers.PLAIN.issuperset
 
 
 def operation(
@@ -54,9 +50,12 @@ def operation(
 
     @functools.wraps(function)
     def bracketed(*args: _P.args, **kwargs: _P.kwargs) -> _R:
-        if _running.program is not None:
+        if (outer := _running.program) is not None:
             interrupts.refuse_handlers()
-            result = function(*args, **kwargs)
+            if (inner := _find_program(args)) is None or inner is outer:
+                result = function(*args, **kwargs)
+            else:
+                result = inner.visit(functools.partial(function, *args, **kwargs))
             if chunks and labels.in_use:
                 labels.inherit(chunks, args, kwargs, result)
             return result

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import itertools
-import logging
 from html import escape
 from typing import TYPE_CHECKING, Any
 
@@ -13,7 +12,6 @@ from skerry.api.handle import Handle
 from skerry.driver.forms import facts, pictures
 from skerry.driver.forms.meshes import card
 from skerry.driver.forms.text import grid, placed
-from skerry.errors import MeshError
 from skerry.layout import Shard
 from skerry.layout.dims import Factor
 from skerry.units import format_bytes
@@ -21,7 +19,6 @@ from skerry.units import format_bytes
 if TYPE_CHECKING:  # it imports this module
     from skerry.api.array import Array
 
-_log = logging.getLogger("skerry")
 _WIDTH = 31
 _MOST_ELEMENTS = 10_000
 
@@ -90,22 +87,21 @@ def _remark(x: Handle) -> str:
 
 
 def _read_if_small(x: Array) -> Any:
-    """What NumPy would have in its place. None if it is large, or its mesh has no values."""
-    # A mesh that comes back by itself must, or a failure would change what a script writes.
-    recovers = getattr(x._program.session, "automatic", False)
-    readable = ("", "released", "failed") if recovers else ("", "released")
-    if x.size > _MOST_ELEMENTS or _remark(x) not in readable:
+    """What NumPy would have in its place. None if it is large, or was never to have values.
+
+    It is a read like any other, so it raises if the mesh has failed or closed.
+    """
+    if x.size > _MOST_ELEMENTS or x._program.session is None or _remark(x) == "donated":
         return None
-    try:
-        elements = x.to_numpy()
-    except MeshError as error:
-        _log.warning("skerry: an array is shown without its values, because: %s", error)
-        return None
+    elements = x.to_numpy()
     return elements[()] if x._is_scalar else elements
 
 
 def _preview(x: Array) -> str:
-    """For a notebook, where an error in the data is shown in the place of the values."""
+    """For a notebook, where an error is shown in the place of the values."""
+    recovers = getattr(x._program.session, "automatic", False)
+    if _remark(x) == "closed" or (_remark(x) == "failed" and not recovers):
+        return ""  # The remark says why.
     try:
         elements = _read_if_small(x)
     except Exception as error:

@@ -54,31 +54,44 @@ def run_rank(
     allow_descendants_of(agent_pid)
     with contextlib.suppress(OSError):  # out of memory, the kernel should not pick a daemon
         Path("/proc/self/oom_score_adj").write_text("1000")
-    signal.signal(signal.SIGTERM, _interrupt)
-    sys.unraisablehook = _unraisable
+    channel = Channel(control)
+    stopped = MeshError("this rank was told to stop, by SIGTERM")
+    signal.signal(signal.SIGTERM, lambda *_: _fail(monitor, channel, stopped))
+    # A process that a user's function forks is no rank, and must not end as if it had succeeded.
+    os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
     np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
-    channel, name, board = Channel(control), monitor.name, monitor.board
     try:
         _serve(settings, monitor, channel, listeners)
-    except MeshError as error:
-        # Most such errors are only the effects of a failure elsewhere.
-        secondhand = not (error.lasting or isinstance(error, LinkFault))
-        suspect = error.machine if isinstance(error, LinkCut) else None
-        reason = f"{name}: {error}"
-        _fail(channel, Failed(reason, board[Slot.SITE], secondhand, error.lasting, suspect))
-    except BaseException:
-        _fail(channel, Failed(f"{name} failed:\n{traceback.format_exc()}", board[Slot.SITE]))
+    except BaseException as error:
+        _fail(monitor, channel, error)
 
 
-def _fail(channel: Channel, failure: Failed) -> NoReturn:
-    """End while the exception still holds every buffer, as a peer may yet copy out of one."""
-    # A file's name may hold bytes that are not UTF-8, which a message's text must be.
-    reason = failure.reason.encode(errors="backslashreplace").decode()
+def _fail(monitor: WorkerMonitor, channel: Channel, error: BaseException) -> NoReturn:
+    """Tell the agent, and end on the spot.
+
+    Nothing is raised, because a user's `except` could turn that into a value. Nor is any buffer
+    freed, as a peer may yet copy out of one.
+    """
     try:
-        channel.send(frame(failure._replace(reason=reason)))
+        if not channel.unsent:  # A signal may have come halfway through another message.
+            channel.send(frame(_report(monitor, error)))
         sys.stdout.flush()
     finally:
         os._exit(0)
+
+
+def _report(monitor: WorkerMonitor, error: BaseException) -> Failed:
+    site = monitor.board[Slot.SITE]
+    if isinstance(error, MeshError):
+        # Most such errors are only the effects of a failure elsewhere.
+        secondhand = not (error.lasting or isinstance(error, LinkFault))
+        suspect = error.machine if isinstance(error, LinkCut) else None
+        failure = Failed(f"{monitor.name}: {error}", site, secondhand, error.lasting, suspect)
+    else:
+        lines = "".join(traceback.format_exception(error))
+        failure = Failed(f"{monitor.name} failed:\n{lines}", site)
+    # A file's name may hold bytes that are not UTF-8, which a message's text must be.
+    return failure._replace(reason=failure.reason.encode(errors="backslashreplace").decode())
 
 
 def _serve(
@@ -97,6 +110,7 @@ def _serve(
                 return
             if isinstance(message, Start):
                 worker = Worker(rank, message.mesh, board)
+                worker.fail = partial(_fail, monitor, channel)
                 worker.cores = max(1, settings.cores)
                 worker.transport = _transport(worker, message, settings, listeners, monitor.bell)
                 executor = Executor(worker)
@@ -146,14 +160,3 @@ def _expanded(folder: str) -> str:
     if unset := re.search(r"\$\{?\w+\}?", expanded := os.path.expandvars(folder)):
         raise misuse(f"spill={folder!r} names {unset[0]}, which is not set on this machine")
     return expanded
-
-
-def _interrupt(*_: object) -> None:
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    raise MeshError("the mesh has failed, and this rank was told to stop")
-
-
-def _unraisable(details: "sys.UnraisableHookArgs") -> None:
-    if isinstance(details.exc_value, MeshError):  # the signal came within a finaliser
-        os._exit(0)
-    sys.__unraisablehook__(details)

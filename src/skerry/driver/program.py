@@ -10,7 +10,7 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError
-from typing import TYPE_CHECKING, Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 
 import cloudpickle
 
@@ -22,6 +22,7 @@ from skerry.driver.passes import batch as passes
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError
+from skerry.net.watchdog import TICK
 from skerry.plan.instructions import Batch, Fault, Instruction
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
@@ -34,6 +35,7 @@ if TYPE_CHECKING:
     from skerry.driver.mesh import Mesh
     from skerry.driver.recovery.policy import CheckpointPolicy
 
+_T = TypeVar("_T")
 Replies = dict[int, Any]
 
 # The more of the program a batch holds, the more of it can be fused, and the later it starts.
@@ -49,6 +51,13 @@ TWO_MESHES = (
     "these arrays belong to two different meshes; bring one over with "
     "sk.asarray(x.to_numpy(), device=mesh), or save and load it"
 )
+
+
+class _Running(threading.local):
+    program: "Program | None" = None  # of the operation that this thread is in
+
+
+running = _Running()
 
 
 class Workers(Protocol):
@@ -91,6 +100,7 @@ class Program:
         self.callbacks: deque[Callable[[], None]] = deque()  # from finalisers, in any thread
         self.lock = threading.RLock()
         self.in_operation = False  # one of the user's is running
+        self._visiting: Program | None = None  # whose lock that operation is waiting for
         self.site = 0
         self.closed = False
         self.has_deferred = False  # some value has been, so operands need a second look
@@ -117,6 +127,38 @@ class Program:
         if len(self.graph.fresh) * self._haste >= BATCH_LENGTH:
             self._send_older_half()
         self._began = next_serial()
+
+    def visit(self, work: Callable[[], _T]) -> _T:
+        """Do part of another mesh's operation, which has an argument on this one."""
+        outer, is_locked = running.program, self.lock._is_owned  # type: ignore[attr-defined]
+        assert outer
+        was_locked = is_locked()
+        try:
+            outer._visiting = self
+            while not (was_locked or self.lock.acquire(timeout=TICK)):
+                outer.check()
+                if outer in self._awaited():  # Two threads would wait for each other for ever.
+                    raise ValueError(TWO_MESHES)
+            outer._visiting, running.program = None, self
+            if not was_locked:
+                self.begin(outer.site)
+                self.in_operation = True
+            return work()
+        except BaseException as error:
+            self.interrupted(error)
+            raise
+        finally:
+            outer._visiting, running.program = None, outer
+            if not was_locked and is_locked():
+                self.in_operation = False
+                self.lock.release()
+
+    def _awaited(self) -> "list[Program]":
+        """The programs that this one's operation waits for, directly or through others."""
+        chain = [self]
+        while (other := chain[-1]._visiting) and other not in chain:
+            chain.append(other)
+        return chain
 
     def interrupted(self, error: BaseException) -> None:
         """To be called with whatever is about to leave the library. It may raise another."""
@@ -331,6 +373,7 @@ class Program:
         everything: bool = False,
         payloads: Sequence[Payload] = (),
     ) -> None:
+        self._refuse_strangers()
         self._collect()
         graph = self.graph
         # What the running operation has made so far may be only a step on its way.
@@ -359,6 +402,12 @@ class Program:
         )[-_MOST_UNREAD:]
         if everything:
             self._report_unfit(nodes, first, batch)
+
+    def _refuse_strangers(self) -> None:
+        """Without our lock, another mesh's operation might take the replies meant for a thread."""
+        outer, is_locked = running.program, self.lock._is_owned()  # type: ignore[attr-defined]
+        if outer and self.session and outer.owner is not self.owner and not is_locked:
+            raise ValueError(TWO_MESHES)
 
     def _candidates(
         self, required: list[Node], optional: list[Node] | None, everything: bool, began: float

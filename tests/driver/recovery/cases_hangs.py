@@ -184,19 +184,10 @@ def machine_that_wakes_writes_over_a_finished_file():
 # Wrong values
 
 
-@known_bug
 @case("wrong", seconds=60)
 def sigterm_to_a_worker_becomes_a_wrong_value():
-    """The brief: if a worker crashes, every operation fails, and it "never returns a wrong" array.
-
-    A user's function has the usual `try: fit() except Exception: return nan`. One worker gets
-    SIGTERM, as from `kill` or from a daemon that frees memory. The function swallows it, the row
-    becomes NaN, the mesh does not fail, and the read returns that. With SIGKILL it raises.
-
-    Cause (confirmed by a trial fix): `_interrupt` in cluster/rank.py raises `MeshError`, which is
-    an `Exception`, at whatever line is running, and keeps no record that it did. A worker that has
-    been told to stop must never reply or write again: report, and end, in the handler itself.
-    """
+    """A worker that gets SIGTERM fails the mesh, though its function falls back on NaN for any
+    `Exception`."""
     has_begun = Path("has-begun").absolute()
 
     def fit(row):
@@ -246,49 +237,22 @@ def fit_into_a_file(row_that_is_slow, caught, harm):
     assert not wrong.any(), f"{wrong.sum()} elements of the file are neither old nor right"
 
 
-@known_bug
 @case("wrong", seconds=90)
 def crash_elsewhere_puts_a_wrong_row_in_the_users_file():
-    """docs/data.md: a write that fails "leaves each element old or right".
-
-    Such a function is streamed into an existing Zarr array, and another rank is killed. The agent
-    sends this rank SIGTERM, which the function swallows. The rank writes on for two seconds, so the
-    file is left with a row of NaN, which is neither old nor right and looks like a failed fit.
-
-    Cause (confirmed by a trial fix): as above. `Agent.stop` sends that signal at every failure.
-    """
+    """When another rank is killed, such a function leaves each element of the file old or right."""
     fit_into_a_file(2750, Exception, lambda mesh: psutil.Process(mesh.workers[1].pid).kill())
 
 
-@known_bug
 @case("wrong", seconds=90)
 def ctrl_c_puts_a_wrong_row_in_the_users_file():
-    """docs/failures.md: cancelled writes into an existing Zarr array "stop with some chunks old and
-    some new". docs/data.md: "each element old or right".
-
-    The function has a bare `except:`, so it swallows the cancellation and returns NaN. If that was
-    in the last tile of a block, the block is written before anything looks again.
-
-    Cause (confirmed by a trial fix): `_writing` in io/formats/writers.py hands a block on straight
-    after reading it. `worker.has_abandoned` is true by then, and must be looked at in between.
-    """
+    """A function with a bare `except:` catches a cancellation, and its NaN is never written."""
     fit_into_a_file(2799, BaseException, lambda _: os.kill(os.getpid(), signal.SIGINT))
 
 
-@known_bug
 @case("wrong", seconds=60)
 def second_recovery_changes_an_array_that_was_read():
-    """README, "Repeatable" and "ends with the same bits"; the brief, "never returns a wrong array".
-
-    A worker dies while a user's function first runs, so the result is made by the replay. It is
-    read, a file that the function uses is edited, and another worker dies. The same array then has
-    other values, with no error. Without the first death, the second recovery rightly refuses.
-
-    Cause (confirmed by a trial fix): `Replay._repeat` in driver/recovery/replay.py copies `digests`
-    from each node to its twin, and nothing copies them back. `forget_workers` then empties
-    `_undigested`, so a value that had none at the failure never gets any. Hand the digests of
-    the replay's twins to the main program's nodes, or keep those nodes waiting for theirs.
-    """
+    """A result that was first made by a replay keeps its values through the next, or that
+    refuses."""
     factor, bomb = Path("factor").absolute(), Path("bomb").absolute()
     factor.write_text("2")
     bomb.touch()
@@ -310,20 +274,10 @@ def second_recovery_changes_an_array_that_was_read():
             assert after == before, f"one array summed to {before:.0f}, and then to {after:.0f}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def argument_from_another_mesh_swaps_answers_with_a_thread():
-    """The brief: "Any value a user reads equals a single-process reference".
-
-    `quantile(x, q)` has `q` on a second mesh, which another thread is reading. Each gets the
-    other's reply: the median of 0 to 99 comes out as 89.1, and the thread reads 0.5 for 0.9.
-    It usually takes under ten calls. journal/reading-the-driver.md also names `linspace`, `pad`
-    and `histogram`.
-
-    Cause (inferred): `bracketed` in api/calls.py takes no lock if an operation is running, even if
-    the inner call is on another mesh, and `Session.wait` gives the replies of whichever batch was
-    last. Refuse an array of another mesh there, for every operation, or take that mesh's lock.
-    """
+    """An argument on a second mesh is read rightly or refused, while a thread reads that mesh
+    too."""
     with sk.Mesh((2,)) as first, sk.Mesh((2,)) as second:
         x = sk.arange(100.0, device=first)
         q, other = (sk.asarray(np.array(v), device=second).persist() for v in (0.5, 0.9))

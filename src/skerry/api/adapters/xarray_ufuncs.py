@@ -1,10 +1,10 @@
 """What `xarray.apply_ufunc(..., dask="parallelized")` needs beyond `sk.apply_gufunc`."""
 
-import contextlib
 import functools
 import math
 import re
 from collections.abc import Sequence
+from concurrent.futures import CancelledError
 from inspect import unwrap
 from typing import Any
 
@@ -18,7 +18,7 @@ from skerry.api.calls import running
 from skerry.api.functions import applying
 from skerry.api.functions.reducing import is_split
 from skerry.api.wrappers import is_sparse
-from skerry.errors import PlanError
+from skerry.errors import MeshError, PlanError
 from skerry.ops.captured import Guarded, Restored, WithConstants
 from skerry.units import format_bytes
 
@@ -68,8 +68,12 @@ def apply_gufunc(func: Function, signature: str, *args: Any, **options: Any) -> 
     if stated is not None and any(np.dtype(own).kind in "biu" for own in np.ravel(stated)):
         # Packages often state an integer input's dtype for a result that is a fraction, and Dask
         # gives what the function returns. So a trial's dtype is preferred, if there can be one.
-        with contextlib.suppress(Exception):
+        try:
             return apply(runner=_as_dask_would, output_dtypes=None)
+        except (MeshError, CancelledError):  # which say nothing about the trial
+            raise
+        except Exception:
+            pass
     return apply(runner=_as_dask_would)
 
 

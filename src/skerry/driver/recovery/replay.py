@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from skerry.cluster.session import Session
-from skerry.driver import sites
+from skerry.driver import interrupts, sites
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
@@ -33,6 +33,7 @@ class Replay:
         self._main, self._gone = main, gone
         self._wanted = [node for node in main.graph.stored if not node.rereadable]
         self.nodes = ancestors(self._wanted, lambda node: self._source(node) is not None)
+        self._undigested: dict[Node, Node] = {}  # each with its twin, which may get the digests
         self.given = [node for node in self.nodes if self._source(node)]
         if lost := [node for node in self.nodes if node.is_cut and not self._source(node)]:
             reasons = {
@@ -66,13 +67,17 @@ class Replay:
         except Unanswered as error:  # nothing has been lost, so it is worth another attempt
             raise MeshError(f"the mesh cannot be recovered yet, since {error}") from None
 
-        for node in [node for node in main.graph.stored if node.rereadable]:
-            main.graph.evict(node)
-        for node, twin in twins.items():
-            node.name = twin.node.name
-            main.graph.place(node, twin.node.on_disk)
-        main.graph.drops, main.next_name = [], program.next_name
-        main.forget_workers()
+        with interrupts.held_back():
+            for node in [node for node in main.graph.stored if node.rereadable]:
+                main.graph.evict(node)
+            for node, twin in twins.items():
+                node.name = twin.node.name
+                main.graph.place(node, twin.node.on_disk)
+            # The program will now see what this replay has made, so the next must make the same.
+            for node, digested in self._undigested.items():
+                node.digests = digested.digests
+            main.graph.drops, main.next_name = [], program.next_name
+            main.forget_workers()
 
     def _repeat(self, program: Program) -> dict[Node, Value]:
         given, wanted = set(self.given), set(self._wanted)
@@ -90,6 +95,8 @@ class Replay:
             operands = tuple(twins[x] for x in node.operands)
             twin = twins[node] = Node(node.step, operands, node.arguments, node.site)
             twin.digests, twin.is_loaded = node.digests, node.rereadable
+            if node.digests is None:
+                self._undigested[node] = twin
             graph.fresh.append(twin)
             graph.hold(twin)
             for x in node.operands:

@@ -1,24 +1,53 @@
 """The collectives that a user's function may call."""
 
+import functools
 import itertools
 import sys
-from collections.abc import Sequence
+import traceback
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar, cast
 
 import numpy as np
 from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 from numpy.typing import ArrayLike
 
-from skerry.errors import MeshError
+from skerry.errors import MeshError, misuse
 from skerry.layout import MONOIDS
 from skerry.layout.layout import peers
 from skerry.units import KiB, MiB
 from skerry.worker.context import Worker
 from skerry.worker.spmd.collective_check import Call, Calls, CollectiveCheck, require_same
 
+_Method = TypeVar("_Method", bound=Callable[..., np.ndarray])
 Axis = int | Sequence[int] | None
 
 _TINY = 16 * KiB  # one rank folds all of an array this small, which takes the fewest messages
 _BUFFER = 4 * MiB  # of terms waiting to be folded
+
+
+def _collective(method: _Method) -> _Method:
+    """A rank that leaves a collective halfway is out of step with the others, so it ends at once.
+
+    The user's function never sees that error, and so cannot catch it and go on. It does see one in
+    its arguments, which are checked before any other rank is spoken to.
+    """
+
+    @functools.wraps(method)
+    def call(comm: "Comm", *args: Any, **kwargs: Any) -> np.ndarray:
+        count = comm._count
+        try:
+            return method(comm, *args, **kwargs)
+        except BaseException as error:
+            if comm._count == count:
+                raise
+            if isinstance(error, MeshError):
+                comm._worker.fail(error)
+            lines = "".join(traceback.format_exception(error)).rstrip()
+            comm._worker.fail(
+                misuse(f"local_map: collective number {comm._count} broke off:\n{lines}")
+            )
+
+    return cast(_Method, call)
 
 
 class Comm:
@@ -38,8 +67,9 @@ class Comm:
             timeout,
         )
         self._count, self._last = 0, Call("")
-        self._failure: MeshError | None = None  # kept, so that catching it changes nothing
+        self._has_ended = False
 
+    @_collective
     def all_reduce(self, array: ArrayLike, axis: Axis = None, *, op: str = "sum") -> np.ndarray:
         """The members' arrays, combined by `op` from the first to the last."""
         data = _checked(array, op)
@@ -52,6 +82,7 @@ class Comm:
         self._swap(members, [total] * ways, totals)
         return out
 
+    @_collective
     def reduce_scatter(
         self, array: ArrayLike, axis: Axis = None, *, op: str = "sum", dim: int = 0
     ) -> np.ndarray:
@@ -64,6 +95,7 @@ class Comm:
         self._fold(members, [term.reshape(-1) for term in terms], out.reshape(-1), op)
         return out
 
+    @_collective
     def all_gather(self, array: ArrayLike, axis: Axis = None, *, dim: int = 0) -> np.ndarray:
         """The members' arrays joined along `dim`, in which their lengths may differ."""
         data = np.atleast_1d(_checked(array))
@@ -71,6 +103,7 @@ class Comm:
         members, shapes = self._agree("all_gather", data, axis, f"dim={dim}", free=dim)
         return self._join(members, [data] * len(members), shapes, dim)
 
+    @_collective
     def all_to_all(
         self, array: ArrayLike, axis: Axis = None, *, split_dim: int = 0, concat_dim: int = 0
     ) -> np.ndarray:
@@ -93,30 +126,26 @@ class Comm:
         self, name: str, data: np.ndarray, axis: Axis, options: str, free: int | None = None
     ) -> tuple[list[int], list[tuple[int, ...]]]:
         """The members and their shapes, which must be equal but for the dimension `free`."""
-        ndim, frame = len(self.mesh_shape), sys._getframe(2)
+        ndim, frame = len(self.mesh_shape), sys._getframe(3)
         axes = tuple(sorted(normalize_axis_tuple(range(ndim) if axis is None else axis, ndim)))
         place = f"{frame.f_code.co_filename}:{frame.f_lineno}"
         self._last = Call(name, axes, options, str(data.dtype), data.shape, place)
         members = peers(self.mesh_shape, axes, self.rank)
-        try:
-            calls = self._meet(self._last, self._timeout)
-            by_rank = {rank: call for call, ranks in calls.items() for rank in ranks}
-            ours: Calls = {}
-            for member in members:
-                ours.setdefault(by_rank[member], []).append(member)
-            require_same(
-                ours,
-                lambda call: call.shape if free is None else _resized(call.shape, free, 0),
-                f"on the shape in collective number {self._count}",
-            )
-        except MeshError as error:
-            self._failure = self._failure or error
-            raise
+        calls = self._meet(self._last, self._timeout)
+        by_rank = {rank: call for call, ranks in calls.items() for rank in ranks}
+        ours: Calls = {}
+        for member in members:
+            ours.setdefault(by_rank[member], []).append(member)
+        require_same(
+            ours,
+            lambda call: call.shape if free is None else _resized(call.shape, free, 0),
+            f"on the shape in collective number {self._count}",
+        )
         return members, [by_rank[member].shape for member in members]
 
     def _meet(self, call: Call, timeout: float) -> Calls:
-        if self._failure:
-            raise self._failure
+        if self._has_ended:
+            raise misuse("a comm was used after its local_map had ended")
         self._count += 1
         calls = self._checker.take(call, timeout)
         require_same(calls, lambda call: call[:4], f"on collective number {self._count}")
@@ -153,11 +182,7 @@ class Comm:
                 buffer = place if place.flags.c_contiguous else np.empty(place.shape, place.dtype)
                 receives.append((member, buffer))
                 copies.append((place, buffer))
-        try:
-            self._worker.transfer(sends, receives)
-        except MeshError as error:
-            self._failure = error
-            raise
+        self._worker.transfer(sends, receives)
         for place, data in copies:
             if data is not place:
                 place[...] = data

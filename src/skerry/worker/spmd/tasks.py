@@ -51,9 +51,9 @@ def run(
         for index in range(len(results)):
             # The function may have kept its result, and could yet change it.
             results[index] = memory.usage.count(numeric(results[index]).copy())
+    except MeshError:
+        raise
     except BaseException as error:
-        if comm._failure or isinstance(error, MeshError):
-            raise comm._failure or error from None
         past = f"after collective number {comm._count}, where it {comm._last}"
         lines = traceback.format_exception(error)
         raise misuse(
@@ -63,7 +63,7 @@ def run(
     finally:
         np.seterr(all="ignore")  # as the library's own kernels expect, whatever the function set
     comm._meet(Call("returned from the function"), math.inf)
-    comm._failure = misuse("a comm was used after its local_map had ended")
+    comm._has_ended = True
     outcomes = [Outcome(x.shape, x.dtype, _digest(x)) for x in results]
     if replies:
         worker.reply = outcomes

@@ -276,6 +276,8 @@ class _Streamed(Lazy):
             if not self._last or self._last[0] != number:
                 self._runner.worker.cancellation_point()
                 run.run(frames := nest.frames_from(number)[:1])
+                # A user's function may have caught the cancellation, and returned a stand-in.
+                self._runner.worker.cancellation_point()
                 for error in run.errors.values():
                     raise error
                 assert form.lowered.tile
