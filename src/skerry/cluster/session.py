@@ -102,6 +102,11 @@ class Session:
         return self._finished < self._sent
 
     @property
+    def sent(self) -> int:
+        """The number of the last batch."""
+        return self._sent
+
+    @property
     def finished(self) -> int:
         """The last batch that every rank has finished."""
         return self._finished

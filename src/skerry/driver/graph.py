@@ -44,6 +44,7 @@ class Node:
     is_asked = False  # it was required of a batch, and not stored only because there was room
     is_loaded = False  # it comes from the store or a file
     refused = False  # the program has been told that it does not fit
+    is_array = True  # if not, it cannot be copied out of the workers
     is_cut = False  # its lineage has been forgotten
     digests: bytes | None = None  # of each rank's shard, if the user's own function made it
     sources: tuple[Any, ...] = ()  # other ways to get it; see `recovery.lineage`
@@ -299,7 +300,11 @@ def quietest_cut(nodes: Sequence[Node]) -> int:
                 node.nbytes
             )
     crossing = list(itertools.accumulate(changes))
-    return min(reversed(range(len(nodes) // 4, len(nodes) * 3 // 4 + 1)), key=crossing.__getitem__)
+    cut = min(reversed(range(len(nodes) // 4, len(nodes) * 3 // 4 + 1)), key=crossing.__getitem__)
+    # A call's results stay together, or each would come from another run of it.
+    while cut < len(nodes) and type(nodes[cut].step) is Pick:
+        cut += 1
+    return cut
 
 
 _call = tuple.__new__  # several times as quick as the class's own constructor

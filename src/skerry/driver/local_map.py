@@ -38,11 +38,12 @@ def run(
     step = Task(tasks.run, (nothing,), replies=True)
     replies, held = program.ask_and_keep(step, values, (call, timeout))
     values.clear()
+    held[0].node.is_array = False
     # If it is ever run again, that will be in a batch whose reply is for something else.
     held[0].node.step, held[0].node.arguments = Task(tasks.run, (nothing,)), (call, timeout, False)
     try:
         return _adopted(program, replies, held, wanted)
-    finally:  # it is no array, so a checkpoint must not find it, even through a logged traceback
+    finally:  # A logged traceback must not keep it alive.
         held.clear()
 
 
@@ -66,7 +67,7 @@ def _adopted(
     specs = [_spec(program, x, p) for x, p in zip(zip(*outcomes), wanted, strict=True)]
     digests = b"".join(outcome.digest for shards in outcomes for outcome in shards)
     results = program.emit(Task(tasks.adopt, tuple(specs), alone=True), held, (digests,))
-    program.compute(results)
+    program.ask(CHECK, results)  # or a cancellation could make the function run a second time
     return results
 
 

@@ -41,6 +41,7 @@ from skerry.units import format_bytes, parse_bytes
 _log = logging.getLogger("skerry")
 _REPORT = Report()
 _IDLE = 0.05  # seconds without an operation, after which unsent ones are sent
+_RETRY = 2.0  # seconds before the mesh's own thread tries again what has failed
 
 
 class WorkerInfo(NamedTuple):
@@ -281,14 +282,13 @@ class Mesh:
     def recover(self) -> None:
         """Start new workers, and recompute the live arrays bit for bit. See docs/recovery.md.
 
-        It does nothing to a mesh that has not failed. If an array cannot be recomputed, it raises
-        `MeshError` and names the line that made it.
+        It does nothing to a mesh that has not failed, unless its workers will not leave cancelled
+        work. If an array cannot be recomputed, it raises `MeshError` and names the line that made
+        it.
         """
         with self._program.locked():
             if self._program.closed:
                 self._program.check()
-            if settle := self._program.settle:
-                settle()
             if self._supervisor:
                 self._supervisor.recover()
 
@@ -369,12 +369,21 @@ class Mesh:
         return mesh_html(self, live.link_to(self) if has_page else None)
 
     def _send_when_idle(self) -> None:
+        """It outlives any error, and one chore that keeps failing does not hold up the others."""
+        chores = self._program.flush_if_idle, self._release_if_wanted, self._time_limit.look
+        due, said = [0.0] * len(chores), [""] * len(chores)
         while not self._closing.wait(_IDLE):
-            # The analyst hears of it at the next operation.
-            with contextlib.suppress(MeshError, Cancelled, CancelledError):
-                self._program.flush_if_idle()
-                self._release_if_wanted()
-                self._time_limit.look()
+            for k, chore in enumerate(chores):
+                try:
+                    if time.monotonic() >= due[k]:
+                        chore()
+                except (MeshError, Cancelled, CancelledError):
+                    pass  # The analyst hears of it at the next operation.
+                except BaseException as error:  # A read of the array at fault will raise it too.
+                    due[k] = time.monotonic() + _RETRY
+                    if said[k] != (text := f"{type(error).__name__}: {error}"):
+                        said[k] = text
+                        _log.warning("skerry: while the mesh was idle, it met %s", text)
 
     def _release_if_wanted(self) -> None:
         supervisor, lock = self._supervisor, self._program.lock

@@ -104,7 +104,7 @@ class Program:
         self.site = 0
         self.closed = False
         self.has_deferred = False  # some value has been, so operands need a second look
-        self.next_name = 0
+        self.next_name = self.first_name = 0  # The second is that of the last batch.
         self._began = 0  # a serial from the start of the running operation
         self._unread: list[Node] = []
         self._haste = _HASTE
@@ -115,18 +115,26 @@ class Program:
         _programs.add(self)
 
     def begin(self, site: int) -> None:
-        self.site = site
+        self.site, self._aside = site, False  # Ctrl-C may have kept `aside` from ending.
         if (settle := self.settle) and not self.closed:
             settle()
         if self.closed or (self.session is not None and self.session.failure is not None):
             self.check()
-        while self.before_next:
-            self.before_next.pop()()
+        if self.before_next:
+            self._run_errands()
         if self.callbacks:
             self._run_callbacks()
         if len(self.graph.fresh) * self._haste >= BATCH_LENGTH:
             self._send_older_half()
         self._began = next_serial()
+
+    def _run_errands(self) -> None:
+        """One that its own batches ask for again waits for the next operation, so this ends."""
+        done: list[Callable[[], None]] = []
+        while left := [errand for errand in self.before_next if errand not in done]:
+            self.before_next.remove(left[-1])
+            done.append(left[-1])
+            left[-1]()
 
     def visit(self, work: Callable[[], _T]) -> _T:
         """Do part of another mesh's operation, which has an argument on this one."""
@@ -224,9 +232,9 @@ class Program:
         """Add one call that has results."""
         return [Value(self, node) for node in self._add(step, self._nodes(operands), arguments)]
 
-    def compute(self, values: Sequence[Value]) -> None:
-        """Have the workers start on these now, and keep them."""
-        self._flush([x.node for x in values])
+    def compute(self, values: Sequence[Value], alone: bool = False) -> None:
+        """Have the workers start on these now, and keep them. If `alone`, on nothing else."""
+        self._flush([x.node for x in values], [] if alone else None)
 
     def tell(
         self,
@@ -446,7 +454,7 @@ class Program:
     ) -> None:
         graph, ledger = self.graph, self.ledger
         names: list[Any] = list(range(self.next_name, self.next_name + planned.slots))
-        self.next_name += planned.slots
+        self.first_name, self.next_name = self.next_name, self.next_name + planned.slots
         for k, slot in planned.held:
             names[slot] = nodes[k].name
         keys, steps, instructions = self._encoded(nodes, names, planned)

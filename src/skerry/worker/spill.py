@@ -67,7 +67,7 @@ class Spill:
         self._status = os.open("/proc/self/statm", os.O_RDONLY)
         self._at_start = sum(self._resident())
         try:
-            self.folder = os.path.expanduser(folder) or _default_folder()
+            self.folder = os.path.expanduser(folder) or default_folder()
             os.makedirs(self.folder, 0o700, exist_ok=True)
             return shutil.disk_usage(self.folder).free
         except OSError:
@@ -330,7 +330,7 @@ def _runs_of(file: _File, views: Sequence[np.ndarray]) -> np.ndarray:
     return np.flatnonzero(changes.cumsum())
 
 
-def _default_folder() -> str:
+def default_folder() -> str:
     for folder in (tempfile.gettempdir(), "/var/tmp"):
         if not is_in_memory(folder):
             return folder

@@ -331,20 +331,10 @@ def function_sees_a_variable_that_was_unset():
 # Hangs, and errors that come after more than 30 s
 
 
-@known_bug
 @case("hang", seconds=90, measured=True)
 def function_with_a_large_table_hangs_the_driver():
-    """The brief: "The system never hangs".
-
-    There is no fault here. A function holds 340 MiB of weights, and is applied to a file that is
-    too large to keep. One small result is read and kept. The next operation, of any kind, never
-    returns. With 200 MiB it takes a second. Several functions that add up to as much do the same.
-
-    Cause (confirmed by its stack): `CheckpointPolicy._bound` in driver/recovery/policy.py cannot
-    shrink the arguments of pending nodes, so `Lineage.has_grown` stays true. It copies the small
-    array anyway, whose batch queues `_bound` again, and `Program.begin` runs that queue until it is
-    empty. Measure growth from what was really left, and run each errand once for each operation.
-    """
+    """A pending function that holds more than the lineage's limit does not hang the next
+    operation."""
     shape, chunks = (4_000_000, 2000), (250, 2000)
     zarr.create_array("sst.zarr", shape=shape, dtype="f8", chunks=chunks, fill_value=1)
     weights = np.ones(340 * 2**17)
@@ -689,19 +679,9 @@ def close_does_not_end_a_replay():
 # Crashes
 
 
-@known_bug
 @case("crash", seconds=60)
 def loop_of_a_function_with_two_results_fails_the_mesh():
-    """The brief: "Any value a user reads equals a single-process reference".
-
-    There is no fault here. A user's function that gives two results is applied 200 times, with no
-    read in between. Every worker then ends with a `KeyError` in `_digests`. 100 turns work.
-
-    Cause (confirmed by a trial fix): `quietest_cut` in driver/graph.py likes to end a batch between
-    a call and its picks. The call then runs with no results, and `Account._foreign` in
-    driver/passes/liveness.py asks for the digest of a slot that no instruction fills. A call of
-    several results should not be run without a pick, and never be digested itself.
-    """
+    """A function that gives two results can be applied 200 times with no read in between."""
 
     def step(rows):
         return rows + 1, rows * 0 + 1
@@ -714,20 +694,9 @@ def loop_of_a_function_with_two_results_fails_the_mesh():
         assert float(x.mean()) == 400
 
 
-@known_bug
 @case("crash", seconds=90)
 def function_with_two_results_cannot_be_recovered():
-    """README: with `on_failure="recover"` the job "carries on, and ends with the same bits".
-
-    A user's function gives two results, and the first has been saved. After a worker dies, all five
-    attempts at a recovery end in a `KeyError` on the workers, and every array of the mesh is lost.
-    No save is needed if the first result is small, such as a mean beside an anomaly, since the mesh
-    then copies it to the driver by itself. If only the second is saved, the mesh recovers.
-
-    Cause (confirmed by a trial fix): `Replay._repeat` in driver/recovery/replay.py holds the call's
-    twin, and then fetches the first result, which sends a batch before any `Pick` exists. The rest
-    is as in the case above. Mending `_foreign` cures both, and mending `quietest_cut` does not.
-    """
+    """A mesh recovers when only the first of a function's two results has been saved."""
 
     def split(rows):
         return rows.mean(-1), rows - rows.mean(-1, keepdims=True)
@@ -741,20 +710,9 @@ def function_with_two_results_cannot_be_recovered():
         assert np.array_equal(anomaly.to_numpy(), before)
 
 
-@known_bug
 @case("crash", seconds=60)
 def cancel_after_local_map_makes_the_next_save_fail_the_mesh():
-    """README: Ctrl-C "leaves the mesh usable".
-
-    Work is cancelled just after a `local_map` has returned. Saving any array then ends every worker
-    with "'_Held' object has no attribute 'reshape'". So do `release()`, a periodic checkpoint, and
-    `mesh.wait()` in a long program. It nearly always happens at the first try.
-
-    Cause (confirmed by its traceback): the first of `local_map`'s two values is not an array, and
-    `roll_back` leaves it stored if `tasks.adopt` was skipped. `Lineage.stored` in
-    driver/recovery/lineage.py then offers it to `checkpoint`. Such a value must never be copied: it
-    should be adopted or made pending before any checkpoint.
-    """
+    """A cancellation just after a `local_map` has returned harms no later save."""
     with sk.Mesh((2,), store=shared_store()) as mesh:
         x = sk.arange(100.0).persist()
         for _ in range(20):
@@ -764,20 +722,10 @@ def cancel_after_local_map_makes_the_next_save_fail_the_mesh():
             assert float(y.sum()) == 5050
 
 
-@known_bug
 @case("crash", seconds=60)
 def refusal_ends_the_thread_that_watches_the_lease():
-    """docs/recovery.md: a mesh that has been idle for `lease=` seconds "ends its workers".
-
-    A live array does not fit, and nobody has asked for it yet. When the lease runs out, the mesh's
-    own thread dies of the `PlanError`. The mesh never gives way again, even after that array has
-    been deleted, and under Slurm nothing is checkpointed before the time limit. The case says that
-    others are queueing, as only a cluster can.
-
-    Cause (confirmed by its traceback): `Mesh._send_when_idle` in driver/mesh.py survives only
-    `MeshError` and cancellations. A `StoreError` from `fill_gaps` would end it too. It must outlive
-    any exception, and keep a refusal for the user's next call.
-    """
+    """A mesh gives way after its lease, though an array that did not fit was once refused. The case
+    says that others are queueing, as only a cluster can."""
     with sk.Mesh((2,), memory_limit="6 MiB", spill=False, lease=1, store=shared_store()) as mesh:
         mesh._launcher.others_are_queueing = lambda: True
         x = sk.random.default_rng(0).random((1024, 1024)).persist()
@@ -813,21 +761,9 @@ def slow_link_is_taken_for_a_mesh_that_is_stuck():
 # Other promises
 
 
-@known_bug
 @case("promise", seconds=90)
 def ctrl_c_replaces_workers_and_loses_a_finished_array():
-    """docs/failures.md: "Finished arrays stay", and "Workers are never replaced at the cost of a
-    live array."
-
-    An array was computed from a file that has since been removed or rewritten, as scratch inputs
-    are. Ctrl-C comes during a `local_map` that lasts 15 s. The workers are replaced after 10 s, and
-    the finished array, which had nothing to do with that work, is gone for good.
-
-    Cause (inferred): `Supervisor._check_replaceable` in driver/recovery/supervisor.py asks only
-    whether the lineage was cut. It does not check the stamps of files, or that saves still exist,
-    and it trusts users' functions to repeat. Replace workers only if every live array has a source
-    that is known to be good, and otherwise wait for them.
-    """
+    """Workers that are slow to stop are not replaced while a finished array's file is gone."""
     data = np.arange(4e6).reshape(2000, 2000)
     zarr.create_array("scratch.zarr", data=data, chunks=(250, 2000))
     with sk.Mesh((2,), store=shared_store()):
@@ -867,19 +803,9 @@ def release_drops_the_only_copy_of_a_persisted_array():
         assert np.array_equal(old.to_numpy(), data)
 
 
-@known_bug
 @case("promise", seconds=90)
 def ctrl_c_loses_a_large_asarray():
-    """README: "Ctrl-C stops the work and leaves the mesh usable." journal/cancelling.md: "Before,
-    Ctrl-C could not lose it."
-
-    `x = step(x)` is interrupted, where `x` came from an `asarray` of 275 MiB, on a mesh with no
-    store. Neither the old `x` nor the new one can ever be read again.
-
-    Cause (inferred): `Executor._execute` in worker/executor.py drops an operand as its last reader
-    begins, and that reader is then abandoned. A value with no other source should be kept until its
-    last reader has ended on every rank, or that reader should be left to finish.
-    """
+    """`x = step(x)` can be interrupted, where `x` is a large `asarray` on a mesh with no store."""
 
     def step(rows):
         spin(0.02)
@@ -895,19 +821,9 @@ def ctrl_c_loses_a_large_asarray():
         assert float(x.sum()) == 2 * 6000**2
 
 
-@known_bug
 @case("promise", seconds=90)
 def cancelled_array_is_dropped_though_the_mesh_has_a_store():
-    """docs/failures.md: "An array that was cut short is computed when you next need it", and for a
-    large `asarray`, "open the mesh with store=".
-
-    The mesh has a store. `x = step(x)` is interrupted, where `x` came from an `asarray` of 210 MiB.
-    Another `asarray`, of 69 MiB, then makes `x` unreadable for good. Without it, `x` is right.
-
-    Cause (inferred): `CheckpointPolicy._bound` in driver/recovery/policy.py checkpoints only stored
-    values, and its last loop then throws away the driver's copy of one that is pending. With a
-    store, such a copy must be put there before it is dropped.
-    """
+    """The driver's copy of an `asarray` that a cancelled array needs outlasts later ones."""
 
     def step(rows):
         spin(0.02)
@@ -924,19 +840,9 @@ def cancelled_array_is_dropped_though_the_mesh_has_a_store():
         assert float(x.sum()) == 2 * 5000 * 5500
 
 
-@known_bug
 @case("promise", seconds=60)
 def array_that_carries_an_oserror_blocks_recovery():
-    """README: with `on_failure="recover"` the job "carries on".
-
-    A user's function once failed to find a file, and its result is still in a variable. After a
-    worker dies, recovery refuses because "a source has gone", and the sound arrays cannot be read.
-    With a `ValueError` in its place the mesh recovers. `release()` returns False likewise.
-
-    Cause (inferred): `_check_files` in driver/recovery/replay.py, and `secure` in policy.py, take
-    any `OSError` for a lost source. Compare each fault with the one that the value had before, or
-    go by the step that raised it.
-    """
+    """A live array whose function raised an `OSError` does not keep the others from recovering."""
 
     def regrid(rows):
         return rows * np.load("no-such-weights.npy")
@@ -950,20 +856,9 @@ def array_that_carries_an_oserror_blocks_recovery():
         assert float(good.sum()) == total
 
 
-@known_bug
 @case("promise", seconds=60)
 def replay_is_refused_under_the_limit_that_the_job_kept():
-    """docs/recovery.md: a replay "frees each value no later than the first run did". README: the
-    job "carries on".
-
-    Five lines run within 14 MiB with `spill=False`, which is how the 3 TB job is run. Their replay,
-    on the same machine, is refused as needing 16 MiB, and the error says to add a machine. About
-    one in 100 short random programs did this.
-
-    Cause (inferred): `Replay.run` in driver/recovery/replay.py plans all the wanted values as one
-    batch, with another order and other things stored. If that does not fit, it should fall back on
-    the batches of the first run, or compute the values one at a time.
-    """
+    """A replay fits within the limit that the job itself kept."""
     data = np.random.default_rng(0).random((1024, 1024))
     with sk.Mesh((2,), memory_limit="14 MiB", spill=False) as mesh:
         x = sk.asarray(data, placements=ROWS)

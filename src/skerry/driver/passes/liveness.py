@@ -164,7 +164,8 @@ class Account:
         checked = {}
         for term in sorted(computed | stored, key=lambda x: x.index):
             is_picked = type(term.step) is Pick and term.operands[0].step.foreign
-            if term in stored and term in places and (term.step.foreign or is_picked):
+            has_slot = term in stored and len(term.results) == 1  # A call of several has none.
+            if has_slot and term in places and (term.step.foreign or is_picked):
                 checked[term] = places[term]
             elif term.step.foreign or not tainted.isdisjoint(term.operands):
                 tainted.update([term] * (len(term.results) == 1))

@@ -37,6 +37,8 @@ def _is_wanted(
     term: Term, batch: Batch, files: frozenset[Term], being_read: set[Term], is_free: bool
 ) -> bool:
     """It `is_free` if it can be computed later at no cost, and with nothing else kept for that."""
+    if len(term.results) > 1:  # Only its picks can be stored, so without them it would run in vain.
+        return False
     if files and not batch.everything:
         # One pass over a large file need not be followed by another.
         is_worth_room = term.nbytes <= batch.spare and (

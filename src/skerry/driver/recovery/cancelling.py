@@ -8,6 +8,7 @@ from functools import partial
 from skerry.driver import interrupts, sites
 from skerry.driver.graph import Node, ancestors, next_serial
 from skerry.driver.program import Program
+from skerry.driver.recovery.lineage import is_safe
 from skerry.driver.recovery.replay import SourceGone, fetched
 from skerry.errors import PlanError
 from skerry.plan.instructions import Inventory
@@ -39,6 +40,25 @@ def roll_back(program: Program, by_rank: list[Inventory]) -> None:
         program.forget_unfinished([own.digests for own in by_rank])
         gaps = [node for node in graph.pending if node.is_cut or node.sources]
         program.fill_gaps = partial(_fill_gaps, program, gaps)
+
+
+def unsure_origins(program: Program, unfinished: float) -> list[str]:
+    """A line for each file or user's function that finished values depend on. New workers would
+    need it again, and it may have changed by then. Names from `unfinished` on are unfinished."""
+    graph = program.graph
+    finished = [
+        node
+        for node in ancestors([*graph.stored, *graph.pending], is_safe)
+        if 0 <= (node.last_name if node.name is None else node.name) < unfinished
+        and not node.rereadable
+    ]
+    lines = {}
+    for node in (x for x in ancestors(finished, is_safe) if not (is_safe(x) or x.pin)):
+        if node.step.foreign or not node.is_array:
+            lines[f"  the function at {sites.describe(node.site)}"] = None
+        elif node.step.is_file or node.is_cut:
+            lines[f"  the file opened at {sites.describe(node.site)}"] = None
+    return list(lines)[:5]
 
 
 def _fill_gaps(

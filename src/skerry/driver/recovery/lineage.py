@@ -24,6 +24,12 @@ class Source:
     name: str | None = None  # of the saved array that it reads, which anyone may replace
     discard: Callable[[], None] | None = None  # frees what only it uses
     pin: Any = None  # keeps that saved array readable all the same
+    move_to_disk: "Callable[[], Source | None] | None" = None  # an equal one, that takes no memory
+
+
+def is_safe(node: Node) -> bool:
+    """Whether it has a source that nobody can take away by saving over a name."""
+    return any(source.name is None or source.pin for source in node.sources)
 
 
 class Lineage:
@@ -74,7 +80,7 @@ class Lineage:
 
     def stored(self) -> list[Node]:
         self._graph.collect()
-        return [node for node in self._graph.stored if not node.step.borrows]
+        return [node for node in self._graph.stored if node.is_array and not node.step.borrows]
 
     def nodes(self) -> list[Node]:
         return ancestors([*self.stored(), *self._graph.pending], lambda _: False)
@@ -84,7 +90,22 @@ class Lineage:
         sources = {source for node in nodes for source in node.sources}
         self.unused += [x.discard for x in self._checkpoints if x.discard and x not in sources]
         self._checkpoints = [x for x in self._checkpoints if x in sources]
-        arguments = [node.arguments for node in nodes if node.arguments]
-        self.length = len(nodes)
-        self.nbytes = len(pickle.dumps(arguments, 5)) + sum(x.nbytes for x in sources)
+        # What a pending node has is needed to compute it at all, so no checkpoint could free that.
+        pending = self._graph.pending
+        past, tally = [node for node in nodes if node not in pending], _Tally()
+        pickler = pickle.Pickler(tally, 5)  # It writes an object that both kinds share only once.
+        pickler.dump([node.arguments for node in pending if node.arguments])
+        tally.nbytes = 0
+        pickler.dump([node.arguments for node in past if node.arguments])
+        self.length = len(past)
+        self.nbytes = tally.nbytes + sum(x.nbytes for x in {y for x in past for y in x.sources})
         self._measured = min(self.nbytes, MOST_BYTES), min(self.length, MOST_NODES)
+
+
+class _Tally:
+    """A file that only counts what is written to it."""
+
+    nbytes = 0
+
+    def write(self, data: Any) -> None:
+        self.nbytes += memoryview(data).nbytes

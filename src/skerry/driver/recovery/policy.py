@@ -12,9 +12,9 @@ import numpy as np
 from skerry.cluster.session import Session
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.program import Program
-from skerry.driver.recovery import lineage
+from skerry.driver.recovery import copies, lineage
 from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
-from skerry.driver.recovery.lineage import Lineage, Source
+from skerry.driver.recovery.lineage import Lineage, Source, is_safe
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.errors import NotSavedError, StoreError
 from skerry.units import MiB
@@ -66,10 +66,12 @@ class CheckpointPolicy:
             value, most = put(data, self._program), lineage.MOST_BYTES
             self.lineage.cut(value.node, None)
             if data.nbytes <= min(most, 2 * most - self.lineage.nbytes):
-                self.lineage.offer(value.node, Source(partial(put, data.copy()), data.nbytes))
+                self.lineage.offer(value.node, copies.in_memory(data, put))
                 self.note_batch(0, 0)
             elif self._shelve:
                 self._checkpoint([value.node])
+            if not value.node.sources and (source := copies.on_disk(data, put)):
+                self.lineage.offer(value.node, source)
             return value
 
         return self.restartable(attempt)
@@ -126,13 +128,24 @@ class CheckpointPolicy:
             errors = self._checkpoint(unsafe)
             self._measure()
             # A value that carries an error has no copy, and is worked out again.
-            faulty = [node for node, error in errors.items() if not isinstance(error, OSError)]
+            faulty = [node for node, error in errors.items() if self._is_faulty(node, error)]
             lost = (x for x in ancestors(faulty, is_safe) if x.is_cut)
             return all(map(is_safe, {*unsafe, *lost} - {*faulty}))
 
         if is_secure := self.restartable(prepare):
             self._supervisor.current.note_secured()
         return is_secure
+
+    def _is_faulty(self, node: Node, error: Exception) -> bool:
+        """Whether a checkpoint failed only for an error that the value carries, and would again."""
+        if not isinstance(error, OSError) or isinstance(error, StoreError):
+            return not isinstance(error, OSError)
+        try:  # A user's function may have raised it, or else the driver's own machine.
+            with self._program.aside():
+                self._program.ask(CHECK, [Value(self._program, node)])
+        except OSError:
+            return True
+        return False
 
     def _is_due(self) -> bool:
         """Young's interval, which makes the least of the time spent and the work that is lost."""
@@ -206,14 +219,30 @@ class CheckpointPolicy:
         for node in elsewhere:
             node.cut()
         self._measure()
+        self._move_copies_to_disk()
         if own.fullness > 0.75:
             _log.info("skerry: the lineage was too large to keep, so recover() may refuse")
             for node in self._unsourced():
                 own.cut(node, None)
             self._measure()
-        for node in sorted(own.nodes(), key=_size, reverse=True):
-            if own.nbytes > 0.75 * lineage.MOST_BYTES and _size(node):
+        for node in self._with_spare_copies():
+            if own.nbytes > 0.75 * lineage.MOST_BYTES:
                 own.nbytes, node.sources = own.nbytes - _size(node), ()
+
+    def _move_copies_to_disk(self) -> None:
+        own = self.lineage
+        for node in self._with_spare_copies():
+            for old in node.sources:
+                is_full = own.nbytes > 0.75 * lineage.MOST_BYTES
+                if is_full and old.move_to_disk and (new := old.move_to_disk()):
+                    node.sources = tuple(new if x is old else x for x in node.sources)
+                    own.nbytes -= old.nbytes
+        self._measure()
+
+    def _with_spare_copies(self) -> list[Node]:
+        """Largest first. A pending node's copy is not spare, as the workers have no other."""
+        nodes, pending = self.lineage.nodes(), self._program.graph.pending
+        return sorted((x for x in nodes if _size(x) and x not in pending), key=_size, reverse=True)
 
     def _unsourced(self) -> list[Node]:
         return [x for x in self.lineage.stored() if not x.sources and not x.rereadable]
@@ -244,11 +273,6 @@ class CheckpointPolicy:
                 unused.pop()
         except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
             _log.warning("skerry: an old checkpoint is still in the store: %s", error)
-
-
-def is_safe(node: Node) -> bool:
-    """Whether it has a source that nobody can take away by saving over a name."""
-    return any(source.name is None or source.pin for source in node.sources)
 
 
 def _size(node: Node) -> int:

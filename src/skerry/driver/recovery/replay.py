@@ -8,7 +8,7 @@ from skerry.driver import interrupts, sites
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
-from skerry.errors import DamagedFileError, MeshError, PlanError, misuse
+from skerry.errors import DamagedFileError, MeshError, PlanError, StoreError, misuse
 from skerry.io.store.chunks import Unanswered
 from skerry.worker.shards import CHECK
 
@@ -57,7 +57,7 @@ class Replay:
                 node.step = node.renew(program)
         try:
             twins = self._repeat(program)
-            program.compute(list(twins.values()))
+            _compute(program, twins)
             _check_files(program, list(twins.values()))
         except PlanError as error:
             raise misuse(
@@ -120,14 +120,25 @@ def fetched(source: Source, program: Program) -> Value:
     return value
 
 
+def _compute(program: Program, twins: dict[Node, Value]) -> None:
+    """One batch for all may need more memory than the job's own batches did. If so, the values are
+    made one at a time, in the order in which the job stored them."""
+    try:
+        program.compute(list(twins.values()))
+    except PlanError:
+        for node in sorted(twins, key=lambda node: node.name or 0):
+            program.compute([twins[node]], alone=True)
+
+
 def _check_files(program: Program, values: Sequence[Value]) -> None:
-    """Refuse if a file that was read has changed. Other faults were there before."""
+    """Refuse if a file that was read has changed. Other faults were there before, even an `OSError`
+    from a user's function: if that were new, the function's digests would have differed."""
     try:
         program.ask(CHECK, values)
     except (MeshError, Unanswered):
         raise
     except Exception as error:
-        if isinstance(error, OSError) and not isinstance(error, DamagedFileError):
+        if isinstance(error, StoreError) and not isinstance(error, DamagedFileError):
             raise misuse(f"the mesh cannot be recovered, as a source has gone: {error}") from error
         for half in (values[::2], values[1::2]) if len(values) > 1 else ():
             _check_files(program, half)

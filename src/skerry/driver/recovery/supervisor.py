@@ -2,10 +2,12 @@
 
 import contextlib
 import logging
+import math
 import pickle
 import threading
 import time
 import traceback
+from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
@@ -15,7 +17,7 @@ from skerry.cluster.messages import AgentInfo
 from skerry.cluster.session import RELEASED, Payload, Session
 from skerry.driver import interrupts
 from skerry.driver.program import Program
-from skerry.driver.recovery.cancelling import roll_back
+from skerry.driver.recovery.cancelling import roll_back, unsure_origins
 from skerry.driver.recovery.lineage import Source
 from skerry.driver.recovery.replay import Replay, SourceGone
 from skerry.errors import MeshError, StoreError, misuse
@@ -46,6 +48,8 @@ class Supervisor:
         self._counted, self._carried = (0, 0, 0, 0), (0, 0, 0, 0)
         self._given_up = self._reported = False
         self._restartable = False
+        # The number and the first name of more batches than can be in flight.
+        self._sent: deque[tuple[int, int]] = deque(maxlen=64)
         self._newest, self._cancelling = self.current, threading.RLock()
 
     @property
@@ -82,6 +86,7 @@ class Supervisor:
         self.last_used = time.monotonic()
         try:
             self.current.last_site = self.last_site
+            self._sent.append((self.current.sent + 1, self._program.first_name))
             self.current.submit(batch, payloads)
         except MeshError:
             pass
@@ -185,7 +190,7 @@ class Supervisor:
             if (session := self.current).is_cancelled:
                 session.inventories(GRACE)
 
-    def _settle(self) -> None:
+    def _settle(self, on_trust: bool = False) -> None:
         """Wait for the workers to stop, or end them. Whatever they lack is then pending again."""
         session, left = self.current, None
         with self._cancelling:
@@ -196,7 +201,7 @@ class Supervisor:
         if self._program.closed:
             return
         if left is None and session.failure is None:
-            self._check_replaceable()
+            self._check_replaceable(on_trust)
         if left is None and session.is_cancelled:
             cause = session.failure or f"they did not stop within {GRACE:g} s"
             _log.warning("skerry: replacing the workers of cancelled work, after: %s", cause)
@@ -209,23 +214,32 @@ class Supervisor:
             with self._program.aside():
                 self._program.flush()  # which frees what only some ranks have
 
-    def _check_replaceable(self) -> None:
+    def _check_replaceable(self, on_trust: bool) -> None:
+        """`on_trust` takes it that files are still there, and that users' functions repeat."""
         try:
             Replay(self._program, {})
         except MeshError as error:
-            lost = str(error).splitlines()[1:-1]
-            raise MeshError(
-                "\n".join(
-                    [
-                        "the workers have not yet left the work that was cancelled. They cannot "
-                        "be replaced without losing live arrays, which depend on",
-                        *lost,
-                        "Try again later, or first delete every array that came from there",
-                    ]
-                )
-            ) from None
+            lost, remedy = str(error).splitlines()[1:-1], ""
+        else:
+            finished = self.current.finished
+            first = min((name for batch, name in self._sent if batch > finished), default=math.inf)
+            if on_trust or not (lost := unsure_origins(self._program, first)):
+                return
+            remedy = ". If those are as they were, mesh.recover() replaces the workers now"
+        raise MeshError(
+            "\n".join(
+                [
+                    "the workers have not yet left the work that was cancelled. To replace them "
+                    "could lose live arrays, which depend on",
+                    *lost,
+                    f"Try again later, or first delete every array that came from there{remedy}",
+                ]
+            )
+        )
 
     def recover(self) -> None:
+        if self._program.settle:
+            self._settle(on_trust=True)
         if not self._answers():
             self._revive(lambda: None)
 
@@ -275,6 +289,7 @@ class Supervisor:
                 if program.settle:
                     session.cancel()
                 replay.run(session)
+                self._sent.clear()
                 self.current, outer, self._restartable = session, self._restartable, True
                 try:
                     answer = question()

@@ -1,0 +1,34 @@
+# Ctrl-C loses an array that came from a large `asarray`
+
+Kind: promise. State: partly fixed.
+
+## How it showed
+
+`x = step(x)` was interrupted, where `x` came from an `asarray` of 275 MiB on a mesh with no store. Neither
+value could be read again. With a store, a second `asarray` did the same to one of 210 MiB.
+
+## Cause
+
+Workers free an operand as its last reader begins, so the driver's copy is the only way back. That copy was
+not made above 256 MiB, and was dropped when the lineage was full, even if a pending array needed it.
+
+## Fix
+
+A pending node's copy is never dropped. Copies of more than 4 MiB that do not fit in memory, and that no store
+has taken, go to temporary files with no name and with a checksum. Keeping the operand on the workers was
+rejected: it would end writing in place, and so refuse jobs that fit today.
+
+With no store, an array can still be lost to Ctrl-C once its lineage has been dropped: after 100,000 calls,
+256 MiB of small arrays, or when the files have no more room. It then raises `PlanError`, as docs/failures.md
+says.
+
+## Cost
+
+With no store, an `asarray` of over 256 MiB is also written to the driver's temporary folder, and those files
+may take 16 GiB, or half of the free room. This was not timed.
+
+## Tests
+
+tests/driver/recovery/cases_hangs.py: `ctrl_c_loses_a_large_asarray`,
+`cancelled_array_is_dropped_though_the_mesh_has_a_store`. tests/driver/recovery/test_kept_arrays.py: the two
+on the driver's disk.

@@ -1,0 +1,24 @@
+# A replay is refused under the limit that the job kept
+
+Kind: promise. State: partly fixed.
+
+## How it showed
+
+Five lines ran within 14 MiB with `spill=False`, and their replay was refused as needing 16.
+
+## Cause
+
+A replay plans all live values as one batch, in another order than the job's.
+
+## Fix
+
+If that does not fit, it makes them one at a time, in the order in which the job stored them. That is still
+not the job's own schedule, so it is no proof that every replay fits.
+
+## Cost
+
+None for a replay that fitted before.
+
+## Tests
+
+tests/driver/recovery/cases_hangs.py: `replay_is_refused_under_the_limit_that_the_job_kept`.

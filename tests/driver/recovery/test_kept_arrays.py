@@ -1,0 +1,89 @@
+"""Cancelling and recovery cost no array its values, wherever those came from."""
+
+import os
+import time
+
+import numpy as np
+import psutil
+import pytest
+
+import skerry as sk
+from skerry.driver.recovery import copies, lineage, supervisor
+from tests.chaos.test_cancelling import DATA, ROWS, cut_short, gated
+
+
+def test_workers_are_replaced_only_on_request_if_a_function_made_a_finished_array(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(supervisor, "GRACE", 0.5)
+    with sk.Mesh((2,), shard_above=0) as mesh:
+        x = sk.asarray(DATA, placements=ROWS)
+        fitted = sk.apply_gufunc(lambda rows: rows * 2, "(i)->(i)", x, output_dtypes=float)
+        mesh.wait()
+        workers, stuck = mesh.workers, gated(x, tmp_path, stubborn=True)
+        with cut_short(tmp_path):
+            float(stuck.sum())
+        with pytest.raises(sk.MeshError, match=r"(?s)not yet left.*fitted = .*mesh\.recover"):
+            fitted.to_numpy()
+        assert mesh.workers == workers
+        mesh.recover()
+        assert (fitted.to_numpy() == DATA * 2).all() and mesh.workers != workers
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_uploads_that_outgrow_the_drivers_memory_are_kept_on_its_disk(monkeypatch, order):
+    monkeypatch.setattr(lineage, "MOST_BYTES", 8 * 2**20)
+    data = np.asarray(np.arange(750_000.0).reshape(1000, 750), order=order)
+    with sk.Mesh((2,)) as mesh:
+        total = sum(sk.asarray(data + k) for k in range(4)) + sk.asarray(np.stack([data, data]))[0]
+        mesh.wait()
+        assert mesh._program.checkpoints.lineage.nbytes <= lineage.MOST_BYTES
+        psutil.Process(mesh.workers[0].pid).kill()
+        mesh.recover()
+        assert (total.to_numpy() == 5 * data + 6).all()
+
+
+def test_a_damaged_copy_on_the_drivers_disk_is_never_used():
+    source = copies.on_disk(np.ones(2**20), lambda data, _: data)
+    assert source.fetch(None).sum() == 2**20
+    file = source.fetch.func.__self__
+    file._data = np.zeros(2**20)
+    with pytest.raises(sk.StoreError, match="damaged"):
+        source.fetch(None)
+
+
+def test_a_long_loop_runs_a_function_of_two_results_once_for_each_call():
+    def step(rows):
+        noise = np.full_like(rows, time.perf_counter_ns() % 1000)
+        return noise, -noise
+
+    with sk.Mesh((2,)):
+        x = sk.zeros((40, 40))
+        for _ in range(400):
+            u, v = sk.apply_gufunc(step, "(i)->(i),(i)", x, output_dtypes=[float, float])
+            x = x + (u + v)
+        assert not x.to_numpy().any()
+
+
+def test_a_local_map_that_has_returned_is_not_run_again_after_a_cancellation(tmp_path):
+    def model(comm):
+        with open(tmp_path / f"runs-{comm.rank}", "a") as runs:
+            runs.write("x")
+        return np.array([os.getpid()])
+
+    with sk.Mesh((2,)) as mesh:
+        for _ in range(20):
+            pids = sk.local_map(model, placements=ROWS)
+            mesh.cancel()
+            assert pids.to_numpy().tolist() == [worker.pid for worker in mesh.workers]
+        assert (tmp_path / "runs-0").read_text() == "x" * 20
+
+
+def test_an_array_that_carries_an_oserror_does_not_keep_a_mesh_from_giving_way():
+    with sk.Mesh((2,)) as mesh:
+        good = sk.arange(10.0)
+        bad = sk.apply_gufunc(lambda _: np.load("absent.npy"), "()->()", good, output_dtypes=float)
+        assert mesh.release()
+        assert float(good.sum()) == 45
+        with pytest.raises(FileNotFoundError):
+            bad.to_numpy()
