@@ -138,8 +138,18 @@ def is_stopped(pid: int) -> bool:
     return False
 
 
+def is_dumping_core(pid: int) -> bool:
+    """It looks busy until the dump is written, and keeps its sockets open."""
+    with contextlib.suppress(OSError):
+        return b"\nCoreDumping:\t1" in Path(f"/proc/{pid}/status").read_bytes()
+    return False
+
+
 class ProcessTree:
     """The machine's processes at one moment. They are listed only if somebody asks."""
+
+    def children(self, pid: int) -> list[int]:
+        return self._children.get(pid, [])
 
     def descendants(self, pid: int) -> list[int]:
         children = self._children.pop(pid, [])  # taken out, since a reused pid could make a loop

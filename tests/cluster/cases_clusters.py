@@ -361,23 +361,10 @@ def disagreement_fails_the_mesh_though_the_function_catches_it():
         assert (took := time.monotonic() - began) < 30, f"the mesh went on for {took:.0f} s"
 
 
-@known_bug
 @case("hang", seconds=90, measured=True)
 @isolated
 def cancel_ends_a_wait_in_the_queue():
-    """docs/failures.md: "call `mesh.cancel()` from any thread", and "Another thread that is waiting
-    for the mesh gets `concurrent.futures.CancelledError`."
-
-    A mesh has given its nodes back, as it does at a time limit or after its lease, and its next
-    operation is queueing. `cancel()` then blocks, and so does the reader, until the job starts,
-    which may take days. A signal's handler that cancels has no effect. Ctrl-C and `close()` work.
-
-    Cause (confirmed by a trial fix): `Supervisor.cancel` in driver/recovery/supervisor.py tells
-    only `_newest`, and there is no new session until it has its machines. `_await_grant` in
-    cluster/remote/launcher.py looks only at `_closed`.
-
-    Fix: let a launcher's start be cancelled, in the queue and while its machines are starting.
-    """
+    """`cancel()` ends the wait of a released mesh that is queueing for its nodes."""
     import skerry as sk
 
     slurm(1)

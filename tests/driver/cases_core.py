@@ -182,26 +182,10 @@ def a_function_that_raises_memory_error_ends_the_mesh():
         assert float(x.sum()) == 10**6
 
 
-@known_bug
 @case("hang", seconds=400, measured=True)
 def a_lost_worker_goes_unnoticed_while_a_long_loop_on_a_file_is_planned():
-    """The brief and the README: a crash "raises within 30 s". docs/limits.md admits that the driver
-    does not look while it plans, but puts the delay down to an overloaded machine.
-
-    A model takes 6,000 steps from a field in a file, under a small limit. None of it is started
-    until the result is read, so all 42,000 operations are planned as one batch, several times over.
-    A worker that dies a second into that read is reported about a minute later on an idle core, and
-    a longer loop has no bound. With no limit, 16,000 turns of `x = x * 0.5 + 1` took 48 s to issue
-    and 46 s more to plan, where 4,000 took 2.3 s and 2.3 s.
-
-    Cause: `_is_wanted` in driver/passes/outputs.py leaves all that comes from an unread file
-    pending, however long it grows, and `Program._flush` plans it all again for each batch. Nothing
-    in `schedule` or `fitting` calls `Program.check`. Inferred from reading, and from where the
-    time goes.
-
-    Fix: look for a failure between passes and between the tries of `fit`, and within the long ones.
-    Starting a chain on a file once it is longer than a batch would also end the quadratic cost.
-    """
+    """A worker's death is reported within 30 s, while 42,000 operations are planned as one
+    batch."""
     zarr.create_array("field.zarr", data=np.ones((2000, 2000)), chunks=(100, 500))
     with sk.Mesh(2, memory_limit="8 MiB") as mesh:
         x, worker = sk.open_zarr("field.zarr"), os.pidfd_open(mesh.workers[1].pid)

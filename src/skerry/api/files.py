@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,7 @@ from skerry.driver.mesh import Mesh
 from skerry.io.formats import groups, netcdf, plain, replacing, zarrs
 from skerry.io.formats.archives import Watched
 from skerry.io.formats.base import File, span
+from skerry.io.formats.silence import unless_silent
 from skerry.io.formats.targets import Target, ZarrTarget
 from skerry.layout.tiles import Box, tiles
 from skerry.units import MiB
@@ -53,8 +55,8 @@ def open_zarr(
     device
         The mesh to use, in place of the default one.
     """
-    opened = zarrs.open_zarr(store, variable, decode, storage_options, plain.file_of)
-    return from_file(opened, placements)
+    call = partial(zarrs.open_zarr, store, variable, decode, storage_options, plain.file_of)
+    return from_file(unless_silent(store, call, running().look), placements)
 
 
 @operation
@@ -68,7 +70,8 @@ def open_netcdf(
     device: Mesh | None = None,
 ) -> Loaded:
     """Open a variable of a NetCDF file, or a dict of its numeric ones. See `open_zarr`."""
-    return from_file(netcdf.open_netcdf(os.fspath(path), variable, decode), placements)
+    call = partial(netcdf.open_netcdf, os.fspath(path), variable, decode)
+    return from_file(unless_silent(path, call, running().look), placements)
 
 
 @operation
@@ -152,7 +155,8 @@ def from_file(found: File | dict[str, File], placements: Placements, device: Any
         numeric = {name: file for name, file in found.items() if file.dtype.kind in "biufc"}
         return {name: from_file(file, placements) for name, file in numeric.items()}
     layout_for(found.shape, operations.checked_dtype(found.dtype), placements)  # for its errors
-    return Array(sources.open_file(running(), Watched(found), placements))
+    watched = unless_silent(found.name, partial(Watched, found), running().look)
+    return Array(sources.open_file(running(), watched, placements))
 
 
 def chunks_to_write(x: Array) -> tuple[int, ...]:

@@ -4,6 +4,7 @@ It is a helper (see `helpers`) that is given `AgentSettings` and answers with `A
 driver, or the agent above it, then calls it.
 """
 
+import contextlib
 import gc
 import os
 import select
@@ -27,12 +28,13 @@ from skerry.cluster.messages import (
     Heartbeat,
     Start,
     Stop,
+    Work,
     link_name,
 )
 from skerry.cluster.monitor import MemoryMonitor, WorkerMonitor
 from skerry.cluster.rank import run_rank
 from skerry.cluster.relay import Child, Relay
-from skerry.linux import ProcessTree, allow_many_files, can_read_memory, is_stopped
+from skerry.linux import ProcessTree, adopt_orphans, allow_many_files, can_read_memory, is_stopped
 from skerry.net import tls
 from skerry.net.channel import Channel
 from skerry.net.connections import Acceptor, acceptor, listen, listen_locally, with_process
@@ -60,6 +62,7 @@ class Agent:
         self._transport = ""
         self._grace: Watchdog | None = None  # runs from the first failure
         self._cancelled: list[WorkerMonitor] = []  # those that may still be at such work
+        adopt_orphans()  # so that what users' functions start can be ended with the mesh
         can_copy, endpoints = can_read_memory(), {}
         self._compilers = compiler.start(len(settings.ranks))
         gc.freeze()  # so that collecting garbage does not copy the pages that workers share
@@ -155,6 +158,9 @@ class Agent:
                     return Stop(failure.reason)
             if isinstance(message, Cancel):
                 self._cancel(message)
+            if isinstance(message, Work):
+                for monitor in self._monitors.values():
+                    monitor.passed_on = message.number
             self._relay.broadcast(message)
         return None
 
@@ -191,6 +197,8 @@ class Agent:
     def _tick(self) -> Stop | None:
         processes = ProcessTree()
         reports = [self._relay.tick(), *(x.look(processes) for x in self._monitors.values())]
+        reports.append(Heartbeat(bool(self._parent and self._parent.is_streaming())))  # a batch
+        self._reap_orphans()
         self._beat(Heartbeat.of([report for report in reports if isinstance(report, Heartbeat)]))
         if failure := next((r for r in reports if isinstance(r, Failed)), None):
             self._tell(failure)
@@ -227,6 +235,27 @@ class Agent:
             os.kill(pid, signal.SIGKILL)
         for pid in left:
             os.waitpid(pid, 0)
+        comes_true(_end_orphans, within=_GRACE)
+
+    def _reap_orphans(self) -> None:
+        ours = self._compilers | {monitor.pid for monitor in self._monitors.values()}
+        while ended := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | os.WNOHANG):
+            if ended.si_pid in ours:
+                return
+            os.waitpid(ended.si_pid, 0)
+
+
+def _end_orphans() -> bool:
+    """Kill this process's children, whose own then become its. Says whether none was left."""
+    try:
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+    except ChildProcessError:
+        return True
+    for pid in ProcessTree().children(os.getpid()):  # Until it is reaped, its number is not reused.
+        with contextlib.suppress(PermissionError):
+            os.kill(pid, signal.SIGKILL)
+    return False
 
 
 def _end_of(pid: int) -> os.waitid_result | None:

@@ -24,6 +24,9 @@ class Launcher:
     ends = math.inf  # when the engine will take the machines back, by the monotonic clock
     can_renew = False  # the driver will outlive that, and can ask again
     is_futile = False  # if the time ran out now, the next job would get no further than this one
+    # A start calls this at least once a second, and is ended by whatever it raises.
+    look: Callable[[], object] = bool
+    end_last_session: Callable[[], object] = bool  # Each session calls it, and then sets its own.
 
     def start(self, secret: bytes, deadline: float) -> Sequence[AgentInfo]:
         """Get every agent running, or raise `MeshError`. Agents are numbered from 0, in order."""

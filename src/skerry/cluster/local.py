@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import shutil
+import signal
 import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -31,6 +32,16 @@ class AgentProcess(helpers.Helper):
         # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
         super().__init__("skerry.cluster.agent", env=environment, process_group=0)
         self.tell(settings)
+
+    def has_ended(self) -> bool:
+        """An agent that was killed leaves behind what its workers had started. Its process group
+        is ended before the agent is reaped, after which the number could be another's."""
+        with contextlib.suppress(ChildProcessError, ProcessLookupError, PermissionError):
+            if self.returncode is None:
+                if not os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG):
+                    return False
+                os.killpg(self.pid, signal.SIGKILL)
+        return super().has_ended()
 
     def info(self, patience: float, on_life: Callable[[], object] = bool) -> AgentInfo:
         try:
@@ -64,7 +75,7 @@ class LocalLauncher(Launcher):
             for machine, ranks in enumerate(self._shares)
         ]
         self._processes += map(AgentProcess, settings)
-        return [process.info(helpers.PATIENCE) for process in self._processes]
+        return [process.info(helpers.PATIENCE, self.look) for process in self._processes]
 
     def stop(self) -> None:
         helpers.end(self._processes, GRACE)

@@ -12,7 +12,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 from skerry.cluster.messages import Failed, Heartbeat, Reading
-from skerry.linux import ProcessTree, Semaphore, stat_of
+from skerry.linux import ProcessTree, Semaphore, is_dumping_core, stat_of
 from skerry.net import watchdog
 from skerry.net.watchdog import TICK, Watchdog
 from skerry.units import GiB, MiB, format_bytes
@@ -30,6 +30,7 @@ class WorkerMonitor:
         self.board = memoryview(mmap.mmap(-1, 8 * len(Slot))).cast("q")
         self.board[Slot.SINCE] = time.monotonic_ns()
         self.bell = Semaphore(0)  # under MPI, it gives a busy worker a turn to answer pings
+        self.passed_on = 0  # the last batch that it has been sent
         self._seen = (0, 0, 0)
         self._delegated: int | None = None  # the work of its subprocesses, while it does none
         self._watchdog = Watchdog(deadline, slack=TICK)
@@ -48,9 +49,12 @@ class WorkerMonitor:
             running = self._subprocesses_run(processes)
         if state == State.WORKING and (running or advanced):
             self.bell.release()
-        alive = not stopped and (state == State.IDLE or beat or advanced or running)
+        has_no_work = state == State.IDLE and board[Slot.BATCH] >= self.passed_on
+        has_crashed = running and not (beat or advanced) and is_dumping_core(self.pid)
+        alive = not (stopped or has_crashed) and (has_no_work or beat or advanced or running)
         if self._watchdog.expired(alive):
             how = "has been stopped" if stopped else "has neither computed nor done I/O"
+            how = "has crashed, and has been dumping core" if has_crashed else how
             return Failed(f"{self.name} {how} for {self._watchdog.limit:g} s", board[Slot.SITE])
         busy = state < State.WAITING or (state == State.WAITING and run_state == "R")
         return Heartbeat(advanced or (running and busy), (self._reading(stopped, memory),))

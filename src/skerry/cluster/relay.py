@@ -144,7 +144,9 @@ class Relay:
                 return child.lost(
                     f"has been silent for {self._deadline:g} s: it is paused, cut off or lost"
                 )
-        return self.latest()
+        # A long reply on a slow link is progress, though every worker is idle.
+        are_streaming = [child.channel.is_streaming() for child in self.agents]
+        return Heartbeat.of([self.latest(), Heartbeat(any(are_streaming))])
 
     def latest(self) -> Heartbeat:
         return Heartbeat.of([child.heartbeat for child in self.agents if child.heartbeat])

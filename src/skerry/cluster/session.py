@@ -27,6 +27,7 @@ from skerry.cluster.messages import (
 from skerry.cluster.relay import Child, Relay
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values, watchdog
+from skerry.net.threads import in_background
 from skerry.net.watchdog import TICK, Ticker, Watchdog
 from skerry.net.wire import Garbled
 from skerry.worker.context import State
@@ -80,6 +81,8 @@ class Session:
         self._cancelled_at: float | None = None  # until `resume`, nothing is sent or awaited
         self._entered: list[int] = []  # the agents' answers to a `Cancel`
         self._thread = threading.Thread(target=self._listen, name="skerry-session", daemon=True)
+        launcher.end_last_session()
+        launcher.end_last_session = self._end_if_unused
         try:
             self.agents = tuple(launcher.start(secret, deadline))
             self.cuts = Cuts(self.agents, deadline)
@@ -140,6 +143,12 @@ class Session:
     def give_up(self) -> None:
         """Close after a replay that failed, so that the next start is still a recovery."""
         self._launcher.note_failure(None)
+        self.close()
+
+    def _end_if_unused(self) -> None:
+        """Ctrl-C may have come before anyone had this session, and so could close it."""
+        if self.failure is None:
+            self.give_up()
         self.close()
 
     def wait_for_room(self) -> None:
@@ -207,6 +216,11 @@ class Session:
             now = self._failed_idle and f"\n  noticed while running {self._describe_site(None)}"
             raise MeshError(self.failure + (now or ""))
 
+    def look(self) -> None:
+        """Raise whatever a wait for the workers would."""
+        self._check_cancelled()
+        self.check()
+
     def fail(self, reason: str, lasting: bool = False, suspect: int | None = None) -> None:
         """Stop every rank. Nothing more is ever taken from them."""
         with self._lock:
@@ -219,12 +233,16 @@ class Session:
 
     def close(self, reason: str = "the mesh is closed") -> None:
         """A second call finishes one that Ctrl-C cut short, before any new workers are started."""
+        is_in_handler = self._lock._is_owned()  # type: ignore[attr-defined]
         with self._lock:
             if self.failure is None:
                 self.failure = reason
                 self._relay.broadcast(Stop())
                 os.eventfd_write(self._wake, 1)
             self._ring()
+        if is_in_handler:  # The listener needs the lock that the interrupted call is holding.
+            in_background(self.close)
+            return
         if self._thread.ident:
             self._thread.join()  # which no longer waits, once it has been interrupted
         with self._listening:
@@ -251,8 +269,7 @@ class Session:
         until = watchdog.now() + _GLANCE
         while True:
             with self._lock:
-                self._check_cancelled()
-                self.check()
+                self.look()
                 if self._finished >= number:
                     return True
             if (left := until - watchdog.now()) <= 0:

@@ -3,63 +3,18 @@
 Python runs a handler in the main thread, between any two steps of whatever that is doing.
 """
 
-import contextlib
 import functools
 import inspect
 import signal
 import sys
-import threading
-import traceback
-from collections.abc import Iterator
 from pathlib import Path
 from types import FrameType
-from typing import Any
+
+from skerry.net.signals import held_back as held_back
+from skerry.net.signals import held_back_at_locks as held_back_at_locks
+from skerry.net.signals import send_again
 
 _OURS = f"{Path(__file__).parents[1]}/"
-# Those that people, timers and batch systems send to a running program.
-_NAMES = "INT", "TERM", "HUP", "QUIT", "ALRM", "USR1", "USR2", "XCPU"
-_SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
-
-
-@contextlib.contextmanager
-def held_back(only_in: str = "") -> Iterator[None]:
-    """A signal during the block takes effect at its end. So the block must not wait for long.
-
-    Given part of a path, a signal waits only until the code there has returned or has called ours.
-    """
-    if threading.current_thread() is not threading.main_thread():  # no other is interrupted
-        yield
-        return
-    handlers: dict[int, Any] = {}
-    arrived: list[int] = []
-    is_holding = True
-
-    def note(number: int, frame: FrameType | None) -> None:
-        files = (x.f_code.co_filename for x, _ in traceback.walk_stack(frame))
-        if is_holding and not only_in:
-            arrived.append(number)
-        elif is_holding and only_in in next((x for x in files if only_in in x or _OURS in x), ""):
-            _send_again(number)
-        else:  # as it also must be if another handler raised before this one had been put back
-            handlers[number](number, sys._getframe())  # which is how `refuse_handlers` knows it
-
-    try:
-        for number in _SIGNALS:
-            if callable(handler := signal.getsignal(number)):
-                handlers[number] = handler
-                signal.signal(number, note)
-        yield
-    finally:
-        is_holding = False
-        for number, handler in handlers.items():
-            signal.signal(number, handler)
-        with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
-            for number in reversed(dict.fromkeys(arrived)):
-                stack.callback(signal.raise_signal, number)
-
-
-def _send_again(number: int) -> None:
-    threading.Timer(0.01, signal.pthread_kill, [threading.get_ident(), number]).start()
 
 
 @functools.cache
@@ -70,7 +25,7 @@ def raise_lost_interrupts() -> None:
 
     def hook(details: "sys.UnraisableHookArgs") -> None:
         if details.exc_type is KeyboardInterrupt:  # not at once, or this hook would swallow it too
-            _send_again(signal.SIGINT)
+            send_again(signal.SIGINT)
         else:
             earlier(details)
 

@@ -34,6 +34,7 @@ from skerry.driver.recovery.time_limit import TimeLimit
 from skerry.errors import Cancelled, MeshError
 from skerry.io.store.cluster import choose_store
 from skerry.net.threads import in_background
+from skerry.net.watchdog import comes_true
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
 from skerry.units import format_bytes, parse_bytes
@@ -41,6 +42,8 @@ from skerry.units import format_bytes, parse_bytes
 _log = logging.getLogger("skerry")
 _REPORT = Report()
 _IDLE = 0.05  # seconds without an operation, after which unsent ones are sent
+# Seconds for which `close` waits for the store. The second is for when an error waits to be seen.
+_CLOSE, _URGENT_CLOSE = 25.0, 5.0
 _RETRY = 2.0  # seconds before the mesh's own thread tries again what has failed
 
 
@@ -164,6 +167,7 @@ class Mesh:
         lease = default_lease(cluster) if lease == "auto" else lease
         self.dry_run, self._lease = dry_run, math.inf if lease is None else lease
         self._supervisor: Supervisor | None = None
+        self._closer: threading.Thread | None = None
         ledger = Ledger(memory_limit, None if spill is False else sys.maxsize)
         self._program = program = Program(self.shape, Policy(int(shard_above)), ledger, fuse)
         program.owner = self
@@ -184,11 +188,13 @@ class Mesh:
             try:
                 self._open(partial(self._new_session, start, deadline), recovers)
             except BaseException:
+                self._launcher.end_last_session()
                 self._launcher.close()
                 raise
 
     def _open(self, start: Callable[[], Session], recovers: bool) -> None:
         program, launcher, store = self._program, self._launcher, self._store
+        launcher.look = program.look_for_caller
         launcher.lease = self._lease if store else math.inf  # or arrays might be lost
         launcher.preload += (saving.__name__,) if store else ()
         if "zarr" in sys.modules or "xarray" in sys.modules:  # so files are likely to be read
@@ -261,7 +267,7 @@ class Mesh:
     def stats(self) -> Stats:
         """Wait, then give the workers' own counts. A dry run gives the predicted ones."""
         program = self._program
-        with program.locked():
+        with program.interruptible(), program.lock:
             program.begin(sites.site_of(sys._getframe()))
             program.compute_all()
             if self.dry_run:
@@ -286,7 +292,7 @@ class Mesh:
         work. If an array cannot be recomputed, it raises `MeshError` and names the line that made
         it.
         """
-        with self._program.locked():
+        with self._program.interruptible(), self._program.lock:
             if self._program.closed:
                 self._program.check()
             if self._supervisor:
@@ -303,7 +309,7 @@ class Mesh:
         program.cancel()
         if program.lock._is_owned():  # type: ignore[attr-defined]
             return  # this is a signal's handler, and the call that it interrupted must end first
-        with contextlib.suppress(CancelledError), program.locked():
+        with contextlib.suppress(CancelledError), program.interruptible(), program.lock:
             if (settle := program.settle) and not program.closed:
                 settle()
 
@@ -313,7 +319,7 @@ class Mesh:
         Returns False, and keeps the workers, if some array could not then be had again.
         """
         program = self._program
-        with program.locked():
+        with program.interruptible(), program.lock:
             if self._supervisor and self._supervisor.released:
                 return True
             self.wait()  # which also notes the workers' counters
@@ -333,7 +339,23 @@ class Mesh:
             self._program.session.close()
             self._launcher.close()  # a failed mesh may have kept its machines
         if self._store:
+            self._close_store()
+
+    def _close_store(self) -> None:
+        """It goes on in the background if a disk is slow, and after that in `Cleanup`'s process."""
+        assert self._store
+        has_failed = self._supervisor and self._supervisor.current.cause
+        is_in_handler = self._program.lock._is_owned()  # type: ignore[attr-defined]
+        is_urgent = has_failed or is_in_handler or sys.exc_info()[0]
+        try:
+            with interrupts.held_back():
+                if not (self._closer and self._closer.is_alive()):
+                    self._closer = in_background(self._cleanup.close, self._store)
+                closer = self._closer
+        except RuntimeError:  # Newer Pythons start no threads at exit.
             self._cleanup.close(self._store)
+        else:
+            comes_true(lambda: not closer.is_alive(), _URGENT_CLOSE if is_urgent else _CLOSE, 0.002)
 
     @contextlib.contextmanager
     def as_default(self) -> Iterator[Self]:

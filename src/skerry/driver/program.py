@@ -70,6 +70,7 @@ class Workers(Protocol):
     @property
     def agents(self) -> Sequence[Any]: ...
     def check(self) -> None: ...
+    def look(self) -> None: ...
     def wait_for_room(self) -> None: ...
     def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None: ...
     def wait(self) -> Replies: ...
@@ -181,12 +182,14 @@ class Program:
             self.cancel()
 
     @contextlib.contextmanager
-    def locked(self) -> Iterator[None]:
-        """For a call of the user's that is not an operation."""
+    def interruptible(self) -> Iterator[None]:
+        """For a call of the user's that is not an operation, which takes `lock` inside this.
+
+        A lock that was taken in here would stay held if Ctrl-C left this generator suspended.
+        """
         self.refuse_handlers()
         try:
-            with self.lock:
-                yield
+            yield
         except BaseException as error:
             self.interrupted(error)
             raise
@@ -206,6 +209,20 @@ class Program:
             raise MeshError("this mesh is closed, and its arrays are gone; open a new sk.Mesh")
         if self.session is not None and self.session.failure is not None:
             self.session.check()
+
+    def look(self) -> None:
+        """Raise if the mesh has failed or closed, or its work has been cancelled. Whatever keeps
+        the driver busy for long runs on a thread, while this is called every second."""
+        self.look_for_caller()
+        if self.session:
+            self.session.look()
+
+    def look_for_caller(self) -> None:
+        """Raise if the user has closed the mesh, or cancelled its work."""
+        if self.closed:
+            self.check()
+        if self.settle:
+            raise Cancelled
 
     def run(
         self, plan: Plan, operands: Sequence[Value], arguments: tuple[Any, ...] = ()
@@ -396,7 +413,7 @@ class Program:
             places = frozenset(map(nodes.index, required))
             first = passes.Batch(calls, places, self.policy, self.fuse, everything)
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
-            fitted = residency.make_room(graph, self.ledger, first, nodes)
+            fitted = residency.make_room(graph, self.ledger, first, nodes, self.look)
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:
             if self.session:

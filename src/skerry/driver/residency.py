@@ -4,6 +4,9 @@ The passes know only the batch. A stored value that it does not read can be evic
 read again, or else moved to disk.
 """
 
+from collections.abc import Callable
+from typing import Any, TypeVar
+
 from skerry.driver import interrupts, sites
 from skerry.driver.graph import Graph, Node
 from skerry.driver.ledger import Ledger
@@ -11,9 +14,15 @@ from skerry.driver.passes.batch import Batch
 from skerry.driver.passes.fitting import FEW_PASSES, fit, fit_without_spill, only_required
 from skerry.driver.passes.liveness import Schedule
 from skerry.driver.passes.rematerialisation import LONGEST_RECIPE
-from skerry.driver.passes.schedule import forget_stages, schedule
+from skerry.driver.passes.schedule import forget_stages, is_abandoned, schedule
 from skerry.driver.passes.spilling import NEGLIGIBLE, SLACK
 from skerry.errors import PlanError
+from skerry.net.threads import attended
+
+_T = TypeVar("_T")
+Look = Callable[[], object]
+
+_LONG = 256  # calls. A shorter batch is planned too quickly to be worth a thread
 
 
 def with_resources(
@@ -30,23 +39,39 @@ def with_resources(
 
 
 def make_room(
-    graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node]
+    graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node], look: Look
 ) -> tuple[Batch, Schedule, list[Node]] | None:
     """The batch as it will run, its schedule, and the other stored nodes that must go to disk.
     None if a value has been given up, so that the batch must be made anew. Raises `PlanError` if
-    nothing fits."""
+    nothing fits. During a long plan, `look` is called every second, and may raise to end it."""
     try:
-        planned = schedule(batch)
+        planned = _watched(look, schedule, batch)
         fits = graph.nbytes + planned.peak <= batch.limit
         if (fits and planned.passes <= FEW_PASSES) or not planned.instructions:
             return batch, planned, []
-        return _fitted(graph, ledger, batch, nodes)
+        return _fitted(graph, ledger, batch, nodes, look)
     finally:
         forget_stages()
 
 
+def _watched(look: Look, plan: Callable[..., _T], batch: Batch, *arguments: Any) -> _T:
+    """The passes are pure, so they can be left behind. They then stop after the present one."""
+    if len(batch.calls) < _LONG:
+        return plan(batch, *arguments)
+    is_over = False
+
+    def work() -> _T:
+        is_abandoned.set(lambda: is_over)
+        return plan(batch, *arguments)
+
+    try:
+        return attended(work, look)
+    finally:
+        is_over = True
+
+
 def _fitted(
-    graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node]
+    graph: Graph, ledger: Ledger, batch: Batch, nodes: list[Node], look: Look
 ) -> tuple[Batch, Schedule, list[Node]] | None:
     inside, idle = set(nodes), list[Node]()
     spare = [x for x in graph.stored if x.rereadable and not x.on_disk and x not in inside]
@@ -56,14 +81,14 @@ def _fitted(
     # last resort, and what spills under one limit is not refused under a larger.
     wishes = [batch, least := only_required(batch), least._replace(fuse=False)]
     for wished in dict.fromkeys(wishes) if batch.may_spill else ():
-        fitted, planned = fit(wished, room, rereadable)
+        fitted, planned = _watched(look, fit, wished, room, rereadable)
         idle = _to_disk(graph, nodes, planned, planned.peak - room, batch.limit)
         moved = sum(node.nbytes for node in idle)
         on_disk = graph.disk_bytes + planned.disk + moved
         if planned.peak - room - moved <= SLACK and on_disk <= (ledger.disk or 0):
             break
     else:
-        (fitted, planned), idle = fit_without_spill(batch, room, rereadable), []
+        (fitted, planned), idle = _watched(look, fit_without_spill, batch, room, rereadable), []
         if planned.peak > room and planned.instructions:
             if _evict_unasked(graph, planned.peak):
                 return None

@@ -32,11 +32,17 @@ class Channel:
         self._leaving = memoryview(b"")  # ready for the socket
         self._unread, self._read_size = bytearray(), _SHORT_READ
         self._garbled = ""
+        self._arrived = 0  # bytes of the next message, when `is_streaming` was last asked
         _open.add(self)
 
     @property
     def unsent(self) -> bool:
         return bool(self._leaving or self._queued)
+
+    def is_streaming(self) -> bool:
+        """Whether a message that was arriving when this was last asked has grown since."""
+        before, self._arrived = self._arrived, len(self._unread)
+        return 0 < before < self._arrived
 
     def send(self, framed: Bytes) -> None:
         """It takes a `wire.frame`, so that a message for many is encoded once."""
@@ -143,6 +149,7 @@ class Channel:
             self._garbled = str(error)
             raise
         del unread[:end]
+        self._arrived = 0
         return message
 
 

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any, TypeVar
 
+from skerry.net.signals import held_back
 from skerry.net.watchdog import Ticker
 
 _T = TypeVar("_T")
@@ -19,7 +20,8 @@ _THREADS = 128  # they only wait, and a thousand disks should not take many turn
 def in_background(function: Callable[..., object], *arguments: Any) -> threading.Thread:
     name = f"skerry {getattr(function, '__qualname__', 'call')}"
     thread = threading.Thread(target=function, args=arguments, name=name, daemon=True)
-    thread.start()
+    with held_back():  # It waits on an `Event`, whose lock a signal could leave held.
+        thread.start()
     return thread
 
 
@@ -56,10 +58,10 @@ def in_parallel(
             except BaseException as error:  # or the caller would wait for this item for ever
                 done.put((index, error))
 
-    for _ in range(min(threads, len(results))):
-        # A save computes on these threads, and the context has NumPy's settings for errors.
-        in_background(contextvars.copy_context().run, work)
     try:
+        for _ in range(min(threads, len(results))):
+            # A save computes on these threads, and the context has NumPy's settings for errors.
+            in_background(contextvars.copy_context().run, work)
         left, ticker = len(results), Ticker()
         while left:
             if ticker.tick():  # though results keep coming, as they may for minutes

@@ -70,7 +70,7 @@ def record_trace(
         return
     # Opened first, so that a bad path is not found out after the run.
     with (gzip.open if os.fspath(path).endswith(".gz") else open)(path, "wt") as file:
-        with program.locked():
+        with program.interruptible(), program.lock:
             program.begin(0)
             program.tell(_BEGIN, (), (frozenset(chosen),))
         began, by_rank = time.time_ns(), {}
@@ -80,7 +80,7 @@ def record_trace(
             mesh.wait()
         finally:
             try:
-                with program.locked():
+                with program.interruptible(), program.lock:
                     if sys.exc_info()[0] is KeyboardInterrupt or program.settle:
                         program.cancel()
                         stop = partial(program.tell, Task(timeline.begin), (), ((),))

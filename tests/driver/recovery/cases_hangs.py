@@ -351,20 +351,9 @@ def function_with_a_large_table_hangs_the_driver():
             assert float(first + 1) == 2001
 
 
-@known_bug
 @case("hang", seconds=90, measured=True)
 def close_from_a_signal_handler_deadlocks():
-    """docs/failures.md: "A signal's handler may call mesh.cancel() or mesh.close() at any time."
-
-    A handler that closes the mesh never returns if the signal lands while a read is looking at its
-    session. The case tries each moment in cluster/session.py at which a small read can be
-    interrupted. With a real timer and a loop of small reads, the 142nd signal hung.
-
-    Cause (confirmed by its stack): the main thread holds `Session._lock`, in `_reaches` or `wait`.
-    The lock is reentrant, so `Session.close` passes it, and then joins the listener, which needs
-    that lock to end. In a handler that has interrupted our own code, `close` must only mark the
-    session and wake the listener, and leave the joining to the call that was interrupted.
-    """
+    """A signal's handler can close the mesh at each moment at which a read is in its session."""
 
     def is_in_session(frame, _):
         return frame.f_code.co_filename.endswith("cluster/session.py")
@@ -382,19 +371,10 @@ def close_from_a_signal_handler_deadlocks():
             break
 
 
-@known_bug
 @case("hang", seconds=120, measured=True)
 def error_is_held_up_by_the_end_of_the_with_block():
-    """README: a crash, a long pause or a cut link "raises within 30 s".
-
-    One of two machines is paused, with its disk. The `MeshError` is raised after 17 s, but a script
-    written as in the README learns of it only when the `with` block has ended, after 45 s.
-
-    Cause (inferred): `Mesh.close` calls `Cleanup.close` in driver/recovery/cleanup.py, which waits
-    8 s for the lost disk at each step of removing each checkpoint, and `Store.close` then waits for
-    the pins and the scrubber. Give all of closing one short time limit. The process beside the
-    driver already exists to finish what is left.
-    """
+    """The error from a paused machine leaves the `with` block within 30 s, though its disk is
+    paused too."""
     paused = []
     try:
         with sk.Mesh((2,), machines=2, store="store") as mesh:
@@ -419,19 +399,9 @@ def error_is_held_up_by_the_end_of_the_with_block():
             process.kill()
 
 
-@known_bug
 @case("hang", seconds=400, measured=True)
 def long_plan_hides_a_dead_worker():
-    """README: a crash "raises within 30 s". docs/limits.md blames a badly overloaded machine.
-
-    A stencil takes 8,000 turns on a file that nothing has read yet, under a tight limit. The read
-    at the end plans for about a minute on a quiet machine, and a worker's death is not reported
-    until then.
-
-    Cause (confirmed by its stack): nothing between `Program._flush` and the passes looks at the
-    session. Look for a failure within the loops of the passes, or have the listener interrupt any
-    call that is in flight, which would also cover `hung_file_hides_a_dead_worker`.
-    """
+    """A worker's death is reported within 30 s, while the driver plans for a minute."""
     zarr.create_array("sst.zarr", shape=(2000, 2000), dtype="f8", chunks=(100, 2000), fill_value=1)
     with sk.Mesh((2,), memory_limit="4 MiB") as mesh:
         worker, t = psutil.Process(mesh.workers[0].pid), sk.open_zarr("sst.zarr")
@@ -443,18 +413,10 @@ def long_plan_hides_a_dead_worker():
                 float(t.sum())
 
 
-@known_bug
 @case("hang", seconds=90, measured=True)
 def hung_file_hides_a_dead_worker():
-    """The brief: "The system never hangs", and every operation in flight fails within 30 s.
-
-    `open_zarr` meets a file that does not answer, as on a stuck file server, for which a named pipe
-    stands in. It waits for ever, even after a worker has been killed. A stuck store raises in 20 s.
-
-    Cause (confirmed by its stack): io/formats/zarrs.py waits on zarr's loop with no limit and no
-    look at the session, and so does `sandbox.call` for NetCDF. Make the driver's own calls to files
-    through `unless_hung`, as the store's are, and look for a failure once a tick.
-    """
+    """A worker's death is reported within 30 s, while `open_zarr` waits for a file that does not
+    answer. A named pipe stands in for that."""
     zarr.create_array("sst.zarr", data=np.ones((20, 20)))
     os.unlink("sst.zarr/zarr.json")
     os.mkfifo("sst.zarr/zarr.json")
@@ -469,19 +431,10 @@ def hung_file_hides_a_dead_worker():
                 os.close(os.open("sst.zarr/zarr.json", os.O_WRONLY | os.O_NONBLOCK))
 
 
-@known_bug
 @case("hang", seconds=120, measured=True)
 def crash_is_not_noticed_while_core_is_dumped():
-    """The brief: "If a worker crashes", every operation fails within 30 s.
-
-    With `ulimit -c unlimited`, a worker that has crashed counts as working until its dump is
-    written. A worker of 7 GiB on a network file system would take over a minute. Here a large
-    mapping that is all but untouched makes the dump slow, and it takes about 300 MB of disk.
-
-    Cause (inferred): `WorkerMonitor.look` in cluster/monitor.py takes the kernel's time as the
-    worker's own, and its socket closes only after the dump. /proc/PID/status says `CoreDumping: 1`
-    from the start, so report the crash then. Or give workers a core limit of 0.
-    """
+    """A crash is reported within 30 s, however long its core takes to dump. A large mapping that is
+    all but untouched makes the dump slow, and it takes about 300 MB of disk."""
     pattern = Path("/proc/sys/kernel/core_pattern").read_text()
     if "/" in pattern or resource.getrlimit(resource.RLIMIT_CORE)[1] != resource.RLIM_INFINITY:
         raise Skipped("core dumps do not go to the working folder here")
@@ -499,18 +452,10 @@ def crash_is_not_noticed_while_core_is_dumped():
             sk.local_map(crash, placements=ROWS)
 
 
-@known_bug
 @case("hang", seconds=120, measured=True)
 def worker_that_sticks_between_batches_is_taken_for_idle():
-    """docs/failures.md: a worker that "neither computes nor does I/O" is noticed after 16 s.
-
-    One that sticks while it is idle, as under a freezer or on a page that a hung disk must supply,
-    never starts its next batch. The error comes only 21 s after the last other rank has finished,
-    however long that takes. A handler that sleeps stands in for the freezer.
-
-    Cause (inferred): `WorkerMonitor.look` in cluster/monitor.py counts `State.IDLE` as life. The
-    agent knows which batches it has passed on, so idleness should count only if none is waiting.
-    """
+    """A worker that sticks while it is idle is reported within 30 s of being sent work. A handler
+    that sleeps stands in for a freezer."""
 
     def arm(comm):
         signal.signal(signal.SIGWINCH, lambda *_: time.sleep(1000))
@@ -529,20 +474,9 @@ def worker_that_sticks_between_batches_is_taken_for_idle():
                 float(by_rows(slowly, x).sum())
 
 
-@known_bug
 @case("hang", seconds=120, measured=True)
 def ctrl_c_in_a_save_hangs_every_later_save():
-    """README: "Never hangs", and Ctrl-C "leaves the mesh usable".
-
-    Ctrl-C lands while the driver waits on zarr's loop, and leaves a future's lock held. The loop's
-    one thread then waits for that lock for ever. From then on every `save`, checkpoint, `open_zarr`
-    and `to_zarr` in the process hangs, on any mesh, so no result can be written. With real signals
-    in a loop of `open_zarr`, it took 3,528 tries.
-
-    Cause (confirmed by its stack): `metadata_files` in io/store/format/zarr3.py, and the callers of
-    zarr in io/formats and api/files.py, run `concurrent.futures.wait` in the main thread. Make
-    those calls on another thread, as `attended` does, so that no signal lands in them.
-    """
+    """Ctrl-C just as a save has taken one of the standard library's locks harms no later save."""
     with sk.Mesh((1,), store=shared_store()):
         x = sk.arange(5.0)
         sk.save(x, "x")
@@ -556,17 +490,9 @@ def ctrl_c_in_a_save_hangs_every_later_save():
                 break
 
 
-@known_bug
 @case("hang", seconds=90, measured=True)
 def second_close_hangs_if_the_mesh_has_a_store():
-    """README: "Never hangs". This is the hang that 984b7fc mended, one call further on.
-
-    Ctrl-C lands within `close()` and leaves an event's lock held. The next `close()` waits for it.
-
-    Cause (confirmed by its stack): `Scrubber.stop` in io/store/repair.py calls `Event.set` with
-    signals let in. The main thread should use no `Event` or `Condition` anywhere: one flag made of
-    a plain lock, like the session's bell, would serve for all of them.
-    """
+    """Ctrl-C within `close()` does not hang the next, on a mesh with a store."""
     for skip in range(20):
         mesh = sk.Mesh((1,), store=shared_store())
         with signal_at(has_just_locked, skip) as struck, contextlib.suppress(KeyboardInterrupt):
@@ -576,19 +502,10 @@ def second_close_hangs_if_the_mesh_has_a_store():
             break
 
 
-@known_bug
 @case("hang", seconds=90, measured=True)
 def ctrl_c_as_new_workers_are_ready_hangs_the_next_recovery():
-    """README: "Never hangs", and Ctrl-C "leaves the mesh usable".
-
-    Ctrl-C lands just after a recovery's workers have started. The next use of the mesh then waits
-    for 900 s, and says that Python did not start. The moment is short, unless the driver has to
-    look for a store's disks. Here a log handler sends the signal, at the line about those workers.
-
-    Cause (confirmed by its stack): `Mesh._new_session` can raise after it has made a `Session`, and
-    nothing then closes that. `LocalLauncher.start` adds to `_processes`, and asks the old agent for
-    its first word again. Close the session on any exception, and have `start` end what is left.
-    """
+    """Ctrl-C just after a recovery's workers have started does not hang the next recovery. A log
+    handler sends the signal."""
 
     class Interrupting(logging.Handler):
         def emit(self, record):
@@ -609,18 +526,10 @@ def ctrl_c_as_new_workers_are_ready_hangs_the_next_recovery():
             assert float(x.sum()) == 45
 
 
-@known_bug
 @case("hang", seconds=60, measured=True)
 def ctrl_c_in_wait_leaves_the_meshs_lock_held():
-    """README: Ctrl-C "leaves the mesh usable". docs/failures.md: cancel "from any thread".
-
-    Ctrl-C lands as `mesh.wait()` enters or leaves its lock. The lock stays held for as long as the
-    traceback lives, and a notebook keeps that. Other threads then hang, and so does the mesh's own,
-    which starts idle work, gives way after a lease and checkpoints before a time limit.
-
-    Cause (inferred): `Program.locked` in driver/program.py is a generator, which `contextlib`'s own
-    Python code can leave suspended. `aside` has the same form. Use `with lock` in the caller.
-    """
+    """Ctrl-C as `mesh.wait()` takes or leaves the mesh's lock does not leave it held, even while
+    the traceback lives."""
 
     def is_at_the_edge(frame, _):
         return frame.f_code.co_qualname.startswith("_GeneratorContextManager.__e")
@@ -628,28 +537,19 @@ def ctrl_c_in_wait_leaves_the_meshs_lock_held():
     with sk.Mesh((1,)) as mesh:
         for skip in range(100):
             kept = []  # as `sys.last_value` does
-            with signal_at(is_at_the_edge, skip) as struck:
-                try:
+            try:  # The last such moment is the end of `signal_at` itself.
+                with signal_at(is_at_the_edge, skip) as struck:
                     mesh.wait()
-                except KeyboardInterrupt as error:
-                    kept.append(error)
+            except KeyboardInterrupt as error:
+                kept.append(error)
             assert ends_on_a_thread(10, mesh.wait), f"a thread hung, after Ctrl-C in {struck}"
             if not struck:
                 break
 
 
-@known_bug
 @case("hang", seconds=90, measured=True)
 def close_does_not_end_a_replay():
-    """`Mesh.close`: "End the workers". docs/failures.md: a handler may call it "at any time".
-
-    A handler for SIGTERM, or another thread, closes a mesh that is recovering. `close()` returns,
-    but the new workers run the whole replay, which may take hours, and the script waits for them.
-    Ctrl-C no longer cancels, since the mesh is closed.
-
-    Cause (inferred): `Supervisor.close` in driver/recovery/supervisor.py closes only `current`,
-    which is the session that was lost. Close `_newest` too, and look at `closed` after `_start`.
-    """
+    """Closing a mesh that is recovering ends the replay and its workers."""
     is_replay, has_begun = Path("is-replay").absolute(), Path("has-begun").absolute()
 
     def model(rows):
@@ -738,19 +638,9 @@ def refusal_ends_the_thread_that_watches_the_lease():
         assert not mesh.workers, "the mesh still has its workers, 15 s after a lease of 1 s"
 
 
-@known_bug
 @case("crash", seconds=150)
 def slow_link_is_taken_for_a_mesh_that_is_stuck():
-    """net/watchdog.py: "A deadline limits silence, and never the length of a job."
-    docs/reliability.md: "No false alarms".
-
-    A function that holds 32 MB goes to two machines at 16 Mbit/s, as from a laptop. Bytes flow all
-    the time, but the mesh fails after 21 s with "no rank has made progress". A recovery would send
-    the same again. By arithmetic, so would 100 MB to 32 machines at 1 Gbit/s.
-
-    Cause (inferred): `Session._tick` in cluster/session.py counts only the workers' progress, and
-    they are idle until a batch has arrived. Bytes that pass on the control tree must count too.
-    """
+    """A function that holds 32 MB reaches two machines at 16 Mbit/s, with no false alarm."""
     slowly = "tc qdisc add dev lo root tbf rate 16mbit burst 64k limit 1m"
     own_network("ip link set lo mtu 1500", slowly)
     weights = np.ones(4_000_000)
@@ -873,20 +763,9 @@ def replay_is_refused_under_the_limit_that_the_job_kept():
         assert float(total) == before and noise.shape == x.shape
 
 
-@known_bug
 @case("promise", seconds=60)
 def program_that_a_function_started_outlives_the_mesh():
-    """The brief: every operation in flight "fails on all ranks". docs/failures.md: "every worker
-    has stopped by then", and a function may wait "for a subprocess that computes".
-
-    Another rank dies while a function waits for a model that it started. The model runs on after
-    the mesh has failed and closed. It keeps its cores, and writes its files while a recovery starts
-    a second copy of it.
-
-    Cause (inferred): `Agent.stop` in cluster/agent.py signals only the workers, and `Helper.kill`
-    in cluster/helpers.py spares the process group once the agent has ended by itself. The agent
-    should adopt orphans, and end all of its descendants before it leaves.
-    """
+    """A program that a function started ends with the mesh."""
     number = Path("number").absolute()
 
     def run_model(comm):

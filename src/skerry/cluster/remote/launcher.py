@@ -32,7 +32,7 @@ from skerry.cluster.remote.protocol import (
     Waiting,
     connect,
 )
-from skerry.errors import MeshError, misuse
+from skerry.errors import Cancelled, MeshError, misuse
 from skerry.linux import allow_many_files, is_readable
 from skerry.net import watchdog, wire
 from skerry.net.channel import Channel
@@ -143,9 +143,10 @@ class RemoteLauncher(Launcher):
         try:
             agents = self._start_agents(self._reuse() or self._allocate(), secret)
         except BaseException as error:
-            # Only a recovery that lost another machine has any use for the allocation.
+            # Only a recovery that lost another machine, or was cancelled, will use the allocation.
             self._failed = self._sample is not None and self._failed
-            if not (self._failed and isinstance(error, FalseStart)):
+            is_paused = isinstance(error, Cancelled) and self._offers
+            if not (self._failed and (is_paused or isinstance(error, FalseStart))):
                 self._give_back()
             self.stop()
             raise
@@ -226,6 +227,7 @@ class RemoteLauncher(Launcher):
         return state.offers if isinstance(state, Granted) else ()
 
     def _renew(self) -> None:
+        self.look()
         if allocation := self._allocation:
             allocation.renew(self._term)
 
@@ -296,6 +298,7 @@ class RemoteLauncher(Launcher):
         while isinstance(state := allocation.state, Waiting):
             if self._closed:
                 raise misuse("the mesh was closed while it waited for machines")
+            self.look()
             now = time.monotonic()
             if not state.placed and self._timeout is not None and now - began > self._timeout:
                 raise MeshError(

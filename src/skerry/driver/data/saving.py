@@ -111,7 +111,7 @@ def _pin_if_current(program: Program, version: Version) -> Pin | None:
 def shelve(new_name: Callable[[], str], value: Value) -> Source:
     """Save a checkpoint, under a name of its own."""
     name, store = new_name(), store_of(value.program)
-    discard = partial(store.remove, name)
+    discard = partial(store.remove, name, _check(value.program))
     try:
         version = _commit(value.program, name, {None: value})
     except BaseException:  # it may have been committed all the same

@@ -1,6 +1,7 @@
 """Every pass in turn. A batch that has been seen before gets the same schedule at once."""
 
 from collections.abc import Callable, Sequence
+from contextvars import ContextVar
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -22,6 +23,7 @@ from skerry.driver.passes.fusion import Unit
 from skerry.driver.passes.liveness import Account, Schedule
 from skerry.driver.passes.panels import columns, copying, stretches
 from skerry.driver.passes.terms import Kind, Term, in_order
+from skerry.errors import Cancelled
 
 MOST_CALLS = 16_384  # in the batches that are remembered, which bounds the driver's memory
 _OVERHEAD = 32  # calls that each counts for beyond its own, which bounds the time to count them
@@ -29,6 +31,8 @@ _OVERHEAD = 32  # calls that each counts for beyond its own, which bounds the ti
 known: dict[Batch, Schedule] = {}  # the most recently used is last
 # Each is shown the name of every pass and what it made: terms, units or a schedule.
 observers: list[Callable[[str, Batch, Sequence[Term] | Sequence[Unit] | Schedule], None]] = []
+# Whether nobody waits for this thread's schedule any more.
+is_abandoned: ContextVar[Callable[[], bool]] = ContextVar("is_abandoned", default=bool)
 
 
 class _Fused(NamedTuple):
@@ -111,5 +115,7 @@ def _fused(batch: Batch) -> _Fused:
 
 
 def _show(name: str, batch: Batch, made: Sequence[Term] | Sequence[Unit] | Schedule) -> None:
+    if is_abandoned.get()():
+        raise Cancelled
     for observer in observers:
         observer(name, batch, made)

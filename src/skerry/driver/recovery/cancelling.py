@@ -52,7 +52,7 @@ def unsure_origins(program: Program, unfinished: float) -> list[str]:
         if 0 <= (node.last_name if node.name is None else node.name) < unfinished
         and not node.rereadable
     ]
-    lines = {}
+    lines = dict[str, None]()
     for node in (x for x in ancestors(finished, is_safe) if not (is_safe(x) or x.pin)):
         if node.step.foreign or not node.is_array:
             lines[f"  the function at {sites.describe(node.site)}"] = None

@@ -16,7 +16,7 @@ from skerry.driver.recovery import copies, lineage
 from skerry.driver.recovery.checkpoints import Shelve, checkpoint, is_small
 from skerry.driver.recovery.lineage import Lineage, Source, is_safe
 from skerry.driver.recovery.supervisor import Supervisor
-from skerry.errors import NotSavedError, StoreError
+from skerry.errors import MeshError, NotSavedError, StoreError
 from skerry.units import MiB
 from skerry.worker.shards import CHECK
 
@@ -271,6 +271,8 @@ class CheckpointPolicy:
                 with contextlib.suppress(NotSavedError):
                     unused[-1]()
                 unused.pop()
+        except MeshError:  # which is reported when the workers are next needed
+            pass
         except (StoreError, RuntimeError) as error:  # newer Pythons start no threads at exit
             _log.warning("skerry: an old checkpoint is still in the store: %s", error)
 

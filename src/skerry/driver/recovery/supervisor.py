@@ -121,6 +121,11 @@ class Supervisor:
                 self.current.check()
             self._before_next(self._revive_if_down)
 
+    def look(self) -> None:
+        """A failure that the mesh will recover from can wait until the workers are needed."""
+        if self._restartable or not (self.released or (self.automatic and not self._given_up)):
+            self.current.check()
+
     def fail(self, reason: str, lasting: bool = False) -> None:
         self._reported |= lasting
         self.current.fail(reason, lasting)
@@ -132,6 +137,7 @@ class Supervisor:
             level = logging.WARNING if slow and session.worked > _LONG_JOB else logging.INFO
             _log.log(level, "skerry: %s%s", pace.summary(readings), f"; {slow}" if slow else "")
         session.close()
+        self._newest.close()  # which may be in the middle of a replay
 
     def restartable(self, work: Callable[[], _T]) -> _T:
         """Do work that cannot be resumed halfway, such as a save: a recovery starts it anew."""
@@ -286,8 +292,7 @@ class Supervisor:
             try:
                 replay = Replay(program, gone)
                 session = self._newest = self._start()
-                if program.settle:
-                    session.cancel()
+                program.look_for_caller()  # who could not reach this session until now
                 replay.run(session)
                 self._sent.clear()
                 self.current, outer, self._restartable = session, self._restartable, True

@@ -13,10 +13,11 @@ import signal
 import subprocess
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Any, TypeVar
 
 from skerry.booting import python_command
+from skerry.linux import stat_of
 from skerry.net import values
 from skerry.net.wire import Garbled
 from skerry.units import GiB, MiB
@@ -28,6 +29,7 @@ _MEMORY = 2 * GiB
 _LENGTH, _LONGEST_ANSWER = 8, 256 * MiB  # each answer follows its length
 _lock = threading.Lock()
 _sandboxes: dict[int, subprocess.Popen[bytes]] = {}  # by its parent's pid, in case that forks
+_caller: list[threading.Thread] = []  # the one that made the latest call
 
 
 def call(function: Callable[..., _T], *arguments: Any) -> _T:
@@ -36,7 +38,7 @@ def call(function: Callable[..., _T], *arguments: Any) -> _T:
     Raises `RuntimeError` if that ends the process.
     """
     with _lock:
-        sandbox = _running()
+        sandbox, _caller[:] = _running(), [threading.current_thread()]
         assert sandbox.stdin and sandbox.stdout
         try:
             sandbox.stdin.write(pickle.dumps((function, arguments, PATIENCE)))
@@ -52,6 +54,20 @@ def call(function: Callable[..., _T], *arguments: Any) -> _T:
         if error:
             raise error
         return result
+
+
+def work_done() -> int:
+    """A number that rises for as long as the process computes."""
+    with contextlib.suppress(KeyError, OSError):
+        return sum(map(int, stat_of(_sandboxes[os.getpid()].pid)[11:13]))
+    return 0
+
+
+def give_up(threads: Collection[threading.Thread]) -> None:
+    """End a call that one of these is making, or every later call would wait behind it."""
+    sandbox = _sandboxes.get(os.getpid())
+    if sandbox and _lock.locked() and any(thread in threads for thread in _caller):
+        sandbox.kill()
 
 
 def _running() -> subprocess.Popen[bytes]:

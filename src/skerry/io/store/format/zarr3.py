@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable
+from functools import partial
 from typing import Any
 
 import zarr
@@ -9,6 +10,7 @@ from zarr.codecs import BytesCodec, Crc32cCodec
 from zarr.storage import MemoryStore
 
 from skerry.io.store.format.manifest import Saved
+from skerry.net.threads import attended
 
 
 def member_name(label: str | None) -> str:
@@ -26,6 +28,11 @@ def member_name(label: str | None) -> str:
 
 
 def metadata_files(name: str, version: str, arrays: Iterable[Saved]) -> dict[str, str]:
+    """It is made on a thread. Ctrl-C within a wait for zarr's loop could stop that for good."""
+    return attended(partial(_metadata_files, name, version, arrays), bool)
+
+
+def _metadata_files(name: str, version: str, arrays: Iterable[Saved]) -> dict[str, str]:
     written: dict[str, Any] = {}
     group = zarr.create_group(MemoryStore(written), attributes={"skerry_name": name}, zarr_format=3)
     for saved in arrays:

@@ -1,0 +1,33 @@
+# A dead worker goes unreported while the driver plans or opens a file
+
+Kind: hang. State: partly fixed.
+
+## How it showed
+
+A long loop on an unread file was planned for a minute, and a worker's death was reported only afterwards.
+`open_zarr` of a file that did not answer waited for ever.
+
+## Cause
+
+Only a wait for the workers, or for the store, looked at the mesh.
+
+## Fix
+
+`Program.look` raises if the mesh has failed or closed, or its work has been cancelled. A plan of 256 calls or
+more, and the opening of a file, run on a thread while the caller calls that every second. A plan that is left
+behind stops after its present pass. An opening in which nothing arrives for 22 s raises `StoreError`. The
+removal of old checkpoints looks too.
+
+Two things still run on the caller's thread and do not look: the trial of a user's function, and the calls
+that xarray itself makes to a file.
+
+## Cost
+
+A thread for each long plan and each opening, which was not timed. A file that gives nothing for 22 s, as one
+on tape may, must be opened again.
+
+## Tests
+
+tests/driver/recovery/cases_hangs.py: `long_plan_hides_a_dead_worker`, `hung_file_hides_a_dead_worker`.
+tests/driver/cases_core.py: `a_lost_worker_goes_unnoticed_while_a_long_loop_on_a_file_is_planned`.
+tests/driver/recovery/test_waiting.py: the two on a silent file.

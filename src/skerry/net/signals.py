@@ -1,0 +1,90 @@
+"""Holding signals' handlers, Ctrl-C's among them, back from a moment that they would spoil."""
+
+import contextlib
+import functools
+import signal
+import sys
+import threading
+import traceback
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+_OURS = f"{Path(__file__).parents[1]}/"
+# Those that people, timers and batch systems send to a running program.
+_NAMES = "INT", "TERM", "HUP", "QUIT", "ALRM", "USR1", "USR2", "XCPU"
+_SIGNALS: list[int] = [signal.Signals[f"SIG{name}"] for name in _NAMES]
+_LOCKING = {f"{x}.__{y}__" for x in ("Condition", "_AcquireFutures") for y in ("enter", "exit")}
+_PAUSE = 0.01  # seconds before a signal is sent again
+
+
+def held_back(only_in: str = "") -> contextlib.AbstractContextManager[None]:
+    """A signal during the block takes effect at its end. So the block must not wait for long.
+
+    Given part of a path, a signal waits only until the code there has returned or has called ours.
+    """
+    return _diverted(functools.partial(_is_in, only_in) if only_in else None)
+
+
+@contextlib.contextmanager
+def held_back_at_locks() -> Iterator[None]:
+    """For a block in which other libraries wait for their threads, as zarr does for its loop.
+
+    A signal waits while the standard library's Python code is taking or leaving a lock. An
+    exception there would leave the lock held, and those threads waiting for it for ever.
+    """
+    with _diverted(_is_at_a_lock):
+        yield
+
+
+@contextlib.contextmanager
+def _diverted(is_bad_moment: Callable[[FrameType | None], bool] | None) -> Iterator[None]:
+    """With no test for it, every moment of the block is a bad one."""
+    if threading.current_thread() is not threading.main_thread():  # no other is interrupted
+        yield
+        return
+    handlers: dict[int, Any] = {}
+    waiting: dict[int, bool] = {}
+    is_holding, main = True, threading.get_ident()
+
+    def try_again(number: int) -> None:
+        if waiting.pop(number, False):
+            signal.pthread_kill(main, number)
+
+    def note(number: int, frame: FrameType | None) -> None:
+        if is_holding and (is_bad_moment is None or is_bad_moment(frame)):
+            waiting[number] = True
+            if is_bad_moment:
+                threading.Timer(_PAUSE, try_again, [number]).start()
+        else:  # as it also must be if another handler raised before this one had been put back
+            handlers[number](number, sys._getframe())  # which is how `refuse_handlers` knows it
+
+    try:
+        for number in _SIGNALS:
+            if callable(handler := signal.getsignal(number)):
+                handlers[number] = handler
+                signal.signal(number, note)
+        yield
+    finally:
+        is_holding = False
+        for number, handler in handlers.items():
+            if signal.getsignal(number) is note:  # The block may have set another.
+                signal.signal(number, handler)
+        with contextlib.ExitStack() as stack:  # which runs them all, even if one raises
+            for number in reversed(list(waiting)):
+                if waiting.pop(number, False):
+                    stack.callback(signal.raise_signal, number)
+
+
+def _is_in(part: str, frame: FrameType | None) -> bool:
+    files = (x.f_code.co_filename for x, _ in traceback.walk_stack(frame))
+    return part in next((x for x in files if part in x or _OURS in x), "")
+
+
+def _is_at_a_lock(frame: FrameType | None) -> bool:
+    return any(x.f_code.co_qualname in _LOCKING for x, _ in traceback.walk_stack(frame))
+
+
+def send_again(number: int) -> None:
+    threading.Timer(_PAUSE, signal.pthread_kill, [threading.get_ident(), number]).start()

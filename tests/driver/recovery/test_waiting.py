@@ -1,0 +1,71 @@
+"""The driver never waits for ever, and leaves nothing running."""
+
+import contextlib
+import os
+import subprocess
+
+import numpy as np
+import psutil
+import pytest
+import zarr
+
+import skerry as sk
+from skerry.io.formats import silence
+from skerry.net.watchdog import comes_true
+
+
+@contextlib.contextmanager
+def silent(path):
+    """A named pipe stands in for a file on a stuck server."""
+    os.mkfifo(path)
+    try:
+        yield path
+    finally:  # Its reader must be let go, or the process could not end.
+        with contextlib.suppress(OSError):
+            os.close(os.open(path, os.O_WRONLY | os.O_NONBLOCK))
+
+
+@pytest.mark.measured
+def test_a_silent_zarr_array_is_given_up(tmp_path, monkeypatch):
+    monkeypatch.setattr(silence, "PATIENCE", 3)
+    zarr.create_array(tmp_path / "z", data=np.ones(3))
+    (tmp_path / "z/zarr.json").unlink()
+    with sk.Mesh(1), silent(tmp_path / "z/zarr.json"):
+        with pytest.raises(sk.StoreError, match="has not answered"):
+            sk.open_zarr(tmp_path / "z")
+        assert float(sk.ones(3).sum()) == 3
+
+
+@pytest.mark.measured
+def test_a_silent_netcdf_file_is_given_up_and_does_not_hold_up_the_next(tmp_path, monkeypatch):
+    netcdf = pytest.importorskip("netCDF4")
+    with netcdf.Dataset(tmp_path / "good.nc", "w") as file:
+        file.createDimension("x", 3)
+        file.createVariable("v", "f8", ["x"])[:] = 1
+    with sk.Mesh(1), silent(tmp_path / "stuck.nc") as stuck:
+        with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="not answered"):
+            patch.setattr(silence, "PATIENCE", 3)
+            sk.open_netcdf(stuck, "v")
+        assert float(sk.open_netcdf(tmp_path / "good.nc", "v").sum()) == 3
+
+
+@pytest.mark.parametrize("agent_is_killed", [False, True])
+def test_what_a_function_started_ends_with_the_mesh(agent_is_killed):
+    def start(comm):
+        model = subprocess.Popen(["sleep", "120"], start_new_session=not agent_is_killed)
+        return np.array([model.pid])
+
+    def has_ended():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return not model.is_running() or model.status() == psutil.STATUS_ZOMBIE
+        return True
+
+    with sk.Mesh(1) as mesh:
+        model = psutil.Process(int(sk.local_map(start, placements=(sk.Shard(0),))[0]))
+        if agent_is_killed:
+            psutil.Process(mesh.workers[0].pid).parent().kill()
+    try:
+        assert comes_true(has_ended, within=30)
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            model.kill()
