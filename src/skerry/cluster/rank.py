@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import io
 import os
 import pickle
 import re
@@ -59,6 +60,8 @@ def run_rank(
     signal.signal(signal.SIGTERM, lambda *_: _fail(monitor, channel, stopped))
     # A process that a user's function forks is no rank, and must not end as if it had succeeded.
     os.register_at_fork(after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+    if isinstance(sys.stdout, io.TextIOWrapper):  # a worker is killed, with no chance to flush
+        sys.stdout.reconfigure(line_buffering=True)
     np.seterr(all="ignore")  # nobody would see the warnings, and they would come once a tile
     try:
         _serve(settings, monitor, channel, listeners)

@@ -104,6 +104,7 @@ class Program:
         self._visiting: Program | None = None  # whose lock that operation is waiting for
         self.site = 0
         self.closed = False
+        self.why_closed = "this mesh is closed, and its arrays are gone; open a new sk.Mesh"
         self.has_deferred = False  # some value has been, so operands need a second look
         self.next_name = self.first_name = 0  # The second is that of the last batch.
         self._began = 0  # a serial from the start of the running operation
@@ -206,7 +207,7 @@ class Program:
                 "open a new sk.Mesh here"
             )
         if self.closed:
-            raise MeshError("this mesh is closed, and its arrays are gone; open a new sk.Mesh")
+            raise MeshError(self.why_closed)
         if self.session is not None and self.session.failure is not None:
             self.session.check()
 
