@@ -75,6 +75,7 @@ def open_netcdf(
 
 
 @operation
+@interrupts.held_back_at_locks()
 def to_zarr(
     x: Array,
     store: Any,
@@ -188,6 +189,7 @@ def compute_together(arrays: Sequence[Array]) -> None:
 
 
 @operation
+@interrupts.held_back_at_locks()
 def write_into(arrays: Sequence[Array], targets: Sequence[Any], regions: Sequence[Box]) -> None:
     """`target[region] = x` for each. The workers write the Zarr arrays that they can reach."""
     looks.check_write(running())

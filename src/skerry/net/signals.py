@@ -78,7 +78,8 @@ def _diverted(is_bad_moment: Callable[[FrameType | None], bool] | None) -> Itera
 
 
 def _is_in(part: str, frame: FrameType | None) -> bool:
-    files = (x.f_code.co_filename for x, _ in traceback.walk_stack(frame))
+    stack = (x.f_code.co_filename for x, _ in traceback.walk_stack(frame))
+    files = (x for x in stack if x != __file__)  # An inner block may have passed the signal on.
     return part in next((x for x in files if part in x or _OURS in x), "")
 
 

@@ -52,6 +52,7 @@ def _shared_in(data: Any) -> set[str]:
 
 @wraps(f"{_WRITERS}:to_zarr", f"{_WRITERS}:_datatree_to_zarr", always=True)
 @unless_looking
+@interrupts.held_back_at_locks()
 def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any:
     """A template, made with `compute=False`, is meant to open before it has been filled."""
     if not (arrays := _arrays_of(data)):
