@@ -234,22 +234,9 @@ def zarr_write_does_not_empty_what_a_link_leads_to():
             assert Path("ann/thesis/one.tex").exists(), f"her home was emptied, with {module}.ones"
 
 
-@known_bug
 @case("lost", seconds=60)
 def moved_link_does_not_lead_out_of_the_store():
-    """docs/saving.md: "The store follows no symbolic link inside the folder, so a colleague can
-    harm your saves there, but nothing of yours outside it."
-
-    Ann's save to the group's store replaces the save of the same name in her own closed store,
-    and the old version is deleted. Bob only moves things about in folders that are open to him.
-
-    Cause (confirmed): `descending` in io/store/disks/beneath.py follows a link at the root,
-    `.skerry`, if this account or root owns it. But whoever can write to a folder can rename the
-    links in it, and each save leaves one of Ann's there, whose target is relative.
-
-    Fix: a link's owner says nothing of who put it there. Never follow one in a folder that others
-    can write to. Resolve the user's own path once, when the store is opened.
-    """
+    """Bob moves a link of Ann's own to `.skerry`. Her save must not reach her closed store."""
     with Lab() as lab:
         group, own = lab.group_folder("scratch/lab"), lab.top / "ann/saves"
         group.parent.chmod(0o1777)
@@ -266,19 +253,10 @@ def moved_link_does_not_lead_out_of_the_store():
         assert (found := last(lab.python(ANN, load))) == "1", f"her closed store now has {found}"
 
 
-@known_bug
 @case("lost", seconds=90)
 def save_deletes_no_tree_that_was_moved_into_the_store():
-    """docs/saving.md: "a colleague can harm your saves there, but nothing of yours outside it."
-
-    Ann has a closed folder within the group's `results`. Bob cannot delete it, but he can move
-    `results` into the store's `writers`. Her next save then deletes it for him.
-
-    Cause (confirmed): `Folder._take_turn` in io/store/disks/volume.py clears whatever is there, by
-    `remove` in io/store/disks/beneath.py, which goes to any depth. So does `Disk.drop`.
-
-    Fix: remove only files with the names that the store makes, at the depths where it makes them.
-    """
+    """Bob cannot delete Ann's closed folder, and moving it into the store must not do that for
+    him."""
     with Lab() as lab:
         lab.group_folder("project")
         group, results = lab.group_folder("project/saves"), lab.group_folder("project/results")
@@ -291,22 +269,9 @@ def save_deletes_no_tree_that_was_moved_into_the_store():
         assert any(Path("project").rglob("one.tex")), "her save deleted her closed folder"
 
 
-@known_bug
 @case("security", seconds=60)
 def repair_makes_nothing_outside_the_store():
-    """docs/saving.md: "a colleague can harm your saves there, but nothing of yours outside it."
-
-    Bob edits the owner in a record of his own. When Ann runs `skerry store repair`, it makes
-    folders of his choosing in her home, and opens them to the group. He then writes her
-    `.config/skerry/slurm.toml`, whose prologue runs as Ann. If root repairs, any path will do.
-
-    Cause (confirmed): `Person.calls` in io/store/owners.py builds "~{owner}/{name}" from a record
-    without checking the owner. `mend` in tools/cli/store.py gives that to `Shared.publish`, and
-    `descending` in io/store/disks/beneath.py takes ".." as a step like any other.
-
-    Fix: refuse ".." in `descending`, which every path passes through, and pass over a record
-    whose key is not that of its name and owner.
-    """
+    """Whatever owner Bob writes in a record, Ann's `store repair` makes nothing in her home."""
     with Lab() as lab:
         group = lab.group_folder("saves")
         code = f"""
@@ -326,19 +291,10 @@ def repair_makes_nothing_outside_the_store():
         assert not Path("ann/.config").exists(), f"in Ann's home there are now {made}"
 
 
-@known_bug
 @case("security", seconds=60)
 def access_list_does_not_open_a_store_to_the_group():
-    """docs/saving.md: saves become the group's if you "let the group write to it".
-
-    Ann's group may only read her folder, and she lets one other account write, with `setfacl`.
-    Everything that she saves there is then made writable by the whole group, so Bob deletes it.
-
-    Cause (confirmed): `Folder._shared` in io/store/disks/volume.py reads the group's bits of the
-    mode. Under an access list those are its mask, and not the group's rights.
-
-    Fix: where a folder has an access list, copy the list, or leave permissions alone.
-    """
+    """A group that may only read a folder cannot delete saves, though one other account may
+    write."""
     with Lab() as lab:
         (folder := lab.top / "saves").mkdir(0o750)
         os.chown(folder, ANN, LAB)
@@ -548,22 +504,10 @@ def readable_by_bob(lab, content):
     return [path for path in found if Path("bob", path).read_bytes() == content]
 
 
-@known_bug
 @case("security", seconds=60)
 def emptied_disk_stays_private():
-    """docs/own-disks.md: "Nobody can read ... a save that is not theirs or shared with them".
-    docs/saving.md: "One disk at a time may be gone, empty, out of date or damaged."
-
-    A server's `--data` folder is removed while it runs, as by a purge of scratch or a new drive.
-    The server makes it again with mode 755, and repair fills it with everybody's chunks, with
-    mode 644. Any user of that machine can then read them. Nobody needs to attack for this.
-
-    Cause (confirmed): only `claim` in node/config.py closes the folder, once, at the start.
-    `Folder.make_folder` in io/store/disks/volume.py makes a missing root under the umask.
-
-    Fix: a served disk should make all that it writes closed to others, its root included, and
-    claim the folder again whenever it is new. `skerry node` and its workers use the same code.
-    """
+    """A `--data` folder that is removed under its server is closed to others when it is filled
+    again."""
     with Lab() as lab:
         chunk = lab.with_disks() and chunks()[0]
         content = chunk.read_bytes()
@@ -573,20 +517,9 @@ def emptied_disk_stays_private():
         assert not seen, f"Bob can read {len(seen)} chunks of Ann's thesis"
 
 
-@known_bug
 @case("security", seconds=60)
 def server_does_not_fill_a_folder_of_anothers():
-    """docs/own-disks.md: "Nobody can read, change, remove or pin a save that is not theirs".
-
-    The `--data` folder goes, as in the case before, and Bob makes one of that name first. He needs
-    no certificate. The server takes it for its disk and repair fills it, with the records too.
-    The server is paused here only so that Bob is sure to come first; he would have about 2 s.
-
-    Cause (confirmed): `Folder` in io/store/disks/volume.py finds its root by path at every call,
-    and nothing checks its owner after `claim` in node/config.py.
-
-    Fix: a server should use a root only if it is its own and closed, checked on the descriptor.
-    """
+    """A `--data` folder goes, and Bob makes one of that name first. No chunk may be put in it."""
     with Lab() as lab:
         folder = lab.with_disks() and chunks()[0].parents[3]
         server = lab.servers[int(folder.name)]
@@ -599,23 +532,9 @@ def server_does_not_fill_a_folder_of_anothers():
         assert not (his and any(folder.glob("versions/*/data/c.*"))), "Bob's folder has her chunks"
 
 
-@known_bug
 @case("security", seconds=90)
 def one_persons_long_call_does_not_stop_the_store():
-    """docs/own-disks.md: "On each server a person has 1,024 links, 32 calls at a time and about
-    1 GiB of memory. Beyond that, only that person waits."
-
-    Bob sends each server one request of 6 MB, about a version of his own. From 15 s later, and
-    for over a minute, every server refuses everybody with "the disk is stuck". He can repeat it.
-    It needs a drive that nothing writes to for 15 s, or one without the kernel's counters.
-
-    Cause (confirmed): `Stalls` in io/store/disks/stalls.py takes the disk for stuck when any
-    call has lasted 15 s with nothing written, though that call is advancing. `Server._reply` in
-    net/rpc.py then refuses every call, so no write can come to clear the verdict.
-
-    Fix: let `advance` feed the call's watchdog in `Stalls` too, so that only a call that waits
-    for the disk counts. A limit on this one list would miss `unpin`, `pins` and `entries`.
-    """
+    """A call of Bob's that lasts long, but advances, must not make a disk count as stuck."""
     with Lab() as lab:
         lab.with_disks()
         ask = "fleet.ask(disks, 'finish', version, ['a'] * 3_000_000)"
@@ -626,23 +545,9 @@ def one_persons_long_call_does_not_stop_the_store():
         assert said == "2", last(said)
 
 
-@known_bug
 @case("security", seconds=90)
 def made_up_dtype_neither_fills_a_server_nor_stops_repair():
-    """docs/own-disks.md: "A server checks each record that it is given, and repair goes on past
-    any that makes no sense", and a person has "about 1 GiB of memory".
-
-    Bob commits a record of 300 bytes with the dtype "V200000000", and one file of 12 bytes. The
-    repairing server grows to 1.3 GB, and then rests, so Ann's lost copy waits 70 s in place of 2.
-    It happens at every pass, and both figures grow with the number and with the count of arrays.
-
-    Cause (confirmed): `Record` in io/store/format/schema.py takes any text as a dtype. `copy` in
-    io/store/repair.py has Zarr make a fill value of that size, and sends it to every disk.
-    `Scrubber._run` then sleeps for 100 times the processor time that the pass took.
-
-    Fix: accept only the dtypes that `save` writes, with their own item size. Cap the rest too, or
-    any costly record can hold up everybody's repair for hours.
-    """
+    """A record with a huge dtype takes no memory from a server, and no time from Ann's repair."""
     with Lab() as lab:
         lab.with_disks()
         code = "fleet.ask(disks[:1], 'begin', {f'{version}/b/c.0': 'twelve bytes'})\n"
@@ -656,20 +561,9 @@ def made_up_dtype_neither_fills_a_server_nor_stops_repair():
         assert until(lambda: len(chunks()) > len(others), 30), "no copy was made in 30 s"
 
 
-@known_bug
 @case("crash", seconds=60)
 def one_persons_record_does_not_end_everybodys_listing():
-    """docs/own-disks.md: "A server checks each record that it is given", and under the servers'
-    account `skerry store ls` "shows everybody's saves".
-
-    Bob shares a record whose shape is 2**62 twenty times. `ls` then ends in `OverflowError` for
-    everybody, as does `verify` for the servers' account. His name is not shown, nor any after it.
-
-    Cause (confirmed): `Record` in io/store/format/schema.py bounds each side, and not their
-    product. `_line` in tools/cli/store.py gives that to `format_bytes`.
-
-    Fix: bound an array's bytes in `Record`.
-    """
+    """`store ls` works for everybody, though Bob offers a record with an impossible shape."""
     with Lab() as lab:
         lab.with_disks()
         code = BOBS + "commit([2**62] * 20, 'float64', [2**62] * 20, ['*'])"

@@ -5,7 +5,6 @@ import fcntl
 import logging
 import os
 import socket
-import stat
 from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
@@ -13,6 +12,7 @@ from pathlib import Path
 
 from skerry.cluster.remote.pilot import addresses_facing
 from skerry.cluster.remote.protocol import DEFAULT_PORT, Place
+from skerry.io.store.disks.volume import Folder, Folders, NotPrivate
 from skerry.linux import interfaces
 
 _log = logging.getLogger(__name__)
@@ -70,27 +70,25 @@ def claim(data: Path) -> None:
     """Two nodes with one folder would pass off one disk as two. The lock lasts as long as we do."""
     if data.is_file():
         raise ValueError(f"--data must be a folder, and {data} is a file")
-    data.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if (mode := data.stat().st_mode) & 0o077:  # other users of the machine must not see the chunks
-        if data.stat().st_uid != os.getuid() or mode & stat.S_ISVTX:
-            raise ValueError(f"others use {data}; give --data a folder of its own, inside it")
-        data.chmod(0o700)
     try:
-        fcntl.flock(os.open(data / ".node", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        Folder(data, is_private=True).make_folder("")  # Other users must not see the chunks.
+    except NotPrivate:
+        raise ValueError(f"others use {data}; give --data a folder of its own, inside it") from None
+    try:
+        lock = os.open(data / ".node", os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         raise ValueError(f"another node is using {data}; each needs a folder of its own") from None
 
 
 def claim_all(folders: Sequence[Path]) -> Path:
     """Make one disk of several folders, and return the first, by which it is known."""
-    from skerry.io.store.disks.volume import Folders
-
     first, *others = folders = list(dict.fromkeys(folder.absolute() for folder in folders))
     for folder in folders:
         claim(folder)
         if folder != first and (folder / "records").exists():
             raise ValueError(f"{folder} has a disk's records, so it must be the first --data")
-    Folders(first).add(others)
+    Folders(first, is_private=True).add(others)
     return first
 
 

@@ -39,7 +39,10 @@ class ClusterStore(Served):
         key = disk_secret(secret.read(secret.location()))
         machines.sort(key=lambda machine: -machine.silent)  # one that moved replaces its old self
         by_name = sorted({machine.name: machine for machine in machines}.items())
-        return [DiskAddress(name, x.data, (x.address, x.disk_port), key) for name, x in by_name]
+        return [
+            DiskAddress(name, x.data, (x.address, x.disk_port), key, is_private=True)
+            for name, x in by_name
+        ]
 
 
 def store_at(

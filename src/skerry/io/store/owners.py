@@ -43,9 +43,11 @@ class Person(NamedTuple):
         return Name(text, space) if name[0] == "~" and is_divided else Name(name, self.name)
 
     def calls(self, key: str, record: Document) -> str:
-        """The name under which this person would ask for a record."""
+        """The name under which this person would ask for a record. Anybody may have written it."""
         name: str = record["name"]
-        space = "" if key == key_of(name) else record["owner"]
+        space = "" if key == key_of(name) else checked_user(record["owner"])
+        if key != key_of(name, space):
+            raise ValueError("it is not kept under its own name")
         return name if self.parse(name) == (name, space) else f"~{space}/{name}"
 
     def may_read(self, name: Name, record: Document) -> bool:

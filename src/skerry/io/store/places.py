@@ -8,7 +8,6 @@ import socket
 import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from functools import partial
 from typing import TYPE_CHECKING
 
 from skerry.cluster import helpers
@@ -190,8 +189,8 @@ class Shared(Store):
         first, is_nested, _ = name.partition("/")
         if not (self._is_bucket or (is_nested and _STAND_IN.fullmatch(first))):
             with contextlib.suppress(OSError):
-                root, versions = partial(os.path.realpath, self._root), f"{_INSIDE}/versions"
-                unless_hung(lambda: Folder(root()).link(name, folder, among=versions))
+                versions = f"{_INSIDE}/versions"
+                unless_hung(lambda: Folder(self._root).link(name, folder, among=versions))
 
 
 class StandIns(Store):

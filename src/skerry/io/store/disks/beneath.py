@@ -1,55 +1,109 @@
-"""Reaching what lies beneath a folder by descriptors, so that no symbolic link is ever followed.
+"""Reaching what lies beneath a folder by descriptors, so that nobody can lead us elsewhere.
 
-In a folder that a group shares, a colleague can put a link anywhere and at any moment. Checking a
-path before using it would lose that race, so each step is taken from the folder before it.
+In a folder that a group shares, a colleague can put a link anywhere, or move a tree there, at any
+moment. Checking a path before using it would lose that race, so each step is taken from the folder
+before it, and each check is made on the descriptor that is then used.
 """
 
 import contextlib
+import errno
 import os
+import re
 import stat
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from skerry.io.store.disks import rights
 from skerry.io.store.disks.stalls import advance
 
-_STEP = os.O_PATH | os.O_NOFOLLOW
+_FOLDER = os.O_PATH | os.O_DIRECTORY
+_MOST_LINKS = 40  # as in the kernel
+# A link of root's seems to be this account's inside a user namespace, and on some file servers.
+_NOBODY = 65534
 
 
-@contextlib.contextmanager
-def descending(
-    root: Path, names: Sequence[str], make: Callable[[int, str], None] | None = None
-) -> Iterator[int]:
-    """A descriptor of `root/names...`. If it is given, `make` makes the folders that are missing.
+class Cursor:
+    """A descriptor of one folder, which is moved a step at a time."""
 
-    The way to the root is the user's own choice. The root itself may be a link only if this
-    account or the superuser made it.
-    """
-    fd, path = os.open(root.parent, os.O_PATH | os.O_DIRECTORY), root.parent
-    try:
-        for name in (root.name or ".", *names):
+    def __init__(self, path: Path) -> None:
+        """The way there is the user's own choice, so it may have links; see `follow`."""
+        self.fd, self.path = os.open(path, _FOLDER), path
+        try:
+            if os.readlink(f"/proc/self/fd/{self.fd}") != str(path):
+                self._move(os.open("/", _FOLDER), Path("/"))
+                self.follow(path)
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        os.close(self.fd)
+
+    def enter(self, name: str) -> None:
+        """Go one level down, and never through a link."""
+        try:
+            inner = os.open(check_name(name), _FOLDER | os.O_NOFOLLOW, dir_fd=self.fd)
+        except NotADirectoryError:
+            if stat.S_ISLNK(os.lstat(name, dir_fd=self.fd).st_mode):
+                raise PermissionError(
+                    f"{self.path / name} is a symbolic link, which a store never follows"
+                ) from None
+            raise
+        self._move(inner, self.path / name)
+
+    def _move(self, fd: int, path: Path) -> None:
+        self.fd, self.path, former = fd, path, self.fd
+        os.close(former)
+
+    def follow(self, path: Path) -> None:
+        """Go along a path and its links. Another person's link must not lead to a folder that we
+        can change and they cannot."""
+        names, links = list(path.parts), 0
+        authors: dict[int, Path] = {}  # the other people whose links were followed
+        shut_out = set[int]()  # those of them who cannot have come this way themselves
+        while names:
+            name = names.pop(0)
             try:
-                inner = os.open(name, _STEP, dir_fd=fd)
-            except FileNotFoundError:
-                if make is None:
-                    raise
-                make(fd, name)
-                inner = os.open(name, _STEP, dir_fd=fd)
-            fd, outer, path = inner, fd, path / name
-            os.close(outer)
-            if stat.S_ISLNK((status := os.fstat(fd)).st_mode):
-                if path != root or status.st_uid not in (0, os.geteuid()):
-                    raise PermissionError(f"{path} is a symbolic link, which a store never follows")
-                link, fd = fd, os.open(root.parent / os.readlink("", dir_fd=fd), os.O_PATH)
-                os.close(link)
-        yield fd
-    finally:
-        os.close(fd)
+                self._move(
+                    os.open(name, _FOLDER | os.O_NOFOLLOW, dir_fd=self.fd),
+                    Path(os.path.normpath(self.path / name)),
+                )
+                here = os.fstat(self.fd)
+                shut_out |= {x for x in authors if here.st_uid != x and not here.st_mode & 0o011}
+                continue
+            except NotADirectoryError:
+                with opened(self.fd, name, os.O_PATH) as link:
+                    if not stat.S_ISLNK((status := os.fstat(link)).st_mode):
+                        raise
+                    names[:0] = Path(os.readlink("", dir_fd=link)).parts
+            if (links := links + 1) > _MOST_LINKS:
+                raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), str(path))
+            if status.st_uid not in (0, _NOBODY, os.geteuid()):
+                authors[status.st_uid] = self.path / name
+        here = os.fstat(self.fd)
+        for author, where in authors.items():
+            is_theirs_too = here.st_uid == author or rights.others_may_write(here)
+            if (author in shut_out or not is_theirs_too) and os.access(
+                ".", os.W_OK, dir_fd=self.fd
+            ):
+                raise PermissionError(
+                    f"{where} is another person's symbolic link to {self.path}, which they may not "
+                    f"change. If you mean that folder, give its own path"
+                )
+
+
+def check_name(name: str) -> str:
+    if name in ("", "..") or "/" in name:
+        raise PermissionError(f"{name!r} is not a name that the store uses")
+    return name
 
 
 @contextlib.contextmanager
-def opened(folder: int, name: str = ".", flags: int = os.O_DIRECTORY) -> Iterator[int]:
+def opened(
+    folder: int, name: str = ".", flags: int = os.O_DIRECTORY, mode: int = 0o666
+) -> Iterator[int]:
     """By default the folder itself, in a form that can be listed and synced."""
-    fd = os.open(name, flags | os.O_NOFOLLOW, 0o666, dir_fd=folder)
+    fd = os.open(name, flags | os.O_NOFOLLOW, mode, dir_fd=folder)
     try:
         yield fd
     finally:
@@ -61,17 +115,32 @@ def sync(folder: int) -> None:
         os.fsync(fd)
 
 
-def remove(folder: int, name: str) -> None:
-    """Remove a file, a link, or as much of a tree as can be. Others may be removing it too."""
+def remove(folder: int, name: str, contents: Sequence[re.Pattern[str]] = ()) -> None:
+    """Remove a file or a link, or as much of a folder as is ours. Others may be removing it too.
+
+    Args:
+        contents: What the store calls its files in that folder, then one level below, and so on.
+            Anything else was not made by the store, and stays, as do the folders above it.
+    """
     try:
         if not stat.S_ISDIR(os.lstat(name, dir_fd=folder).st_mode):
             os.unlink(name, dir_fd=folder)
             return
     except FileNotFoundError:
         return
-    with contextlib.suppress(OSError), opened(folder, name) as tree:
-        for entry in os.listdir(tree):
-            with contextlib.suppress(OSError):
-                remove(tree, entry)
-            advance()
+    with contextlib.suppress(OSError):
+        if contents:
+            with contextlib.suppress(PermissionError), opened(folder, name) as tree:
+                if rights.could_be_made_in(os.fstat(tree), os.fstat(folder)):
+                    _empty(tree, contents)
         os.rmdir(name, dir_fd=folder)
+
+
+def _empty(folder: int, contents: Sequence[re.Pattern[str]]) -> None:
+    for name in os.listdir(folder):
+        with contextlib.suppress(OSError):
+            if contents[0].fullmatch(name) or (
+                contents[1:] and stat.S_ISDIR(os.lstat(name, dir_fd=folder).st_mode)
+            ):
+                remove(folder, name, contents[1:])
+        advance()

@@ -43,8 +43,8 @@ class Disk:
         | {"room", "is_busy", "pin", "unpin", "pins", "retire", "retired"}
     )
 
-    def __init__(self, where: str) -> None:
-        self._volume = _volume_at(where)
+    def __init__(self, where: str, is_private: bool = False) -> None:
+        self._volume = _volume_at(where, is_private)
         self._documents = StoredDocuments(self._volume)
         self._voter = Voter(self._documents)
 
@@ -203,9 +203,9 @@ def _path(key: str) -> str:
     return f"versions/{checked(IN_VERSION, key)}"
 
 
-def _volume_at(where: str) -> Volume:
+def _volume_at(where: str, is_private: bool) -> Volume:
     if not where.startswith("s3://"):
-        return Folders(where)
+        return Folders(where, is_private)
     from skerry.io.store.disks.bucket import Bucket
 
     return Bucket(where)

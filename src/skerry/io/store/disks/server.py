@@ -46,9 +46,10 @@ class DiskServer:
         secret: bytes,
         listener: socket.socket,
         services: Mapping[str, Callable[[], Any]] | None = None,
+        is_private: bool = True,
     ) -> None:
         self._services = services or {}
-        self._disk, self._secret, self._stalls = Disk(folder), secret, Stalls(folder)
+        self._disk, self._secret, self._stalls = Disk(folder, is_private), secret, Stalls(folder)
         credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
         rpc.Server(listener, credentials, self._handle, self._stalls.check, _limits)
@@ -90,6 +91,6 @@ def main() -> None:
     starter = helpers.link_to_starter()
     with contextlib.suppress(ConnectionError):
         name, folder, secret, fd = starter.take(ServerSettings, math.inf)
-        DiskServer(name, folder, secret, socket.socket(fileno=fd))
+        DiskServer(name, folder, secret, socket.socket(fileno=fd), is_private=False)
         starter.take(ServerSettings, math.inf)  # None comes, so this ends when the link does.
     os._exit(0)

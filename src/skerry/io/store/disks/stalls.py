@@ -21,16 +21,21 @@ _current = threading.local()
 
 def advance() -> None:
     """A long call says that it is getting on, as after each file or each piece of one."""
-    if (watchdog := getattr(_current, "watchdog", None)) is not None:
+    for watchdog in _watchdogs():
         watchdog.feed()
+
+
+def _watchdogs() -> tuple[Watchdog, ...]:
+    """All those that watch the call which this thread is making."""
+    return getattr(_current, "watchdogs", ())
 
 
 def unless_hung(call: Callable[[], _T]) -> _T:
     """Make a call on a thread, which is left behind if it stops advancing."""
-    watchdog = Watchdog(HUNG_AFTER)
+    watchdog, others = Watchdog(HUNG_AFTER), _watchdogs()
 
     def work() -> _T:
-        _current.watchdog = watchdog
+        _current.watchdogs = *others, watchdog
         return call()
 
     def look() -> None:
@@ -43,7 +48,8 @@ def unless_hung(call: Callable[[], _T]) -> _T:
 class Stalls:
     """A disk is stuck once a call has waited for a while in which nothing at all was written.
 
-    Reads are no evidence, as they may come from the cache.
+    A call that is advancing does not wait. But it is no evidence for the others, as what it reads
+    may come from the cache.
     """
 
     def __init__(self, folder: str) -> None:
@@ -54,11 +60,14 @@ class Stalls:
     @contextlib.contextmanager
     def watching(self, writes: bool) -> Iterator[None]:
         self._calls.add(watchdog := Watchdog(STUCK_AFTER))
+        others = _watchdogs()
+        _current.watchdogs = *others, watchdog
         try:
             yield
             if writes:
                 self._look(has_written=True)
         finally:
+            _current.watchdogs = others
             self._calls.remove(watchdog)
 
     def check(self) -> None:

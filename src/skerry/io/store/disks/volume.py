@@ -5,6 +5,7 @@ import errno
 import math
 import os
 import random
+import re
 import secrets
 import stat
 import threading
@@ -14,7 +15,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Protocol
 
-from skerry.io.store.disks import beneath
+from skerry.io.store.disks import beneath, rights
 from skerry.io.store.disks.stalls import advance
 from skerry.net.watchdog import Watchdog
 from skerry.units import KiB, MiB
@@ -29,10 +30,20 @@ _TURN = 3.0  # seconds that one writer of records may keep the others waiting
 _LOST_TURN = "this writer was silent for so long that it lost its turn"
 _PIECE = 1 * MiB  # is moved between one sign of progress and the next
 _SLOW_WRITE = 2.0  # seconds
+# The folders that a store makes for itself, in the one that its user has named.
+_OWN_ROOT = re.compile(r"\.skerry|machine-\d+")
+# The names of all that is ever removed from within a folder.
+_TURN_NAME, _TURN_FILE = re.compile(r"[0-9a-f]{16}"), re.compile("draft")
+_VERSION_FILE = re.compile(r"(zarr\.json|c(\.\d+)*)(\.[0-9a-f]{8}\.draft)?")
+_ANY_FILE = re.compile(".*")
 
 
 class Conflict(OSError):
     """Someone else changed a blob between its reading and its replacing."""
+
+
+class NotPrivate(PermissionError):
+    """A private folder turns out to be another account's, or everybody's."""
 
 
 class Volume(Protocol):
@@ -70,10 +81,14 @@ class Folder:
     """Any number of processes, of any members of the folder's group, may use it at once.
 
     Whatever they leave in it, nothing outside it is read, changed or removed; see `beneath`.
+
+    Args:
+        is_private: It holds many people's saves for one account, as a `--data` folder does. It is
+            then used only while it is that account's own, and all in it is closed to others.
     """
 
-    def __init__(self, root: str | Path) -> None:
-        self._root = Path(root)
+    def __init__(self, root: str | Path, is_private: bool = False) -> None:
+        self._root, self._is_private = Path(root).absolute(), is_private
         self._here = threading.local()  # a thread's state within `locked`
         self._is_slow = False
 
@@ -89,11 +104,7 @@ class Folder:
 
     def create(self, key: str, data: Bytes) -> None:
         began, rest = time.monotonic(), memoryview(data)
-        with self._for_writing(key) as fd:
-            if os.fstat(fd).st_size:
-                os.ftruncate(fd, 0)
-            elif not rest:  # leases and pins are empty, and say something by their age
-                os.utime(fd)
+        with self._for_writing(key, is_empty=not rest) as fd:
             while rest:
                 rest = rest[os.write(fd, rest[:_PIECE]) :]
                 if self._is_slow:  # one long sync could not be told from a hung one
@@ -106,7 +117,7 @@ class Folder:
         def write(draft: str) -> None:
             try:
                 self.create(draft, data)
-                with self._entry(draft) as (source, old), self._entry(key) as (target, new):
+                with self._place(draft) as (source, old), self._place(key) as (target, new):
                     os.rename(old, new, src_dir_fd=source, dst_dir_fd=target)
             except OSError:
                 Folder.remove(self, draft)
@@ -124,26 +135,20 @@ class Folder:
             beneath.sync(folder)
 
     def make_folder(self, key: str) -> None:
-        def make(parent: int, name: str) -> None:
-            self._make(parent, name)
-            beneath.sync(parent)
-
-        nearest = self._nearest()
-        if above := self._root.relative_to(nearest).parts[:-1]:
-            with beneath.descending(nearest.resolve(), above, make):
-                pass
-        with beneath.descending(self._root, Path(key).parts, make):
+        with self._descending(Path(key).parts, makes=True):
             pass
 
     def sync_folder(self, key: str) -> None:
         """Up to the root's own entry, as whoever made those may not have lived to sync them."""
         for each in (Path(key), *Path(key).parents):
-            with beneath.descending(self._root, each.parts) as folder:
+            with self._descending(each.parts) as folder:
                 beneath.sync(folder)
             advance()
-        above = beneath.descending(self._root.parent.resolve(), ())
-        with contextlib.suppress(PermissionError), above as folder:
-            beneath.sync(folder)
+        with (
+            contextlib.suppress(PermissionError),
+            contextlib.closing(beneath.Cursor(self._root.parent)) as above,
+        ):
+            beneath.sync(above.fd)
 
     def sizes(self, key: str) -> dict[str, int]:
         sizes = {}
@@ -155,6 +160,7 @@ class Folder:
         return sizes
 
     def age(self, key: str) -> float:
+        advance()
         with self._entry(key) as (folder, name):
             return time.time() - os.lstat(name, dir_fd=folder).st_mtime
 
@@ -165,8 +171,8 @@ class Folder:
         return max(0, disk.f_bavail * disk.f_frsize - kept) if disk.f_blocks else math.inf
 
     def remove(self, key: str) -> None:
-        with contextlib.suppress(FileNotFoundError), self._entry(key) as (folder, name):
-            beneath.remove(folder, name)
+        with contextlib.suppress(FileNotFoundError), self._place(key) as (folder, name):
+            beneath.remove(folder, name, self._contents(key))
 
     def link(self, key: str, target: str | None, among: str) -> None:
         """Make, move or remove a link to an entry of the folder `among`, and nothing else."""
@@ -208,19 +214,30 @@ class Folder:
                 raise Conflict(_LOST_TURN) from None
         self._here.losses = 0
         # Even removing an array means writing its record, so a full disk needs room put by.
-        with contextlib.suppress(OSError), self._for_writing(_BALLAST) as fd:
-            if os.fstat(fd).st_size < (wanted := _LEAST_BALLAST + 3 * self._here.largest):
-                os.posix_fallocate(fd, 0, wanted)
+        with contextlib.suppress(OSError):
+            self._put_by(_LEAST_BALLAST + 3 * self._here.largest)
+
+    def _put_by(self, size: int) -> None:
+        with self._entry(_BALLAST) as (root, name):
+            with contextlib.suppress(FileNotFoundError):
+                if os.lstat(name, dir_fd=root).st_size >= size:
+                    return
+            try:
+                with self._for_writing(draft := f"{name}.draft") as fd:
+                    os.posix_fallocate(fd, 0, size)
+                os.rename(draft, name, src_dir_fd=root, dst_dir_fd=root)
+            except OSError:
+                beneath.remove(root, draft)
 
     def _take_turn(self, patience: float) -> str:
         self._using_ballast(partial(self.make_folder, _WRITERS))
         seen = dict[str, Watchdog]()
         while True:
             with self._opened(f"{_WRITERS}/.") as writers:
-                if not (others := os.listdir(writers)):
+                if not (others := _turns_in(writers)):
                     turn = secrets.token_hex(8)
-                    self._using_ballast(partial(self._make, writers, turn))
-                    if os.listdir(writers) == [turn]:
+                    self._using_ballast(partial(self._make_inside, writers, turn))
+                    if _turns_in(writers) == [turn]:
                         return f"{_WRITERS}/{turn}"
                     beneath.remove(writers, turn)
             for other in others:
@@ -242,28 +259,135 @@ class Folder:
     def _nearest(self) -> Path:
         return next(path for path in (self._root, *self._root.parents) if path.exists())
 
-    @cached_property
-    def _shared(self) -> os.stat_result | None:
-        """The nearest folder that exists, if it is one that a group works in together."""
-        status = self._nearest().stat()
-        return status if status.st_mode & (stat.S_IWGRP | stat.S_ISVTX) == stat.S_IWGRP else None
-
-    def _make(self, parent: int, name: str) -> None:
-        """In a group's folder, all is made as open as that folder is, whatever the umask."""
-        shared = self._shared
-        with contextlib.suppress(FileExistsError):
-            os.mkdir(name, dir_fd=parent)
-            if shared:  # but some file systems have no such permissions
-                with contextlib.suppress(OSError), beneath.opened(parent, name) as fd:
-                    os.fchown(fd, -1, shared.st_gid)
-                    os.fchmod(fd, stat.S_IMODE(shared.st_mode) | stat.S_ISGID)
+    def _contents(self, key: str) -> list[re.Pattern[str]]:
+        """What the store keeps in a folder, level by level; see `beneath.remove`."""
+        top, *below = key.split("/")
+        if top == "versions":  # A server's guests choose the names of their own files.
+            return [_ANY_FILE if self._is_private else _VERSION_FILE] * (3 - len(below))
+        return [_TURN_FILE] if top == _WRITERS and len(below) == 1 else []
 
     @contextlib.contextmanager
-    def _entry(self, key: str) -> Iterator[tuple[int, str]]:
+    def _descending(
+        self, names: Sequence[str], makes: bool = False, changes: bool = False
+    ) -> Iterator[int]:
+        """A descriptor of `root/names...`. Every path that the store uses passes through here.
+
+        Args:
+            makes: Make the folders that are missing.
+            changes: Files in it are about to be replaced or removed.
+        """
+        with contextlib.closing(self._above_root(makes)) as cursor:
+            self._enter_root(cursor, makes)
+            for depth, name in enumerate(names):
+                outer = os.fstat(cursor.fd)
+                if makes and _is_to_be_made(cursor.fd, beneath.check_name(name)):
+                    self._make_inside(cursor.fd, name)
+                    beneath.sync(cursor.fd)
+                cursor.enter(name)
+                inner = os.fstat(cursor.fd)
+                if self._is_private:
+                    if inner.st_uid not in (0, os.geteuid()):
+                        raise PermissionError(f"{cursor.path} belongs to another account")
+                elif changes and depth and not rights.could_be_made_in(inner, outer):
+                    raise PermissionError(
+                        f"{cursor.path} is less open than the folder above it, so it may not be "
+                        f"the store's own. If it is, run `chmod -R g+rwX` on it"
+                    )
+            yield cursor.fd
+
+    def _above_root(self, makes: bool) -> beneath.Cursor:
+        nearest = above = self._root.parent
+        while makes and _is_to_be_made(None, str(nearest)):
+            nearest = nearest.parent
+        cursor = beneath.Cursor(nearest)
+        try:
+            for name in above.relative_to(nearest).parts:
+                is_shared = rights.is_shared(os.fstat(cursor.fd))
+                self._make(cursor.fd, name, cursor.fd if is_shared else None)
+                beneath.sync(cursor.fd)
+                cursor.enter(name)
+        except BaseException:
+            cursor.close()
+            raise
+        return cursor
+
+    def _enter_root(self, cursor: beneath.Cursor, makes: bool) -> None:
+        name = self._root.name or "."
+        if makes and _is_to_be_made(cursor.fd, name):
+            self._make_root(cursor.fd, name)
+        entry = os.lstat(name, dir_fd=cursor.fd)
+        outer, is_named_by_user = os.fstat(cursor.fd), not _OWN_ROOT.fullmatch(name)
+        # A link's owner does not say who put it here, as any who can write here can rename it.
+        if name == ".." or (
+            stat.S_ISLNK(entry.st_mode) and (is_named_by_user or rights.is_settled(entry, outer))
+        ):
+            cursor.follow(Path(name))
+        else:
+            cursor.enter(name)
+        is_public = not is_named_by_user and outer.st_mode & 0o1002 == 0o1002  # as /tmp is
+        if self._is_private:
+            self._close_root(cursor.fd)
+        elif makes and is_public and entry.st_uid not in (0, os.geteuid(), outer.st_uid):
+            raise PermissionError(
+                f"{self._root} was made by another person, in a folder where anybody may. "
+                f"Give the store a folder of its own, inside that one"
+            )
+
+    def _close_root(self, root: int) -> None:
+        """It may have been removed since it was last used, and made again by anybody."""
+        status = os.fstat(root)
+        is_common = status.st_mode & 0o077 and status.st_mode & stat.S_ISVTX
+        if status.st_uid != os.geteuid() or is_common:
+            raise NotPrivate(
+                errno.EACCES, f"others use {self._root}; a disk needs a folder of its own"
+            )
+        if status.st_mode & 0o077:
+            with beneath.opened(root) as fd:
+                os.fchmod(fd, 0o700)
+
+    def _make_root(self, parent: int, name: str) -> None:
+        """A stand-in disk that is new, or was lost, is as open as the store's others."""
+        model = parent if rights.is_shared(os.fstat(parent)) else None
+        with contextlib.ExitStack() as stack:
+            if model is None and _OWN_ROOT.fullmatch(name):
+                with contextlib.suppress(OSError, ValueError), beneath.opened(parent) as folder:
+                    other = min(filter(_OWN_ROOT.fullmatch, os.listdir(folder)))
+                    sibling = stack.enter_context(beneath.opened(parent, other))
+                    status = os.fstat(sibling)
+                    is_ours = status.st_uid in (os.geteuid(), os.fstat(parent).st_uid)
+                    if is_ours and not rights.is_unfinished(status):
+                        model = sibling
+            self._make(parent, name, model)
+        beneath.sync(parent)
+
+    def _make_inside(self, parent: int, name: str) -> None:
+        self._make(parent, name, parent if rights.is_inherited(os.fstat(parent)) else None)
+
+    def _make(self, parent: int, name: str, model: int | None) -> None:
+        """Make a folder that is as open as `model`, or else as the umask says."""
+        mode = 0o700 if self._is_private else 0o777 if model is None else rights.UNFINISHED
+        is_new = False
+        with contextlib.suppress(FileExistsError):
+            os.mkdir(name, mode, dir_fd=parent)
+            is_new = True
+        if model is not None and not self._is_private:
+            # By now a colleague may have given this name to some closed folder of ours.
+            with contextlib.suppress(OSError), beneath.opened(parent, name) as fd:
+                status = os.fstat(fd)
+                is_blank = is_new and status.st_uid == os.geteuid() and not os.listdir(fd)
+                if rights.is_unfinished(status) or is_blank:  # Some file servers drop the mark.
+                    rights.inherit(fd, model)
+
+    @contextlib.contextmanager
+    def _entry(self, key: str, changes: bool = False) -> Iterator[tuple[int, str]]:
         """The folder that a key is in, and its name there."""
         *names, name = key.split("/")
-        with beneath.descending(self._root, names) as folder:
-            yield folder, name
+        with self._descending(names, changes=changes) as folder:
+            yield folder, beneath.check_name(name)
+
+    def _place(self, key: str) -> contextlib.AbstractContextManager[tuple[int, str]]:
+        """Like `_entry`, for one that is to be written or removed."""
+        return self._entry(key, changes=True)
 
     @contextlib.contextmanager
     def _opened(self, key: str, flags: int = os.O_DIRECTORY) -> Iterator[int]:
@@ -271,24 +395,38 @@ class Folder:
             yield fd
 
     @contextlib.contextmanager
-    def _for_writing(self, key: str) -> Iterator[int]:
-        """A file that is there already may have been moved or linked in from somebody's home. So
-        it keeps its permissions, and is left to its other name if it has one."""
-        with self._entry(key) as (folder, name), contextlib.ExitStack() as stack:
+    def _for_writing(self, key: str, is_empty: bool = False) -> Iterator[int]:
+        """A file that is there already may have been moved or linked in from somebody's home, so
+        it is never written to. Leases and pins are empty, and are renewed by changing their age."""
+        with self._place(key) as (folder, name), contextlib.ExitStack() as stack:
+            inherits = not self._is_private and rights.is_inherited(os.fstat(folder))
+            mode = 0o600 if inherits or self._is_private else 0o666
             while True:
                 with contextlib.suppress(FileExistsError):
-                    new = beneath.opened(folder, name, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
-                    fd = stack.enter_context(new)
-                    with contextlib.suppress(OSError):
-                        if self._shared:
-                            os.fchmod(fd, self._shared.st_mode & 0o666)
+                    flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+                    fd = stack.enter_context(beneath.opened(folder, name, flags, mode))
+                    if inherits:
+                        rights.inherit(fd, folder)
                     break
                 with contextlib.suppress(FileNotFoundError):
                     fd = stack.enter_context(beneath.opened(folder, name, os.O_WRONLY))
-                    if os.fstat(fd).st_nlink == 1:
+                    if is_empty and not os.fstat(fd).st_size:
+                        os.utime(fd)
                         break
                     os.unlink(name, dir_fd=folder)
             yield fd
+
+
+def _is_to_be_made(folder: int | None, name: str) -> bool:
+    """Whoever began to make it may be dead or suspended, so any who need it finish the work."""
+    try:
+        return rights.is_unfinished(os.lstat(name, dir_fd=folder))
+    except FileNotFoundError:
+        return True
+
+
+def _turns_in(writers: int) -> list[str]:
+    return list(filter(_TURN_NAME.fullmatch, os.listdir(writers)))
 
 
 class Folders(Folder):
@@ -342,16 +480,18 @@ class Folders(Folder):
 
     @cached_property
     def _all(self) -> list[Folder]:
-        others = [Folder(path) for path in self._listed() if os.path.isdir(path)]
-        return [Folder(self._root), *others]
+        paths = self._root, *filter(os.path.isdir, self._listed())
+        return [Folder(path, self._is_private) for path in paths]
 
     def _listed(self) -> list[str]:
         try:
-            with self._opened(".") as root:
-                status, listed = os.fstat(root), os.fsdecode(self.read(_OTHERS)).splitlines()
+            with self._opened(".") as root, beneath.opened(root, _OTHERS, os.O_RDONLY) as fd:
+                status, author = os.fstat(root), os.fstat(fd).st_uid
+                with open(fd, "rb", closefd=False) as file:
+                    listed = os.fsdecode(file.read()).splitlines()
         except FileNotFoundError:
             return []
-        if status.st_uid != os.geteuid() or status.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+        if {status.st_uid, author} != {os.geteuid()} or status.st_mode & 0o022:
             raise PermissionError(f"{self._root / _OTHERS} is not believed: others can change it")
         return listed
 

@@ -9,6 +9,13 @@ from skerry.io.store.format.manifest import Saved
 from skerry.units import MiB
 
 _LARGEST_CHUNK = 64 * MiB  # far above any that we write
+_LARGEST_ARRAY = 2**63 - 1  # bytes, as in NumPy
+_ITEM_SIZES = {"bool": 1} | {
+    f"{kind}{8 * size}": size
+    for kinds, sizes in (("int uint", (1, 2, 4, 8)), ("float", (2, 4, 8)), ("complex", (8, 16)))
+    for kind in kinds.split()
+    for size in sizes
+}
 
 
 class Record(msgspec.Struct, forbid_unknown_fields=True):
@@ -29,6 +36,10 @@ class Record(msgspec.Struct, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         for _, saved in self.arrays or ():
+            if _ITEM_SIZES.get(saved.dtype) != saved.itemsize:
+                raise ValueError(f"no array is saved with the dtype {saved.dtype[:40]!r}")
+            if math.prod(filter(None, saved.shape)) * saved.itemsize > _LARGEST_ARRAY:
+                raise ValueError("an array is larger than any can be")
             sides = zip(saved.shape, saved.chunk, saved.block, strict=True)
             blocks = math.prod(-(-size // (chunk * block)) for size, chunk, block in sides)
             if blocks != len(saved.homes) or saved.file_size > _LARGEST_CHUNK:

@@ -1,0 +1,92 @@
+"""Who may use what the store makes.
+
+In a folder that a group works in, each new entry is as open as that folder, whatever the umask. It
+is made closed and then opened through its descriptor, so nothing else can be opened in its place.
+"""
+
+import contextlib
+import grp
+import os
+import pwd
+import stat
+import struct
+
+# The mode of a folder that has been made, and is yet to be opened. Nobody gives it to one of their
+# own, since the sticky bit means nothing where only the owner can write.
+UNFINISHED = 0o700 | stat.S_ISVTX
+
+# An access control list, as the kernel keeps it: a header, and rows of a tag, rights and an id.
+_LIST, _HEADER, _ROW = "system.posix_acl_access", 4, struct.Struct("<HHI")
+_OWNER, _USER, _OWN_GROUP, _GROUP, _NO_ID = 1, 2, 4, 8, 2**32 - 1
+
+
+def is_shared(folder: os.stat_result) -> bool:
+    """Whether several people work in it together, unlike in /tmp."""
+    return folder.st_mode & (stat.S_IWGRP | stat.S_ISVTX) == stat.S_IWGRP
+
+
+def others_may_write(folder: os.stat_result) -> bool:
+    """Many systems give each person a group to themselves, and the umask 002."""
+    if folder.st_mode & 0o022 == stat.S_IWGRP and folder.st_uid:
+        with contextlib.suppress(KeyError):
+            group = grp.getgrgid(folder.st_gid)
+            return bool(group.gr_mem) or group.gr_name != pwd.getpwuid(folder.st_uid).pw_name
+    return bool(folder.st_mode & 0o022)
+
+
+def is_settled(entry: os.stat_result, folder: os.stat_result) -> bool:
+    """Whether only this account or root can have put an entry where it is."""
+    is_movable = others_may_write(folder) and not folder.st_mode & stat.S_ISVTX
+    return not is_movable and {entry.st_uid, folder.st_uid} <= {0, os.geteuid()}
+
+
+def could_be_made_in(inner: os.stat_result, outer: os.stat_result) -> bool:
+    """Whether a folder has the rights that the store would have given it there.
+
+    A colleague who cannot delete a closed folder can still move it, with the folder above it.
+    """
+    has_one_owner = len({inner.st_uid, outer.st_uid} - {0}) <= 1
+    return is_shared(inner) or (has_one_owner and not is_shared(outer))
+
+
+def is_inherited(folder: os.stat_result) -> bool:
+    """Whether new entries follow this folder. What root makes must stay of use to the owner."""
+    return is_shared(folder) or (os.geteuid() == 0 and folder.st_uid != 0)
+
+
+def is_unfinished(folder: os.stat_result) -> bool:
+    return stat.S_ISDIR(folder.st_mode) and folder.st_mode & 0o1777 == UNFINISHED
+
+
+def inherit(entry: int, model: int) -> None:
+    """Make a new file or folder as open as the folder `model`, as far as its file system allows."""
+    wanted, rows = os.fstat(model), _access_list(model)
+    with contextlib.suppress(OSError):
+        os.fchown(entry, wanted.st_uid if os.geteuid() == 0 else -1, wanted.st_gid)
+    actual = os.fstat(entry)
+    allowed = 7 if stat.S_ISDIR(actual.st_mode) else 6  # files are never executable
+    mode = wanted.st_mode & 0o111 * allowed
+    if actual.st_gid != wanted.st_gid:  # the group's rights must not go to some other group
+        mode = mode & 0o707 | (mode & 0o007) << 3
+    if rows:  # The group's bits are then the list's mask, which only the list may set.
+        mode &= 0o700
+    if allowed == 7 and is_shared(wanted):
+        mode |= stat.S_ISGID
+    with contextlib.suppress(OSError):
+        os.fchmod(entry, mode)
+        if rows:
+            if actual.st_uid != wanted.st_uid:
+                rows[_USER, wanted.st_uid] = rows[_OWNER, _NO_ID]
+            if actual.st_gid != wanted.st_gid:
+                rows[_GROUP, wanted.st_gid] = rows[_OWN_GROUP, _NO_ID]
+                rows[_OWN_GROUP, _NO_ID] = 0
+            packed = (_ROW.pack(tag, rows[tag, who] & allowed, who) for tag, who in sorted(rows))
+            os.setxattr(entry, _LIST, (2).to_bytes(_HEADER, "little") + b"".join(packed))
+
+
+def _access_list(folder: int) -> dict[tuple[int, int], int]:
+    try:  # The call takes no descriptor that was opened with O_PATH.
+        packed = os.getxattr(f"/proc/self/fd/{folder}", _LIST)
+    except OSError:
+        return {}
+    return {(tag, who): granted for tag, granted, who in _ROW.iter_unpack(packed[_HEADER:])}
