@@ -258,3 +258,26 @@ def test_the_live_page_tells_a_stranger_nothing_and_prints_nothing(capfd):
 
         assert ask(f"GET /state?{link.query} HTTP/1.1\r\n\r\n".encode()).endswith(b" 200")
     assert not capfd.readouterr().err
+
+
+@pytest.mark.parametrize("size", [1, 2**14])
+def test_a_handshake_that_goes_on_and_on_is_cut_short(size):
+    hello = b"\x01" + (131_000).to_bytes(3) + bytes(max(200, 3 * size))
+    junk = b"".join(b"\x16\x03\x01" + len(x).to_bytes(2) + x for x in pieces(hello, [size]))
+    send_and_be_dropped(junk)
+
+
+def test_a_caller_that_never_finishes_its_handshake_is_dropped(monkeypatch):
+    monkeypatch.setattr("skerry.net.connections._LONGEST_HANDSHAKE", 0.5)
+    send_and_be_dropped(b"\x16\x03")
+
+
+def send_and_be_dropped(junk):
+    """It waits for less than the time that a handshake is usually given."""
+    door = acceptor([listener := listen("127.0.0.1")], tls.issue(b"secret", "listener"))
+    door.attend(print)
+    sock = socket.create_connection(listener.getsockname(), 20)
+    with contextlib.closing(door), sock, contextlib.suppress(ConnectionError):
+        sock.sendall(junk)
+        while sock.recv(100):
+            pass

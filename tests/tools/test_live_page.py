@@ -1,6 +1,8 @@
+import contextlib
 import os
 import re
 import signal
+import socket
 import threading
 import time
 import urllib.error
@@ -87,3 +89,12 @@ def test_a_meshs_card_leads_to_the_page_and_its_history(page):
         page.locator("#memory .history").hover()
         expect(page.locator("#worker")).to_contain_text(re.compile(r"At .*: idle\s+Memory: \d"))
     assert "href" not in mesh._repr_html_()
+
+
+def test_idle_strangers_do_not_lock_the_page(mesh):
+    link = urllib.parse.urlsplit(mesh.dashboard())
+    fetch = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
+    with contextlib.ExitStack() as stack:
+        for _ in range(100):
+            stack.enter_context(socket.create_connection((link.hostname, link.port)))
+        assert b'"workers"' in fetch(link._replace(path="/state").geturl()).read()

@@ -124,8 +124,10 @@ class Agent:
                 for monitor in self._monitors.values():
                     os.kill(monitor.pid, signal.SIGKILL)
                 self._tell(failure)
-            if ticker.tick() and (stop := self._tick()):
-                return stop
+            if ticker.tick():
+                self._admit()  # which also drops the callers who have fallen silent
+                if stop := self._tick():
+                    return stop
 
     def _admit(self) -> None:
         for channel in self._acceptor.admit():

@@ -1,7 +1,7 @@
 """Making links. Both ends prove who they are before anything else is read.
 
-Nothing here blocks on one peer. So a stranger can make nobody wait, and can hold only a bounded
-amount of memory.
+Nothing here blocks on one peer. So a stranger can make nobody wait, and each handshake has a budget
+of bytes, of steps and of time.
 """
 
 import contextlib
@@ -21,7 +21,9 @@ from skerry.net import tls, watchdog
 from skerry.net.channel import Channel
 from skerry.net.threads import in_background
 from skerry.net.tls import Credentials
-from skerry.net.watchdog import Watchdog
+from skerry.net.watchdog import TICK, Ticker, Watchdog
+from skerry.net.wire import Garbled
+from skerry.units import KiB
 
 _T = TypeVar("_T")
 
@@ -36,6 +38,10 @@ DROPPED = ConnectionResetError, BrokenPipeError
 
 _MOST_PENDING = 512
 _BACKLOG = 4096
+# A true handshake takes under 4 KiB, in about 20 steps. Each step costs far more than a byte does.
+_MOST_BYTES, _MOST_STEPS = 32 * KiB, 64
+_LONGEST_HANDSHAKE = 30.0  # seconds, after which the caller is dropped
+_TURN = 32  # callers who are dealt with before an acceptor lets its thread do other work
 
 
 def listen(host: str, ports: range | None = None) -> socket.socket:
@@ -66,10 +72,14 @@ class _Opening(Generic[_T]):
             watchdog.retry_often(sock)
         self.sock, self._steps, self._got = sock, handshake(sock), b""
         self._wanted = next(self._steps)
+        self._bytes_left, self._steps_left = _MOST_BYTES, _MOST_STEPS
+        self.watchdog = Watchdog(_LONGEST_HANDSHAKE)  # It is never fed.
 
     def advance(self) -> _T | None:
         """Call it whenever `sock` is readable. It returns the link once both ends are proved."""
         while True:
+            if self._wanted > self._bytes_left or not self._steps_left:
+                raise Garbled("the handshake is longer than any of ours")
             try:
                 data = self.sock.recv(self._wanted - len(self._got))
             except BlockingIOError:
@@ -78,6 +88,8 @@ class _Opening(Generic[_T]):
                 raise ConnectionResetError("the other end hung up during authentication")
             self._got += data
             if len(self._got) == self._wanted:
+                self._bytes_left -= self._wanted
+                self._steps_left -= 1
                 try:
                     self._wanted, self._got = self._steps.send(self._got), b""
                 except StopIteration as end:
@@ -106,6 +118,7 @@ class Acceptor(Generic[_T]):
         self._pending: dict[int, _Opening[_T]] = {}
         self._poller, self._is_open = select.epoll(), True
         self._attendant: threading.Thread | None = None
+        self._ticker = Ticker()
         for sock in listeners:
             sock.setblocking(False)
             self._poller.register(sock, select.EPOLLIN)
@@ -114,8 +127,11 @@ class Acceptor(Generic[_T]):
         return self._poller.fileno()
 
     def admit(self, within: float | None = 0) -> Iterator[_T]:
-        """The links of those who have just proved themselves."""
-        for fd, _ in self._poller.poll(within):
+        """The links of those who have just proved themselves. It returns soon, whatever is sent."""
+        if self._ticker.tick():
+            for fd in [fd for fd, opening in self._pending.items() if opening.watchdog.expired()]:
+                self._forget(fd).close()
+        for fd, _ in self._poller.poll(within, _TURN):
             if fd in self._listeners:
                 self._greet(self._listeners[fd])
             elif fd in self._pending:
@@ -133,7 +149,7 @@ class Acceptor(Generic[_T]):
 
         def admit_until_closed() -> None:
             while self._is_open:
-                for link in self.admit(within=None):
+                for link in self.admit(within=TICK if self._pending else None):
                     with contextlib.suppress(RuntimeError):  # no thread can be started just now
                         welcome(link)
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import hmac
 import json
 import secrets
@@ -24,6 +25,7 @@ if TYPE_CHECKING:  # they import this package, when they are shown
 
 _LINGER = 2.5  # seconds for which an open page may still ask how the mesh ended
 _MOST_CALLERS = 32
+_MAKING_ROOM = 1.0  # seconds for a caller's thread to end
 _HEADERS = {
     "Cache-Control": "no-store",
     "Referrer-Policy": "no-referrer",
@@ -56,6 +58,8 @@ def link_to(mesh: Mesh) -> str:
 
 
 class _Server(ThreadingHTTPServer):
+    request_queue_size = 1024
+
     def __init__(self, mesh: Mesh, address: tuple[str, int]) -> None:
         shared = mesh.cluster and secret.location().exists()
         key = secret.read(secret.location()) if shared else secrets.token_bytes(32)
@@ -66,10 +70,19 @@ class _Server(ThreadingHTTPServer):
         name = socket.gethostname() if address[0] in ("", "0.0.0.0") else address[0]
         self.mesh, self.link = mesh, f"http://{name}:{self.server_address[1]}/?token={self.token}"
         self.snapshots, self.room = Snapshots(mesh), threading.Semaphore(_MOST_CALLERS)
+        self.strangers: dict[object, socket.socket] = {}  # who have shown no token, oldest first
 
-    def verify_request(self, *_: object) -> bool:
-        """Strangers must not be able to fill the analyst's process with threads."""
-        return self.room.acquire(blocking=False)
+    def verify_request(self, request: socket.socket, address: object) -> bool:  # type: ignore[override]
+        """Strangers must neither fill the analyst's process with threads, nor keep the room."""
+        if not self.room.acquire(blocking=False):
+            with contextlib.suppress(OSError, LookupError):
+                self.strangers.pop(next(iter(self.strangers.copy()), None)).shutdown(
+                    socket.SHUT_RDWR
+                )
+            if not self.room.acquire(timeout=_MAKING_ROOM):
+                return False
+        self.strangers[request] = request
+        return True
 
     def finish_request(self, request: socket.socket, address: object) -> None:  # type: ignore[override]
         try:
@@ -77,6 +90,7 @@ class _Server(ThreadingHTTPServer):
         except OSError:
             pass  # the browser has gone
         finally:
+            self.strangers.pop(request, None)
             self.room.release()
 
     def follow_mesh(self) -> None:
@@ -92,15 +106,23 @@ class _Server(ThreadingHTTPServer):
 
 class _Handler(BaseHTTPRequestHandler):
     server: _Server
+    raw_requestline: bytes
     timeout = 5
 
-    def do_GET(self) -> None:
-        path, _, query = self.path.partition("?")
+    def parse_request(self) -> bool:
+        """The token is in the first line, so a stranger's headers are never read into memory."""
+        query = self.raw_requestline.partition(b"?")[2].partition(b" ")[0].decode("latin-1")
         given = parse_qs(query).get("token", [""])[0]
-        if not hmac.compare_digest(given.encode(), self.server.token.encode()):
-            advice = b"Use the whole link that mesh.dashboard() gave, with its token.\n"
-            self._answer(HTTPStatus.FORBIDDEN, "text/plain", advice)
-        elif path == "/state":
+        if hmac.compare_digest(given.encode(), self.server.token.encode()):
+            self.server.strangers.pop(self.request, None)
+            return super().parse_request()
+        self.requestline, self.request_version = "", self.protocol_version
+        advice = b"Use the whole link that mesh.dashboard() gave, with its token.\n"
+        self._answer(HTTPStatus.FORBIDDEN, "text/plain", advice)
+        return False
+
+    def do_GET(self) -> None:
+        if self.path.partition("?")[0] == "/state":
             state = json.dumps(self.server.snapshots.take())
             self._answer(HTTPStatus.OK, "application/json", state.encode())
         else:
