@@ -498,20 +498,10 @@ def a_job_that_is_run_again_has_the_bits_of_one_that_never_stopped():
             assert not differ, f"{differ} elements differ; cut evenly: {is_even}"
 
 
-@known_bug
 @case("security", seconds=60)
 def a_save_does_not_undo_a_revocation():
-    """`sk.share(name, [])` returns while a job is committing that name, and Bob can still read it.
-
-    docs/saving.md and `sk.share`: "an empty list makes it private again", and "It holds for later
-    saves under that name too". The window is one round to the disks, or longer if one is slow. The
-    case reaches inside to hit it, and to give stand-in disks the namespaces of a cluster's.
-
-    Cause, confirmed by the control: `Catalog.saving` in src/skerry/io/store/catalog.py copies
-    `readers` into its record and then commits. Its stamp is above the one that `share` takes.
-
-    Fix: keep the readers in a register of their own, which a save never writes.
-    """
+    """Once `sk.share(name, [])` has returned, Bob cannot read the name, though a save was
+    committing it. The case reaches inside to hit that moment."""
     from skerry.io.store.catalog import Catalog
     from skerry.io.store.owners import Person
 

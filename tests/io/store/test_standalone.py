@@ -14,6 +14,7 @@ import pytest
 
 import skerry as sk
 from skerry.io.store import standalone
+from skerry.io.store.catalog import Catalog
 from skerry.io.store.disks.disk import Disk
 from skerry.io.store.disks.keys import key_of, pin_name, split_version
 from skerry.io.store.disks.link import disk_secret
@@ -105,6 +106,40 @@ def test_names_belong_to_their_owners_who_may_share_them(servers, capsys):
     servers.become(None)
     assert main(["store", "rm", servers.url, "~bob/x"]) == 1
     assert main(["store", "rm", "--force", servers.url, "~bob/x"]) == 0
+
+
+def test_sharing_outlasts_a_save_that_is_committing_but_not_a_removal(servers, monkeypatch):
+    def save_while_sharing_with(readers):
+        def share_first(*arguments, commit=Catalog._commit):
+            bob._store.share("x", readers)
+            commit(*arguments)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(Catalog, "_commit", share_first)
+            sk.save(sk.ones(3, device=bob), "x")
+
+    def is_shown_to_ann():
+        """By the servers, whatever her own library makes of it."""
+        with ann._store.catalog() as catalog:
+            roster, disks = catalog.view().roster, catalog.answering()
+            replies = catalog.fleet.ask(disks, "read", roster, key_of("x", "bob")).values()
+            assert len(catalog.versions()) == any("ticket" in x["entry"]["record"] for x in replies)
+            return bool(catalog.versions())
+
+    servers.start(0, 1, 2)
+    with servers.mesh("bob") as bob, servers.mesh("ann") as ann:
+        sk.save(sk.ones(3, device=bob), "x")
+        save_while_sharing_with(["ann"])
+        assert is_shown_to_ann() and int(sk.load("~bob/x", device=ann).sum()) == 3
+        save_while_sharing_with([])
+        assert not is_shown_to_ann()
+        sk.share("x", "ann", device=bob)
+        with monkeypatch.context() as patch, pytest.raises(sk.StoreError, match="upgrade"):
+            patch.setattr(Catalog, "_set_readers", lambda *_: None)  # as in an older release
+            sk.share("x", [], device=bob)
+        bob._store.remove("x")
+        sk.save(sk.ones(3, device=bob), "x")
+        assert not is_shown_to_ann()
 
 
 def test_no_request_of_one_person_touches_anothers_save(servers):

@@ -14,6 +14,7 @@ from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.keys import (
     is_holder_alive,
     pinned_version,
+    readers_name,
     split_version,
     this_holder,
     version_folder,
@@ -177,7 +178,11 @@ class Catalog:
         self._commit(doing, target, {"version": self._reserve(doing, target), "arrays": None})
 
     def share(self, name: str, readers: Sequence[str]) -> None:
-        """Say who else may read a name, now and when it is saved over."""
+        """Say who else may read a name, now and when it is saved over.
+
+        The readers have a record of their own, which no running save can overwrite. The save's
+        record keeps a copy, which counts only where that one is missing, as in an older store.
+        """
         doing, target = f"share {name!r}", self.person.parse(name)
         if not target.space:
             raise StoreError(f"cannot {doing}: all who can read this store can read it already")
@@ -188,6 +193,7 @@ class Catalog:
             latest = self.fleet.run(records.look_up(roster, target.key))
             if latest.record["arrays"] is None:
                 raise NotSavedError(f"you have saved nothing as {name!r} in this store")
+            self._set_readers(roster, target, readers)
             # Only a settled record may be amended, or an abandoned save might be brought back.
             latest = self.fleet.run(records.settle(roster, target.key, *latest[:2]))
             at, record = just_above(latest.stamp, nonce()), latest.record | {"readers": [*readers]}
@@ -203,7 +209,9 @@ class Catalog:
         """A new version for the block to fill. It is committed if the block ends well."""
         doing, target = f"save {name!r}", self.person.parse(name)
         self.persist(doing, self.ready)
-        self._claim(doing, target)
+        if self._claim(doing, target)["arrays"] is None and self._readers(doing, target):
+            # The name was shared and then removed, and what is saved now begins as private.
+            self.persist(doing, lambda: self._set_readers(self.ready(), target, []))
         stamp = self._reserve(doing, target)
         folder = version_folder(target.key, stamp)
         version, disks = Version(name, folder, {}), self.answering()
@@ -297,10 +305,28 @@ class Catalog:
         record = self._record(doing, name)
         if name == (text, self.person.name) and not record["version"]:
             record = self._record(doing, name := Name(text, ""))
+        is_anothers = record["arrays"] is not None and name.space != self.person.name
+        if is_anothers and (readers := self._readers(doing, name)) is not None:
+            record = record | {"readers": readers}
         if record["arrays"] is None or not self.person.may_read(name, record):
             unless = ", or it is not shared with you" * (name.space not in ("", self.person.name))
             raise NotSavedError(f"nothing is saved as {text!r} in this store{unless}")
         return name, record
+
+    def _readers(self, doing: str, name: Name) -> list[str] | None:
+        """None if they have no record of their own."""
+        if not name.space:
+            return None
+        key = Name(readers_name(name.key), name.space).key
+        latest = self._read(doing, lambda roster: records.look_up(roster, key))
+        return latest.record.get("readers", []) if latest and latest.stamp else None
+
+    def _set_readers(self, roster: Roster, name: Name, readers: Sequence[str]) -> None:
+        """Their record has no arrays, so all else takes it for that of a name that was removed."""
+        place = Name(readers_name(name.key), name.space)
+        stamp = self.fleet.run(records.reserve(roster, place.key, time.time_ns(), nonce()))
+        record = {"name": place.text, "owner": place.space, "version": stamp, "arrays": None}
+        self.fleet.run(records.commit(roster, place.key, record | {"readers": [*readers]}))
 
     def _claim(self, doing: str, name: Name) -> Document:
         """The record that a change would replace, if this person may make one."""

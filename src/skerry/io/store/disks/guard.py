@@ -16,6 +16,7 @@ from skerry.io.store.disks.keys import (
     is_owned_by,
     key_of,
     pinned_version,
+    readers_key,
     version_folder,
 )
 from skerry.io.store.format.schema import Record
@@ -44,23 +45,31 @@ class Guard:
             case ["versions" | "retired" | "pins", *_]:
                 reply = self._call(method, *arguments)
                 return {name: x for name, x in reply.items() if self._is_concerned(name)}
-            case ["read", _, str(key)]:
+            case ["read", roster, str(key)]:
                 reply = self._call(method, *arguments)
-                if reply != MOVED:
-                    reply["entry"] = self._shown(key, reply["entry"])
-                return reply
+                if reply == MOVED or self._owns(key) or _is_common(key):
+                    return reply
+                if (sharing := self._call(method, roster, readers_key(key))) == MOVED:
+                    return MOVED
+                return reply | {"entry": self._shown(key, reply["entry"], sharing["entry"])}
             case ["entries", _]:
                 reply = self._call(method, *arguments)
                 if reply != MOVED:
-                    reply["entries"] = {k: self._shown(k, x) for k, x in reply["entries"].items()}
+                    every = reply["entries"]
+                    reply["entries"] = {
+                        key: self._shown(key, entry, every.get(readers_key(key)))
+                        for key, entry in every.items()
+                    }
                 return reply
             case ["get", str(path), str(ticket)]:
                 self._need(self._may_read(path.partition("/")[0], ticket))
             case ["reserve", _, str(key), str(stamp)]:
                 self._need(self._owns(key) and _STAMP.fullmatch(stamp))
-            case ["accept", _, str(key), str(stamp), dict(record)]:
+            case ["accept", roster, str(key), str(stamp), dict(record)]:
                 self._need(self._owns(key) and _STAMP.fullmatch(stamp))
                 self._need(record == NOTHING or self._is_proper(key, record))
+                if record["arrays"] is not None and stamp != record["version"]:
+                    self._check_sharing(roster, key, record.get("readers", []))
             case ["begin", dict(files)]:
                 self._need(all(map(self._owns, files)))
             case [_, str(path), *_] if method in _OF_ONE_PATH:
@@ -84,15 +93,26 @@ class Guard:
         if not condition:
             raise OSError(errno.EACCES, f"{self._person} is not allowed to do that")
 
-    def _shown(self, key: str, entry: Document) -> Document:
-        """A record that is not shared looks removed. Its stamp stays, to outrank older ones."""
+    def _shown(self, key: str, entry: Document, sharing: Document | None) -> Document:
+        """A record that is not shared looks removed. Its stamp stays, to outrank older ones.
+
+        `sharing` is the entry that has the name's readers; see `Catalog.share`.
+        """
         record = entry["record"]
         if record is None or self._owns(key) or _is_common(key):
             return entry
-        if {self._person, EVERYONE}.isdisjoint(record.get("readers", ())):
+        readers = ((sharing and sharing["record"]) or record).get("readers", ())
+        if {self._person, EVERYONE}.isdisjoint(readers):
             return entry | {"record": NOTHING}
         ticket = self._ticket(version_folder(key, record["version"]))
         return entry | {"record": record | {"ticket": ticket}}
+
+    def _check_sharing(self, roster: Any, key: str, readers: list[str]) -> None:
+        """An older release changes only the copy of the readers, and must not seem to succeed."""
+        replies = [self._call("read", roster, x) for x in (readers_key(key), key)]
+        held = [None if reply == MOVED else reply["entry"]["record"] for reply in replies]
+        if held[0] and all(readers != (record or {}).get("readers") for record in held):
+            raise OSError(errno.EPROTO, "upgrade Skerry to change who may read this name")
 
     def _ticket(self, version: str) -> str:
         return hmac.digest(

@@ -32,6 +32,15 @@ def key_of(name: str, owner: str = "") -> str:
     return (_hash(owner) if owner else "") + _hash(name)
 
 
+def readers_name(key: str) -> str:
+    """The name, in the same person's namespace, whose record says who may read this key's save."""
+    return f"skerry-readers/{key}"
+
+
+def readers_key(key: str) -> str:
+    return key[:-32] + _hash(readers_name(key))
+
+
 def is_owned_by(path: str, person: str) -> bool:
     """Whether a key, or anything that begins with one, is in this person's namespace."""
     key = path.partition("-")[0]

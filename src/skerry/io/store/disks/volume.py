@@ -480,7 +480,7 @@ class Folders(Folder):
 
     @cached_property
     def _all(self) -> list[Folder]:
-        paths = self._root, *filter(os.path.isdir, self._listed())
+        paths = [str(self._root), *filter(os.path.isdir, self._listed())]
         return [Folder(path, self._is_private) for path in paths]
 
     def _listed(self) -> list[str]:

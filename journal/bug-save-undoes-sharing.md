@@ -1,0 +1,31 @@
+# A save that was committing undid `sk.share`
+
+Kind: security. State: fixed.
+
+## How it showed
+
+`sk.share(name, [])` returned while a job was committing that name, and Bob could still read it. A new reader
+was lost in the same way.
+
+## Cause
+
+The readers were a part of the save's record. A save copied them, and then committed with a higher stamp than
+the one that `share` had taken.
+
+## Fix
+
+The readers have a record of their own, under the owner's name `skerry-readers/<key>`, which is committed as
+any other is. It has no arrays, so it passes for a removed name. Servers and clients go by it wherever it
+exists, and otherwise by the save's record, as in an older store. The first save after a removal empties it.
+
+## Cost
+
+One more read of the voters for a name's first save and for a load of another's, and two more rounds for
+`share`. No format or message has changed, but older releases do not know what the record means. Once a name
+has been shared by this release, the servers
+refuse an older client's `share` of it. A `skerry node` cluster cannot tell, so its clients must be upgraded with it.
+
+## Tests
+
+`tests/io/cases_disks.py`: `a_save_does_not_undo_a_revocation`. `tests/io/store/test_standalone.py`:
+`test_sharing_outlasts_a_save_that_is_committing_but_not_a_removal`.
