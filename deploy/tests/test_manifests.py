@@ -46,3 +46,10 @@ def test_the_manifest_fits_the_schemas_of_kubernetes():
     ]
     cores = workers["template"]["spec"]["containers"][0]["resources"]["limits"]["cpu"]
     assert rows * columns <= workers["replicas"] * int(cores)
+
+
+@pytest.mark.parametrize("setting", [r"^User=(\S+)", r"--secret-file (\S+)"])
+def test_the_store_shares_neither_account_nor_secret_with_the_cluster(setting):
+    """Every analyst holds the cluster's secret, and runs code under its account."""
+    texts = [(DEPLOY / f"skerry-{name}.service").read_text() for name in ("node", "store")]
+    assert len({re.search(setting, text, re.MULTILINE)[1] for text in texts}) == 2
