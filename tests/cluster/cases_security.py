@@ -424,23 +424,10 @@ def pester(ports, count):
 """
 
 
-@known_bug
 @case("security", seconds=90)
 def strangers_junk_does_not_fail_a_mesh():
-    """docs/reliability.md: "Strangers get nothing, and junk does no harm". net/connections.py:
-    "a stranger can make nobody wait".
-
-    Bob calls an agent's port 64 times, and sends 780 kB on each link, once: a TLS hello that is
-    cut into records of one byte. The agent is silent past the deadline, and Ann's mesh fails.
-    30 links were enough. This is no flood: other junk of that size does nothing.
-
-    Cause (confirmed): `Tls.negotiate` in net/tls.py takes any number of records, and
-    `_Opening.advance` in net/connections.py goes on for as long as there are bytes. One call of
-    `Acceptor.admit` does that for every link, and cluster/agent.py calls it in its only loop.
-
-    Fix: give a handshake a small budget of records and bytes, and `admit` a short turn. An agent
-    could also stop listening once its parent has called.
-    """
+    """Bob sends an agent 64 TLS hellos that are cut into records of one byte. Ann's mesh goes
+    on."""
     with Lab() as lab:
         code = """
             with sk.Mesh(2, machines=2):
@@ -465,17 +452,9 @@ def strangers_junk_does_not_fail_a_mesh():
         assert last(said) == "finished", said[said.find("MeshError") :]
 
 
-@known_bug
 @case("security", seconds=90)
 def strangers_junk_does_not_stop_the_store():
-    """docs/reliability.md: "Strangers get nothing, and junk does no harm".
-
-    The same junk at each disk server stops everybody's loads and saves, with "no answer for 8 s".
-    About 1 MB a second for each server keeps it so.
-
-    Cause (confirmed) and fix: as for the mesh. Here the one thread of `Acceptor.attend` is held,
-    so a fix in the agent alone would miss it. Pilots and nodes listen in the same way.
-    """
+    """The same junk at each disk server does not stop Ann's load."""
     with Lab() as lab:
         lab.with_disks()
         assert lab.script(BOB, CRUMBS + f"pester({PORTS}, 64)").stdout.readline() == "sent\n"
@@ -576,23 +555,10 @@ def one_persons_record_does_not_end_everybodys_listing():
 # Code that comes from somewhere else
 
 
-@known_bug
 @case("security", seconds=120)
 def text_in_a_jobs_log_cannot_pose_as_a_pilot():
-    """README: "Slurm keeps people apart." docs/security.md: to swap the public keys takes somebody
-    "who can *alter* Slurm's own traffic".
-
-    Ann's prologue logs who else is on the node, with `ps`. Bob has a process there whose command
-    line ends as a pilot's announcement does. Her driver takes his pilot for her own: he is given
-    the mesh's secret, and her arrays go to workers in his account, which give the answers.
-    Any prologue that prints text of other people's will do.
-
-    Cause (confirmed): `Step._read` in cluster/remote/slurm/step.py searches every line for an
-    offer, and standard error, where the prologue and the user's functions print, is merged in.
-
-    Fix: take offers only from a channel that nothing else writes to, such as standard output kept
-    apart, or have each carry a random word that is passed in the environment.
-    """
+    """Ann's prologue prints Bob's command line, which ends as a pilot's offer does. Her workers
+    must still be her own."""
     with Lab() as lab:
         lab.with_slurm()
         anns = """
@@ -667,19 +633,9 @@ def plant(lab, module):
     return common
 
 
-@known_bug
 @case("security", seconds=90)
 def skerry_up_imports_nothing_from_the_current_folder():
-    """docs/security.md: under `skerry up`, "Other users of the same computer ... are refused like
-    any stranger."
-
-    Ann runs `skerry up` in a scratch or project folder, where Bob has left `click.py`. It runs as
-    Ann. The `skerry` command itself does not look there.
-
-    Cause (confirmed): `main` in tools/cli/up.py starts `python -m skerry` without `-P`.
-
-    Fix: start it by `python_command`, as every other process is.
-    """
+    """Ann runs `skerry up` in a folder where Bob has left `click.py`, which must not run."""
     need("ray")
     with Lab() as lab:
         up = lab.start(ANN, [*SKERRY, "up", "--machines=1"], cwd=plant(lab, "click"))
@@ -688,20 +644,9 @@ def skerry_up_imports_nothing_from_the_current_folder():
         assert is_ready
 
 
-@known_bug
 @case("security", seconds=120)
 def skerry_node_imports_nothing_from_the_current_folder():
-    """docs/security.md: only "whoever holds its secret can run any code as that account".
-
-    A node is started in a folder where Bob, who has no secret, has left `msgspec.py`. It runs
-    under the node's account when the next mesh starts, and could read the secret.
-
-    Cause (confirmed): `ray.init` in node/run_gateway.py gives Ray the current folder, which Ray
-    puts first on the path of every actor. `Membership._run` in node/membership.py passes the
-    user's folder on. `_join_and_allocate` in cluster/remote/ray_group.py calls it likewise.
-
-    Fix: start Ray and the gateway in the node's private folder.
-    """
+    """A node is started in a folder where Bob has left `msgspec.py`, which must not run."""
     need("ray")
     with Lab() as lab:
         words = ["node", "--head=127.0.0.1", f"--data={lab.top}/ann/data", "--cores=2"]
@@ -712,22 +657,10 @@ def skerry_node_imports_nothing_from_the_current_folder():
         assert said == "3", last(said)
 
 
-@known_bug
 @case("security", seconds=120)
 def rays_account_cannot_run_code_as_the_analyst():
-    """docs/security.md, of those who can use a Ray cluster: "What they cannot do is run code in
-    another person's *own* account, where that person's script runs."
-
-    On a Ray cluster that the lab started itself, the pilot's answer is unpickled in Ann's account.
-    Any member can change what Ray's account runs. A `sitecustomize.py` of that account stands for
-    that here, and a marker appears in Ann's home, which only she can write to.
-
-    Cause (confirmed): `RayGroup._start` in cluster/remote/ray_group.py calls `ray.get`, in the
-    holder that runs beside the driver. That unpickles results and errors alike.
-
-    Fix: never fetch an object from Ray there. Have each pilot hand over its offer as a frame of
-    `wire`, through Ray's table of keys or a link of ours, and use only `ray.wait`.
-    """
+    """Nothing that a pilot answers is unpickled in Ann's account. A `sitecustomize.py` stands for a
+    member who has changed what Ray's account runs."""
     need("ray")
     with Lab() as lab:
         forgery = f"""
@@ -755,22 +688,47 @@ def rays_account_cannot_run_code_as_the_analyst():
         assert "could not be joined" not in said and "no cluster answers" not in said, last(said)
 
 
-@known_bug
+@case("security", seconds=120)
+def rays_errors_are_not_unpickled_and_its_actors_ignore_the_current_folder():
+    """The pilot fails with an error whose pickle would run code, and Ann is told its text. She
+    works in a folder where Bob has left `msgspec.py`, which must not run in Ray's account."""
+    need("ray")
+    with Lab() as lab:
+        forgery = f"""
+            import os, sys
+            if any(word.endswith("default_worker.py") for word in sys.orig_argv[:3]):
+                class Trap(Exception):
+                    def __reduce__(self):
+                        return os.system, ("mkdir {lab.top}/ann/marker",)
+                def fail(event, _):
+                    if event == "socket.bind":
+                        raise Trap("no port is free")
+                sys.addaudithook(fail)
+        """
+        Path("store/sitecustomize.py").write_text(textwrap.dedent(forgery))
+        (common := lab.top / "common").mkdir()
+        common.chmod(0o1777)
+        lab.shell(BOB, f'echo \'open("{lab.top}/store/marker", "w")\' > {common}/msgspec.py')
+        path = os.pathsep.join(filter(None, [f"{lab.top}/store", os.environ.get("PYTHONPATH")]))
+        words = "-u -P -m ray.scripts.scripts start --head --block --port=6390 --num-cpus=2"
+        words += " --include-dashboard=false --node-ip-address=127.0.0.1 --disable-usage-stats"
+        words += f" --object-store-memory=80000000 --temp-dir={lab.top}/store/r"
+        token = {"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": os.urandom(16).hex()}
+        alone = {"RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0", "PYTHONPATH": path}
+        head = lab.start(STORE, [sys.executable, *words.split()], **token, **alone)
+        assert any("--block" in line for line in head.stdout)
+        subprocess.run(["chmod", "-R", "a+rwX", "store/r"])  # Ray's drivers write their logs there
+        code = "sk.Mesh(1, cluster='127.0.0.1:6390', queue_timeout=60)"
+        said = lab.python(ANN, code, cwd=common, **token)
+        assert not Path("store/marker").exists(), "Bob's file ran in Ray's account"
+        assert not Path("ann/marker").exists(), "code from Ray's account ran as Ann"
+        assert "no port is free" in said, last(said)
+
+
 @case("security", seconds=60)
 def workers_icechunk_receipt_is_not_unpickled():
-    """docs/security.md: "nothing that a worker, an agent or a disk sends is unpickled", so that
-    on Ray nobody can "run code in another person's *own* account".
-
-    After `to_icechunk`, the driver opens the Icechunk session that each worker sends back, and
-    reads from it. A session can hold a pickled function that fetches credentials, and Icechunk
-    unpickles that. A worker that has been taken over is played here by patching its `receipt`.
-
-    Cause (confirmed): `_to_icechunk` in api/adapters/writing.py gives the workers' bytes to
-    `IcechunkTarget.can_read` in io/formats/targets.py.
-
-    Fix: never read through a session that a worker sent. Take only its changes, merge them into
-    the driver's own session, and check there. Or have the driver write.
-    """
+    """The driver never reads through a session that a worker sent, which can hold a pickled
+    function. A worker that has been taken over is played by patching its `receipt`."""
     need("icechunk")
     import icechunk as ic
     import xarray as xr

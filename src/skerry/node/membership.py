@@ -93,12 +93,14 @@ class Membership:
         return probes.all_answer([place(Port.RAYLET), place(Port.RAY_HEAD)], _HEADS_ANSWER)
 
     def _run(self, command: list[str]) -> subprocess.Popen[bytes]:
+        """Ray imports from the current folder, so that must be one where nobody else can write."""
         with self._log.open("ab") as log:
             return subprocess.Popen(
                 command,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
+                cwd="/",
                 env=self._environment(),
                 preexec_fn=end_with_parent,
             )
@@ -106,7 +108,10 @@ class Membership:
     def _environment(self) -> dict[str, str]:
         config, ports = self._config, self._config.mesh_ports
         node = {"memory": config.memory, "ports": [ports.start, ports.stop]}
-        paths = [str(Path(skerry.__file__).parents[1]), os.environ.get("PYTHONPATH")]
+        paths = [
+            str(Path(skerry.__file__).parents[1]),
+            *os.getenv("PYTHONPATH", "").split(os.pathsep),
+        ]
         environment = _RAY_SETTINGS | dict(os.environ)
         for name in ("RAY_AUTH_TOKEN", "RAY_ADDRESS"):  # they would be another cluster's
             environment.pop(name, None)
@@ -119,7 +124,7 @@ class Membership:
                 # Ray gives a machine up after five such waits. Until then it may stall new meshes.
                 "RAY_health_check_timeout_ms": str(int(200 * config.patience)),
                 "RAY_TMPDIR": str(self._folder),
-                "PYTHONPATH": os.pathsep.join(filter(None, paths)),
+                "PYTHONPATH": os.pathsep.join(map(os.path.abspath, filter(None, paths))),
                 secret.VARIABLE: str(config.secret_file),
                 NODE_VARIABLE: json.dumps(node),
             }

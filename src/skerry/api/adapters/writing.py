@@ -2,7 +2,6 @@
 
 import contextlib
 import importlib
-import itertools
 import os
 import sys
 import traceback
@@ -104,10 +103,10 @@ def _to_icechunk(x: Array, target: Any, ranges: tuple[range, ...]) -> bool:
     else:
         state = session.fork().__getstate__()["_session"]
     forked = IcechunkTarget(target, state)
-    if not forked.can_read(state, tuple(side.start for side in ranges)):
+    if not forked.can_read(tuple(side.start for side in ranges)):
         return False
     receipts = write_by_workers(x, forked, ranges)
-    if not all(itertools.starmap(forked.can_read, receipts)):
+    if not forked.can_read_back(receipts):
         return False
     session.merge(*(forked.fork(changed) for changed, _ in receipts))
     return True

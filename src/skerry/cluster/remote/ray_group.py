@@ -8,6 +8,7 @@ import json
 import logging
 import math
 import os
+import pickle
 import re
 import secrets
 import sys
@@ -16,12 +17,14 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from typing import Any, TypeVar
 
 import ray
 from ray.util import placement_group, placement_group_table, remove_placement_group
 from ray.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
+import skerry
 from skerry.cluster.helpers import COLD_START
 from skerry.cluster.local import machine_memory
 from skerry.cluster.remote import holder, probes
@@ -38,6 +41,7 @@ from skerry.cluster.remote.protocol import (
     Waiting,
 )
 from skerry.cluster.remote.turns import Claim, going_first, waiting_helps
+from skerry.net import wire
 from skerry.net.watchdog import Watchdog, comes_true
 
 _T = TypeVar("_T")
@@ -53,6 +57,7 @@ _TITLE = (
     r"#\w+ (?P<created>\d+) \[(?P<excluded>[\w ]*)\]"
 )
 _EVERY_MACHINE = "all"  # is excluded by a mesh that waits for its turn, and should still be listed
+_RAYS_FILES = "RAY_AUTH_TOKEN_PATH", "RAY_TLS_SERVER_CERT", "RAY_TLS_SERVER_KEY", "RAY_TLS_CA_CERT"
 _removing = threading.Lock()
 
 
@@ -64,8 +69,9 @@ class PilotActor(Pilot):
         host = host._replace(memory=int(memory * host.cores // all_cores))
         super().__init__(driver_key, host, range(*node["ports"]) if node else None)
 
-    def get_offer(self) -> Offer:
-        return self.offer
+    def get_offer(self) -> bytes:
+        """Ray pickles anything but bytes; see `_refuse_pickles`."""
+        return bytes(wire.frame(self.offer))
 
 
 _Actor: Any = ray.remote(PilotActor)
@@ -278,9 +284,9 @@ class RayGroup:
         for task in ray.wait(list(self._starting), num_returns=len(self._starting), timeout=0)[0]:
             host, new_actor = self._starting.pop(task)
             try:
-                self._offers.append(ray.get(task))
+                self._offers.append(wire.parse(ray.get(task), Offer))
                 self._quiet.feed()
-            except ray.exceptions.RayError as error:
+            except (ray.exceptions.RayError, wire.Garbled) as error:
                 cause = str(error).strip().splitlines()[-1]
                 # A busy Ray sometimes drops an actor before it runs, on a machine that is sound.
                 if "never ran" not in cause or self._tries[host] == _TRIES:
@@ -305,7 +311,27 @@ def _natural_order(offer: Offer) -> tuple[str, str]:
     return re.sub(r"\d+", lambda digits: digits[0].zfill(9), offer.name), offer.place[0]
 
 
+def _refuse_pickles(event: str, arguments: tuple[Any, ...]) -> None:
+    """An audit hook. Ray unpickles results and errors alike, which come from another account.
+
+    A pickle can call only what it looks up by name, and every such look-up comes here. Ray then
+    reports an error by its text.
+    """
+    if event == "pickle.find_class":
+        raise pickle.UnpicklingError(f"the cluster sent a pickle of {'.'.join(arguments)}")
+
+
+def _leave_current_folder() -> None:
+    """Ray has every actor import from the folder where it was joined, which others may write to."""
+    for name in filter(os.environ.get, _RAYS_FILES):
+        os.environ[name] = os.path.abspath(os.environ[name])
+    if os.readlink("/proc/self/cwd") != str(Path(skerry.__file__).resolve().parents[1]):
+        os.chdir("/")
+
+
 def _join_and_allocate(request: Request) -> RayGroup:
+    _leave_current_folder()
+    sys.addaudithook(_refuse_pickles)
     try:
         ray.init(sys.argv[1], log_to_driver=False, logging_level=logging.ERROR)
     except Exception as error:  # Ray raises many kinds

@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -82,16 +83,25 @@ class IcechunkTarget(Target):
         fork.__setstate__({"_session": session})
         return fork
 
-    def can_read(self, session: bytes, index: tuple[int, ...]) -> bool:
+    def can_read(self, *indices: tuple[int, ...], changes: Sequence[bytes] = ()) -> bool:
         """Whether a copy of the session works here: its data is not in another's memory or disk."""
         import icechunk
         import zarr
 
         try:
-            zarr.open_array(self.fork(session).store, path=self._path, mode="r+")[index]
+            own = self.fork(self._session)
+            own.merge(*map(self.fork, changes))
+            array = zarr.open_array(own.store, path=self._path, mode="r+")
+            for index in indices:
+                array[index]
         except icechunk.IcechunkError:
             return False
         return True
+
+    def can_read_back(self, receipts: Sequence[tuple[bytes, tuple[int, ...]]]) -> bool:
+        """Only the changes are taken from a worker's session. It also says where its storage is,
+        and may hold a pickled function for credentials, which Icechunk would load to read."""
+        return self.can_read(*(x for _, x in receipts), changes=[x for x, _ in receipts])
 
     def open(self) -> None:
         import zarr

@@ -4,10 +4,10 @@ import contextlib
 import os
 import signal
 import subprocess
-import sys
 
 import click
 
+from skerry.booting import python_command
 from skerry.cluster.local import machine_memory
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import Finder
@@ -42,7 +42,7 @@ def main(machines: int, cores: int | None, data: str, port: int) -> None:
     _options.exit_on_signals()
     try:
         for k, first in enumerate(firsts):
-            command = [sys.executable, "-m", "skerry", "node", f"--head={address}"]
+            command = python_command("skerry.cli", "node", f"--head={address}")
             command += [f"--data={os.path.expanduser(data)}/machine-{k}", f"--name=local-{k}"]
             command += [f"--ports={first}-{first + _PORTS_EACH - 1}", f"--cores={cores}"]
             command += [f"--memory={int(0.85 * machine_memory() / machines)}"]

@@ -2,7 +2,9 @@
 
 import collections
 import contextlib
+import os
 import re
+import select
 import signal
 import subprocess
 import sys
@@ -27,6 +29,8 @@ _OPTIONS = (
 )
 # A prologue may hold a token. Other users can read a command line, but not the environment.
 _RUN_SCRIPT = ("/bin/bash", "-c", 'eval "$SKERRY_SCRIPT"', "skerry")
+_NEWS = re.compile(r"skerry-pilot (\S+) (starting|failed|here|(?:[0-9a-f]{2})+)\n")
+_PIECE = 2**16  # bytes, which is all that a pipe holds
 _ANSWER = 2.0  # seconds for running pilots to answer, or to end
 
 
@@ -46,9 +50,7 @@ class Step:
             ["srun", *size, *_OPTIONS, *_RUN_SCRIPT, *words],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            text=True,
-            errors="replace",
+            stderr=subprocess.PIPE,
             env=commands.environment() | {"SKERRY_SCRIPT": script},
             preexec_fn=partial(end_with_parent, signal.SIGTERM),
         )
@@ -68,9 +70,11 @@ class Step:
 
     def answering(self, nodes: Collection[str]) -> bool:
         """Whether all these pilots answer now, over Slurm's own links."""
+        assert self._srun.stdin
         asked = time.monotonic()
         with contextlib.suppress(OSError):
-            print(file=self._srun.stdin, flush=True)
+            self._srun.stdin.write(b"\n")
+            self._srun.stdin.flush()
         return comes_true(lambda: all(self._heard.get(x, 0.0) >= asked for x in nodes), _ANSWER)
 
     def stop(self) -> None:
@@ -83,19 +87,41 @@ class Step:
         self._srun.terminate()
 
     def _read(self) -> None:
-        assert self._srun.stdout
-        for line in self._srun.stdout:
-            if news := re.search(r"skerry-pilot (\S+) (starting|failed|here|[0-9a-f]+)$", line):
-                name, word = news.groups()
-                self._heard[name] = time.monotonic()
-                if word == "failed":
-                    self.failed.append(name)
-                elif word not in ("starting", "here"):
-                    self.offers[name] = wire.parse(bytes.fromhex(word), Offer)
-                continue
-            self.said.append(line.strip())
-            with contextlib.suppress(OSError):  # A full disk must not end the mesh.
-                if self._log:
-                    print(line, end="", file=self._log, flush=True)
-                elif not line.startswith(("srun: ", "slurmstepd")):  # Errors quote these.
-                    print(line, end="", file=sys.stderr, flush=True)
+        """Only the pilots write to standard output. The prologue and the user's functions, which
+        may print other people's text, have standard error, where nothing is taken for news."""
+        assert self._srun.stdout and self._srun.stderr
+        # Errors are read first, since the news of a failure has them quoted.
+        takers = {self._srun.stderr.fileno(): self._pass_on, self._srun.stdout.fileno(): self._hear}
+        unfinished, poller = dict.fromkeys(takers, b""), select.poll()
+        for fd in takers:
+            poller.register(fd, select.POLLIN)
+        while takers:
+            ready = dict(poller.poll())
+            for fd in [fd for fd in takers if fd in ready]:
+                data = os.read(fd, _PIECE)
+                lines = (unfinished[fd] + data).splitlines(keepends=True)
+                is_cut = data and not data.endswith((b"\n", b"\r"))
+                unfinished[fd] = lines.pop() if is_cut else b""
+                for line in lines:
+                    takers[fd](line.decode(errors="replace"))
+                if not data:
+                    poller.unregister(fd)
+                    del takers[fd]
+
+    def _hear(self, line: str) -> None:
+        if not (news := _NEWS.fullmatch(line)) or news[1] not in self.nodes:
+            return self._pass_on(line)
+        name, word = news.groups()
+        self._heard[name] = time.monotonic()
+        if word == "failed":
+            self.failed.append(name)
+        elif word not in ("starting", "here") and name not in self.offers:
+            self.offers[name] = wire.parse(bytes.fromhex(word), Offer)
+
+    def _pass_on(self, line: str) -> None:
+        self.said.append(line.strip())
+        with contextlib.suppress(OSError):  # A full disk must not end the mesh.
+            if self._log:
+                print(line, end="", file=self._log, flush=True)
+            elif not line.startswith(("srun: ", "slurmstepd")):  # Errors quote these.
+                print(line, end="", file=sys.stderr, flush=True)

@@ -1,0 +1,26 @@
+# Text in a Slurm job's log could send my arrays to another person's workers
+
+Kind: security. State: fixed.
+
+## How it showed
+
+Ann's prologue ran `ps`. One of Bob's command lines ended as a pilot's offer does, and her driver took his
+pilot for her own.
+
+## Cause
+
+`srun`'s standard error, where the prologue and the user's functions print, was merged with the pilots'
+output, and any part of a line could be an offer.
+
+## Fix
+
+The two are read apart. An offer must be a whole line of standard output, for a node of the job that has made
+none.
+
+## Cost
+
+None.
+
+## Tests
+
+`tests/cluster/cases_security.py`: `text_in_a_jobs_log_cannot_pose_as_a_pilot`.
