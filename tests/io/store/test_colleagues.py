@@ -6,6 +6,7 @@ import stat
 import struct
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import skerry as sk
@@ -184,3 +185,16 @@ def test_an_access_list_is_passed_on_to_all_that_the_store_makes(tmp_path):
     assert rights_in(tmp_path / ".skerry/records") == rights_in(tmp_path)
     file = rights_in(tmp_path / ".skerry/records/roster")
     assert file == {who: granted & 6 for who, granted in rights_in(tmp_path).items()}
+
+
+def test_every_dtype_is_saved_and_a_removed_save_leaves_nothing(tmp_path):
+    """Records and removal each go by a list, which must keep up with what a save writes."""
+    codes = "?" + np.typecodes["AllInteger"] + "efdFD"
+    arrays = {f"a {k}": np.ones((2,) * (k % 3), code) for k, code in enumerate(codes)}
+    arrays["swapped"] = np.ones(3, ">f8")
+    with sk.Mesh(1, store=tmp_path.as_uri()) as mesh:
+        sk.save({label: sk.asarray(x) for label, x in arrays.items()}, "x")
+        saved = mesh._store.find("x").arrays
+        assert [x.dtype for x in saved.values()] == [x.dtype.name for x in arrays.values()]
+        mesh._store.remove("x")
+    assert not os.listdir(tmp_path / ".skerry/versions")

@@ -219,11 +219,11 @@ def test_no_record_of_one_person_stops_the_repair_of_anothers_save(servers):
         "zero": array("zero", [5], chunk=[0]),
         "homes": array("homes", [5], homes=[]),
         "chunk": array("chunk", [5], chunk=[2**40]),
+        "dtype": array("dtype", [1], "junk"),
     }
     taken = {
         "empty": array("empty", [0, 2**60], chunk=[1, 1], homes=[]),
         "vast": array("vast", [2**60]),
-        "dtype": array("dtype", [1], "junk"),
     }
     with standalone.Standalone(servers.url).catalog() as catalog:
         roster, disks = catalog.view().roster, list(catalog.fleet.addresses)
@@ -233,7 +233,7 @@ def test_no_record_of_one_person_stops_the_repair_of_anothers_save(servers):
             assert bool(catalog.fleet.ask(disks, *request)) == (name in taken), name
             for disk in disks:
                 Disk(f"{servers.root}/disks/{disk}").call(*request)
-        folder = taken["dtype"]["arrays"][0][1][0]
+        folder = refused["dtype"]["arrays"][0][1][0]
         catalog.fleet.call(disks[0], "begin", {f"{folder}/zarr.json": ""})
         catalog.fleet.call(disks[0], "put", f"{folder}/c.0", sound_chunk.encode(np.ones(1)))
     count = len(chunk_files(servers.root))

@@ -18,6 +18,8 @@ _HOLDER = r"[0-9a-f]{16}-\d{1,9}-\d{1,20}"
 PIN = re.compile(rf"{VERSION.pattern}\.{_HOLDER}-[0-9a-f]{{8}}(-[0-9a-f]{{32}})?", re.ASCII)
 _PART = r"\w[\w.%-]{0,200}"
 IN_VERSION = re.compile(rf"{VERSION.pattern}(/{_PART}){{0,2}}", re.ASCII)
+# The files of a version. In a folder that others may use, no file of another name is ever removed.
+VERSION_FILE = re.compile(r"zarr\.json|c(\.\d+)*")
 
 
 def key_of(name: str, owner: str = "") -> str:

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any, Protocol
 
 from skerry.io.store.disks import beneath, rights
+from skerry.io.store.disks.keys import VERSION_FILE
 from skerry.io.store.disks.stalls import advance
 from skerry.net.watchdog import Watchdog
 from skerry.units import KiB, MiB
@@ -34,7 +35,7 @@ _SLOW_WRITE = 2.0  # seconds
 _OWN_ROOT = re.compile(r"\.skerry|machine-\d+")
 # The names of all that is ever removed from within a folder.
 _TURN_NAME, _TURN_FILE = re.compile(r"[0-9a-f]{16}"), re.compile("draft")
-_VERSION_FILE = re.compile(r"(zarr\.json|c(\.\d+)*)(\.[0-9a-f]{8}\.draft)?")
+_VERSION_FILE = re.compile(rf"(?:{VERSION_FILE.pattern})(\.[0-9a-f]{{8}}\.draft)?")
 _ANY_FILE = re.compile(".*")
 
 
