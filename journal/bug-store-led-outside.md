@@ -26,6 +26,7 @@ Every path goes through `Folder._descending`, which takes one checked step at a 
 - On the way to a store, another person's link may not lead to a folder that we can change and they cannot.
 - Removal takes only the store's own names, at their own depths. Nothing is removed or replaced in a folder
   that is less open than the store would have made it.
+- A name's link is not made among somebody's own files, where it could pass for a module.
 - A file that exists is never written to, but unlinked and made anew.
 - A new folder is made with a mark in its mode, and is opened to the group only if its descriptor shows the
   mark, or an empty folder of ours.

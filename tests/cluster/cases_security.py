@@ -307,6 +307,27 @@ def access_list_does_not_open_a_store_to_the_group():
         assert said == "3", "Bob, who may only read the folder, has deleted her save"
 
 
+@case("promise", seconds=90)
+def access_list_shares_a_store_with_an_account_outside_the_group():
+    """Whichever of the two founds it, each can save, load and remove, and Bob can only read."""
+    with Lab() as lab:
+        for k, people in enumerate([(ANN, STORE), (STORE, ANN)]):
+            (folder := lab.top / f"saves-{k}").mkdir(0o750)
+            os.chown(folder, ANN, LAB)
+            set_acl(folder, STORE, 7, group=5)
+            mesh = f"sk.Mesh(1, store='file://{folder}')\n"
+            for user in people:
+                code = mesh + f"sk.save(sk.ones(3), 'run/{user}')"
+                assert not (said := lab.python(user, code, umask=0o077)), said
+            assert "denied" in lab.shell(BOB, f"rm {folder}/run/*/data/c.*")
+            said = lab.python(BOB, mesh + f"print(int(sk.load('run/{STORE}').sum()))")
+            assert said == "3", said
+            for user, other in people, people[::-1]:
+                said = lab.skerry(user, "store", "rm", "--force", str(folder), f"run/{other}")
+                assert not said, said
+            assert not os.listdir(folder / ".skerry/versions") + os.listdir(folder / "run")
+
+
 # Writing NetCDF through xarray
 
 NETCDF = """

@@ -98,6 +98,26 @@ def test_removing_takes_only_what_the_store_could_have_made(tmp_path, place):
     assert all(path.exists() for path in theirs)
 
 
+def test_removing_spares_a_folder_that_is_open_to_some_other_group(tmp_path):
+    root = make(tmp_path / "store", 0o775, group=LAB)
+    moved = make(make(root / "versions", 0o775, group=LAB) / VERSION, 0o775, BOB, LAB)
+    (chunk := make(moved / "data", 0o775, ANN, ANN) / "c.0").touch()
+    Folder(root).remove(f"versions/{VERSION}")
+    assert chunk.exists()
+
+
+def test_no_name_puts_a_link_among_a_persons_own_files(tmp_path):
+    """`store repair` makes the links of everybody's names. Those from before sharing still move."""
+    with sk.Mesh(1, store=tmp_path.as_uri()):
+        sk.save(sk.ones(3), "run/a")
+        tmp_path.chmod(0o777)
+        (script := make(tmp_path / "code", 0o700) / "analyse.py").touch()
+        for name in "code/numpy", "code/scipy/__init__.py", "run/a", "run/b":
+            sk.save(sk.ones(3), name)
+    assert list(script.parent.iterdir()) == [script]
+    assert (tmp_path / "run/a/data").is_dir() and (tmp_path / "run/b/data").is_dir()
+
+
 def test_a_closed_folder_that_is_moved_into_a_draft_is_not_written_to(tmp_path):
     (folder := Folder(make(tmp_path / "store", 0o777))).make_folder(f"versions/{VERSION}")
     closed = make(tmp_path / f"store/versions/{VERSION}/data", 0o700)

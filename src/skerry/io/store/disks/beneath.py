@@ -10,7 +10,7 @@ import errno
 import os
 import re
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from skerry.io.store.disks import rights
@@ -39,8 +39,8 @@ class Cursor:
     def close(self) -> None:
         os.close(self.fd)
 
-    def enter(self, name: str) -> None:
-        """Go one level down, and never through a link."""
+    def enter(self, name: str, fits: Callable[[int, int], bool] | None = None) -> None:
+        """Go one level down, and never through a link. `fits` is asked of that folder and this."""
         try:
             inner = os.open(check_name(name), _FOLDER | os.O_NOFOLLOW, dir_fd=self.fd)
         except NotADirectoryError:
@@ -49,7 +49,15 @@ class Cursor:
                     f"{self.path / name} is a symbolic link, which a store never follows"
                 ) from None
             raise
-        self._move(inner, self.path / name)
+        outer, self.fd, self.path = self.fd, inner, self.path / name
+        try:
+            if fits and not fits(inner, outer):
+                raise PermissionError(
+                    f"{self.path} is not open to the same people as the folder above it, so it "
+                    f"may not be the store's own. If it is, give it that folder's group and mode"
+                )
+        finally:
+            os.close(outer)
 
     def _move(self, fd: int, path: Path) -> None:
         self.fd, self.path, former = fd, path, self.fd
@@ -131,7 +139,7 @@ def remove(folder: int, name: str, contents: Sequence[re.Pattern[str]] = ()) -> 
     with contextlib.suppress(OSError):
         if contents:
             with contextlib.suppress(PermissionError), opened(folder, name) as tree:
-                if rights.could_be_made_in(os.fstat(tree), os.fstat(folder)):
+                if rights.could_be_made_in(tree, folder):
                     _empty(tree, contents)
         os.rmdir(name, dir_fd=folder)
 

@@ -40,13 +40,19 @@ def is_settled(entry: os.stat_result, folder: os.stat_result) -> bool:
     return not is_movable and {entry.st_uid, folder.st_uid} <= {0, os.geteuid()}
 
 
-def could_be_made_in(inner: os.stat_result, outer: os.stat_result) -> bool:
+def could_be_made_in(inner: int, outer: int) -> bool:
     """Whether a folder has the rights that the store would have given it there.
 
-    A colleague who cannot delete a closed folder can still move it, with the folder above it.
+    A colleague who cannot change a folder can still move it, with the folder above it.
     """
-    has_one_owner = len({inner.st_uid, outer.st_uid} - {0}) <= 1
-    return is_shared(inner) or (has_one_owner and not is_shared(outer))
+    below, above = os.fstat(inner), os.fstat(outer)
+    if not is_shared(above) and len({below.st_uid, above.st_uid} - {0}) <= 1:
+        return True
+    if not (is_shared(below) and above.st_mode & stat.S_IWGRP):
+        return False
+    if below.st_gid == above.st_gid or below.st_mode & stat.S_IWOTH:
+        return True
+    return bool(_access_list(inner) and _access_list(outer))  # Its maker is not in the group.
 
 
 def is_inherited(folder: os.stat_result) -> bool:

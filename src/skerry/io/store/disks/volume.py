@@ -177,9 +177,9 @@ class Folder:
 
     def link(self, key: str, target: str | None, among: str) -> None:
         """Make, move or remove a link to an entry of the folder `among`, and nothing else."""
-        if target:
-            self.make_folder(os.path.dirname(key))
-        with self._entry(key) as (folder, name), self._entry(among) as (drafts, _):
+        *names, name = map(beneath.check_name, key.split("/"))
+        way = self._descending(names, makes=bool(target), for_links=True)
+        with self._entry(among) as (drafts, _), way as folder:
             with contextlib.suppress(FileNotFoundError):
                 if f"{among}/" not in os.readlink(name, dir_fd=folder):
                     return
@@ -269,31 +269,32 @@ class Folder:
 
     @contextlib.contextmanager
     def _descending(
-        self, names: Sequence[str], makes: bool = False, changes: bool = False
+        self,
+        names: Sequence[str],
+        makes: bool = False,
+        changes: bool = False,
+        for_links: bool = False,
     ) -> Iterator[int]:
         """A descriptor of `root/names...`. Every path that the store uses passes through here.
 
         Args:
             makes: Make the folders that are missing.
             changes: Files in it are about to be replaced or removed.
+            for_links: The names are a part of a saved array's, which anybody may have chosen.
         """
         with contextlib.closing(self._above_root(makes)) as cursor:
             self._enter_root(cursor, makes)
             for depth, name in enumerate(names):
-                outer = os.fstat(cursor.fd)
                 if makes and _is_to_be_made(cursor.fd, beneath.check_name(name)):
                     self._make_inside(cursor.fd, name)
                     beneath.sync(cursor.fd)
-                cursor.enter(name)
-                inner = os.fstat(cursor.fd)
                 if self._is_private:
-                    if inner.st_uid not in (0, os.geteuid()):
-                        raise PermissionError(f"{cursor.path} belongs to another account")
-                elif changes and depth and not rights.could_be_made_in(inner, outer):
-                    raise PermissionError(
-                        f"{cursor.path} is less open than the folder above it, so it may not be "
-                        f"the store's own. If it is, run `chmod -R g+rwX` on it"
-                    )
+                    cursor.enter(name, _is_own)
+                elif for_links:
+                    cursor.enter(name, _may_hold_links)
+                else:  # The names in the topmost folders are unlike any of other people's.
+                    is_checked = depth and (makes or changes)
+                    cursor.enter(name, rights.could_be_made_in if is_checked else None)
             yield cursor.fd
 
     def _above_root(self, makes: bool) -> beneath.Cursor:
@@ -416,6 +417,19 @@ class Folder:
                         break
                     os.unlink(name, dir_fd=folder)
             yield fd
+
+
+def _is_own(folder: int, _: int) -> bool:
+    return os.fstat(folder).st_uid in (0, os.geteuid())
+
+
+def _may_hold_links(folder: int, above: int) -> bool:
+    """A link to a colleague's version could pass for a module among somebody's own files. But a
+    folder that the store made before it was shared is less open too, and has only links."""
+    if rights.could_be_made_in(folder, above):
+        return True
+    with beneath.opened(folder) as listed, os.scandir(listed) as entries:
+        return not any(entry.is_file(follow_symlinks=False) for entry in entries)
 
 
 def _is_to_be_made(folder: int | None, name: str) -> bool:
