@@ -148,9 +148,9 @@ def to_zarr(
         sinks.write(sinks.Job(value, ZarrTarget(staged), everything))
         attempt.hold_metadata_of(staged)
         attempt.commit(new.draft.path)
-        with interrupts.held_back():
-            version = model.metadata.zarr_format
-            new.swap_in(lambda: check(place), lambda: metadata_last.make_parents(place, version))
+        check_again = partial(check, place)
+        finish = partial(metadata_last.make_parents, place, model.metadata.zarr_format)
+        new.swap_in(check_again, finish, interrupts.held_back)
 
 
 @operation
@@ -236,9 +236,8 @@ def _write_through_drafts(jobs: Sequence[tuple[Any, Any, tuple[range, ...]]]) ->
             attempt.reads_itself |= sinks.is_read_from(value, [target_there.location])
             staged.append(sinks.Job(value, target_there, ranges))
         sinks.write(*staged)
-        with interrupts.held_back():
-            for attempt in own.values():
-                attempt.commit()
+        for attempt in own.values():
+            attempt.commit(uninterrupted=interrupts.held_back)
 
 
 @operation

@@ -8,6 +8,7 @@ import itertools
 import os
 import pickle
 import shutil
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -312,3 +313,54 @@ def test_no_write_follows_a_planted_link(mesh, tmp_path, link):
         with contextlib.suppress(sk.StoreError, FileExistsError, ValueError):
             write(target)
         assert files(private) == before
+
+
+def test_ctrl_c_ends_the_wait_for_a_claim(mesh, tmp_path, monkeypatch):
+    target, waits = archive(tmp_path / "out"), []
+
+    def interrupt(*_):
+        waits.append(None)
+        signal.raise_signal(signal.SIGINT)
+        return True
+
+    monkeypatch.setattr(folders.Silence, "is_too_long", interrupt)
+    earlier = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with open(target / folders.CLAIM, "w") as claim:
+            fcntl.flock(claim, fcntl.LOCK_EX)
+            for write, _ in KINDS.values():
+                with pytest.raises(KeyboardInterrupt) as raised:
+                    write(target)
+                assert not isinstance(raised.value.__context__, sk.StoreError)
+    finally:
+        signal.signal(signal.SIGINT, earlier)
+    assert len(waits) == len(KINDS)
+    xr.testing.assert_identical(xr.open_zarr(target, chunks=None), dataset(OLD))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_signal_at_any_step_leaves_the_old_store_or_the_new(mesh, tmp_path, monkeypatch, kind):
+    """The handler raises as one for a time limit does."""
+
+    def ring(*_):
+        raise TimeoutError
+
+    (write, right), earlier = KINDS[kind], signal.signal(signal.SIGUSR1, ring)
+    try:
+        for moment in itertools.count():
+            target, steps = archive(tmp_path / str(moment)), itertools.count()
+
+            def strike(steps=steps, moment=moment):
+                if threading.current_thread() is threading.main_thread() and next(steps) == moment:
+                    signal.raise_signal(signal.SIGUSR1)
+
+            with before_each_step(monkeypatch, strike), contextlib.suppress(OSError):
+                write(target)
+            found = list(readings(target))
+            assert len(found) == 2
+            assert any(all(np.array_equal(x, whole) for x in found) for whole in (OLD, right))
+            if next(steps) <= moment:
+                break
+    finally:
+        signal.signal(signal.SIGUSR1, earlier)
+    assert moment > 4

@@ -95,8 +95,7 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
         )
         for overwritten in [] if call["compute"] else store.overwritten():
             refuse_a_template_over_a_source(arrays, overwritten)
-        with interrupts.held_back():
-            store.commit()
+        store.commit(uninterrupted=interrupts.held_back)
     return result
 
 
@@ -124,8 +123,7 @@ def _replace_zarr(original: Function, call: Any, store: Any, root: Any, target: 
         if consolidates and is_root:
             zarr.consolidate_metadata(draft, zarr_format=version)
         store.commit(draft.path)
-        with interrupts.held_back():
-            new.swap_in(lambda: None, finish)
+        new.swap_in(lambda: None, finish, interrupts.held_back)
     if not call["compute"]:
         return result
     return type(result)(zarr.Group.open(target, version), close_store_on_close=False)
@@ -225,8 +223,12 @@ def _save_many(original: Function, datasets: Any, paths: Any, *args: Any, **kwar
         arrays = [
             x for data in datasets if isinstance(data, xarray.Dataset) for x in _arrays_of(data)
         ]
-        for path in filter(file_drafts.is_local, paths):  # one may be the source of another
-            _check_template(arrays, _normalize_path(path))
-        return original(**call)
+        local = [_normalize_path(path) for path in paths if file_drafts.is_local(path)]
+        for path in local:  # one may be the source of another
+            _check_template(arrays, path)
+        delayed = original(**call)
+        for path in local:
+            file_drafts.note_template(path)
+        return delayed
     with _drafts_of(paths, call["mode"]) as drafts:
         return original(**call | {"paths": drafts})

@@ -97,7 +97,8 @@ class Template:
         self._inode = os.lstat(self._name, dir_fd=self._parent).st_ino
 
     def note_version(self) -> None:
-        self._version = _version(self._parent, self._name)
+        if self._release.alive:
+            self._version = _version(self._parent, self._name)
 
     def put_back(self) -> None:
         self._has_failed = True
@@ -130,6 +131,7 @@ class Template:
 
 
 templates: dict[str, Template] = {}  # by their paths, until a delayed write takes them
+_unfilled: "weakref.WeakValueDictionary[str, Template]" = weakref.WeakValueDictionary()
 _kept_for_good: list[Template] = []
 
 
@@ -140,7 +142,7 @@ def template_at(path: str) -> Iterator[None]:
     if not (os.path.isfile(final) and os.access(final, os.W_OK)):
         yield
         return
-    template = templates[path] = Template(final)
+    template = templates[path] = _unfilled[path] = Template(final)
     try:
         yield
     except BaseException:
@@ -148,6 +150,12 @@ def template_at(path: str) -> Iterator[None]:
         template.put_back()
         raise
     template.note_version()
+
+
+def note_template(path: str) -> None:
+    """xarray has written the last of it, so any change from now on is somebody else's."""
+    if template := _unfilled.get(path):
+        template.note_version()
 
 
 def is_local(path: Any) -> bool:

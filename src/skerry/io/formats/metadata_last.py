@@ -11,7 +11,7 @@ import json
 import operator
 import posixpath
 import warnings
-from collections.abc import AsyncIterator, Container, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Container, Iterable, Iterator, Sequence
 from typing import Any
 
 import zarr
@@ -27,6 +27,7 @@ from skerry.io.formats.zarrs import METADATA
 
 _OF_ARRAYS = ".zarray", "zarr.json"
 _COPIES = "consolidated_metadata"
+Guard = Callable[[], contextlib.AbstractContextManager[object]]
 Changes = dict[str, tuple[bytes | None, bytes]]  # the old and the new content, by key
 
 
@@ -155,8 +156,11 @@ class MetadataLast(WrapperStore[Any]):
         held = self._held.items()
         return {key: x for key, x in held if x is not None and key.startswith(join(prefix, ""))}
 
-    def commit(self, prefix: str = "") -> None:
-        """Publish all. Given the draft of a whole node, it only completes that draft."""
+    def commit(self, prefix: str = "", uninterrupted: Guard = contextlib.nullcontext) -> None:
+        """Publish all. Given the draft of a whole node, it only completes that draft.
+
+        `uninterrupted` keeps signals out of the part that changes what readers see.
+        """
         if prefix:
             held = self._held_under(prefix)
             for key in metadata_in_order(held):
@@ -166,12 +170,12 @@ class MetadataLast(WrapperStore[Any]):
                 self.tree.check_is_untouched(draft.key)
             with trees.claimed(self.tree, nodes, groups.outside(self._store)):
                 undo_cut_off_append(self.tree, posixpath.commonpath(nodes))
-                self._publish()
+                self._publish(uninterrupted)
         self._held.clear()
         self.is_holding = False
         self._discard_drafts()
 
-    def _publish(self) -> None:
+    def _publish(self, uninterrupted: Guard) -> None:
         for folder, draft in self._drafts.items():
             self.tree.check_is_untouched(draft.key)
             if self.reads_itself:
@@ -186,21 +190,26 @@ class MetadataLast(WrapperStore[Any]):
         with _prepared(self.tree, changes, any(x is not None for x in grown.values())) as write:
             for draft in drafts:
                 draft.check_is_whole()
+            with uninterrupted():
+                self._move_in(drafts, write, grown)
+
+    def _move_in(
+        self, drafts: list[ChunkDraft], write_metadata: Callable[[], None], grown: dict[str, Any]
+    ) -> None:
+        for draft in drafts:
+            draft.keep()
+        for draft in drafts:
+            draft.begin_overwriting()
+        try:
             for draft in drafts:
-                draft.keep()
-            try:
-                for draft in drafts:
-                    draft.begin_overwriting()
-                for draft in drafts:
-                    draft.publish()
-                write()
-            except Exception as error:
-                self._take_back(grown)
-                rest = [draft.only_copy for draft in drafts if draft.only_copy]
-                where = f". The chunks that are not yet in place are in {', '.join(rest)}"
-                raise StoreError(
-                    f"{self} cannot be written: {error!r}{where if rest else ''}"
-                ) from None
+                draft.publish()
+            write_metadata()
+        except Exception as error:
+            self._take_back(grown)
+            message = f"{self} cannot be written: {error!r}"
+            if rest := [draft.only_copy for draft in drafts if draft.only_copy]:
+                message += f". The chunks that are not yet in place are in {', '.join(rest)}"
+            raise StoreError(message) from None
 
     def _blanking(self, folder: str, old_shape: Sequence[int] | None) -> ChunkDraft:
         draft = ChunkDraft(

@@ -20,7 +20,7 @@ from zarr.storage import StorePath
 from skerry.errors import StoreError
 from skerry.io.formats import folders, groups, metadata_last, trees
 from skerry.io.formats.folders import CLAIM, NEW, OLD, closing
-from skerry.io.formats.metadata_last import metadata_in_order
+from skerry.io.formats.metadata_last import Guard, metadata_in_order
 from skerry.io.formats.trees import DRAFT, UNTOUCHED, Disk, Tree, is_ours, join
 from skerry.io.formats.zarrs import METADATA
 
@@ -44,8 +44,11 @@ class Replacement:
         self.held: int | None = None  # the place's folder, on a file system
         self.litter = [posixpath.basename(draft)]  # what to remove from the place afterwards
 
-    def swap_in(self, check: Callable[[], None], finish: Callable[[], None]) -> None:
-        """`check` may refuse to replace what is there now. `finish` completes the groups above."""
+    def swap_in(
+        self, check: Callable[[], None], finish: Callable[[], None], uninterrupted: Guard
+    ) -> None:
+        """`check` may refuse to replace what is there now. `finish` completes the groups above.
+        `uninterrupted` keeps signals out of the swap itself."""
         tree, place = self.tree, self.place
         tree.check_is_untouched(self.draft.path)
         outer = [group for group in self.parents if group.store is not place.store]
@@ -53,10 +56,11 @@ class Replacement:
             tree.check_is_untouched(self.draft.path)
             check()
             _refresh(self.parents)  # if it cannot be done, this is the time to find out
-            if self.held is None:
-                self._copy_in(finish)
-            else:
-                self._move_in(self.held, finish)
+            with uninterrupted():
+                if self.held is None:
+                    self._copy_in(finish)
+                else:
+                    self._move_in(self.held, finish)
 
     def _copy_in(self, finish: Callable[[], None]) -> None:
         tree, folder, draft = self.tree, self.place.path, self.draft.path

@@ -18,7 +18,7 @@ import numpy as np
 
 from skerry.errors import StoreError
 from skerry.io.formats.base import File, Key, NoSuchVariable, opening, stamp_of, stamp_of_path
-from skerry.io.formats.folders import PATIENCE
+from skerry.io.formats.folders import NEW, OLD, PATIENCE
 from skerry.io.formats.packing import unpacking
 
 Options = Mapping[str, Any] | None
@@ -131,7 +131,7 @@ def open_zarr(
         return file
 
     store = store_at(where, options, read_only=True)
-    with opening(where):
+    with opening(where), _with_word_of_a_copy(store, variable):
         node: Any = where
         if not isinstance(where, (zarr.Array, zarr.Group)):
             node = zarr.open(store, mode="r")
@@ -144,6 +144,20 @@ def open_zarr(
         if isinstance(node, zarr.Array):
             return describe(node)
         return {name: describe(array) for name, array in sorted(node.arrays())}
+
+
+@contextlib.contextmanager
+def _with_word_of_a_copy(store: Any, variable: str | None) -> Iterator[None]:
+    """A node that is absent may be one whose replacement was cut off."""
+    try:
+        yield
+    except (FileNotFoundError, NoSuchVariable) as error:
+        with contextlib.suppress(Exception):
+            for folder in dict.fromkeys(["", variable or ""]):
+                path = os.path.join(str(local_root(store)), folder)
+                if copies := [x for x in sorted(os.listdir(path)) if x.startswith((NEW, OLD))]:
+                    error.add_note(f"A write to {path} was cut off; see {', '.join(copies)} there")
+        raise
 
 
 def store_at(where: Any, options: Options, *, read_only: bool) -> Any:
