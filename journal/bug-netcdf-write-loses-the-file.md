@@ -20,6 +20,9 @@ workers and the driver sync the draft, which is renamed under a claim. If the me
 first copied, so that a worker that wakes has only a nameless file open. The files of an early `save_mfdataset` are
 written together through drafts. A template over a source is refused.
 
+A template is filled where it lies, but the file that it replaces is kept until then, and comes back if that fails
+(`test_a_delayed_netcdf_that_fails_brings_the_old_file_back`).
+
 ## Cost
 
 A sync for each file. An append to a file that is open for writing is refused. NetCDF 3 has no lock, so there we see

@@ -179,9 +179,11 @@ class Write(NamedTuple):
 
     def looks(self) -> Iterator[dict[str, Any]]:
         """`holds` says which kinds of element the target has, and is None if it does not open."""
-        drafts = [path.parent for path in self.target.glob("sst/.skerry-draft-*/zarr.json")]
-        drafts += self.target.glob(".skerry-draft-*/sst")
-        has_whole_draft = any(self._holds(_open(path)) == ["right"] for path in drafts)
+        has_whole_draft = any(
+            self._holds(_open(path)) == [kind]
+            for name, kind in (("skerry-new-*", "right"), ("skerry-old-*", "old"))
+            for path in (*self.target.glob(f"sst/{name}"), *self.target.glob(f"{name}/sst"))
+        )
         look = {"seed": self.seed, "has_whole_draft": has_whole_draft}
         if "netcdf" in self.way:
             yield look | {"holds": self._holds_in_netcdf(self.target / "sst.nc")}

@@ -315,7 +315,10 @@ class Objects(Tree):
                 entries = await answered(found, self.store, 30 * PATIENCE)  # it has no pages
                 return {path[len(top) + 1 :]: entry["size"] for path, entry in entries.items()}
             return {}
-        pages, sizes = aiter(self._inner.store.list(folder or None, chunk_size=1000)), {}
+        pages, sizes = (
+            aiter(self._inner.store.list(folder or None, chunk_size=1000)),
+            dict[str, int](),
+        )
         while page := await answered(anext(pages, None), self.store):
             self._progress += 1
             sizes |= {entry["path"][len(join(folder, "")) :]: entry["size"] for entry in page}
