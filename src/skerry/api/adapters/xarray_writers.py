@@ -16,6 +16,7 @@ from typing import Any
 import xarray
 from xarray.backends.common import _normalize_path
 from xarray.backends.zarr import _choose_default_mode
+from xarray.namedarray.pycompat import is_chunked_array
 
 from skerry.api.adapters.dry_writing import unless_looking
 from skerry.api.adapters.wrapping import Function, array_in, wraps
@@ -82,7 +83,7 @@ def _to_zarr(original: Function, data: Any, /, *args: Any, **kwargs: Any) -> Any
     sinks.refuse_if_saved(location := zarrs.location(target))
     replacing.recover(target)
     store = metadata_last.MetadataLast(place.store, _shared_in(data))
-    call["storage_options"] = None
+    store.is_template, call["storage_options"] = not call["compute"], None
     if mode == "w":
         refuse_to_clear_a_source(arrays, target)
         if not call["compute"] and not replacing.is_vacant(target):
@@ -140,7 +141,11 @@ class _StagingWriter:
         self._writer = writer
 
     def add(self, source: Any, target: Any, region: Any = None) -> None:
-        if array_in([source]) is None:
+        if array_in([source]) is not None:
+            pass  # `write_into` stages it, as it comes to write
+        elif is_chunked_array(source) and target.store.is_template:
+            target = target.store.settled(target)  # Dask fills it later, in its own way
+        else:
             sides = zip(target.shape, region or [slice(None)] * target.ndim, strict=True)
             target = target.store.stage(target, tuple(range(size)[side] for size, side in sides))
         self._writer.add(source, target, region)

@@ -41,6 +41,7 @@ class MetadataLast(WrapperStore[Any]):
         super().__init__(store)
         self.tree, self._shared = trees.tree_of(store), shared
         self.is_holding = True
+        self.is_template = False  # the values of chunked arrays come after the commit
         self.reads_itself = False  # some of the values come from the arrays that are written
         self._held: dict[str, bytes | None] = {}
         self._seen: dict[str, bytes | None] = {}  # metadata, as it was when we first looked
@@ -86,7 +87,7 @@ class MetadataLast(WrapperStore[Any]):
             self._held[join(array.path, name)] = content.to_bytes()
 
     def settled(self, array: Any) -> Any:
-        """Where an array that was made through this store is, now that it has been committed."""
+        """Where an array that was made through this store is, once that has been committed."""
         path = array.path
         if self._replacement:
             draft, folder, _ = self._replacement
