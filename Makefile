@@ -184,3 +184,9 @@ bench-analyses: setup
 .PHONY: chaos
 chaos: setup
 	$(BIN)/python -m tests.chaos.campaign
+
+# A second check of the promises, which shares no code with that one. It needs root, and about
+# sixteen cores unless HISTORY chooses fewer worlds, as in: make history HISTORY="--worlds folder"
+.PHONY: history
+history: setup
+	$(BIN)/python -m tests.history.run $(HISTORY)

@@ -12,7 +12,7 @@ SECTIONS = {
     "local-map ../examples/README",
     "Seeing what it does": "pictures placements explain watching memory",
     "Running it": "deployment clusters own-disks transports security recovery",
-    "The promises": "reliability accuracy failures scaling benchmarks suites",
+    "The promises": "promises reliability accuracy failures scaling benchmarks suites",
     "Reference": "api api-numpy commands array-api rules ../CHANGELOG",
     "Contributing": (
         "../CONTRIBUTING architecture glossary adding-an-operation writing-docs journal"

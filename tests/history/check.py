@@ -1,0 +1,308 @@
+"""Checks records against the numbered promises of docs/promises.md. It reads nothing else.
+
+    python -m tests.history.check DIR/WORLD ...
+
+Each rule yields (promise, event, what is wrong). An error is a refusal, which the brief allows, as
+long as a fault explains it. What a refusal cannot excuse is said in each rule.
+"""
+
+import itertools
+import math
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from tests.history import record
+
+TOLD = 30  # seconds from a fault to the error
+HANG = 180  # seconds in one call, recoveries and an overloaded machine included
+SETTLED = 45  # seconds after a fault's start or end, for which it explains a refusal
+TOLERANCE = 1e-12
+OWN_ERRORS = {"MeshError", "StoreError"}
+PAUSES = "pause", "freeze", "pause_process"  # a stopped agent cannot end its workers
+RULES = []
+
+
+def rule(function):
+    RULES.append(function)
+    return function
+
+
+class History:
+    """A call is its `invoke` and its outcome together. One with no outcome ends with its driver."""
+
+    def __init__(self, events):
+        self.events, self.of, calls = events, defaultdict(list), {}
+        for event in events:
+            self.of[event["event"]].append(event)
+        last, exits = events[-1]["t"], {x["who"]: x["t"] for x in self.of["exit"]}
+        for x in self.of["invoke"]:
+            calls[x["call"]] = x | {"event": "open", "end": exits.get(x["who"], last), "kinds": []}
+        for x in self.of["ok"] + self.of["error"]:
+            calls[x["call"]] |= x | {"t": calls[x["call"]]["t"], "end": x["t"]}
+        self.calls, self.last, self.exits = list(calls.values()), last, exits
+        healed = {x["number"]: x["t"] for x in self.of["healed"]}
+        self.faults = [
+            x | {"end": healed.get(x["number"], last) if "number" in x else x["t"]}
+            for x in self.of["fault"]
+        ]
+        self.recovers = {x["who"]: x["recovers"] for x in self.of["client"]}
+
+    def where(self, op, event=None):
+        return [x for x in self.calls if x["op"] == op and event in (None, x["event"])]
+
+    def faults_near(self, call, before=SETTLED):
+        return [x for x in self.faults if x["t"] <= call["end"] and call["t"] <= x["end"] + before]
+
+    def are_many_out(self, call):
+        return any(x.get("is_many") or x["kind"] == "split" for x in self.faults_near(call))
+
+    def awake(self, who, start, end):
+        """The seconds between two times, less those for which this driver was suspended."""
+        naps = [x for x in self.faults if x.get("suspends") and x["who"] == who]
+        return end - start - sum(max(0, min(end, x["end"]) - max(start, x["t"])) for x in naps)
+
+    def waits(self):
+        """For each mesh that a fault doomed: the seconds that calls went on before it was told."""
+        for fault in self.faults:
+            for who in fault.get("dooms", ()):
+                own = [x for x in self.calls if x["who"] == who and x["end"] > fault["t"]]
+                news = [x["end"] for x in own if "MeshError" in x["kinds"]]
+                news += [x["t"] for x in own if x["op"] in ("close", "recover", "open", "release")]
+                news += [
+                    x["t"]
+                    for x in self.of["log"] + self.of["workers"]
+                    if x["who"] == who and x["t"] > fault["t"] - 20 * ("text" in x)
+                    if "workers" in x or any(word in x["text"] for word in ("after:", "link"))
+                ]
+                told = min([*news, self.exits.get(who, self.last)])
+                ends = [min(x["end"], told) for x in own if x["t"] < told and x["op"] != "remove"]
+                yield fault, who, self.awake(who, fault["t"], max([fault["t"], *ends]))
+
+
+@rule
+def right_values(history):
+    promises = {"partials": "P3", "read": "P8", "read_held": "P46"}
+    for call in history.calls:
+        if call["event"] == "ok" and "want" in call and call["got"] not in call["want"]:
+            yield promises.get(call["op"], "P1"), call, "a value that is not NumPy's"
+    first = {}
+    for call in history.where("rounding", "ok"):
+        if not call["off"] <= TOLERANCE:
+            yield "P1", call, "outside the tolerance"
+        if first.setdefault((call["seed"], *call["shape"]), call["bits"]) != call["bits"]:
+            yield "P2", call, "other bits than before on this mesh shape"
+
+
+@rule
+def whole_versions(history):
+    saves = {x["number"]: x for x in history.where("save")}
+    for load in history.where("load", "ok"):
+        if load["number"] is not None:
+            save = saves.get(load["number"])
+            if not save or save["name"] != load["name"] or save["t"] > load["end"]:
+                yield "P8", load, "a version that nobody had saved under this name"
+            elif load.get("got", save["digest"]) != save["digest"]:
+                yield "P8", load, "a version that is not whole"
+
+
+@rule
+def never_older(history):
+    """Each name is a register. A save or a removal that did not return may land at any time.
+
+    A version is `current` by the first end of any call that vouches for it, and still current at
+    the last start of one. No other version may be proven current in between.
+    """
+    names = defaultdict(list)
+    for call in history.calls:
+        if call["op"] in ("save", "remove") or (call["op"], call["event"]) == ("load", "ok"):
+            names[call["name"]].append(call)
+    for calls in names.values():
+        versions, absences = defaultdict(list), [(-math.inf, -math.inf)]
+        for call in calls:
+            is_sure = call["event"] == "ok" and not call.get("status")
+            span = call["t"], call.get("found", call["end"]) if is_sure else math.inf
+            if call["op"] == "remove":
+                absences.append(span)
+            elif call["number"] is not None:
+                versions[call["number"]].append(span)
+        zones = {k: (min(x[1] for x in v), max(x[0] for x in v)) for k, v in versions.items()}
+        zones |= {f"removal {k}": span[::-1] for k, span in enumerate(absences[1:])}
+
+        def replaced(own, since, until, zones=zones):
+            later = (k for k, (by, still) in zones.items() if since < still and by < until)
+            return next((k for k in later if k != own), None)
+
+        for load in (x for x in calls if x["op"] == "load"):
+            promise, number = "P5" if "without" in load else "P4", load["number"]
+            if number is not None and (other := replaced(number, zones[number][0], load["t"])):
+                yield promise, load, f"it gave {number}, which {other} had replaced"
+            if number is None:
+                saved = {k: zone for k, zone in zones.items() if k in versions}
+                spans = (x for x in absences if x[0] < load["end"])
+                if all(replaced(None, end, load["t"], saved) for _, end in spans):
+                    yield promise, load, "it said that nothing is saved, and something was"
+
+
+@rule
+def restorable(history):
+    """A load may be refused while a fault is fresh, or while more than one machine is out."""
+    for load in history.where("load", "error") + history.where("read_held", "error"):
+        changes = [x for x in history.faults_near(load) if x.get("touches_store")]
+        is_fresh = history.are_many_out(load) or any(
+            load["t"] - SETTLED < x["t"] or x["end"] < load["end"] + SETTLED for x in changes
+        )
+        if load.get("is_last") or ("StoreError" in load["kinds"] and not is_fresh):
+            yield "P5" if load["op"] == "load" else "P46", load, "refused"
+    for audit in history.of["audit"] if history.of["end"] else ():
+        saved = {x["name"] for x in history.where("save", "ok")}
+        for k in None, *range(audit["machines"]):
+            tried = {x["name"] for x in history.where("load") if x.get("without", -1) == k}
+            if saved - tried:
+                yield "P5", audit, f"{len(saved - tried)} names could not be tried without {k}"
+
+
+@rule
+def store_tools(history):
+    """Nothing is lost, so no tool may say so. At rest, and after a repair, all must be whole."""
+    for tool in history.of["tool"]:
+        lost = [x for x in tool["output"].splitlines() if "LOST" in x]
+        if lost and not history.are_many_out({"t": tool["began"], "end": tool["t"]}):
+            yield "P50", tool, f"{len(lost)} such as {lost[0]}"
+        elif tool["status"] is None:
+            yield "P7", tool, "it did not end"
+        elif "Traceback" in tool["output"]:
+            yield "P20", tool, "it crashed"
+        elif tool.get("is_final") and tool["status"]:
+            yield "P50", tool, "the store is not whole at the end"
+    for event in history.of["repaired"] + history.of["whole"]:
+        if not event["is_whole"]:
+            yield "P49", event, "the store or the cluster did not become whole again"
+
+
+@rule
+def told_in_time(history):
+    for fault, who, seconds in history.waits():
+        if seconds > TOLD:
+            yield "P6", fault, f"{who} went on for {seconds:.1f} s"
+
+
+@rule
+def workers_stop(history):
+    """Those of a doomed mesh, and of one that has closed or whose driver has gone."""
+    gone = {(x["who"], *x["worker"]): x["t"] for x in history.of["gone"]}
+    ends = [(x, who, x["t"]) for x in history.faults for who in x.get("dooms", ())]
+    ends += [(x, x["who"], x["t"]) for x in history.where("close", "ok") + history.of["exit"]]
+    for cause, who, start in ends:
+        seen = [x for x in history.of["seen"] if x["who"] == who and x["t"] < start]
+        seen = [x for x in seen if x["workers"]]
+        for worker in seen[-1]["workers"] if seen else ():
+            end = gone.get((who, *worker), history.last)
+            near = history.faults_near({"t": start, "end": end}, before=0)
+            paused = {x["machine"] for x in near if x["kind"] in PAUSES}
+            if history.awake(who, start, end) > TOLD and worker[0] not in paused:
+                yield "P6", cause, f"worker {worker} of {who} lived for {end - start:.1f} s more"
+
+
+@rule
+def never_hangs(history):
+    for call in history.calls:
+        if (seconds := history.awake(call["who"], call["t"], call["end"])) > HANG:
+            yield "P7", call, f"{seconds:.0f} s"
+
+
+@rule
+def errors_have_causes(history):
+    for call in (x for x in history.calls if x["event"] == "error"):
+        near, who, kinds = history.faults_near(call), call["who"], set(call["kinds"])
+        own = {x["kind"] for x in near if x.get("who") == who}
+        fresh = near if "suspend_driver" in own else history.faults_near(call, before=10)
+        may_fail = any(x.get("may_fail") for x in fresh)
+        may_fail |= any(who in x.get("dooms", ()) for x in near)
+        if "KeyboardInterrupt" in kinds and own & {"ctrl_c", "ctrl_c_in_close"}:
+            continue
+        if call["op"] == "join_persisted" and "is gone" in call["text"]:
+            if not may_fail and not own:  # a recovery or a cancellation needs the files again
+                yield "P57", call, "arrays that were persisted still needed their files"
+        elif not kinds & OWN_ERRORS:
+            yield "P20", call, "an error that is not the library's own"
+        elif "MeshError" in kinds and not may_fail:
+            yield "P15" if "ctrl_c" in own else "P21", call, "the mesh failed, and nothing had"
+        elif "MeshError" in kinds and (history.recovers[who] or call["op"] == "recover"):
+            if not history.are_many_out(call):
+                yield "P14", call, "the job did not carry on"
+        elif "StoreError" in kinds and not history.are_many_out(call):
+            if history.recovers[who]:
+                yield "P14", call, "the job did not carry on"
+            elif not may_fail:
+                yield "P47", call, "refused, with at most one disk away"
+
+
+@rule
+def drivers_survive(history):
+    excused = {x["who"] for x in history.faults if x.get("kills")}
+    excused |= {x["who"] for x in history.of["done"]}
+    for event in history.of["exit"]:
+        if event["who"] not in excused:
+            yield "P20", event, "a driver ended unasked"
+
+
+@rule
+def files_are_whole(history):
+    """After a write: the new array. After one that failed: that, or whatever was there."""
+    allowed, writes = defaultdict(lambda: {None}), history.where("zarr")
+    for x in sorted(writes + history.of["file"], key=lambda x: x["t"]):
+        if x["event"] == "file":
+            if x["got"] not in allowed[x["path"]]:
+                yield "P54", x, "neither the old array nor the new"
+        else:
+            old = set() if x["event"] == "ok" else allowed[x["path"]]
+            allowed[x["path"]] = {x["digest"], *old}
+
+
+@rule
+def finished(history):
+    for event in history.of["broken"]:
+        yield "recorder", event, "it failed"
+    if not history.of["end"]:
+        yield "recorder", history.events[-1], "the run did not finish"
+
+
+def violations(events):
+    history = History(events)
+    return [found for rule in RULES for found in rule(history)]
+
+
+def counts(history):
+    struck = Counter(x["kind"] for x in history.faults if x.get("struck", True))
+    calls = Counter(x["event"] for x in history.calls)
+    refusals = Counter(x["op"] for x in history.calls if "StoreError" in x["kinds"])
+    yield f"faults: {struck.total()} {dict(struck.most_common())}"
+    yield f"calls: {calls.total()} {dict(calls)}; StoreError in {dict(refusals)}"
+    saves, loads = (len(history.where(op, "ok")) for op in ("save", "load"))
+    yield f"saves acknowledged: {saves}; loads checked: {loads}"
+    waits = [seconds for *_, seconds in history.waits()]
+    longest = max((history.awake(x["who"], x["t"], x["end"]) for x in history.calls), default=0)
+    yield f"meshes doomed: {len(waits)}; longest until one was told: {max(waits, default=0):.1f} s"
+    yield f"longest call: {longest:.1f} s"
+
+
+def report(folders):
+    total = Counter()
+    for folder in map(Path, folders):
+        events = record.read(folder) if (folder / "record.jsonl").exists() else []
+        events = events or [{"t": 0, "event": "nothing"}]
+        print(folder, *counts(History(events)), sep="\n  ")
+        found = sorted(violations(events), key=lambda x: x[0])
+        for promise, group in itertools.groupby(found, lambda x: x[0]):
+            for _, event, why in list(group)[:12]:
+                what = (event.get(key) for key in ("call", "op", "name", "kind", "tool", "text"))
+                what = " ".join(" ".join(map(str, filter(None, what))).split())
+                print(f"  {promise} at {event['t']:.1f}: {why}: {what[:300]}")
+        total.update(promise for promise, *_ in found)
+    print(f"VIOLATED: {dict(total)}" if total else "NO VIOLATION")
+    return not total
+
+
+if __name__ == "__main__":
+    sys.exit(not report(sys.argv[1:]))

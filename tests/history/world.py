@@ -1,0 +1,219 @@
+"""Machines, disks and drivers. Each world runs in namespaces that take everything with them."""
+
+import contextlib
+import itertools
+import json
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+
+from tests.history.record import Record
+
+SKERRY = sys.executable, "-m", "skerry"
+DRIVERS = "10.7.0.100"
+ROLES = {
+    "raise": {"on_failure": "raise"},
+    "recover": {"on_failure": "recover"},
+    "tight": {"on_failure": "raise", "memory_limit": "5 MiB"},
+}
+
+
+def shell(command, inside=()):
+    subprocess.run([*inside, "sh", "-ec", command], check=True)
+
+
+def send(processes, number):
+    """psutil checks that each number is still the same process's."""
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def family(pid):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return [top := psutil.Process(pid), *top.children(recursive=True)]
+    return []
+
+
+def until(condition, seconds):
+    give_up = time.monotonic() + seconds
+    while not (met := condition()) and time.monotonic() < give_up:
+        time.sleep(0.02)
+    return met
+
+
+class Folder:
+    """Local meshes on stand-in machines, which share one folder as their store."""
+
+    machines, has_network, hosts_workers = 0, False, False  # of the machines that have disks
+
+    def __init__(self, folder, seed):
+        self.folder, self.seed, self.record = Path(folder), seed, Record(folder)
+        self.clients, self._lives = {}, itertools.count(1)
+        for name in "files", "store", "logs", "home":
+            (self.folder / name).mkdir()
+        shell("ip link set lo up; mount -t tmpfs shm /dev/shm; mkdir /dev/shm/t")
+        (secret := self.folder / "home/secret").touch(0o600)
+        secret.write_text(secrets.token_hex(32))
+        os.environ.update(HOME=str(secret.parent), SKERRY_SECRET_FILE=str(secret))
+        os.environ.update(TMPDIR="/dev/shm/t", OPENBLAS_NUM_THREADS="1", TQDM_DISABLE="1")
+        self.store = [f"file://{self.folder}/store"]
+        self.mesh = {"machines": 3, "store": self.store[0]}
+
+    def spawn(self, words, log):
+        with open(self.folder / "logs" / log, "a") as file:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": file, "stderr": file}
+            return subprocess.Popen(words, start_new_session=True, **streams)
+
+    def start_client(self, role, **more):
+        life = next(self._lives)
+        who, mesh = f"{role}-{life}", self.mesh | ROLES.get(role, {}) | {"shard_above": 4096}
+        settings = {"who": who, "role": role, "folder": str(self.folder), "mesh": mesh}
+        settings |= {"seed": f"{self.seed} {who}", "first_number": life * 100_000}
+        settings |= {"shapes": [[2, 2], [1, 3], [3, 1], [2, 3]], "store": self.store, **more}
+        self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover")
+        words = sys.executable, "-m", "tests.history.client", json.dumps(settings)
+        self.clients[role] = who, self.spawn(words, who)
+
+    def tool(self, *words, **fields):
+        """Runs `skerry store ...`, and records all that it prints. True if all is whole."""
+        began, command = time.monotonic(), [*SKERRY, "store", *words, *self.store]
+        try:
+            done = subprocess.run(command, capture_output=True, text=True, timeout=240)
+            status, output = done.returncode, done.stdout + done.stderr
+        except subprocess.TimeoutExpired:
+            status, output = None, ""
+        self.record.add("tool", tool=words[0], began=began, status=status, output=output, **fields)
+        return status == 0 and "sound copy" not in output  # `ls` gives 0 whatever it lists
+
+    def worker(self, machine, pid):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return psutil.Process(pid)
+
+    def is_whole(self):
+        return True
+
+
+class StandIns(Folder):
+    """The same, but each stand-in machine has a disk. To be off is to have no such folder."""
+
+    machines = 3
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        self.store = [f"{self.folder}/store"]
+        self.mesh = {"machines": 3, "store": self.store[0]}
+
+    def disk(self, k):
+        return self.folder / "store" / f"machine-{k}"
+
+    def snapshot(self, k):
+        shutil.rmtree(old := self.folder / f"snapshot-{k}", ignore_errors=True)
+        subprocess.run(["cp", "-a", self.disk(k), old], capture_output=True)
+
+    def swap(self, k, for_a):
+        """Puts in an "empty" disk or an "old" one. Says whether there was one to put in."""
+        gone, new = self.folder / "gone", self.folder / f"snapshot-{k}"
+        if for_a == "empty":
+            (new := self.folder / "empty").mkdir(0o700)
+        if not new.exists():
+            return False
+        shutil.rmtree(gone, ignore_errors=True)
+        while new.exists():  # a server that is running may make the folder again
+            with contextlib.suppress(OSError):
+                shutil.rmtree(gone, ignore_errors=True)
+                self.disk(k).rename(gone)
+                new.rename(self.disk(k))
+        return True
+
+
+class Servers(StandIns):
+    """`skerry store serve` on machines with their own network, host name and process numbers."""
+
+    machines, has_network = 3, True
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        self.addresses = [f"10.7.0.{k + 1}" for k in range(self.machines)]
+        self._inside, self._daemons = {DRIVERS: ()}, {}
+        shell("ip link add wire type bridge")
+        for k, address in enumerate(self.addresses):
+            pid = self.spawn(["unshare", "-n", "sleep", "infinity"], "network").pid
+            until(lambda pid=pid: psutil.Process(pid).name() == "sleep", 30)
+            self._inside[address] = "nsenter", "-n", "-t", str(pid)
+            shell(f"ip link add port{k} master wire up type veth peer name wire netns {pid}")
+        for address, inside in self._inside.items():
+            shell(f"ip addr add {address}/24 dev wire; ip link set wire up", inside)
+            shell("ip link set lo up", inside)
+        self.configure()
+        for k in range(self.machines):
+            self.power_on(k)
+
+    def configure(self):
+        disks = ",".join(f"n{k}={address}" for k, address in enumerate(self.addresses))
+        self.command = "store", "serve", f"--disks={disks}"
+        self.store = [f"disks://{disks}"]
+        self.mesh = {"machines": 2, "store": self.store[0]}
+
+    def power_on(self, k):
+        apart = "unshare", "--uts", "--pid", "--fork", "--mount-proc", "--kill-child"
+        init = "sh", "-c", f'hostname n{k}; "$@"; exit $?', "init"
+        own = f"--name=n{k}", f"--data={self.disk(k)}", "--repair-after=20"
+        words = *self._inside[self.addresses[k]], *apart, *init, *SKERRY, *self.command, *own
+        self._daemons[k] = self.spawn(words, f"n{k}")
+
+    def power_off(self, k):
+        processes = self.processes(k)
+        send(processes[1:2], signal.SIGKILL)  # the machine's first process takes all the rest
+        self._daemons[k].wait(60)
+        del self._daemons[k]
+
+    def processes(self, k):
+        return family(self._daemons[k].pid) if k in self._daemons else []
+
+    def drop(self, senders, receivers):
+        """Their packets go to a hardware address that nobody has, and so vanish."""
+        for a, b in itertools.product(senders, receivers):
+            shell(f"ip neigh replace {b} lladdr 02:00:00:00:00:99 dev wire", self._inside[a])
+
+    def heal(self):
+        for inside in self._inside.values():
+            shell("ip neigh flush dev wire nud all", inside)
+
+    def is_whole(self):
+        words = "sh", "-c", "ss -Htln | grep -q :7390"
+        return not any(subprocess.call([*self._inside[x], *words]) for x in self.addresses)
+
+
+class Cluster(Servers):
+    """`skerry node` on four such machines, which run the workers too."""
+
+    machines, hosts_workers = 4, True
+
+    def configure(self):
+        self.heads = ",".join(self.addresses[:3])
+        self.command = "node", f"--head={self.heads}", "--cores=8", "--memory=8GiB"
+        self.store = ["--cluster", self.heads]
+        self.mesh = {"cluster": self.heads, "machines": 3, "queue_timeout": 90}
+
+    def worker(self, machine, pid):
+        for process in self.processes(int(machine[1:])):
+            with contextlib.suppress(OSError):
+                status = Path(f"/proc/{process.pid}/status").read_text()
+                if status.split("NSpid:")[1].split("\n")[0].split()[1:] == [str(pid)]:
+                    return process
+
+    def is_whole(self):
+        words = *SKERRY, "status", self.heads
+        lines = subprocess.run(words, capture_output=True, text=True).stdout.splitlines()
+        return sum(line.split()[-1:] == ["up"] for line in lines) == self.machines
+
+
+WORLDS = {"cluster": Cluster, "servers": Servers, "standins": StandIns, "folder": Folder}
