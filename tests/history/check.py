@@ -12,14 +12,15 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from tests.history import record
+from tests.history import files, record
 
 TOLD = 30  # seconds from a fault to the error
 HANG = 180  # seconds in one call, recoveries and an overloaded machine included
 SETTLED = 45  # seconds after a fault's start or end, for which it explains a refusal
 TOLERANCE = 1e-12
 OWN_ERRORS = {"MeshError", "StoreError"}
-PAUSES = "pause", "freeze", "pause_process"  # a stopped agent cannot end its workers
+# A stopped agent cannot end its workers.
+PAUSES = "pause", "freeze", "pause_process", "pause_writer"
 RULES = []
 
 
@@ -62,6 +63,22 @@ class History:
         naps = [x for x in self.faults if x.get("suspends") and x["who"] == who]
         return end - start - sum(max(0, min(end, x["end"]) - max(start, x["t"])) for x in naps)
 
+    def away(self, who, start, end):
+        """The seconds between two times in which an analyst asked nothing of its mesh."""
+        spans = [
+            (max(start, x["began"]), min(end, x["t"])) for x in self.of["away"] if x["who"] == who
+        ]
+        total, reached = 0, start
+        for began, ended in sorted(spans):  # One may lie within another.
+            total += max(0, ended - max(began, reached))
+            reached = max(reached, ended)
+        return total
+
+    def writes(self):
+        """Of the analysts' files, by the analysts and by other programs."""
+        guests = [x | {"t": x["began"], "event": x["outcome"]} for x in self.of["guest"]]
+        return self.where("write") + guests
+
     def waits(self):
         """For each mesh that a fault doomed: the seconds that calls went on before it was told."""
         for fault in self.faults:
@@ -77,15 +94,17 @@ class History:
                 ]
                 told = min([*news, self.exits.get(who, self.last)])
                 ends = [min(x["end"], told) for x in own if x["t"] < told and x["op"] != "remove"]
-                yield fault, who, self.awake(who, fault["t"], max([fault["t"], *ends]))
+                span = who, fault["t"], max([fault["t"], *ends])
+                yield fault, who, self.awake(*span) - self.away(*span)
 
 
 @rule
 def right_values(history):
     promises = {"partials": "P3", "read": "P8", "read_held": "P46"}
     for call in history.calls:
-        if call["event"] == "ok" and "want" in call and call["got"] not in call["want"]:
-            yield promises.get(call["op"], "P1"), call, "a value that is not NumPy's"
+        if call["event"] == "ok" and "want" in call and call.get("got") not in call["want"]:
+            promise = call.get("promise") or promises.get(call["op"], "P1")
+            yield promise, call, "a value that is not NumPy's"
     first = {}
     for call in history.where("rounding", "ok"):
         if not call["off"] <= TOLERANCE:
@@ -178,6 +197,9 @@ def store_tools(history):
     for event in history.of["repaired"] + history.of["whole"]:
         if not event["is_whole"]:
             yield "P49", event, "the store or the cluster did not become whole again"
+    for event in history.of["verified"]:  # A few damaged files may be ones that nothing needs.
+        if event["is_whole"] and event["left"] > max(3, event["damaged"] / 2):
+            yield "P93", event, f"verify passed a disk with {event['left']} damaged files"
 
 
 @rule
@@ -209,19 +231,47 @@ def never_hangs(history):
     for call in history.calls:
         if (seconds := history.awake(call["who"], call["t"], call["end"])) > HANG:
             yield "P7", call, f"{seconds:.0f} s"
+        elif seconds > call.get("limit", HANG) and not is_disturbed(history, call):
+            yield call["promise"], call, f"it went on for {seconds:.0f} s"
+
+
+def is_disturbed(history, call):
+    """Whether a fault that the call did not ask for may have had the mesh recover during it."""
+    faults = history.faults_near(call, before=0)
+    return any(
+        x.get("may_fail")
+        or (
+            x["kind"] in ("ctrl_c", "pause_worker", "kill_worker")
+            and x["who"] == call["who"]
+            and not x.get("is_wished")
+        )
+        for x in faults
+    )
 
 
 @rule
 def errors_have_causes(history):
     for call in (x for x in history.calls if x["event"] == "error"):
-        near, who, kinds = history.faults_near(call), call["who"], set(call["kinds"])
+        who, kinds = call["who"], set(call["kinds"])
+        unseen = history.away(who, call["t"] - SETTLED, call["t"])
+        near = history.faults_near(call, SETTLED + unseen)
         own = {x["kind"] for x in near if x.get("who") == who}
-        fresh = near if "suspend_driver" in own else history.faults_near(call, before=10)
+        fresh = near if "suspend_driver" in own else history.faults_near(call, 10 + unseen)
         may_fail = any(x.get("may_fail") for x in fresh)
         may_fail |= any(who in x.get("dooms", ()) for x in near)
         if "KeyboardInterrupt" in kinds and own & {"ctrl_c", "ctrl_c_in_close"}:
             continue
-        if call["op"] == "join_persisted" and "is gone" in call["text"]:
+        if kinds & set(call.get("may_raise", ())):
+            continue
+        rang = [x for x in history.faults_near(call, before=0) if x["kind"] == "alarm"]
+        if kinds & {"TimeIsUp", "StoreError"} and any(x["who"] == who for x in rang):
+            continue
+        if call["op"] == "read_persisted" and kinds & OWN_ERRORS and "is gone" in call["text"]:
+            if not is_disturbed(history, call):
+                yield "P57", call, "an array that was persisted still needed its file"
+        elif call["op"] == "read_saved" and "is gone" in call["text"]:
+            yield "P30", call, "an array that was saved still needed its file"
+        elif call["op"] == "join_persisted" and "is gone" in call["text"]:
             if not may_fail and not own:  # a recovery or a cancellation needs the files again
                 yield "P57", call, "arrays that were persisted still needed their files"
         elif not kinds & OWN_ERRORS:
@@ -261,6 +311,48 @@ def files_are_whole(history):
 
 
 @rule
+def writes_add_up(history):
+    """An analyst's file is what its writes would leave, one after another. See files.py."""
+    writes, spoilt = defaultdict(list), set()
+    for write in history.writes():
+        writes[write["path"]].append(write)
+    for look in history.of["look"]:
+        made = [x for x in writes[look["path"]] if x["t"] < look["began"]]
+        if look["path"] not in spoilt and not files.is_explained(look, made):
+            spoilt.add(look["path"])
+            story = [
+                " ".join(x[key] for key in ("dry", "mode", "harm", "event") if key in x)
+                for x in sorted(made, key=lambda x: x["t"])[1:]
+            ]
+            why = f"{Path(look['path']).suffix} is not what these leave: {', '.join(story)}"
+            yield promise_of(made), look, why
+
+
+def promise_of(writes):
+    """The most particular promise about such writes."""
+    last = max(writes, key=lambda x: x["t"])
+    if last.get("dry"):
+        return "P42"
+    if any(x.get("is_bait") for x in writes):
+        return "P71"
+    if any(x is not last and last["t"] < x["end"] for x in writes):
+        return "P70" if last["mode"] in ("add", "region") else "P56"
+    if last["path"].endswith(".nc"):
+        return "P72"
+    return "P69" if last["event"] != "ok" and last["mode"] not in files.REPLACING else "P54"
+
+
+@rule
+def guests_end_well(history):
+    for guest in history.of["guest"]:
+        is_honest = set(guest["kinds"]) & set(guest.get("may_raise", ())) or "is_killed" in guest
+        if guest["outcome"] == "hung":
+            yield "P7", guest, "a second writer hung"
+        elif guest["outcome"] != "ok" and not is_honest:
+            yield "P20", guest, "a second writer crashed, or got an error that is no refusal"
+
+
+@rule
 def finished(history):
     for event in history.of["broken"]:
         yield "recorder", event, "it failed"
@@ -279,6 +371,8 @@ def counts(history):
     refusals = Counter(x["op"] for x in history.calls if "StoreError" in x["kinds"])
     yield f"faults: {struck.total()} {dict(struck.most_common())}"
     yield f"calls: {calls.total()} {dict(calls)}; StoreError in {dict(refusals)}"
+    yield f"requests: {dict(Counter(x['op'] for x in history.calls).most_common())}"
+    yield f"episodes: {dict(Counter(x['name'] for x in history.of['episode']).most_common())}"
     saves, loads = (len(history.where(op, "ok")) for op in ("save", "load"))
     yield f"saves acknowledged: {saves}; loads checked: {loads}"
     waits = [seconds for *_, seconds in history.waits()]
@@ -296,7 +390,8 @@ def report(folders):
         found = sorted(violations(events), key=lambda x: x[0])
         for promise, group in itertools.groupby(found, lambda x: x[0]):
             for _, event, why in list(group)[:12]:
-                what = (event.get(key) for key in ("call", "op", "name", "kind", "tool", "text"))
+                keys = "call", "op", "way", "mode", "harm", "name", "kind", "tool", "text"
+                what = (event.get(key) for key in keys)
                 what = " ".join(" ".join(map(str, filter(None, what))).split())
                 print(f"  {promise} at {event['t']:.1f}: {why}: {what[:300]}")
         total.update(promise for promise, *_ in found)

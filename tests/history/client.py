@@ -138,9 +138,10 @@ class Client:
         gc.collect()
         if "KeyboardInterrupt" in kinds:
             self.call("cancel", self.mesh.cancel)
-        elif "MeshError" in kinds:
-            if self.rng.random() < 0.2 or self.call("recover", self.mesh.recover) is None:
-                self.close()
+        elif "MeshError" in kinds and (
+            self.rng.random() < 0.2 or self.call("recover", self.mesh.recover) is None
+        ):
+            self.close()
 
     def compute(self):
         name = self.rng.choices(list(jobs.EXACT), [5, 4, 4, 4, 1])[0]
@@ -314,12 +315,15 @@ class Client:
         self.call("join_persisted", work, want=[want])
         shutil.rmtree(folder, ignore_errors=True)
 
+    def request(self):
+        getattr(self, self.rng.choices(list(DECK), list(DECK.values()))[0])()
+
     def run(self):
         while not self.is_stopping:
             if not self.mesh:
                 self.open()
             else:
-                getattr(self, self.rng.choices(list(DECK), list(DECK.values()))[0])()
+                self.request()
                 while self.error and self.mesh:
                     self.after_error()
             time.sleep(self.rng.choice([0, 0, 0.02, 0.2]) + (self.mesh is None))
@@ -344,8 +348,24 @@ class Client:
         if self.mesh:
             self.close()
 
+    def probe(self, names):
+        """A job that was waiting for the first machines to start. It loads, and then it saves."""
+        self.open()
+        if self.mesh:
+            for name in names:
+                self.load(name)
+            self.save()
+            self.close()
+
+    def main(self):
+        if "audit" in self.settings:
+            self.audit(**self.settings["audit"])
+        elif "probe" in self.settings:
+            self.probe(self.settings["probe"])
+        else:
+            self.run()
+        self.record.add("done", who=self.who)
+
 
 if __name__ == "__main__":
-    client = Client(json.loads(sys.argv[1]))
-    client.audit(**client.settings["audit"]) if "audit" in client.settings else client.run()
-    client.record.add("done", who=client.who)
+    Client(json.loads(sys.argv[1])).main()

@@ -10,6 +10,7 @@ import itertools
 import os
 import random
 import re
+import shutil
 import signal
 import threading
 import time
@@ -17,14 +18,19 @@ import traceback
 
 import psutil
 
-from tests.history.world import DRIVERS, ROLES, family, send, until
+from tests.history.world import DRIVERS, family, send, until
 
 LONG = 36  # seconds: long enough to see whether the error comes within 30
 HUNG = 300  # seconds in one call, after which a driver is killed so that the run can go on
+# Each of these has a method of its own.
+LONGER_FAULTS = "reboot_all", "blank_first", "replace_voter", "damaged_disk", "full_disk"
+LONGER_FAULTS += ("pause_writer",)
 
 
 class Nemesis:
-    def __init__(self, world, minutes):
+    def __init__(self, world, minutes, roles, kinds):
+        """If there are any `kinds`, machines meet only those faults, and each in its turn."""
+        self.roles, self.kinds = roles, itertools.cycle(kinds)
         self.world, self.record, self._numbers = world, world.record, itertools.count()
         self.open_calls, self.workers, self.names = {}, {}, set()
         self.minutes, self.ended = minutes, threading.Event()
@@ -33,9 +39,9 @@ class Nemesis:
     def run(self):
         self.in_thread(self.watch)
         self.wait_until_whole()
-        for role in ROLES:
+        for role in self.roles:
             self.world.start_client(role)
-        until(lambda: len(self.names) > 2, 120)
+        until(lambda: len(self.names) > 2, 120 if "raise" in self.roles else 10)
         streams = [self.in_thread(self.stream, x) for x in (self.harm_machine, self.harm_driver)]
         self.ended.wait(60 * self.minutes)
         self.ended.set()
@@ -78,7 +84,7 @@ class Nemesis:
                         self.record.add("exit", who=who, status=process.returncode)
                         self.open_calls.pop(who, None)
                         del world.clients[role]
-                        if not self.is_stopping:
+                        if not self.is_stopping and role != "probe":
                             world.start_client(role)
                 time.sleep(0.02)
             elif event["event"] == "invoke":
@@ -86,11 +92,23 @@ class Nemesis:
                 self.names |= {event["name"]} if event["op"] == "save" else set()
             elif event["event"] in ("ok", "error"):
                 self.open_calls.pop(event["who"], None)
+            elif event["event"] == "wish":
+                self.grant(event["who"], event["kind"])
             elif event["event"] == "workers":
                 found = [(event["who"], x, world.worker(*x)) for x in event["workers"]]
                 self.workers[event["who"]] = found = [x for x in found if x[2]]
                 self.record.add("seen", who=event["who"], workers=[x[1] for x in found])
                 alive += found
+
+    def live_workers(self, who):
+        workers = [x for x in self.workers.get(who, ()) if is_alive(x[2])]
+        return [x for x in workers if x[2] not in self.paused]
+
+    def grant(self, who, kind):
+        """A driver has reached the moment at which it wants to lose a worker."""
+        for _, pair, worker in self.live_workers(who)[:1]:
+            with self.fault(kind, who=who, worker=pair, dooms=[who], is_wished=True):
+                send([worker], signal.SIGKILL if kind == "kill_worker" else signal.SIGTERM)
 
     @contextlib.contextmanager
     def fault(self, kind, **fields):
@@ -104,8 +122,9 @@ class Nemesis:
         send(set(processes) - self.paused, signal.SIGCONT)
 
     def meshes_on(self, k):
+        own = self.world.name(k)
         pairs = (x for found in list(self.workers.values()) for x in found)
-        return sorted({who for who, (name, _), x in pairs if name == f"n{k}" and is_alive(x)})
+        return sorted({who for who, (name, _), x in pairs if name == own and is_alive(x)})
 
     def wait_until_whole(self):
         began = time.monotonic()
@@ -113,12 +132,13 @@ class Nemesis:
             time.sleep(1)
         self.record.add("whole", is_whole=is_whole)
 
-    def repair(self, by_itself=False):
+    def repair(self, by_itself=False, forget=None):
         """A save that was under way may have put a copy on the disk that has gone."""
         saves = [x for x in list(self.open_calls.values()) if "save" in x["op"]]
         until(lambda: not any(self.open_calls.get(x["who"]) is x for x in saves), HUNG + 10)
         tool, give_up = "ls" if by_itself else "repair", time.monotonic() + 180
-        while not (is_whole := self.world.tool(tool)) and time.monotonic() < give_up:
+        words = [f"--forget={forget}"] if forget else []
+        while not (is_whole := self.world.tool(tool, *words)) and time.monotonic() < give_up:
             time.sleep(2)
         self.record.add("repaired", is_whole=is_whole, tool=tool)
         if not is_whole:  # another fault would be a second one
@@ -129,23 +149,25 @@ class Nemesis:
         if not world.machines:
             return
         k, seconds = rng.randrange(world.machines), rng.choice([3, 6, 14, 19, LONG, LONG])
-        kinds = ["snapshot", "empty_disk", "old_disk", "old_disk"]
+        kinds = ["snapshot", "empty_disk", "old_disk", "old_disk", "damaged_disk", "full_disk"]
         if world.has_network:
             kinds += ["kill", "power_cut", "pause", "freeze", "cut", "cut_in", "cut_out"]
-            kinds += ["cut_pair", "cut_from_drivers", "split", "reboot_all"]
+            kinds += ["cut_pair", "cut_from_drivers", "split", "reboot_all", "replace_voter"]
         if world.hosts_workers:
-            kinds += ["kill_process", "pause_process"] * 2
-        kind = rng.choice(kinds)
+            kinds += ["kill_process", "pause_process", "pause_writer"] * 2 + ["blank_first"]
+        kind = next(self.kinds, None) or rng.choice(kinds)
+        if kind not in kinds:
+            return
         has_snapshot = (world.folder / f"snapshot-{k}").exists()
         if kind == "snapshot" or (kind == "old_disk" and not has_snapshot):
             return [world.snapshot(x) for x in range(world.machines)]
-        if kind == "reboot_all":
-            return self.reboot_all(k, rng)
+        if kind in LONGER_FAULTS:
+            return getattr(self, kind)(k, rng)
         if kind.endswith("_process"):
             return self.harm_process(kind, k, seconds, rng)
         kills = kind in ("kill", "power_cut", "empty_disk", "old_disk")
         is_sure = kills or (seconds == LONG and kind not in ("cut_pair", "split"))
-        fields = {"machine": f"n{k}", "seconds": seconds, "touches_store": True}
+        fields = {"machine": world.name(k), "seconds": seconds, "touches_store": True}
         fields["is_many"] = kind == "split"
         fields["may_fail"] = world.hosts_workers and (kills or seconds > 10)
         fields["dooms"] = self.meshes_on(k) if is_sure else []
@@ -168,7 +190,12 @@ class Nemesis:
         if not by_kind:
             return
         victim = rng.choice(by_kind[what := rng.choice(sorted(by_kind))])
-        fields = {"machine": f"n{k}", "process": what, "seconds": seconds, "touches_store": True}
+        fields = {
+            "machine": self.world.name(k),
+            "process": what,
+            "seconds": seconds,
+            "touches_store": True,
+        }
         with self.fault(kind, may_fail=kind == "kill_process" or seconds > 10, **fields):
             send([victim], signal.SIGKILL if kind == "kill_process" else signal.SIGSTOP)
             time.sleep(seconds)
@@ -179,7 +206,12 @@ class Nemesis:
         """Machine `k` is the first to come back, and may have lost its disk."""
         world, is_emptied = self.world, rng.random() < 0.5
         dooms = sorted({who for x in range(world.machines) for who in self.meshes_on(x)})
-        fields = {"machine": f"n{k}", "is_emptied": is_emptied, "is_many": True, "dooms": dooms}
+        fields = {
+            "machine": world.name(k),
+            "is_emptied": is_emptied,
+            "is_many": True,
+            "dooms": dooms,
+        }
         with self.fault("reboot_all", touches_store=True, may_fail=world.hosts_workers, **fields):
             for x in range(world.machines):
                 world.power_off(x)
@@ -191,6 +223,132 @@ class Nemesis:
             self.wait_until_whole()
             if is_emptied:
                 self.repair()
+
+    def loss_of(self, k, kind, **fields):
+        """A fault that ends all of one machine's processes."""
+        world = self.world
+        fields |= {"machine": world.name(k), "touches_store": True, "dooms": self.meshes_on(k)}
+        return self.fault(kind, may_fail=world.hosts_workers, **fields)
+
+    @contextlib.contextmanager
+    def switched_off(self, k):
+        if self.world.has_network:
+            self.world.power_off(k)
+        yield
+        if self.world.has_network:
+            self.world.power_on(k)
+            self.wait_until_whole()
+
+    def blank_first(self, _, rng):
+        """All are switched off. The head, with a new disk, and an added machine start first."""
+        world, added = self.world, self.world.machines
+        dooms = sorted({who for x in range(world.machines) for who in self.meshes_on(x)})
+        with self.fault(
+            "blank_first", touches_store=True, may_fail=True, is_many=True, dooms=dooms
+        ):
+            for x in range(world.machines):
+                world.power_off(x)
+            world.swap(0, "empty")
+            world.rename(added)
+            shutil.rmtree(world.disk(added), ignore_errors=True)
+            world.power_on(0)
+            world.power_on(added)
+            until(world.is_whole, 60)
+            world.start_client("probe", probe=sorted(self.names)[:2])
+            until(lambda: "probe" not in world.clients, 90)
+            for x in rng.sample(range(1, world.machines), world.machines - 1):
+                world.power_on(x)
+            self.wait_until_whole()
+            self.repair()
+        if not self.ended.is_set():
+            with self.loss_of(added, "retire"):
+                world.power_off(added)
+                self.wait_until_whole()
+                self.repair(forget=world.name(added))
+
+    def replace_voter(self, k, _):
+        """A machine is lost for good, and one of another name is added.
+
+        The old one is forgotten only if the tools are not content without that.
+        """
+        world, old = self.world, self.world.name(k)
+        # Servers are given their new list by a restart, which makes a second machine absent.
+        restarted = [] if world.hosts_workers else [x for x in range(world.machines) if x != k]
+        with self.loss_of(k, "replace_voter", is_many=bool(restarted)):
+            with self.switched_off(k):
+                world.swap(k, "empty")
+                world.rename(k)
+            for x in restarted:
+                with self.switched_off(x):
+                    pass
+            is_content = until(lambda: world.tool("repair") and world.tool("verify"), 25)
+            self.repair(forget=None if is_content else old)
+            # Their addresses for the store name the old machine.
+            for _, driver in list(world.clients.values()) if restarted else ():
+                driver.terminate()
+
+    def damaged_disk(self, k, rng):
+        """A bit is flipped in each of its records, or in each of its chunks."""
+
+        def left():
+            return sum(contents(path) == data for path, data in damaged.items())
+
+        world, pattern = self.world, rng.choice(["records/*", "versions/*/*/c*"])
+        with self.fault("damaged_disk", machine=world.name(k), touches_store=True, files=pattern):
+            damaged = world.damage(k, pattern)
+            time.sleep(rng.choice([0, 5]))
+            is_whole = world.tool("verify")
+            self.record.add("verified", is_whole=is_whole, damaged=len(damaged), left=left())
+            self.repair()
+
+    def full_disk(self, k, rng):
+        """Something else fills it, with its data still there or just after it was replaced."""
+        world, keeps_data = self.world, rng.random() < 0.5
+        with self.loss_of(k, "small_disk"), self.switched_off(k):
+            world.mount_small_disk(k, keeps_data)
+        with self.fault("full_disk", machine=world.name(k), touches_store=True):
+            for _ in range(100):
+                world.fill(k)
+                time.sleep(0.25)
+        with self.loss_of(k, "empty_disk"):
+            with self.switched_off(k):
+                world.unmount_small_disk(k)
+            self.repair()
+
+    def pause_writer(self, *_):
+        """A machine is paused while its worker writes a file, until that has been written again."""
+
+        def bait():
+            return next((x for x in list(self.open_calls.values()) if x.get("is_bait")), None)
+
+        def written():
+            with contextlib.suppress(psutil.Error):
+                return worker.io_counters().write_chars
+            return 0
+
+        world = self.world
+        wanted, asleep = world.folder / "pause-wanted", world.folder / "wake-wanted"
+        asleep.unlink(missing_ok=True)
+        wanted.touch()
+        call = until(bait, 90 if any("analyst" in role for role in self.roles) else 0)
+        wanted.unlink(missing_ok=True)
+        if not call or not (workers := self.live_workers(call["who"])):
+            return
+        _, (machine, _), worker = workers[-1]
+        k, before = int(machine[1]), written()
+        processes = [worker, *world.processes(k)[:1:-1]]
+        until(lambda: written() > before + 3000 or not bait(), 30)
+        fields = {"machine": machine, "dooms": self.meshes_on(k), "struck": bool(bait())}
+        with self.fault("pause_writer", touches_store=True, may_fail=True, **fields):
+            send(processes, signal.SIGSTOP)
+            send(world.processes(k)[2:], signal.SIGSTOP)
+            time.sleep(LONG)
+            until(asleep.exists, 60)
+            self.wake([worker])  # Any of a machine's processes may be the first to get a core.
+            time.sleep(0.5)
+            self.wake(world.processes(k))
+            asleep.unlink(missing_ok=True)
+            self.wait_until_whole()
 
     def strike(self, kind, k, seconds, kills, rng):
         world = self.world
@@ -232,8 +390,7 @@ class Nemesis:
         until(lambda: self.open_calls.get(who, {}).get("op") in ops or not ops, 8)
         time.sleep(rng.random() * rng.choice([0.05, 0.3, 1]))
         fields = {"who": who, "during": self.open_calls.get(who, {}).get("op")}
-        workers = [x for x in self.workers.get(who, ()) if is_alive(x[2])]
-        workers = [x for x in workers if x[2] not in self.paused]
+        workers = self.live_workers(who)
         if driver.poll() is not None or who not in self.workers:
             return
         if kind == "ctrl_c":
@@ -275,7 +432,11 @@ class Nemesis:
         self.record.add("audit", machines=world.machines)
         world.tool("verify", is_final=True)
         for k in None, *range(world.machines):
-            fields = {"touches_store": True, "may_fail": world.hosts_workers, "machine": f"n{k}"}
+            fields = {
+                "touches_store": True,
+                "may_fail": world.hosts_workers,
+                "machine": world.name(k),
+            }
             with contextlib.nullcontext() if k is None else self.fault("audit_loss", **fields):
                 if k is not None:
                     world.power_off(k) if world.has_network else world.swap(k, "empty")
@@ -284,6 +445,11 @@ class Nemesis:
                 if k is not None:
                     world.power_on(k) if world.has_network else self.repair()
                     self.wait_until_whole()
+
+
+def contents(path):
+    with contextlib.suppress(OSError):
+        return path.read_bytes()
 
 
 def is_alive(process):

@@ -9,7 +9,7 @@ if one is missed, or if the record is too short to have a place for it.
 import sys
 from collections import Counter
 
-from tests.history import check, record
+from tests.history import check, files, record
 
 PLANTS = []
 
@@ -39,12 +39,25 @@ class Forger:
         self.add(outcome, seconds, call=name, **{"text": "", **fields})
 
     def fault(self, kind, **fields):
-        self.add("fault", kind=kind, number=-1, **fields)
-        self.add("healed", number=-1)
+        self.add("fault", kind=kind, number=(number := -self.now), **fields)
+        self.add("healed", number=number)
+
+    def write(self, mode, number, outcome="ok", lasted=0.5, **fields):
+        """By a second writer, whose errors are all excused."""
+        write = {"path": "n.zarr", "mode": mode, "number": number, "rows": 4, "start": 0}
+        write |= {"outcome": outcome, "kinds": [], "may_raise": fields.get("kinds", [])}
+        self.add("guest", 3, began=self.now + 3 - lasted, end=self.now + 3, **write | fields)
+
+    def look(self, path="n.zarr", hidden=(), **found):
+        self.add("look", 2, path=path, began=self.now + 1, found=found, hidden=hidden)
 
     def first_of_hot(self):
         save = next(x for x in self.history.where("save", "ok") if x["name"] == "hot")
         return {"number": save["number"], "got": save["digest"]}
+
+
+def rows(number):
+    return files.labels(number, 4)
 
 
 def is_cold(call):
@@ -173,17 +186,136 @@ def a_half_written_file(f):
     f.history.of["file"][-1]["got"] = "0"
 
 
+@plants("P7")
+def a_tool_that_does_not_end(f):
+    f.add("tool", tool="repair", began=f.now, status=None, output="")
+
+
+@plants("P7")
+def a_second_writer_that_hangs(f):
+    f.add("guest", path="n", began=f.now, end=f.now, outcome="hung", kinds=[])
+
+
+@plants("P10")
+def a_disagreement_that_is_told_late(f):
+    fields = {"limit": 30, "promise": "P10", "may_raise": ["MeshError"]}
+    f.call("disagree", "error", seconds=31, kinds=["MeshError"], **fields)
+
+
+@plants("P20")
+def an_alarm_that_nobody_set(f):
+    f.call("chain", "error", kinds=["TimeIsUp"])
+
+
+@plants("P30")
+def a_recovery_that_passes_over_a_save(f):
+    f.fault("kill_worker", dooms=["forged"])
+    f.call("read_saved", "error", kinds=["StoreError"], text="its file is gone")
+
+
+@plants("P40")
+def a_function_with_stale_settings(f):
+    f.call("settings", want=["1"], got="0", promise="P40")
+
+
+@plants("P42")
+def a_dry_run_that_writes(f):
+    f.write("create", 1)
+    f.write("w", 2, dry="explain")
+    f.look(sst=["fill"] * 4)
+
+
+@plants("P47")
+def a_full_disk_that_stops_a_save(f):
+    f.fault("full_disk", touches_store=True)
+    f.call("save_own", "error", kinds=["StoreError"])
+
+
+@plants("P49")
+def a_repair_that_never_ends(f):
+    f.add("repaired", is_whole=False)
+
+
+@plants("P54")
+def a_replacement_that_leaves_nothing(f):
+    f.write("create", 1)
+    f.write("w", 2, "error", kinds=["KeyboardInterrupt"])
+    f.look()
+
+
+@plants("P56")
+def two_appends_that_return_and_one_that_is_there(f):
+    f.write("create", 1)
+    f.write("append", 2)
+    f.write("append", 3, lasted=5)
+    f.look(sst=rows(1) + rows(3), kept=rows(1))
+
+
+@plants("P57")
+def a_persisted_array_that_needs_its_file(f):
+    f.call("read_persisted", "error", kinds=["StoreError"], text="its file is gone")
+
+
+@plants("P69")
+def a_row_that_is_neither_old_nor_right(f):
+    f.write("create", 1)
+    f.write("r+", 2, "error", kinds=["MeshError"])
+    f.look(sst=[*rows(2)[:2], "junk", rows(1)[3]], kept=rows(1))
+
+
+@plants("P69")
+def a_refused_append_that_lengthens(f):
+    f.write("create", 1)
+    f.write("append", 2, "error", kinds=["StoreError"])
+    f.look(sst=rows(1) + rows(2), kept=rows(1))
+
+
+@plants("P70")
+def a_region_that_undoes_another(f):
+    f.write("create", 1)
+    f.write("region", 2, rows=2, start=0)
+    f.write("region", 3, rows=2, start=2, lasted=5)
+    f.look(sst=rows(1)[:2] + rows(3)[:2], kept=rows(1))
+
+
+@plants("P71")
+def a_worker_that_wakes_and_writes(f):
+    f.write("create", 1)
+    f.write("r+", 2, "error", kinds=["MeshError"], is_bait=True)
+    f.write("r+", 3)
+    f.look(sst=rows(3)[:3] + rows(2)[3:], kept=rows(1))
+
+
+@plants("P72")
+def a_netcdf_write_that_drops_a_variable(f):
+    f.write("create", 1, path="n.nc")
+    f.write("r+", 2, path="n.nc")
+    f.look("n.nc", sst=rows(2))
+
+
+@plants("P93")
+def damage_that_verify_passes(f):
+    f.add("verified", is_whole=True, damaged=20, left=20)
+
+
+@plants("recorder")
+def a_recorder_that_breaks(f):
+    f.add("broken", text="")
+
+
+def outcome_of(promise, plant, events):
+    try:
+        plant(forger := Forger(events))
+    except (IndexError, StopIteration):
+        return "NO PLACE"
+    before, after = (Counter(x[0] for x in check.violations(y)) for y in (events, forger.events))
+    return "caught" if after[promise] > before[promise] else "MISSED"
+
+
 def main():
     events, missed = record.read(sys.argv[1]), 0
-    before = Counter(promise for promise, *_ in check.violations(events))
     for promise, plant in PLANTS:
-        try:
-            plant(forger := Forger(events))
-        except (IndexError, StopIteration):
-            outcome = "NO PLACE"
-        else:
-            after = Counter(promise for promise, *_ in check.violations(forger.events))
-            outcome = "caught" if after[promise] > before[promise] else "MISSED"
+        outcome = outcome_of(promise, plant, events)
         missed += outcome != "caught"
         print(f"{outcome:9}{promise:4} {plant.__name__}")
     print(f"{len(PLANTS) - missed} of {len(PLANTS)} caught")

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from tests.history import check, jobs
 from tests.history.nemesis import Nemesis
-from tests.history.world import WORLDS
+from tests.history.world import ROLES, WORLDS
 
 _APART = "unshare", "--pid", "--fork", "--mount-proc", "--net", "--kill-child"
 _INIT = "sh", "-c", '"$@"; exit $?', "init"  # it reaps orphans, and its end ends them all
@@ -30,7 +30,8 @@ def run_world(name, options):
     zarr.create_array(archive, data=jobs.archive(), chunks=(8, 20, 70))
     for _ in range(options.burners):
         world.spawn(["sh", "-c", "while :; do :; done"], "burners")
-    Nemesis(world, options.minutes).run()
+    world.episodes = options.episodes
+    Nemesis(world, options.minutes, options.drivers, options.faults).run()
 
 
 def main():
@@ -39,6 +40,10 @@ def main():
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6), help="new by default")
     parser.add_argument("--out", type=lambda text: Path(text).resolve(), help="a new folder")
     parser.add_argument("--worlds", default=",".join(WORLDS), help="these run at the same time")
+    names = {"type": lambda text: text.split(","), "metavar": "NAME,..."}
+    parser.add_argument("--drivers", **names, default=list(ROLES), help=f"of {', '.join(ROLES)}")
+    parser.add_argument("--episodes", **names, default=[], help="only these of analyst.py")
+    parser.add_argument("--faults", **names, default=[], help="only these of machines, in turn")
     parser.add_argument("--burners", type=int, default=1, help="busy loops in each world")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args()

@@ -22,6 +22,8 @@ ROLES = {
     "raise": {"on_failure": "raise"},
     "recover": {"on_failure": "recover"},
     "tight": {"on_failure": "raise", "memory_limit": "5 MiB"},
+    "analyst": {"on_failure": "raise", "memory_limit": "8 MiB"},
+    "recovering_analyst": {"on_failure": "recover"},
 }
 
 
@@ -56,7 +58,7 @@ class Folder:
 
     def __init__(self, folder, seed):
         self.folder, self.seed, self.record = Path(folder), seed, Record(folder)
-        self.clients, self._lives = {}, itertools.count(1)
+        self.clients, self._lives, self.episodes = {}, itertools.count(1), []
         for name in "files", "store", "logs", "home":
             (self.folder / name).mkdir()
         shell("ip link set lo up; mount -t tmpfs shm /dev/shm; mkdir /dev/shm/t")
@@ -75,11 +77,14 @@ class Folder:
     def start_client(self, role, **more):
         life = next(self._lives)
         who, mesh = f"{role}-{life}", self.mesh | ROLES.get(role, {}) | {"shard_above": 4096}
+        if role == "probe":
+            mesh |= {"machines": 1, "queue_timeout": 30}
         settings = {"who": who, "role": role, "folder": str(self.folder), "mesh": mesh}
         settings |= {"seed": f"{self.seed} {who}", "first_number": life * 100_000}
         settings |= {"shapes": [[2, 2], [1, 3], [3, 1], [2, 3]], "store": self.store, **more}
         self.record.add("client", who=who, recovers=mesh.get("on_failure") == "recover")
-        words = sys.executable, "-m", "tests.history.client", json.dumps(settings)
+        module = "tests.history.analyst" if "analyst" in role else "tests.history.client"
+        words = sys.executable, "-m", module, json.dumps(settings | {"episodes": self.episodes})
         self.clients[role] = who, self.spawn(words, who)
 
     def tool(self, *words, **fields):
@@ -96,6 +101,9 @@ class Folder:
     def worker(self, machine, pid):
         with contextlib.suppress(psutil.NoSuchProcess):
             return psutil.Process(pid)
+
+    def name(self, k):
+        return f"n{k}"
 
     def is_whole(self):
         return True
@@ -133,16 +141,45 @@ class StandIns(Folder):
                 new.rename(self.disk(k))
         return True
 
+    def damage(self, k, pattern):
+        """Flips a bit in each such file. It gives what each then holds."""
+        damaged = {}
+        for path in self.disk(k).glob(pattern):
+            with contextlib.suppress(OSError, IndexError), open(path, "r+b") as file:
+                if path.name != "roster":
+                    data = bytearray(file.read())
+                    data[len(data) // 2] ^= 1
+                    os.pwrite(file.fileno(), data, 0)
+                    damaged[path] = data
+        return damaged
+
+    def mount_small_disk(self, k, keeps_data):
+        """In place of the machine's own, which then counts as lost."""
+        if keeps_data:
+            self.snapshot(k)
+        self.swap(k, "empty")
+        shell(f"mount -t tmpfs -o size=256m,mode=700 small {self.disk(k)}")
+        if keeps_data:
+            subprocess.run(["cp", "-a", f"{self.folder}/snapshot-{k}/.", self.disk(k)])
+
+    def fill(self, k):
+        with contextlib.suppress(OSError), open(self.disk(k) / "filler", "ab", 0) as file:
+            while True:
+                file.write(bytes(2**20))
+
+    def unmount_small_disk(self, k):
+        shell(f"umount --lazy {self.disk(k)}")
+
 
 class Servers(StandIns):
     """`skerry store serve` on machines with their own network, host name and process numbers."""
 
-    machines, has_network = 3, True
+    machines, has_network, newcomers = 3, True, 0  # A newcomer is off unless a fault starts it.
 
     def __init__(self, folder, seed):
         super().__init__(folder, seed)
-        self.addresses = [f"10.7.0.{k + 1}" for k in range(self.machines)]
-        self._inside, self._daemons = {DRIVERS: ()}, {}
+        self.addresses = [f"10.7.0.{k + 1}" for k in range(self.machines + self.newcomers)]
+        self._inside, self._daemons, self._names = {DRIVERS: ()}, {}, {}
         shell("ip link add wire type bridge")
         for k, address in enumerate(self.addresses):
             pid = self.spawn(["unshare", "-n", "sleep", "infinity"], "network").pid
@@ -156,16 +193,25 @@ class Servers(StandIns):
         for k in range(self.machines):
             self.power_on(k)
 
+    def name(self, k):
+        return self._names.get(k, f"n{k}")
+
+    def rename(self, k):
+        """Another machine takes this one's address. The digit in its name stays."""
+        self._names[k] = f"n{k}r{next(self._lives)}"
+        shutil.rmtree(self.folder / f"snapshot-{k}", ignore_errors=True)
+        self.configure()
+
     def configure(self):
-        disks = ",".join(f"n{k}={address}" for k, address in enumerate(self.addresses))
+        disks = ",".join(f"{self.name(k)}={address}" for k, address in enumerate(self.addresses))
         self.command = "store", "serve", f"--disks={disks}"
         self.store = [f"disks://{disks}"]
         self.mesh = {"machines": 2, "store": self.store[0]}
 
     def power_on(self, k):
         apart = "unshare", "--uts", "--pid", "--fork", "--mount-proc", "--kill-child"
-        init = "sh", "-c", f'hostname n{k}; "$@"; exit $?', "init"
-        own = f"--name=n{k}", f"--data={self.disk(k)}", "--repair-after=20"
+        init = "sh", "-c", f'hostname {self.name(k)}; "$@"; exit $?', "init"
+        own = f"--name={self.name(k)}", f"--data={self.disk(k)}", "--repair-after=20"
         words = *self._inside[self.addresses[k]], *apart, *init, *SKERRY, *self.command, *own
         self._daemons[k] = self.spawn(words, f"n{k}")
 
@@ -195,7 +241,7 @@ class Servers(StandIns):
 class Cluster(Servers):
     """`skerry node` on four such machines, which run the workers too."""
 
-    machines, hosts_workers = 4, True
+    machines, hosts_workers, newcomers = 4, True, 1
 
     def configure(self):
         self.heads = ",".join(self.addresses[:3])
@@ -204,7 +250,7 @@ class Cluster(Servers):
         self.mesh = {"cluster": self.heads, "machines": 3, "queue_timeout": 90}
 
     def worker(self, machine, pid):
-        for process in self.processes(int(machine[1:])):
+        for process in self.processes(int(machine[1])):
             with contextlib.suppress(OSError):
                 status = Path(f"/proc/{process.pid}/status").read_text()
                 if status.split("NSpid:")[1].split("\n")[0].split()[1:] == [str(pid)]:
@@ -213,7 +259,7 @@ class Cluster(Servers):
     def is_whole(self):
         words = *SKERRY, "status", self.heads
         lines = subprocess.run(words, capture_output=True, text=True).stdout.splitlines()
-        return sum(line.split()[-1:] == ["up"] for line in lines) == self.machines
+        return sum(line.split()[-1:] == ["up"] for line in lines) == len(self._daemons)
 
 
 WORLDS = {"cluster": Cluster, "servers": Servers, "standins": StandIns, "folder": Folder}

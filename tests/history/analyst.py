@@ -1,0 +1,616 @@
+"""A driver whose requests are those behind bugs that were once missed.
+
+Each *episode* is a few calls, often with a fault of its own at a chosen moment. They are played in
+shuffled rounds, so a short run has them all. The usual faults go on meanwhile. Besides what
+`client.py` records, a call may have these fields, which are all fixed before it is made:
+
+- `promise`: the one that a wrong value, or a call that is too slow, would break.
+- `may_raise`: the errors that are honest answers to it.
+- `limit`: the seconds within which it must end.
+"""
+
+import collections
+import contextlib
+import functools
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from unittest import mock
+
+import numpy as np
+import psutil
+import zarr
+
+import skerry as sk
+from tests.history import functions, jobs, writes
+from tests.history.client import Client
+from tests.history.world import family, send, until
+
+ROWS = sk.Shard(0), sk.Shard(0)
+MODES = {
+    "zarr": ("w", "overwrite", "add", "r+", "region", "append", "flip"),
+    "nc": ("w", "add", "r+"),
+}
+# Two writes in place to the same chunks are left out, as nothing is promised of them.
+PAIRS = [("zarr", mode, mode) for mode in ("w", "overwrite", "add", "region", "append")]
+PAIRS += [("zarr", "append", "w"), ("zarr", "w", "append"), ("zarr", "region", "w")]
+PAIRS += [("nc", "add", "add"), ("nc", "w", "w"), ("nc", "add", "w")]
+# xarray and HDF5 have refusals of their own for a file that another program is changing.
+CONTESTED = ["StoreError", "OSError", "ValueError", "KeyError"]
+REFUSED = ["PlanError", "StoreError", "ValueError", "TypeError"]
+EPISODES = {}
+
+
+class TimeIsUp(TimeoutError):
+    """What the usual handler of a time limit raises."""
+
+
+def episode(times=1, *, recovers=None):
+    """It is played so many times in a round, by drivers that recover, that do not, or by both."""
+
+    def register(function):
+        EPISODES[function.__name__] = times, recovers
+        return function
+
+    return register
+
+
+def by_rows(function, x, **options):
+    return sk.apply_gufunc(function, "(i)->(i)", x, output_dtypes=float, **options)
+
+
+def got(*arrays):
+    return {"got": jobs.digest(*(x.to_numpy() for x in arrays))}
+
+
+def listing(folder):
+    """The files that have data in them, in a form that changes when one is replaced."""
+    found = set()
+    for parent, _, names in os.walk(folder):
+        for name in set(names) - {"began", "go", "zarr.json"}:
+            with contextlib.suppress(OSError):
+                found.add((parent, name, os.stat(f"{parent}/{name}").st_mtime_ns))
+    return found
+
+
+class Guest:
+    """The second script of `writes.py`. Faults that are meant for this driver do not reach it."""
+
+    def __init__(self):
+        words = sys.executable, "-m", "tests.history.writes"
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        self.process = subprocess.Popen(words, start_new_session=True, **pipes)
+        self.receive()
+
+    def ask(self, write):
+        self.began = time.monotonic()
+        print(json.dumps(write), file=self.process.stdin, flush=True)
+
+    def has_answered(self, seconds=0):
+        return bool(select.select([self.process.stdout], [], [], seconds)[0])
+
+    def receive(self):
+        if not self.has_answered(180):
+            self.kill()
+            return {"outcome": "hung", "kinds": [], "began": self.began, "end": time.monotonic()}
+        if line := self.process.stdout.readline():
+            return json.loads(line)
+        return {"outcome": "died", "kinds": [], "began": self.began, "end": time.monotonic()}
+
+    def kill(self):
+        processes = family(self.process.pid)
+        self.process.kill()
+        self.process.wait()
+        psutil.wait_procs(processes[1:], 30)
+
+
+class Analyst(Client):
+    def __init__(self, settings):
+        super().__init__(settings)
+        self.recovers = settings["mesh"]["on_failure"] == "recover"
+        self.guest, self.piles = None, collections.defaultdict(list)
+        signal.signal(signal.SIGALRM, self.on_alarm)
+
+    def on_alarm(self, *_):
+        if self.is_in_call:
+            self.is_in_call = False
+            raise TimeIsUp
+
+    def draw(self, *choices):
+        """Each of the choices comes once before any comes again."""
+        if not (pile := self.piles[choices]):
+            pile += self.rng.sample(choices, len(choices))
+        return pile.pop()
+
+    def request(self):
+        names = [
+            name
+            for name, (times, recovers) in EPISODES.items()
+            if recovers in (None, self.recovers) and name in (self.settings["episodes"] or EPISODES)
+            for _ in range(times)
+        ]
+        name = self.draw(*names or ["compute"])
+        with contextlib.suppress(FileNotFoundError):
+            (self.folder / "pause-wanted").unlink()
+            name = "write_on_a_machine_that_sleeps"
+        self.record.add("episode", who=self.who, name=name)
+        self.place = self.folder / "files" / f"episode-{next(self.numbers)}"
+        self.place.mkdir()
+        getattr(self, name)()
+        shutil.rmtree(self.place, ignore_errors=True)
+
+    def attempt(self, op, work, **fields):
+        """A call, and then whatever it takes to have a mesh again."""
+        result = self.call(op, work, **fields) if self.mesh else None
+        self.tidy()
+        return result
+
+    def tidy(self):
+        while self.error and self.mesh:
+            self.after_error()
+        if not self.mesh:
+            self.open()
+
+    @contextlib.contextmanager
+    def away(self):
+        """Time in which this driver asks nothing of its mesh, and so cannot be told anything."""
+        began = time.monotonic()
+        yield
+        self.record.add("away", who=self.who, began=began)
+
+    def strike(self, kind):
+        """Only the nemesis knows a cluster's process numbers, so it is asked to harm a worker."""
+        if kind.endswith("_worker"):
+            self.record.add("wish", who=self.who, kind=kind)
+        else:
+            self.record.add("fault", kind=kind, who=self.who, struck=self.is_in_call)
+            os.kill(os.getpid(), signal.SIGINT if kind == "ctrl_c" else signal.SIGALRM)
+
+    @contextlib.contextmanager
+    def when(self, is_time, act):
+        """Acts from another thread, if the time comes within this block."""
+
+        def watch():
+            while not is_over.wait(0.005):
+                if is_time():
+                    return act()
+
+        is_over, watcher = threading.Event(), threading.Thread(target=watch)
+        watcher.start()
+        try:
+            yield
+        finally:
+            is_over.set()
+            watcher.join()
+
+    def after(self, seconds, kind):
+        moment = time.monotonic() + seconds
+        return self.when(lambda: time.monotonic() > moment, lambda: self.strike(kind))
+
+    def lose_a_worker(self):
+        self.strike("kill_worker")
+        time.sleep(0.5)
+        self.attempt("wait", lambda: self.mesh.wait())
+
+    # Files
+
+    def new_file(self, suffix, is_long=False):
+        """It gives the fields that all writes to the file share."""
+        rows, chunk = (360, 1) if is_long else (48, 4)
+        file = {"path": str(self.place / f"ocean.{suffix}"), "rows": rows, "chunk": chunk}
+        self.write_plainly(self.new_write(file, "create"))
+        return file
+
+    def new_write(self, file, mode, half=1):
+        write = file | {"mode": mode, "number": next(self.numbers), "start": 0}
+        if mode == "region":
+            write |= {"rows": file["rows"] // 2, "start": half * file["rows"] // 2}
+        return write
+
+    def gate(self, seconds):
+        paths = {name: str(self.place / name) for name in ("began", "go")}
+        return paths | {"until": time.monotonic() + seconds}
+
+    def progress(self, file, stage):
+        """A test of whether a write has stored some new data, or has taken some old data away."""
+        before, enough = listing(self.place), 1 if file["path"].endswith(".nc") else 4
+        if stage == "stored":
+            return lambda: len(listing(self.place) - before) >= enough
+        return lambda: len(before - listing(self.place)) >= enough
+
+    def write(self, write, **fields):
+        def work():
+            writes.perform(write)
+
+        return self.call("write", work, **write, **fields) if self.mesh else None
+
+    def write_plainly(self, write):
+        """With NumPy's arrays, as any other program would."""
+        began = time.monotonic()
+        with self.away():
+            if write["mode"] == "create":
+                writes.create(write["path"], write["number"], write["rows"], write["chunk"])
+            else:
+                data = writes.values(write["number"], write["rows"])
+                zarr.open_array(write["path"], path="sst", mode="r+")[write["start"] :] = data
+        self.note_guest(write, {"began": began, "end": time.monotonic(), "outcome": "ok"})
+
+    def note_guest(self, write, answer, **fields):
+        self.record.add("guest", who=self.who, **{"kinds": []} | write | answer | fields)
+
+    def look(self, file):
+        with self.away():
+            began, seen = time.monotonic(), writes.look(file["path"])
+        self.record.add("look", who=self.who, path=file["path"], began=began, **seen)
+        return "sst" in seen["found"]
+
+    def any_mode(self):
+        return self.draw(*((suffix, mode) for suffix in MODES for mode in MODES[suffix]))
+
+    def live_guest(self):
+        if not self.guest or self.guest.process.poll() is not None:
+            with self.away():
+                self.guest = Guest()
+        return self.guest
+
+    @episode(4)
+    def dry_write(self):
+        """A write is sized, and then made."""
+
+        def work():
+            if dry == "explain":
+                sk.explain(lambda: writes.perform(write), show=False)
+            else:
+                with sk.Mesh((4, 4), dry_run=True):
+                    writes.perform(write)
+
+        (suffix, mode), dry = self.any_mode(), self.draw("explain", "dry_run")
+        write = self.new_write(file := self.new_file(suffix), mode)
+        with self.away():
+            self.call("write", work, **write, dry=dry, may_raise=REFUSED)
+        self.tidy()
+        if self.look(file):
+            self.write(self.new_write(file, mode))
+            self.look(file)
+
+    @episode(6)
+    def harmed_write(self):
+        """A write meets a fault. Other values are then written, and must stay."""
+        suffix, mode = self.any_mode()
+        kind = self.draw("kill_worker", "terminate_worker", "ctrl_c", "alarm")
+        stage = self.draw("computing", "stored", "replaced")
+        write = self.new_write(file := self.new_file(suffix, stage != "computing"), mode)
+        if stage == "computing":
+            write["gate"], is_time = self.gate(4), (self.place / "began").exists
+        else:
+            is_time = self.progress(file, stage)
+        with self.when(is_time, lambda: self.strike(kind)):
+            self.write(write, harm=kind, stage=stage)
+        if suffix == "zarr" and mode in ("r+", "region") and kind in ("ctrl_c", "alarm"):
+            self.write_plainly(self.new_write(file, "region"))
+        self.tidy()
+        self.attempt("wait", lambda: {"sum": float(sk.ones(9).sum())})
+        if self.look(file):
+            self.write(self.new_write(file, "w" if suffix == "nc" else self.draw("w", "region")))
+            self.look(file)
+
+    @episode(5)
+    def two_writers(self):
+        """The second write begins with the first, or while the first is still computing."""
+        suffix, *modes = self.draw(*PAIRS)
+        guest, file = self.live_guest(), self.new_file(suffix)
+        first, second = (self.new_write(file, mode, half) for half, mode in enumerate(modes))
+        if self.draw("within", "within", "together") == "within":
+            first["gate"] = self.gate(8)
+            second["after"] = first["gate"]["began"]
+        own, other = self.rng.sample([first, second], 2)
+        guest.ask(other)
+        with self.away():
+            writes.wait_for_turn(own)
+        self.write(own, may_raise=CONTESTED)
+        (self.place / "go").touch()
+        self.tidy()
+        with self.away():
+            self.note_guest(other, guest.receive(), may_raise=CONTESTED)
+        self.look(file)
+
+    @episode(2)
+    def writer_that_stops(self):
+        """Another script is killed as it writes, or is suspended until this one has written."""
+        suffix, *modes = self.draw(*PAIRS)
+        guest, file = self.live_guest(), self.new_file(suffix, is_long=True)
+        other, own = (self.new_write(file, mode, half) for half, mode in enumerate(modes))
+        is_time = self.progress(file, self.draw("replaced", "stored"))
+        seconds = self.draw(None, None, 0, 0, 35)  # A claim on the file may lapse in the longest.
+        with self.away():
+            guest.ask(other)
+            processes = family(guest.process.pid)
+            until(lambda: is_time() or guest.has_answered(), 60)
+            kind = "kill_writer" if seconds is None else "suspend_writer"
+            self.record.add("fault", kind=kind, struck=not guest.has_answered())
+            if seconds is None:
+                guest.kill()
+                self.note_guest(other, guest.receive(), is_killed=True)
+                self.look(file)
+            else:
+                send(processes, signal.SIGSTOP)
+                time.sleep(seconds)
+        with self.after(60, "alarm"):  # It may wait for as long as the other is suspended.
+            self.write(own, may_raise=CONTESTED)
+        self.tidy()
+        if seconds is not None:
+            with self.away():
+                send(processes[::-1], signal.SIGCONT)
+                self.note_guest(other, guest.receive(), may_raise=[*CONTESTED, "MeshError"])
+                if seconds:  # Its mesh may have failed.
+                    guest.kill()
+        self.look(file)
+
+    def write_on_a_machine_that_sleeps(self):
+        """The nemesis asks for this. It pauses a machine in the first write, until the second."""
+        suffix, mode = self.draw(*(("zarr", x) for x in ("r+", "overwrite", "w")), ("nc", "w"))
+        file = self.new_file(suffix, is_long=True)
+        self.write(self.new_write(file, mode), is_bait=True)
+        self.tidy()
+        if self.look(file):
+            self.write(self.new_write(file, mode))
+            self.tidy()
+            self.look(file)
+        with self.away():
+            (asleep := self.folder / "wake-wanted").touch()
+            until(lambda: not asleep.exists(), 60)
+            time.sleep(4)
+        self.look(file)
+
+    # Dry runs beside real saves
+
+    def save_own(self, name, make, **fields):
+        return self.attempt("save_own", lambda: sk.save({"t": make()}, name), **fields) is not None
+
+    def load_own(self, name, *allowed, **fields):
+        want = [jobs.digest(np.full(8, float(value))) for value in allowed]
+        self.attempt("load_own", lambda: got(sk.load(name)["t"]), want=want, **fields)
+
+    @episode(2)
+    def dry_save(self):
+        def step(state):
+            state["t"] += 1
+            sk.save(state, name)
+
+        def work():
+            x = sk.zeros(8)
+            if way == "block":
+                with sk.Mesh((4, 4), dry_run=True):
+                    step({"t": x + 1})
+            else:
+                kind = dict if way == "dict" else collections.OrderedDict
+                sk.explain(step, kind(t=x), show=False)
+
+        name, way = f"own/{self.who}", self.draw("dict", "subclass", "block")
+        if self.save_own(name, lambda: sk.full(8, 7.0)):
+            with self.away():
+                self.call("dry_save", work, way=way, may_raise=[*REFUSED, "MeshError"])
+            self.tidy()
+            self.load_own(name, 7, promise="P42", way=way)
+
+    @episode()
+    def save_after_explaining(self):
+        """The job keeps its input in a cache, where `explain` may leave a stand-in."""
+
+        def work():
+            sk.explain(lambda: cached() + 1, show=False)
+
+        name, cached = f"own/{self.who}", functools.cache(lambda: sk.full(8, 1.0))
+        if self.save_own(name, lambda: sk.full(8, 7.0)):
+            self.attempt("explain", work)
+            is_saved = self.save_own(name, lambda: cached() + 1, may_raise=[*REFUSED, "MeshError"])
+            self.load_own(name, *[2] if is_saved else [2, 7], promise="P4", way="explained first")
+
+    @episode()
+    def save_beside_a_dry_run(self):
+        """Another thread is sizing a job."""
+
+        def size():
+            with sk.Mesh((4, 4), dry_run=True):
+                is_sizing.set()
+                is_over.wait()
+
+        name, is_sizing, is_over = f"own/{self.who}", threading.Event(), threading.Event()
+        if self.save_own(name, lambda: sk.full(8, 7.0)):
+            (sizer := threading.Thread(target=size, daemon=True)).start()
+            is_sizing.wait(30)
+            is_saved = self.save_own(name, lambda: sk.full(8, 2.0), may_raise=REFUSED)
+            is_over.set()
+            sizer.join()
+            self.load_own(name, *[2] if is_saved else [2, 7], promise="P4", way="other thread")
+
+    # Users' functions
+
+    def field(self, rows=240):
+        return np.random.default_rng(self.rng.getrandbits(32)).integers(0, 999, (rows, 500)) * 1.0
+
+    @episode(2)
+    def function_that_catches_everything(self):
+        def work():
+            return got(by_rows(linger, sk.asarray(data).redistribute(ROWS)))
+
+        data, linger = self.field(), functools.partial(functions.linger, **self.gate(4))
+        kind = self.draw("terminate_worker", "terminate_worker", "kill_worker", "ctrl_c")
+        with self.when((self.place / "began").exists, lambda: self.strike(kind)):
+            self.call("catch_all", work, want=[jobs.digest(data)], promise="P8", harm=kind)
+
+    @episode()
+    def loop_with_two_results(self):
+        def work():
+            x = sk.zeros((40, 40))
+            for _ in range(turns):
+                u, v = sk.apply_gufunc(
+                    functions.two_results, "(i)->(i),(i)", x, output_dtypes=[float] * 2
+                )
+                x = u + v
+            return got(x)
+
+        turns = self.rng.randrange(150, 300)
+        self.call("two_results", work, want=[jobs.digest(np.full((40, 40), 2.0 * turns))])
+
+    @episode()
+    def two_results_and_a_lost_worker(self):
+        def work():
+            x, split = sk.asarray(data).redistribute(ROWS), functions.peak_and_anomaly
+            results.extend(sk.apply_gufunc(split, "(i)->(),(i)", x, output_dtypes=[float] * 2))
+            sk.save(results[self.draw(0, 1)], f"own/{self.who}-result")
+            return got(*results)
+
+        data, results = self.field(2000), []
+        want, mesh = [jobs.digest(*functions.peak_and_anomaly(data))], self.mesh
+        if self.attempt("save_one_of_two", work, want=want):
+            self.lose_a_worker()
+            if self.mesh is mesh:
+                self.call("read_two", lambda: got(*results), want=want, promise="P28")
+
+    @episode(2)
+    def function_whose_settings_change(self):
+        """Each call must see the setting as it was when the function was applied."""
+
+        def work():
+            x, results = sk.asarray(data).redistribute(ROWS), []
+            for gain in gains:
+                variables = {} if gain == 1 else {"GAIN": str(gain)}
+                with (
+                    mock.patch.object(functions.Settings, "gain", gain),
+                    mock.patch.dict(os.environ, variables),
+                ):
+                    results.append(by_rows(getattr(functions, way), x, vectorize=True))
+            return got(results[0] + 10 * results[1] + 100 * results[2])
+
+        way, data = self.draw("by_class", "by_environment", "by_expansion"), self.field(1500)
+        gains = [*self.rng.sample([2.0, 3.0, 4.0], 2), 1.0]
+        want = [jobs.digest(data * (gains[0] + 10 * gains[1] + 100))]
+        self.call("settings", work, want=want, promise="P40", way=way)
+
+    @episode()
+    def function_that_changes_numpys_settings(self):
+        def work():
+            x = sk.asarray(data).redistribute(ROWS)
+            by_rows(functions.strict, x).persist()
+            return got(sk.exp(-800 * (x + 1)))
+
+        data = self.field()
+        self.call("seterr", work, want=[jobs.digest(data * 0)])
+        if self.error and "FloatingPointError" in self.error:  # Or it would spoil later episodes.
+            self.close()
+
+    @episode()
+    def ranks_that_disagree(self):
+        def work():
+            disagree = functools.partial(functions.disagree, until=time.monotonic() + 40)
+            sk.local_map(disagree, placements=ROWS)
+
+        if self.attempt("wait", lambda: self.mesh.wait()) is not None:
+            self.record.add("fault", kind="disorder", who=self.who)
+            self.call("disagree", work, want=[], limit=30, promise="P10", may_raise=["MeshError"])
+            self.close()
+
+    # Arrays whose file has gone
+
+    def archive(self, data):
+        with self.away():
+            zarr.create_array(path := self.place / "sst.zarr", data=data, chunks=(100, 500))
+        return path
+
+    @episode(2)
+    def persist_and_remove(self):
+        def work():
+            x = sk.open_zarr(path).persist()
+            shutil.rmtree(path)
+            if way == "release":
+                self.mesh.release()
+            elif way == "crowd":
+                sk.sort(sk.random.default_rng(0).random((12_000, 500)), axis=1).persist()
+            return got(sk.concat([x, x])[: len(data)] if way == "join" else x)
+
+        way, data = self.draw("release", "crowd", "join"), self.field(3000)
+        path = self.archive(data)
+        self.call("read_persisted", work, want=[jobs.digest(data)], promise="P57", way=way)
+
+    @episode()
+    def save_and_remove(self):
+        """A recovery has the save to start from."""
+
+        def work():
+            held.append(sk.open_zarr(path))
+            sk.save(held[0], f"own/{self.who}-archive")
+
+        data, held, mesh = self.field(1500), [], self.mesh
+        path = self.archive(data)
+        if self.attempt("save_archive", work) is not None:
+            shutil.rmtree(path)
+            self.lose_a_worker()
+            if self.mesh is mesh:
+                self.call("read_saved", lambda: got(*held), want=[jobs.digest(data)], promise="P30")
+
+    # Waiting
+
+    @episode(recovers=False)
+    def long_plan(self):
+        """A worker dies as the read begins. The plan alone would take minutes."""
+
+        def build():
+            t = sk.open_zarr(path)
+            for _ in range(8000):
+                t = t + 0.1 * (sk.roll(t, 1, 0) + sk.roll(t, -1, 1) - 2 * t)
+            held.append(t)
+
+        path, held = self.place / "sst.zarr", []
+        zarr.create_array(path, shape=(3000, 2000), dtype="f8", chunks=(100, 2000), fill_value=1)
+        with self.after(60, "alarm"):
+            self.call("build_long_plan", build)
+        if not self.error:
+            with self.after(1, "kill_worker"), self.after(40, "alarm"):
+                self.call("long_plan", lambda: {"sum": float(held[0].sum())})
+        held.clear()
+        self.close()
+
+    @episode(recovers=False)
+    def hung_file(self):
+        """A named pipe stands in for a file whose server does not answer."""
+
+        def hang():
+            pipe.unlink()
+            os.mkfifo(pipe)
+
+        def work():
+            if part == "zarr.json":
+                hang()
+            x = sk.open_zarr(path)
+            hang()
+            return got(x)
+
+        path, part = self.archive(self.field()), self.draw("zarr.json", "c/1/0")
+        pipe, honest = path / part, ["MeshError", "OSError", "StoreError"]
+        self.record.add("fault", kind="hung_file", who=self.who)
+        harm = self.after(1, "kill_worker") if part == "zarr.json" else contextlib.nullcontext()
+        with harm, self.after(50, "alarm"):
+            self.call("hung_file", work, want=[], limit=45, promise="P87", may_raise=honest)
+        with contextlib.suppress(OSError):  # This lets its readers go.
+            os.close(os.open(pipe, os.O_WRONLY | os.O_NONBLOCK))
+        self.close()
+
+    @episode(3)
+    def signal_that_raises(self):
+        """It lands anywhere in one of the usual requests."""
+        with self.after(self.rng.random() * self.draw(0.01, 0.1, 0.5), "alarm"):
+            self.draw(self.save, self.load, self.compute)()
+        self.tidy()
+        if self.mesh:
+            self.compute()
+
+
+if __name__ == "__main__":
+    Analyst(json.loads(sys.argv[1])).main()

@@ -1,0 +1,74 @@
+"""The checker passes a sound record, and finds each violation that is planted in it.
+
+The record is written out here, times and all, so nothing is left to chance.
+"""
+
+import pytest
+
+from tests.history import check, plant
+from tests.history.plant import Forger, rows
+
+
+@pytest.fixture
+def sound():
+    f = Forger([{"t": 0, "event": "begin"}])
+    for op in "stencil", "partials", "read", "read_held":
+        f.call(op, want=["right"], got="right")
+    f.call("rounding", seed=0, shape=[2, 2], off=1e-15, bits="same")
+    for number, name in (1, "hot"), (2, "hot"), (3, "cold/one"):
+        f.call("save", name=name, number=number, digest=f"version {number}")
+        f.call("load", name=name, number=number, got=f"version {number}")
+    f.call("zarr", path="sheet.zarr", digest="sheet")
+    f.add("file", path="sheet.zarr", got="sheet")
+    f.fault("kill_worker", dooms=["forged"])
+    f.call("chain", "error", kinds=["MeshError"])
+    f.add("audit", machines=1)
+    f.add("tool", tool="verify", began=f.now, status=0, output="ok", is_final=True)
+    for without in None, 0:
+        for number, name in (2, "hot"), (3, "cold/one"):
+            f.call("load", name=name, number=number, got=f"version {number}", without=without)
+    f.add("end")
+    return f
+
+
+def test_a_sound_record_passes(sound):
+    assert not check.violations(sound.events)
+
+
+@pytest.mark.parametrize(
+    ("promise", "forge"), plant.PLANTS, ids=lambda x: getattr(x, "__name__", x)
+)
+def test_a_planted_violation_is_found(sound, promise, forge):
+    assert plant.outcome_of(promise, forge, sound.events) == "caught"
+
+
+def test_every_rule_has_a_plant_that_it_finds(sound):
+    silent = set(check.RULES)
+    for _, forge in plant.PLANTS:
+        forge(forger := Forger(sound.events))
+        history = check.History(forger.events)
+        silent -= {rule for rule in check.RULES if any(rule(history))}
+    assert not silent
+
+
+@pytest.mark.parametrize("order", [(2, 3), (3, 2)])
+def test_two_appends_at_once_may_land_in_either_order(sound, order):
+    sound.write("create", 1)
+    sound.write("append", 2)
+    sound.write("append", 3, lasted=5)
+    sound.look(sst=rows(1) + rows(order[0]) + rows(order[1]), kept=rows(1))
+    assert not check.violations(sound.events)
+
+
+def test_a_failed_write_in_place_may_leave_old_rows_and_new(sound):
+    sound.write("create", 1)
+    sound.write("r+", 2, "error", kinds=["MeshError"])
+    sound.look(sst=rows(2)[:1] + rows(1)[1:], kept=rows(1))
+    assert not check.violations(sound.events)
+
+
+def test_a_failed_replacement_may_leave_a_whole_draft(sound):
+    sound.write("create", 1)
+    sound.write("w", 2, "error", kinds=["KeyboardInterrupt"])
+    sound.look(hidden=[rows(2)])
+    assert not check.violations(sound.events)
