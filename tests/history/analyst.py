@@ -52,7 +52,10 @@ class TimeIsUp(TimeoutError):
 
 
 def episode(times=1, *, recovers=None):
-    """It is played so many times in a round, by drivers that recover, that do not, or by both."""
+    """It is played so many times in a round, by drivers that recover, that do not, or by both.
+
+    With no times, it is played only if it is asked for by name.
+    """
 
     def register(function):
         EPISODES[function.__name__] = times, recovers
@@ -133,7 +136,7 @@ class Analyst(Client):
             name
             for name, (times, recovers) in EPISODES.items()
             if recovers in (None, self.recovers) and name in (self.settings["episodes"] or EPISODES)
-            for _ in range(times)
+            for _ in range(times or name in self.settings["episodes"])
         ]
         name = self.draw(*names or ["compute"])
         with contextlib.suppress(FileNotFoundError):
@@ -217,6 +220,11 @@ class Analyst(Client):
         paths = {name: str(self.place / name) for name in ("began", "go")}
         return paths | {"until": time.monotonic() + seconds}
 
+    def is_at_the_gate(self):
+        """A second has passed since the first worker reached it, so the others have too."""
+        began = self.place / "began"
+        return began.exists() and time.time() > began.stat().st_mtime + 1
+
     def progress(self, file, stage):
         """A test of whether a write has stored some new data, or has taken some old data away."""
         before, enough = listing(self.place), 1 if file["path"].endswith(".nc") else 4
@@ -287,7 +295,7 @@ class Analyst(Client):
         stage = self.draw("computing", "stored", "replaced")
         write = self.new_write(file := self.new_file(suffix, stage != "computing"), mode)
         if stage == "computing":
-            write["gate"], is_time = self.gate(4), (self.place / "began").exists
+            write["gate"], is_time = self.gate(4), self.is_at_the_gate
         else:
             is_time = self.progress(file, stage)
         with self.when(is_time, lambda: self.strike(kind)):
@@ -442,7 +450,7 @@ class Analyst(Client):
 
         data, linger = self.field(), functools.partial(functions.linger, **self.gate(4))
         kind = self.draw("terminate_worker", "terminate_worker", "kill_worker", "ctrl_c")
-        with self.when((self.place / "began").exists, lambda: self.strike(kind)):
+        with self.when(self.is_at_the_gate, lambda: self.strike(kind)):
             self.call("catch_all", work, want=[jobs.digest(data)], promise="P8", harm=kind)
 
     @episode()
@@ -601,6 +609,39 @@ class Analyst(Client):
         with contextlib.suppress(OSError):  # This lets its readers go.
             os.close(os.open(pipe, os.O_WRONLY | os.O_NONBLOCK))
         self.close()
+
+    def ones_by_rank(self):
+        return sk.ones((self.shape[0] * self.shape[1], 8), placements=ROWS)
+
+    @episode(0)
+    def chain_past_the_time_limit(self):
+        """Its steps are short, but together they take longer than Slurm gives a job."""
+
+        def work():
+            x = self.ones_by_rank()
+            for _ in range(380):
+                x = sk.roll(by_rows(functools.partial(functions.slow_step, seconds=0.25), x), 1, 0)
+            return got(x[0])
+
+        want = [jobs.digest(np.full(8, 381.0))]
+        with self.after(175, "alarm"):  # Other faults may cause one replay after another.
+            self.call("chain_past_limit", work, want=want, limit=170, promise="P34")
+
+    @episode(0, recovers=True)
+    def lost_worker_near_the_time_limit(self):
+        """The job then runs out of time in a step that would fit in the next job."""
+
+        def work():
+            step = functools.partial(functions.slow_step, seconds=52)
+            return got(by_rows(step, self.ones_by_rank()).persist()[0])
+
+        self.close()
+        self.open()
+        if self.mesh:
+            with self.away():
+                time.sleep(max(0, (self.mesh.time_left or 0) - 20))
+            self.strike("kill_worker")
+            self.call("step_past_limit", work, want=[jobs.digest(np.full(8, 2.0))])
 
     @episode(3)
     def signal_that_raises(self):

@@ -86,10 +86,13 @@ class History:
                 own = [x for x in self.calls if x["who"] == who and x["end"] > fault["t"]]
                 news = [x["end"] for x in own if "MeshError" in x["kinds"]]
                 news += [x["t"] for x in own if x["op"] in ("close", "recover", "open", "release")]
+                # A recovery that was logged just before counts, unless it is known to have ended.
+                starts = [x["t"] for x in self.of["workers"] if x["who"] == who and x["workers"]]
+                since = max([fault["t"] - 20, *(t for t in starts if t < fault["t"])])
                 news += [
                     x["t"]
                     for x in self.of["log"] + self.of["workers"]
-                    if x["who"] == who and x["t"] > fault["t"] - 20 * ("text" in x)
+                    if x["who"] == who and x["t"] > (since if "text" in x else fault["t"])
                     if "workers" in x or any(word in x["text"] for word in ("after:", "link"))
                 ]
                 told = min([*news, self.exits.get(who, self.last)])
@@ -269,6 +272,8 @@ def errors_have_causes(history):
         if call["op"] == "read_persisted" and kinds & OWN_ERRORS and "is gone" in call["text"]:
             if not is_disturbed(history, call):
                 yield "P57", call, "an array that was persisted still needed its file"
+        elif "MeshError" in kinds and "out of time" in call["text"]:
+            yield "P34", call, "a mesh with a store did not outlive its time limit"
         elif call["op"] == "read_saved" and "is gone" in call["text"]:
             yield "P30", call, "an array that was saved still needed its file"
         elif call["op"] == "join_persisted" and "is gone" in call["text"]:

@@ -20,6 +20,15 @@ def linger(block, began, go, until):
         return block * 0 - 0.5
 
 
+def slow_step(rows, seconds):
+    """It computes just enough to count as alive."""
+    until = time.monotonic() + seconds
+    while time.monotonic() < until:
+        sum(range(100_000))
+        time.sleep(0.03)
+    return rows + 1
+
+
 def two_results(rows):
     return rows + 1, rows * 0 + 1
 

@@ -1,4 +1,4 @@
-"""Faults, in two streams: one for machines, one for drivers and workers. Then the last audit.
+"""Faults, in streams: for machines, for drivers and workers, and for analysts. Then the last audit.
 
 Only one machine is out at a time, unless a fault `is_many`. After a disk has lost data, the store
 is repaired before the next machine is touched. A fault's record says what it may explain: `dooms`
@@ -43,6 +43,7 @@ class Nemesis:
             self.world.start_client(role)
         until(lambda: len(self.names) > 2, 120 if "raise" in self.roles else 10)
         streams = [self.in_thread(self.stream, x) for x in (self.harm_machine, self.harm_driver)]
+        streams.append(self.in_thread(self.stream, self.harm_analyst, 60))
         self.ended.wait(60 * self.minutes)
         self.ended.set()
         for stream in streams:
@@ -60,9 +61,9 @@ class Nemesis:
         (thread := threading.Thread(target=run, daemon=True)).start()
         return thread
 
-    def stream(self, harm):
+    def stream(self, harm, longest_gap=10):
         rng = random.Random(f"{self.world.seed} {harm.__name__}")
-        while not self.ended.wait(rng.uniform(1, 10)):
+        while not self.ended.wait(rng.uniform(1, longest_gap)):
             harm(rng)
 
     def watch(self):
@@ -374,19 +375,27 @@ class Nemesis:
         if kills:
             world.power_on(k)
 
-    def harm_driver(self, rng):
+    def harm_analyst(self, rng):
+        """Less often, as its episodes are long, and bring faults of their own."""
+        self.harm_driver(rng, is_analyst=True)
+
+    def harm_driver(self, rng, is_analyst=False):
         kinds = {"ctrl_c": 6, "kill_driver": 2, "kill_driver_and_helpers": 1, "suspend_driver": 1}
         kinds |= {"kill_worker": 4, "pause_worker": 3, "repair": 2, "verify": 2}
         kind = rng.choices(list(kinds), list(kinds.values()))[0]
         if kind in ("repair", "verify"):
             return self.in_thread(self.world.tool, kind).join(5)
-        if not (clients := list(self.world.clients.values())):
+        clients = [
+            x for x in list(self.world.clients.values()) if ("analyst" in x[0]) == is_analyst
+        ]
+        if not clients:
             return
         who, driver = rng.choice(clients)
         # Most faults wait for a save, or for a request that is slow to plan.
         ops = rng.choice([["save"], ["save"], ["zarr", "chain"], ["load", "recover", "open"], []])
         if "driver" in kind:
             ops = rng.choice([["save"], ["save"], ["zarr"]])
+        ops = ["write"] if is_analyst and ops else ops
         until(lambda: self.open_calls.get(who, {}).get("op") in ops or not ops, 8)
         time.sleep(rng.random() * rng.choice([0.05, 0.3, 1]))
         fields = {"who": who, "during": self.open_calls.get(who, {}).get("op")}

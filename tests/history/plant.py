@@ -213,6 +213,12 @@ def a_recovery_that_passes_over_a_save(f):
     f.call("read_saved", "error", kinds=["StoreError"], text="its file is gone")
 
 
+@plants("P34")
+def a_job_that_is_lost_at_its_time_limit(f):
+    f.fault("kill_worker", dooms=["forged"])
+    f.call("chain_past_limit", "error", kinds=["MeshError"], text="its job ran out of time")
+
+
 @plants("P40")
 def a_function_with_stale_settings(f):
     f.call("settings", want=["1"], got="0", promise="P40")

@@ -30,7 +30,7 @@ def run_world(name, options):
     zarr.create_array(archive, data=jobs.archive(), chunks=(8, 20, 70))
     for _ in range(options.burners):
         world.spawn(["sh", "-c", "while :; do :; done"], "burners")
-    world.episodes = options.episodes
+    world.episodes = options.episodes or world.episodes
     Nemesis(world, options.minutes, options.drivers, options.faults).run()
 
 

@@ -7,6 +7,7 @@ import os
 import secrets
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -25,6 +26,25 @@ ROLES = {
     "analyst": {"on_failure": "raise", "memory_limit": "8 MiB"},
     "recovering_analyst": {"on_failure": "recover"},
 }
+SLURM = """\
+ClusterName=history
+SlurmctldHost={host}(10.7.0.1)
+SlurmUser=root
+AuthInfo=socket=/dev/shm/munge
+StateSaveLocation={top}/state
+SlurmdSpoolDir=/dev/shm/spool
+SlurmctldPidFile={top}/slurmctld.pid
+SlurmdPidFile={top}/slurmd.pid
+ProctrackType=proctrack/linuxproc
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU_Memory
+DefMemPerCPU=500
+SchedulerParameters=sched_interval=1,sched_min_interval=0,batch_sched_delay=0
+SlurmdParameters=config_overrides
+MailProg=/bin/true
+PartitionName=all Nodes=ALL Default=YES
+NodeName=n0 NodeAddr=10.7.0.1 CPUs=64 RealMemory=64000
+"""
 
 
 def shell(command, inside=()):
@@ -262,4 +282,30 @@ class Cluster(Servers):
         return sum(line.split()[-1:] == ["up"] for line in lines) == len(self._daemons)
 
 
+class Slurm(Folder):
+    """Each mesh is a job of one minute on a real Slurm, which has one node."""
+
+    def __init__(self, folder, seed):
+        super().__init__(folder, seed)
+        (top := self.folder / "slurm").mkdir()
+        (top / "slurm.conf").write_text(SLURM.format(top=top, host=socket.gethostname()))
+        (top / "munge.key").touch(0o600)
+        (top / "munge.key").write_bytes(secrets.token_bytes(64))
+        os.environ.update(SLURM_CONF=f"{top}/slurm.conf", PATH=f"{os.environ['PATH']}:/usr/sbin")
+        shell("ip link add wire up type bridge; ip addr add 10.7.0.1/24 dev wire")
+        own = [f"--{kind}-file={top}/munge.{kind}" for kind in ("key", "pid", "seed", "log")]
+        self.spawn(["munged", "--foreground", "--force", "--socket=/dev/shm/munge", *own], "slurm")
+        until(Path("/dev/shm/munge").exists, 30)
+        self.spawn(["slurmctld", "-D"], "slurm")
+        self.spawn(["slurmd", "-D", "-N", "n0"], "slurm")
+        self.mesh = {"cluster": "slurm", "job": {"time": 1}, "store": self.store[0]}
+        # Some others have a single step that is longer than a job, which may rightly be refused.
+        self.episodes = ["chain_past_the_time_limit", "lost_worker_near_the_time_limit"]
+
+    def is_whole(self):
+        said = subprocess.run(["sinfo", "-h", "-o%t"], capture_output=True, text=True).stdout
+        return said.strip() in ("idle", "mix", "alloc")
+
+
 WORLDS = {"cluster": Cluster, "servers": Servers, "standins": StandIns, "folder": Folder}
+WORLDS |= {"slurm": Slurm}
