@@ -33,6 +33,7 @@ from tests.history.client import Client
 from tests.history.world import family, send, until
 
 ROWS = sk.Shard(0), sk.Shard(0)
+LONG = 360  # rows in a file whose writing lasts long enough for a fault to strike it
 MODES = {
     "zarr": ("w", "overwrite", "add", "r+", "region", "append", "flip"),
     "nc": ("w", "add", "r+"),
@@ -203,9 +204,9 @@ class Analyst(Client):
 
     # Files
 
-    def new_file(self, suffix, is_long=False):
-        """It gives the fields that all writes to the file share."""
-        rows, chunk = (360, 1) if is_long else (48, 4)
+    def new_file(self, suffix, rows=48):
+        """It gives the fields that all writes to the file share. A long one has many chunks."""
+        chunk = 4 if rows < LONG else 1
         file = {"path": str(self.place / f"ocean.{suffix}"), "rows": rows, "chunk": chunk}
         self.write_plainly(self.new_write(file, "create"))
         return file
@@ -293,7 +294,9 @@ class Analyst(Client):
         suffix, mode = self.any_mode()
         kind = self.draw("kill_worker", "terminate_worker", "ctrl_c", "alarm")
         stage = self.draw("computing", "stored", "replaced")
-        write = self.new_write(file := self.new_file(suffix, stage != "computing"), mode)
+        write = self.new_write(
+            file := self.new_file(suffix, 48 if stage == "computing" else LONG), mode
+        )
         if stage == "computing":
             write["gate"], is_time = self.gate(4), self.is_at_the_gate
         else:
@@ -332,7 +335,7 @@ class Analyst(Client):
     def writer_that_stops(self):
         """Another script is killed as it writes, or is suspended until this one has written."""
         suffix, *modes = self.draw(*PAIRS)
-        guest, file = self.live_guest(), self.new_file(suffix, is_long=True)
+        guest, file = self.live_guest(), self.new_file(suffix, LONG)
         other, own = (self.new_write(file, mode, half) for half, mode in enumerate(modes))
         is_time = self.progress(file, self.draw("replaced", "stored"))
         seconds = self.draw(None, None, 0, 0, 35)  # A claim on the file may lapse in the longest.
@@ -362,12 +365,12 @@ class Analyst(Client):
 
     def write_on_a_machine_that_sleeps(self):
         """The nemesis asks for this. It pauses a machine in the first write, until the second."""
-        suffix, mode = self.draw(*(("zarr", x) for x in ("r+", "overwrite", "w")), ("nc", "w"))
-        file = self.new_file(suffix, is_long=True)
-        self.write(self.new_write(file, mode), is_bait=True)
+        mode, file = self.draw("r+", "region", "overwrite", "w"), self.new_file("zarr", rows=1500)
+        with self.when(self.progress(file, "stored"), (self.folder / "pause-now").touch):
+            self.write(self.new_write(file, mode, half=0), is_bait=True)
         self.tidy()
         if self.look(file):
-            self.write(self.new_write(file, mode))
+            self.write(self.new_write(file, mode if mode != "region" else "r+"))
             self.tidy()
             self.look(file)
         with self.away():

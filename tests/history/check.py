@@ -266,7 +266,7 @@ def errors_have_causes(history):
             continue
         if kinds & set(call.get("may_raise", ())):
             continue
-        rang = [x for x in history.faults_near(call, before=0) if x["kind"] == "alarm"]
+        rang = [x for x in history.faults_near(call, before=1) if x["kind"] == "alarm"]
         if kinds & {"TimeIsUp", "StoreError"} and any(x["who"] == who for x in rang):
             continue
         if call["op"] == "read_persisted" and kinds & OWN_ERRORS and "is gone" in call["text"]:

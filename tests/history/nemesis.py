@@ -322,23 +322,22 @@ class Nemesis:
         def bait():
             return next((x for x in list(self.open_calls.values()) if x.get("is_bait")), None)
 
-        def written():
-            with contextlib.suppress(psutil.Error):
-                return worker.io_counters().write_chars
-            return 0
-
         world = self.world
-        wanted, asleep = world.folder / "pause-wanted", world.folder / "wake-wanted"
-        asleep.unlink(missing_ok=True)
+        # These files are how the two sides tell each other how far they have got.
+        wanted, now, asleep = (
+            world.folder / x for x in ("pause-wanted", "pause-now", "wake-wanted")
+        )
+        for path in now, asleep:
+            path.unlink(missing_ok=True)
         wanted.touch()
         call = until(bait, 90 if any("analyst" in role for role in self.roles) else 0)
         wanted.unlink(missing_ok=True)
         if not call or not (workers := self.live_workers(call["who"])):
             return
         _, (machine, _), worker = workers[-1]
-        k, before = int(machine[1]), written()
+        k = int(machine[1])
         processes = [worker, *world.processes(k)[:1:-1]]
-        until(lambda: written() > before + 3000 or not bait(), 30)
+        until(lambda: now.exists() or not bait(), 30)
         fields = {"machine": machine, "dooms": self.meshes_on(k), "struck": bool(bait())}
         with self.fault("pause_writer", touches_store=True, may_fail=True, **fields):
             send(processes, signal.SIGSTOP)
