@@ -338,6 +338,8 @@ def promise_of(writes):
     last = max(writes, key=lambda x: x["t"])
     if last.get("dry"):
         return "P42"
+    if "is_killed" in last and last["mode"] in files.REPLACING:
+        return "P77"
     if any(x.get("is_bait") for x in writes):
         return "P71"
     if any(x is not last and last["t"] < x["end"] for x in writes):

@@ -8,6 +8,7 @@ import gc
 import itertools
 import json
 import logging
+import math
 import os
 import random
 import shutil
@@ -50,6 +51,7 @@ class Client:
         self.calls, self.numbers = itertools.count(), itertools.count(settings["first_number"])
         self.mesh = self.state = self.held = self.error = self.workers = None
         self.is_in_call = self.is_stopping = False
+        self.began = math.inf
         self.own_names, self.twins, self.kept = [], [], []
         (handler := logging.Handler(logging.WARNING)).emit = self.note_warning
         logging.getLogger("skerry").addHandler(handler)
@@ -60,7 +62,7 @@ class Client:
     def show_stacks(self):
         """Of a slow call, in the log. `dump_traceback_later` lacks the GIL, and so can crash."""
         while not time.sleep(14):
-            if self.is_in_call and time.monotonic() > self.began + 25:
+            if time.monotonic() > self.began + 25:
                 print(f"at {time.monotonic():.1f}:", file=sys.stderr, flush=True)
                 faulthandler.dump_traceback()
 
@@ -92,6 +94,7 @@ class Client:
             result = None
         else:
             self.record.add("ok", **common, **result)
+        self.began = math.inf
         self.note_workers()
         return result
 

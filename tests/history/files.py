@@ -69,11 +69,16 @@ def fits(rows, allowed):
 
 
 def is_explained(look, writes):
-    """A replacement that failed may leave no array that opens, but then a whole hidden one."""
+    """A replacement that failed may leave no array that opens, but then a whole hidden one.
+
+    If its script was killed, no error says where that is. So it must not be named as litter.
+    """
     found, possible = look["found"], list(states(writes))
     if "sst" not in found:
         has_failed = any(x["mode"] in REPLACING and x["event"] != "ok" for x in writes)
-        return has_failed and any(fits(x, y["sst"]) for x in look["hidden"] for y in possible)
+        is_killed = any("is_killed" in x for x in writes)
+        hidden = look["hidden"] + ([] if is_killed else look.get("litter", []))
+        return has_failed and any(fits(x, y["sst"]) for x in hidden for y in possible)
     return any(
         found.keys() == state.keys() and all(fits(found[name], state[name]) for name in state)
         for state in possible

@@ -48,8 +48,9 @@ class Forger:
         write |= {"outcome": outcome, "kinds": [], "may_raise": fields.get("kinds", [])}
         self.add("guest", 3, began=self.now + 3 - lasted, end=self.now + 3, **write | fields)
 
-    def look(self, path="n.zarr", hidden=(), **found):
-        self.add("look", 2, path=path, began=self.now + 1, found=found, hidden=hidden)
+    def look(self, path="n.zarr", litter=(), **found):
+        seen = {"found": found, "hidden": [], "litter": list(litter)}
+        self.add("look", 2, path=path, began=self.now + 1, **seen)
 
     def first_of_hot(self):
         save = next(x for x in self.history.where("save", "ok") if x["name"] == "hot")
@@ -297,6 +298,13 @@ def a_netcdf_write_that_drops_a_variable(f):
     f.write("create", 1, path="n.nc")
     f.write("r+", 2, path="n.nc")
     f.look("n.nc", sst=rows(2))
+
+
+@plants("P77")
+def a_killed_script_whose_only_copy_is_litter(f):
+    f.write("create", 1)
+    f.write("w", 2, "died", is_killed=True)
+    f.look(litter=[rows(2)])
 
 
 @plants("P93")

@@ -70,5 +70,5 @@ def test_a_failed_write_in_place_may_leave_old_rows_and_new(sound):
 def test_a_failed_replacement_may_leave_a_whole_draft(sound):
     sound.write("create", 1)
     sound.write("w", 2, "error", kinds=["KeyboardInterrupt"])
-    sound.look(hidden=[rows(2)])
+    sound.look(litter=[rows(2)])
     assert not check.violations(sound.events)

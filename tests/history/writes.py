@@ -91,18 +91,19 @@ def labels_of(data):
 
 
 def look(path):
-    """What another program finds there. If that is no array, what it finds in hidden folders."""
-    found, hidden, trouble = {}, [], None
+    """What another program finds there. If that is no array, the arrays that lie beside it."""
+    found, hidden, litter, trouble = {}, [], [], None
     try:
         with xr.open_dataset(path, engine="netcdf4" if path.endswith(".nc") else "zarr") as dataset:
             found = {name: labels_of(x.values) for name, x in dataset.variables.items()}
     except Exception as error:
         trouble = repr(error)
     if "sst" not in found:
-        for metadata in Path(path).parent.glob("**/.skerry-*/**/zarr.json"):
+        for metadata in Path(path).parent.glob("**/zarr.json"):
             with contextlib.suppress(Exception):
-                hidden.append(labels_of(zarr.open_array(metadata.parent, mode="r")[...]))
-    return {"found": found, "hidden": hidden, "text": trouble}
+                rows = labels_of(zarr.open_array(metadata.parent, mode="r")[...])
+                (litter if "/.skerry-" in str(metadata) else hidden).append(rows)
+    return {"found": found, "hidden": hidden, "litter": litter, "text": trouble}
 
 
 def wait_for_turn(write):

@@ -1,0 +1,104 @@
+"""Bugs that `make history` found, each brought down to a script with no chance in it."""
+
+import concurrent.futures
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from unittest import mock
+
+import numpy as np
+import psutil
+import xarray as xr
+
+import skerry as sk
+from tests.support.cases import case, known_bug, main
+
+DIMS = "time", "x"
+FILLS_A_REGION = """
+import contextlib, skerry as sk, xarray as xr
+with sk.Mesh(2, deadline=60), contextlib.suppress(sk.StoreError):
+    ones = xr.Dataset({"sst": (("time", "x"), sk.ones((1000, 50)))})
+    ones.to_zarr("ocean.zarr", region={"time": slice(0, 1000)})
+"""
+
+
+@known_bug
+@case("hang", seconds=40)
+def signal_on_a_busy_machine_leaves_no_netcdf_lock_held():
+    """README: "Never hangs", and Ctrl-C "leaves the mesh usable".
+
+    A signal lands as xarray lets go of its NetCDF lock, and the script loses its core for a moment
+    just after it has started a thread. `to_netcdf` must still end, and so must the next one.
+    """
+    start, struck = threading.Thread.start, []
+
+    def start_and_lose_the_core(thread):
+        start(thread)
+        time.sleep(0.1)
+
+    def strike(frame, event, _):
+        if event == "call" and frame.f_code.co_qualname == "CombinedLock.release":
+            sys.setprofile(None)
+            struck.append(True)
+            with mock.patch.object(threading.Thread, "start", start_and_lose_the_core):
+                signal.raise_signal(signal.SIGINT)
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with sk.Mesh(2):
+        dataset = xr.Dataset({"sst": (DIMS, sk.ones((40, 50)))})
+        with contextlib.suppress(KeyboardInterrupt):
+            sys.setprofile(strike)
+            dataset.to_netcdf("first.nc")
+            sys.setprofile(None)
+            time.sleep(5 * len(struck))  # The signal may have been put off until now.
+        dataset.to_netcdf("second.nc")
+    assert (xr.load_dataset("second.nc").sst == 1).all()
+
+
+@known_bug
+@case("wrong", seconds=120)
+def write_to_a_region_does_not_go_on_into_a_store_that_has_replaced_its_own():
+    """docs/data.md: "A write that returns is all there."
+
+    One script is suspended as it fills a region. Another replaces the whole store, and the first
+    then goes on. The region must hold one script's values, and not some of each.
+    """
+
+    def store_of(values):
+        return xr.Dataset({"sst": (DIMS, values)})
+
+    def has_begun():
+        return sum(len(names) for _, _, names in os.walk(".")) > 20
+
+    def replace():
+        with contextlib.suppress(sk.StoreError):
+            store_of(sk.full((1000, 50), 2.0)).to_zarr("ocean.zarr", mode="w", encoding=chunks)
+
+    chunks = {"sst": {"chunks": (1, 50)}}
+    store_of(np.full((1000, 50), np.nan)).to_zarr("ocean.zarr", encoding=chunks)
+    words = sys.executable, "-c", FILLS_A_REGION
+    with sk.Mesh(2), subprocess.Popen(words) as first:
+        while first.poll() is None and not has_begun():
+            time.sleep(0.002)
+        script = psutil.Process(first.pid)
+        for process in (family := [*script.children(recursive=True), script]):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.suspend()
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            second = threads.submit(replace)
+            concurrent.futures.wait([second], 15)  # It may rightly wait for the first.
+            for process in family:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.resume()
+        second.result()
+        first.wait()
+    found = np.unique(xr.open_zarr("ocean.zarr", chunks=None).sst.values)
+    assert found.tolist() in ([1], [2]), f"the store holds {found}"
+
+
+if __name__ == "__main__":
+    main()
