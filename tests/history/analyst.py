@@ -570,17 +570,17 @@ class Analyst(Client):
 
     @episode(recovers=False)
     def long_plan(self):
-        """A worker dies as the read begins. The plan alone would take minutes."""
+        """A worker dies as the read begins. The plan alone would take about a minute."""
 
         def build():
-            t = sk.open_zarr(path)
-            for _ in range(8000):
+            t, enough = sk.open_zarr(path), time.monotonic() + 50
+            while time.monotonic() < enough:  # The faster the machine, the longer the plan.
                 t = t + 0.1 * (sk.roll(t, 1, 0) + sk.roll(t, -1, 1) - 2 * t)
             held.append(t)
 
         path, held = self.place / "sst.zarr", []
-        zarr.create_array(path, shape=(3000, 2000), dtype="f8", chunks=(100, 2000), fill_value=1)
-        with self.after(60, "alarm"):
+        zarr.create_array(path, shape=(12_000, 2000), dtype="f8", chunks=(100, 2000), fill_value=1)
+        with self.after(100, "alarm"):
             self.call("build_long_plan", build)
         if not self.error:
             with self.after(1, "kill_worker"), self.after(40, "alarm"):
