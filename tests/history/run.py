@@ -31,7 +31,7 @@ def run_world(name, options):
     for _ in range(options.burners):
         world.spawn(["sh", "-c", "while :; do :; done"], "burners")
     world.episodes = options.episodes or world.episodes
-    Nemesis(world, options.minutes, options.drivers, options.faults).run()
+    Nemesis(world, options.minutes, options.drivers, world.faults or options.faults).run()
 
 
 def main():

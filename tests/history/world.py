@@ -75,6 +75,7 @@ class Folder:
     """Local meshes on stand-in machines, which share one folder as their store."""
 
     machines, has_network, hosts_workers = 0, False, False  # of the machines that have disks
+    faults = ()  # If there are any, its machines meet only these.
 
     def __init__(self, folder, seed):
         self.folder, self.seed, self.record = Path(folder), seed, Record(folder)
@@ -258,6 +259,12 @@ class Servers(StandIns):
         return not any(subprocess.call([*self._inside[x], *words]) for x in self.addresses)
 
 
+class Pair(Servers):
+    """Only two such machines. No save is promised while one is away, so it meets just one fault."""
+
+    machines, faults = 2, ("replace_voter",)
+
+
 class Cluster(Servers):
     """`skerry node` on four such machines, which run the workers too."""
 
@@ -308,4 +315,4 @@ class Slurm(Folder):
 
 
 WORLDS = {"cluster": Cluster, "servers": Servers, "standins": StandIns, "folder": Folder}
-WORLDS |= {"slurm": Slurm}
+WORLDS |= {"pair": Pair, "slurm": Slurm}
