@@ -234,22 +234,9 @@ def zarr_write_does_not_empty_what_a_link_leads_to():
             assert Path("ann/thesis/one.tex").exists(), f"her home was emptied, with {module}.ones"
 
 
-@known_bug
 @case("lost", seconds=60)
 def moved_link_does_not_lead_out_of_the_store():
-    """docs/saving.md: "The store follows no symbolic link inside the folder, so a colleague can
-    harm your saves there, but nothing of yours outside it."
-
-    Ann's save to the group's store replaces the save of the same name in her own closed store,
-    and the old version is deleted. Bob only moves things about in folders that are open to him.
-
-    Cause (confirmed): `descending` in io/store/disks/beneath.py follows a link at the root,
-    `.skerry`, if this account or root owns it. But whoever can write to a folder can rename the
-    links in it, and each save leaves one of Ann's there, whose target is relative.
-
-    Fix: a link's owner says nothing of who put it there. Never follow one in a folder that others
-    can write to. Resolve the user's own path once, when the store is opened.
-    """
+    """Bob moves a link of Ann's own to `.skerry`. Her save must not reach her closed store."""
     with Lab() as lab:
         group, own = lab.group_folder("scratch/lab"), lab.top / "ann/saves"
         group.parent.chmod(0o1777)
@@ -266,19 +253,10 @@ def moved_link_does_not_lead_out_of_the_store():
         assert (found := last(lab.python(ANN, load))) == "1", f"her closed store now has {found}"
 
 
-@known_bug
 @case("lost", seconds=90)
 def save_deletes_no_tree_that_was_moved_into_the_store():
-    """docs/saving.md: "a colleague can harm your saves there, but nothing of yours outside it."
-
-    Ann has a closed folder within the group's `results`. Bob cannot delete it, but he can move
-    `results` into the store's `writers`. Her next save then deletes it for him.
-
-    Cause (confirmed): `Folder._take_turn` in io/store/disks/volume.py clears whatever is there, by
-    `remove` in io/store/disks/beneath.py, which goes to any depth. So does `Disk.drop`.
-
-    Fix: remove only files with the names that the store makes, at the depths where it makes them.
-    """
+    """Bob cannot delete Ann's closed folder, and moving it into the store must not do that for
+    him."""
     with Lab() as lab:
         lab.group_folder("project")
         group, results = lab.group_folder("project/saves"), lab.group_folder("project/results")
@@ -291,22 +269,9 @@ def save_deletes_no_tree_that_was_moved_into_the_store():
         assert any(Path("project").rglob("one.tex")), "her save deleted her closed folder"
 
 
-@known_bug
 @case("security", seconds=60)
 def repair_makes_nothing_outside_the_store():
-    """docs/saving.md: "a colleague can harm your saves there, but nothing of yours outside it."
-
-    Bob edits the owner in a record of his own. When Ann runs `skerry store repair`, it makes
-    folders of his choosing in her home, and opens them to the group. He then writes her
-    `.config/skerry/slurm.toml`, whose prologue runs as Ann. If root repairs, any path will do.
-
-    Cause (confirmed): `Person.calls` in io/store/owners.py builds "~{owner}/{name}" from a record
-    without checking the owner. `mend` in tools/cli/store.py gives that to `Shared.publish`, and
-    `descending` in io/store/disks/beneath.py takes ".." as a step like any other.
-
-    Fix: refuse ".." in `descending`, which every path passes through, and pass over a record
-    whose key is not that of its name and owner.
-    """
+    """Whatever owner Bob writes in a record, Ann's `store repair` makes nothing in her home."""
     with Lab() as lab:
         group = lab.group_folder("saves")
         code = f"""
@@ -326,19 +291,10 @@ def repair_makes_nothing_outside_the_store():
         assert not Path("ann/.config").exists(), f"in Ann's home there are now {made}"
 
 
-@known_bug
 @case("security", seconds=60)
 def access_list_does_not_open_a_store_to_the_group():
-    """docs/saving.md: saves become the group's if you "let the group write to it".
-
-    Ann's group may only read her folder, and she lets one other account write, with `setfacl`.
-    Everything that she saves there is then made writable by the whole group, so Bob deletes it.
-
-    Cause (confirmed): `Folder._shared` in io/store/disks/volume.py reads the group's bits of the
-    mode. Under an access list those are its mask, and not the group's rights.
-
-    Fix: where a folder has an access list, copy the list, or leave permissions alone.
-    """
+    """A group that may only read a folder cannot delete saves, though one other account may
+    write."""
     with Lab() as lab:
         (folder := lab.top / "saves").mkdir(0o750)
         os.chown(folder, ANN, LAB)
@@ -349,6 +305,27 @@ def access_list_does_not_open_a_store_to_the_group():
         lab.shell(BOB, f"rm {folder}/.skerry/versions/*/data/c.*")
         said = lab.python(ANN, mesh + "print(int(sk.load('thesis').sum()))")
         assert said == "3", "Bob, who may only read the folder, has deleted her save"
+
+
+@case("promise", seconds=90)
+def access_list_shares_a_store_with_an_account_outside_the_group():
+    """Whichever of the two founds it, each can save, load and remove, and Bob can only read."""
+    with Lab() as lab:
+        for k, people in enumerate([(ANN, STORE), (STORE, ANN)]):
+            (folder := lab.top / f"saves-{k}").mkdir(0o750)
+            os.chown(folder, ANN, LAB)
+            set_acl(folder, STORE, 7, group=5)
+            mesh = f"sk.Mesh(1, store='file://{folder}')\n"
+            for user in people:
+                code = mesh + f"sk.save(sk.ones(3), 'run/{user}')"
+                assert not (said := lab.python(user, code, umask=0o077)), said
+            assert "denied" in lab.shell(BOB, f"rm {folder}/run/*/data/c.*")
+            said = lab.python(BOB, mesh + f"print(int(sk.load('run/{STORE}').sum()))")
+            assert said == "3", said
+            for user, other in people, people[::-1]:
+                said = lab.skerry(user, "store", "rm", "--force", str(folder), f"run/{other}")
+                assert not said, said
+            assert not os.listdir(folder / ".skerry/versions") + os.listdir(folder / "run")
 
 
 # Writing NetCDF through xarray
@@ -468,23 +445,10 @@ def pester(ports, count):
 """
 
 
-@known_bug
 @case("security", seconds=90)
 def strangers_junk_does_not_fail_a_mesh():
-    """docs/reliability.md: "Strangers get nothing, and junk does no harm". net/connections.py:
-    "a stranger can make nobody wait".
-
-    Bob calls an agent's port 64 times, and sends 780 kB on each link, once: a TLS hello that is
-    cut into records of one byte. The agent is silent past the deadline, and Ann's mesh fails.
-    30 links were enough. This is no flood: other junk of that size does nothing.
-
-    Cause (confirmed): `Tls.negotiate` in net/tls.py takes any number of records, and
-    `_Opening.advance` in net/connections.py goes on for as long as there are bytes. One call of
-    `Acceptor.admit` does that for every link, and cluster/agent.py calls it in its only loop.
-
-    Fix: give a handshake a small budget of records and bytes, and `admit` a short turn. An agent
-    could also stop listening once its parent has called.
-    """
+    """Bob sends an agent 64 TLS hellos that are cut into records of one byte. Ann's mesh goes
+    on."""
     with Lab() as lab:
         code = """
             with sk.Mesh(2, machines=2):
@@ -509,17 +473,9 @@ def strangers_junk_does_not_fail_a_mesh():
         assert last(said) == "finished", said[said.find("MeshError") :]
 
 
-@known_bug
 @case("security", seconds=90)
 def strangers_junk_does_not_stop_the_store():
-    """docs/reliability.md: "Strangers get nothing, and junk does no harm".
-
-    The same junk at each disk server stops everybody's loads and saves, with "no answer for 8 s".
-    About 1 MB a second for each server keeps it so.
-
-    Cause (confirmed) and fix: as for the mesh. Here the one thread of `Acceptor.attend` is held,
-    so a fix in the agent alone would miss it. Pilots and nodes listen in the same way.
-    """
+    """The same junk at each disk server does not stop Ann's load."""
     with Lab() as lab:
         lab.with_disks()
         assert lab.script(BOB, CRUMBS + f"pester({PORTS}, 64)").stdout.readline() == "sent\n"
@@ -548,22 +504,10 @@ def readable_by_bob(lab, content):
     return [path for path in found if Path("bob", path).read_bytes() == content]
 
 
-@known_bug
 @case("security", seconds=60)
 def emptied_disk_stays_private():
-    """docs/own-disks.md: "Nobody can read ... a save that is not theirs or shared with them".
-    docs/saving.md: "One disk at a time may be gone, empty, out of date or damaged."
-
-    A server's `--data` folder is removed while it runs, as by a purge of scratch or a new drive.
-    The server makes it again with mode 755, and repair fills it with everybody's chunks, with
-    mode 644. Any user of that machine can then read them. Nobody needs to attack for this.
-
-    Cause (confirmed): only `claim` in node/config.py closes the folder, once, at the start.
-    `Folder.make_folder` in io/store/disks/volume.py makes a missing root under the umask.
-
-    Fix: a served disk should make all that it writes closed to others, its root included, and
-    claim the folder again whenever it is new. `skerry node` and its workers use the same code.
-    """
+    """A `--data` folder that is removed under its server is closed to others when it is filled
+    again."""
     with Lab() as lab:
         chunk = lab.with_disks() and chunks()[0]
         content = chunk.read_bytes()
@@ -573,20 +517,9 @@ def emptied_disk_stays_private():
         assert not seen, f"Bob can read {len(seen)} chunks of Ann's thesis"
 
 
-@known_bug
 @case("security", seconds=60)
 def server_does_not_fill_a_folder_of_anothers():
-    """docs/own-disks.md: "Nobody can read, change, remove or pin a save that is not theirs".
-
-    The `--data` folder goes, as in the case before, and Bob makes one of that name first. He needs
-    no certificate. The server takes it for its disk and repair fills it, with the records too.
-    The server is paused here only so that Bob is sure to come first; he would have about 2 s.
-
-    Cause (confirmed): `Folder` in io/store/disks/volume.py finds its root by path at every call,
-    and nothing checks its owner after `claim` in node/config.py.
-
-    Fix: a server should use a root only if it is its own and closed, checked on the descriptor.
-    """
+    """A `--data` folder goes, and Bob makes one of that name first. No chunk may be put in it."""
     with Lab() as lab:
         folder = lab.with_disks() and chunks()[0].parents[3]
         server = lab.servers[int(folder.name)]
@@ -599,23 +532,9 @@ def server_does_not_fill_a_folder_of_anothers():
         assert not (his and any(folder.glob("versions/*/data/c.*"))), "Bob's folder has her chunks"
 
 
-@known_bug
 @case("security", seconds=90)
 def one_persons_long_call_does_not_stop_the_store():
-    """docs/own-disks.md: "On each server a person has 1,024 links, 32 calls at a time and about
-    1 GiB of memory. Beyond that, only that person waits."
-
-    Bob sends each server one request of 6 MB, about a version of his own. From 15 s later, and
-    for over a minute, every server refuses everybody with "the disk is stuck". He can repeat it.
-    It needs a drive that nothing writes to for 15 s, or one without the kernel's counters.
-
-    Cause (confirmed): `Stalls` in io/store/disks/stalls.py takes the disk for stuck when any
-    call has lasted 15 s with nothing written, though that call is advancing. `Server._reply` in
-    net/rpc.py then refuses every call, so no write can come to clear the verdict.
-
-    Fix: let `advance` feed the call's watchdog in `Stalls` too, so that only a call that waits
-    for the disk counts. A limit on this one list would miss `unpin`, `pins` and `entries`.
-    """
+    """A call of Bob's that lasts long, but advances, must not make a disk count as stuck."""
     with Lab() as lab:
         lab.with_disks()
         ask = "fleet.ask(disks, 'finish', version, ['a'] * 3_000_000)"
@@ -626,23 +545,9 @@ def one_persons_long_call_does_not_stop_the_store():
         assert said == "2", last(said)
 
 
-@known_bug
 @case("security", seconds=90)
 def made_up_dtype_neither_fills_a_server_nor_stops_repair():
-    """docs/own-disks.md: "A server checks each record that it is given, and repair goes on past
-    any that makes no sense", and a person has "about 1 GiB of memory".
-
-    Bob commits a record of 300 bytes with the dtype "V200000000", and one file of 12 bytes. The
-    repairing server grows to 1.3 GB, and then rests, so Ann's lost copy waits 70 s in place of 2.
-    It happens at every pass, and both figures grow with the number and with the count of arrays.
-
-    Cause (confirmed): `Record` in io/store/format/schema.py takes any text as a dtype. `copy` in
-    io/store/repair.py has Zarr make a fill value of that size, and sends it to every disk.
-    `Scrubber._run` then sleeps for 100 times the processor time that the pass took.
-
-    Fix: accept only the dtypes that `save` writes, with their own item size. Cap the rest too, or
-    any costly record can hold up everybody's repair for hours.
-    """
+    """A record with a huge dtype takes no memory from a server, and no time from Ann's repair."""
     with Lab() as lab:
         lab.with_disks()
         code = "fleet.ask(disks[:1], 'begin', {f'{version}/b/c.0': 'twelve bytes'})\n"
@@ -656,20 +561,9 @@ def made_up_dtype_neither_fills_a_server_nor_stops_repair():
         assert until(lambda: len(chunks()) > len(others), 30), "no copy was made in 30 s"
 
 
-@known_bug
 @case("crash", seconds=60)
 def one_persons_record_does_not_end_everybodys_listing():
-    """docs/own-disks.md: "A server checks each record that it is given", and under the servers'
-    account `skerry store ls` "shows everybody's saves".
-
-    Bob shares a record whose shape is 2**62 twenty times. `ls` then ends in `OverflowError` for
-    everybody, as does `verify` for the servers' account. His name is not shown, nor any after it.
-
-    Cause (confirmed): `Record` in io/store/format/schema.py bounds each side, and not their
-    product. `_line` in tools/cli/store.py gives that to `format_bytes`.
-
-    Fix: bound an array's bytes in `Record`.
-    """
+    """`store ls` works for everybody, though Bob offers a record with an impossible shape."""
     with Lab() as lab:
         lab.with_disks()
         code = BOBS + "commit([2**62] * 20, 'float64', [2**62] * 20, ['*'])"
@@ -682,23 +576,10 @@ def one_persons_record_does_not_end_everybodys_listing():
 # Code that comes from somewhere else
 
 
-@known_bug
 @case("security", seconds=120)
 def text_in_a_jobs_log_cannot_pose_as_a_pilot():
-    """README: "Slurm keeps people apart." docs/security.md: to swap the public keys takes somebody
-    "who can *alter* Slurm's own traffic".
-
-    Ann's prologue logs who else is on the node, with `ps`. Bob has a process there whose command
-    line ends as a pilot's announcement does. Her driver takes his pilot for her own: he is given
-    the mesh's secret, and her arrays go to workers in his account, which give the answers.
-    Any prologue that prints text of other people's will do.
-
-    Cause (confirmed): `Step._read` in cluster/remote/slurm/step.py searches every line for an
-    offer, and standard error, where the prologue and the user's functions print, is merged in.
-
-    Fix: take offers only from a channel that nothing else writes to, such as standard output kept
-    apart, or have each carry a random word that is passed in the environment.
-    """
+    """Ann's prologue prints Bob's command line, which ends as a pilot's offer does. Her workers
+    must still be her own."""
     with Lab() as lab:
         lab.with_slurm()
         anns = """
@@ -773,19 +654,9 @@ def plant(lab, module):
     return common
 
 
-@known_bug
 @case("security", seconds=90)
 def skerry_up_imports_nothing_from_the_current_folder():
-    """docs/security.md: under `skerry up`, "Other users of the same computer ... are refused like
-    any stranger."
-
-    Ann runs `skerry up` in a scratch or project folder, where Bob has left `click.py`. It runs as
-    Ann. The `skerry` command itself does not look there.
-
-    Cause (confirmed): `main` in tools/cli/up.py starts `python -m skerry` without `-P`.
-
-    Fix: start it by `python_command`, as every other process is.
-    """
+    """Ann runs `skerry up` in a folder where Bob has left `click.py`, which must not run."""
     need("ray")
     with Lab() as lab:
         up = lab.start(ANN, [*SKERRY, "up", "--machines=1"], cwd=plant(lab, "click"))
@@ -794,20 +665,9 @@ def skerry_up_imports_nothing_from_the_current_folder():
         assert is_ready
 
 
-@known_bug
 @case("security", seconds=120)
 def skerry_node_imports_nothing_from_the_current_folder():
-    """docs/security.md: only "whoever holds its secret can run any code as that account".
-
-    A node is started in a folder where Bob, who has no secret, has left `msgspec.py`. It runs
-    under the node's account when the next mesh starts, and could read the secret.
-
-    Cause (confirmed): `ray.init` in node/run_gateway.py gives Ray the current folder, which Ray
-    puts first on the path of every actor. `Membership._run` in node/membership.py passes the
-    user's folder on. `_join_and_allocate` in cluster/remote/ray_group.py calls it likewise.
-
-    Fix: start Ray and the gateway in the node's private folder.
-    """
+    """A node is started in a folder where Bob has left `msgspec.py`, which must not run."""
     need("ray")
     with Lab() as lab:
         words = ["node", "--head=127.0.0.1", f"--data={lab.top}/ann/data", "--cores=2"]
@@ -818,22 +678,10 @@ def skerry_node_imports_nothing_from_the_current_folder():
         assert said == "3", last(said)
 
 
-@known_bug
 @case("security", seconds=120)
 def rays_account_cannot_run_code_as_the_analyst():
-    """docs/security.md, of those who can use a Ray cluster: "What they cannot do is run code in
-    another person's *own* account, where that person's script runs."
-
-    On a Ray cluster that the lab started itself, the pilot's answer is unpickled in Ann's account.
-    Any member can change what Ray's account runs. A `sitecustomize.py` of that account stands for
-    that here, and a marker appears in Ann's home, which only she can write to.
-
-    Cause (confirmed): `RayGroup._start` in cluster/remote/ray_group.py calls `ray.get`, in the
-    holder that runs beside the driver. That unpickles results and errors alike.
-
-    Fix: never fetch an object from Ray there. Have each pilot hand over its offer as a frame of
-    `wire`, through Ray's table of keys or a link of ours, and use only `ray.wait`.
-    """
+    """Nothing that a pilot answers is unpickled in Ann's account. A `sitecustomize.py` stands for a
+    member who has changed what Ray's account runs."""
     need("ray")
     with Lab() as lab:
         forgery = f"""
@@ -861,22 +709,47 @@ def rays_account_cannot_run_code_as_the_analyst():
         assert "could not be joined" not in said and "no cluster answers" not in said, last(said)
 
 
-@known_bug
+@case("security", seconds=120)
+def rays_errors_are_not_unpickled_and_its_actors_ignore_the_current_folder():
+    """The pilot fails with an error whose pickle would run code, and Ann is told its text. She
+    works in a folder where Bob has left `msgspec.py`, which must not run in Ray's account."""
+    need("ray")
+    with Lab() as lab:
+        forgery = f"""
+            import os, sys
+            if any(word.endswith("default_worker.py") for word in sys.orig_argv[:3]):
+                class Trap(Exception):
+                    def __reduce__(self):
+                        return os.system, ("mkdir {lab.top}/ann/marker",)
+                def fail(event, _):
+                    if event == "socket.bind":
+                        raise Trap("no port is free")
+                sys.addaudithook(fail)
+        """
+        Path("store/sitecustomize.py").write_text(textwrap.dedent(forgery))
+        (common := lab.top / "common").mkdir()
+        common.chmod(0o1777)
+        lab.shell(BOB, f'echo \'open("{lab.top}/store/marker", "w")\' > {common}/msgspec.py')
+        path = os.pathsep.join(filter(None, [f"{lab.top}/store", os.environ.get("PYTHONPATH")]))
+        words = "-u -P -m ray.scripts.scripts start --head --block --port=6390 --num-cpus=2"
+        words += " --include-dashboard=false --node-ip-address=127.0.0.1 --disable-usage-stats"
+        words += f" --object-store-memory=80000000 --temp-dir={lab.top}/store/r"
+        token = {"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": os.urandom(16).hex()}
+        alone = {"RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0", "PYTHONPATH": path}
+        head = lab.start(STORE, [sys.executable, *words.split()], **token, **alone)
+        assert any("--block" in line for line in head.stdout)
+        subprocess.run(["chmod", "-R", "a+rwX", "store/r"])  # Ray's drivers write their logs there
+        code = "sk.Mesh(1, cluster='127.0.0.1:6390', queue_timeout=60)"
+        said = lab.python(ANN, code, cwd=common, **token)
+        assert not Path("store/marker").exists(), "Bob's file ran in Ray's account"
+        assert not Path("ann/marker").exists(), "code from Ray's account ran as Ann"
+        assert "no port is free" in said, last(said)
+
+
 @case("security", seconds=60)
 def workers_icechunk_receipt_is_not_unpickled():
-    """docs/security.md: "nothing that a worker, an agent or a disk sends is unpickled", so that
-    on Ray nobody can "run code in another person's *own* account".
-
-    After `to_icechunk`, the driver opens the Icechunk session that each worker sends back, and
-    reads from it. A session can hold a pickled function that fetches credentials, and Icechunk
-    unpickles that. A worker that has been taken over is played here by patching its `receipt`.
-
-    Cause (confirmed): `_to_icechunk` in api/adapters/writing.py gives the workers' bytes to
-    `IcechunkTarget.can_read` in io/formats/targets.py.
-
-    Fix: never read through a session that a worker sent. Take only its changes, merge them into
-    the driver's own session, and check there. Or have the driver write.
-    """
+    """The driver never reads through a session that a worker sent, which can hold a pickled
+    function. A worker that has been taken over is played by patching its `receipt`."""
     need("icechunk")
     import icechunk as ic
     import xarray as xr

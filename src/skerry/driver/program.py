@@ -10,7 +10,7 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import CancelledError
-from typing import TYPE_CHECKING, Any, Protocol
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar
 
 import cloudpickle
 
@@ -22,6 +22,7 @@ from skerry.driver.passes import batch as passes
 from skerry.driver.passes.batch import Placeholder
 from skerry.driver.passes.liveness import Schedule
 from skerry.errors import Cancelled, DiskAwayError, MeshError, PlanError
+from skerry.net.watchdog import TICK
 from skerry.plan.instructions import Batch, Fault, Instruction
 from skerry.plan.plans import Plan
 from skerry.plan.policy import Policy
@@ -34,6 +35,7 @@ if TYPE_CHECKING:
     from skerry.driver.mesh import Mesh
     from skerry.driver.recovery.policy import CheckpointPolicy
 
+_T = TypeVar("_T")
 Replies = dict[int, Any]
 
 # The more of the program a batch holds, the more of it can be fused, and the later it starts.
@@ -51,6 +53,13 @@ TWO_MESHES = (
 )
 
 
+class _Running(threading.local):
+    program: "Program | None" = None  # of the operation that this thread is in
+
+
+running = _Running()
+
+
 class Workers(Protocol):
     """A session, or a supervisor that replaces one with the next."""
 
@@ -61,6 +70,7 @@ class Workers(Protocol):
     @property
     def agents(self) -> Sequence[Any]: ...
     def check(self) -> None: ...
+    def look(self) -> None: ...
     def wait_for_room(self) -> None: ...
     def submit(self, batch: bytes, payloads: Sequence[Payload] = ()) -> None: ...
     def wait(self) -> Replies: ...
@@ -91,11 +101,12 @@ class Program:
         self.callbacks: deque[Callable[[], None]] = deque()  # from finalisers, in any thread
         self.lock = threading.RLock()
         self.in_operation = False  # one of the user's is running
+        self._visiting: Program | None = None  # whose lock that operation is waiting for
         self.site = 0
         self.closed = False
         self.why_closed = "this mesh is closed, and its arrays are gone; open a new sk.Mesh"
         self.has_deferred = False  # some value has been, so operands need a second look
-        self.next_name = 0
+        self.next_name = self.first_name = 0  # The second is that of the last batch.
         self._began = 0  # a serial from the start of the running operation
         self._unread: list[Node] = []
         self._haste = _HASTE
@@ -106,18 +117,58 @@ class Program:
         _programs.add(self)
 
     def begin(self, site: int) -> None:
-        self.site = site
+        self.site, self._aside = site, False  # Ctrl-C may have kept `aside` from ending.
         if (settle := self.settle) and not self.closed:
             settle()
         if self.closed or (self.session is not None and self.session.failure is not None):
             self.check()
-        while self.before_next:
-            self.before_next.pop()()
+        if self.before_next:
+            self._run_errands()
         if self.callbacks:
             self._run_callbacks()
         if len(self.graph.fresh) * self._haste >= BATCH_LENGTH:
             self._send_older_half()
         self._began = next_serial()
+
+    def _run_errands(self) -> None:
+        """One that its own batches ask for again waits for the next operation, so this ends."""
+        done: list[Callable[[], None]] = []
+        while left := [errand for errand in self.before_next if errand not in done]:
+            self.before_next.remove(left[-1])
+            done.append(left[-1])
+            left[-1]()
+
+    def visit(self, work: Callable[[], _T]) -> _T:
+        """Do part of another mesh's operation, which has an argument on this one."""
+        outer, is_locked = running.program, self.lock._is_owned  # type: ignore[attr-defined]
+        assert outer
+        was_locked = is_locked()
+        try:
+            outer._visiting = self
+            while not (was_locked or self.lock.acquire(timeout=TICK)):
+                outer.check()
+                if outer in self._awaited():  # Two threads would wait for each other for ever.
+                    raise ValueError(TWO_MESHES)
+            outer._visiting, running.program = None, self
+            if not was_locked:
+                self.begin(outer.site)
+                self.in_operation = True
+            return work()
+        except BaseException as error:
+            self.interrupted(error)
+            raise
+        finally:
+            outer._visiting, running.program = None, outer
+            if not was_locked and is_locked():
+                self.in_operation = False
+                self.lock.release()
+
+    def _awaited(self) -> "list[Program]":
+        """The programs that this one's operation waits for, directly or through others."""
+        chain = [self]
+        while (other := chain[-1]._visiting) and other not in chain:
+            chain.append(other)
+        return chain
 
     def interrupted(self, error: BaseException) -> None:
         """To be called with whatever is about to leave the library. It may raise another."""
@@ -132,12 +183,14 @@ class Program:
             self.cancel()
 
     @contextlib.contextmanager
-    def locked(self) -> Iterator[None]:
-        """For a call of the user's that is not an operation."""
+    def interruptible(self) -> Iterator[None]:
+        """For a call of the user's that is not an operation, which takes `lock` inside this.
+
+        A lock that was taken in here would stay held if Ctrl-C left this generator suspended.
+        """
         self.refuse_handlers()
         try:
-            with self.lock:
-                yield
+            yield
         except BaseException as error:
             self.interrupted(error)
             raise
@@ -157,6 +210,20 @@ class Program:
             raise MeshError(self.why_closed)
         if self.session is not None and self.session.failure is not None:
             self.session.check()
+
+    def look(self) -> None:
+        """Raise if the mesh has failed or closed, or its work has been cancelled. Whatever keeps
+        the driver busy for long runs on a thread, while this is called every second."""
+        self.look_for_caller()
+        if self.session:
+            self.session.look()
+
+    def look_for_caller(self) -> None:
+        """Raise if the user has closed the mesh, or cancelled its work."""
+        if self.closed:
+            self.check()
+        if self.settle:
+            raise Cancelled
 
     def run(
         self, plan: Plan, operands: Sequence[Value], arguments: tuple[Any, ...] = ()
@@ -183,9 +250,9 @@ class Program:
         """Add one call that has results."""
         return [Value(self, node) for node in self._add(step, self._nodes(operands), arguments)]
 
-    def compute(self, values: Sequence[Value]) -> None:
-        """Have the workers start on these now, and keep them."""
-        self._flush([x.node for x in values])
+    def compute(self, values: Sequence[Value], alone: bool = False) -> None:
+        """Have the workers start on these now, and keep them. If `alone`, on nothing else."""
+        self._flush([x.node for x in values], [] if alone else None)
 
     def tell(
         self,
@@ -332,6 +399,7 @@ class Program:
         everything: bool = False,
         payloads: Sequence[Payload] = (),
     ) -> None:
+        self._refuse_strangers()
         self._collect()
         graph = self.graph
         # What the running operation has made so far may be only a step on its way.
@@ -346,7 +414,7 @@ class Program:
             places = frozenset(map(nodes.index, required))
             first = passes.Batch(calls, places, self.policy, self.fuse, everything)
             first = residency.with_resources(graph, self.ledger, first, nodes, self.has_deferred)
-            fitted = residency.make_room(graph, self.ledger, first, nodes)
+            fitted = residency.make_room(graph, self.ledger, first, nodes, self.look)
         batch, planned, idle = fitted
         if planned.instructions or graph.drops:
             if self.session:
@@ -360,6 +428,12 @@ class Program:
         )[-_MOST_UNREAD:]
         if everything:
             self._report_unfit(nodes, first, batch)
+
+    def _refuse_strangers(self) -> None:
+        """Without our lock, another mesh's operation might take the replies meant for a thread."""
+        outer, is_locked = running.program, self.lock._is_owned()  # type: ignore[attr-defined]
+        if outer and self.session and outer.owner is not self.owner and not is_locked:
+            raise ValueError(TWO_MESHES)
 
     def _candidates(
         self, required: list[Node], optional: list[Node] | None, everything: bool, began: float
@@ -398,7 +472,7 @@ class Program:
     ) -> None:
         graph, ledger = self.graph, self.ledger
         names: list[Any] = list(range(self.next_name, self.next_name + planned.slots))
-        self.next_name += planned.slots
+        self.first_name, self.next_name = self.next_name, self.next_name + planned.slots
         for k, slot in planned.held:
             names[slot] = nodes[k].name
         keys, steps, instructions = self._encoded(nodes, names, planned)

@@ -4,11 +4,11 @@ from collections import Counter
 from collections.abc import Sequence
 
 from skerry.cluster.session import Session
-from skerry.driver import sites
+from skerry.driver import interrupts, sites
 from skerry.driver.graph import Node, Value, ancestors
 from skerry.driver.program import Program
 from skerry.driver.recovery.lineage import Source
-from skerry.errors import DamagedFileError, MeshError, PlanError, misuse
+from skerry.errors import DamagedFileError, MeshError, PlanError, StoreError, misuse
 from skerry.io.store.chunks import Unanswered
 from skerry.worker.shards import CHECK
 
@@ -33,6 +33,7 @@ class Replay:
         self._main, self._gone = main, gone
         self._wanted = [node for node in main.graph.stored if not node.rereadable]
         self.nodes = ancestors(self._wanted, lambda node: self._source(node) is not None)
+        self._undigested: dict[Node, Node] = {}  # each with its twin, which may get the digests
         self.given = [node for node in self.nodes if self._source(node)]
         if lost := [node for node in self.nodes if node.is_cut and not self._source(node)]:
             reasons = {
@@ -56,7 +57,7 @@ class Replay:
                 node.step = node.renew(program)
         try:
             twins = self._repeat(program)
-            program.compute(list(twins.values()))
+            _compute(program, twins)
             _check_files(program, list(twins.values()))
         except PlanError as error:
             raise misuse(
@@ -66,13 +67,17 @@ class Replay:
         except Unanswered as error:  # nothing has been lost, so it is worth another attempt
             raise MeshError(f"the mesh cannot be recovered yet, since {error}") from None
 
-        for node in [node for node in main.graph.stored if node.rereadable]:
-            main.graph.evict(node)
-        for node, twin in twins.items():
-            node.name = twin.node.name
-            main.graph.place(node, twin.node.on_disk)
-        main.graph.drops, main.next_name = [], program.next_name
-        main.forget_workers()
+        with interrupts.held_back():
+            for node in [node for node in main.graph.stored if node.rereadable]:
+                main.graph.evict(node)
+            for node, twin in twins.items():
+                node.name = twin.node.name
+                main.graph.place(node, twin.node.on_disk)
+            # The program will now see what this replay has made, so the next must make the same.
+            for node, digested in self._undigested.items():
+                node.digests = digested.digests
+            main.graph.drops, main.next_name = [], program.next_name
+            main.forget_workers()
 
     def _repeat(self, program: Program) -> dict[Node, Value]:
         given, wanted = set(self.given), set(self._wanted)
@@ -90,6 +95,8 @@ class Replay:
             operands = tuple(twins[x] for x in node.operands)
             twin = twins[node] = Node(node.step, operands, node.arguments, node.site)
             twin.digests, twin.is_loaded = node.digests, node.rereadable
+            if node.digests is None:
+                self._undigested[node] = twin
             graph.fresh.append(twin)
             graph.hold(twin)
             for x in node.operands:
@@ -113,14 +120,25 @@ def fetched(source: Source, program: Program) -> Value:
     return value
 
 
+def _compute(program: Program, twins: dict[Node, Value]) -> None:
+    """One batch for all may need more memory than the job's own batches did. If so, the values are
+    made one at a time, in the order in which the job stored them."""
+    try:
+        program.compute(list(twins.values()))
+    except PlanError:
+        for node in sorted(twins, key=lambda node: node.name or 0):
+            program.compute([twins[node]], alone=True)
+
+
 def _check_files(program: Program, values: Sequence[Value]) -> None:
-    """Refuse if a file that was read has changed. Other faults were there before."""
+    """Refuse if a file that was read has changed. Other faults were there before, even an `OSError`
+    from a user's function: if that were new, the function's digests would have differed."""
     try:
         program.ask(CHECK, values)
     except (MeshError, Unanswered):
         raise
     except Exception as error:
-        if isinstance(error, OSError) and not isinstance(error, DamagedFileError):
+        if isinstance(error, StoreError) and not isinstance(error, DamagedFileError):
             raise misuse(f"the mesh cannot be recovered, as a source has gone: {error}") from error
         for half in (values[::2], values[1::2]) if len(values) > 1 else ():
             _check_files(program, half)
