@@ -289,7 +289,8 @@ def main() -> None:
         os._exit(1)
     stop = Stop("the agent failed")
     try:
-        starter.put(agent.info, helpers.COLD_START)
+        with contextlib.suppress(BrokenPipeError):  # `serve` sees that the start was given up.
+            starter.put(agent.info, helpers.COLD_START)
         stop = agent.serve(starter)
     except Exception:
         # Under Ray, what an agent prints is in a file that goes with the cluster.

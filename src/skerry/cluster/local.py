@@ -13,6 +13,7 @@ from skerry.cluster import helpers, numerics
 from skerry.cluster.launcher import Launcher
 from skerry.cluster.messages import AgentInfo, AgentSettings, Failed
 from skerry.errors import MeshError
+from skerry.net.signals import held_back
 from skerry.units import MiB
 
 # One BLAS thread, since a worker has one core and the count changes bits. Fixed thresholds make
@@ -26,7 +27,9 @@ GRACE = 3.0  # seconds for an agent to end its workers
 
 
 class AgentProcess(helpers.Helper):
-    def __init__(self, settings: AgentSettings) -> None:
+    def __init__(self, settings: AgentSettings, look: Callable[[], object] = bool) -> None:
+        """`look` is called every second while it starts, and may raise to end the wait."""
+        self._look = look
         self._name = f"{settings.label} (rank {settings.ranks[0]} to rank {settings.ranks[-1]})"
         environment = os.environ | _ENVIRONMENT | numerics.environment(settings.instruction_set)
         # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
@@ -45,7 +48,9 @@ class AgentProcess(helpers.Helper):
 
     def info(self, patience: float, on_life: Callable[[], object] = bool) -> AgentInfo:
         try:
-            answer = self.first_word(AgentInfo | Failed, patience, on_life)
+            answer = self.first_word(
+                AgentInfo | Failed, patience, lambda: (self._look(), on_life())
+            )
         except OSError as error:
             answer = Failed(str(error))
         if isinstance(answer, Failed):
@@ -74,8 +79,10 @@ class LocalLauncher(Launcher):
             )
             for machine, ranks in enumerate(self._shares)
         ]
-        self._processes += map(AgentProcess, settings)
-        return [process.info(helpers.PATIENCE, self.look) for process in self._processes]
+        for own in settings:
+            with held_back():  # so that `stop` knows of every process
+                self._processes.append(AgentProcess(own, self.look))
+        return [process.info(helpers.PATIENCE) for process in self._processes]
 
     def stop(self) -> None:
         helpers.end(self._processes, GRACE)

@@ -1,5 +1,6 @@
 """The driver's end of one generation of workers: batches go out, and answers come back."""
 
+import contextlib
 import math
 import os
 import pickle
@@ -27,6 +28,7 @@ from skerry.cluster.messages import (
 from skerry.cluster.relay import Child, Relay
 from skerry.errors import Cancelled, MeshError, misuse
 from skerry.net import values, watchdog
+from skerry.net.signals import held_back
 from skerry.net.threads import in_background
 from skerry.net.watchdog import TICK, Ticker, Watchdog
 from skerry.net.wire import Garbled
@@ -91,7 +93,8 @@ class Session:
                 self._launcher.note_failure(failure.suspect)
                 raise FalseStart(failure.reason)
             self._relay.broadcast(start)
-            self._thread.start()
+            with held_back():
+                self._thread.start()
             try:
                 self.disk_per_worker: int = min(self.wait().values(), default=0)  # to spill to
             except MeshError as error:
@@ -279,7 +282,8 @@ class Session:
     def _ring(self) -> None:
         """Wake whoever waits. It is only rung under the lock, and a needless ring does no harm."""
         if self._bell.locked():
-            self._bell.release()
+            with contextlib.suppress(RuntimeError):  # A signal's handler has rung it meanwhile.
+                self._bell.release()
 
     def _listen(self) -> None:
         with self._listening:

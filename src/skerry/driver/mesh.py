@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from concurrent.futures import CancelledError, ThreadPoolExecutor
+from concurrent.futures import CancelledError
 from functools import partial
 from importlib import import_module
 from typing import Literal, NamedTuple, Self
@@ -203,9 +203,10 @@ class Mesh:
         launcher.preload += (saving.__name__,) if store else ()
         if "zarr" in sys.modules or "xarray" in sys.modules:  # so files are likely to be read
             launcher.preload += ("zarr", "skerry.io.formats.blocks", "skerry.io.formats.writers")
-        with ThreadPoolExecutor(1) as meanwhile:
-            meanwhile.map(import_module, [saving.DRIVERS_MODULE] if store else ())
-            program.session = self._supervisor = Supervisor(program, start, recovers)
+        importing = store and in_background(_import_early, saving.DRIVERS_MODULE)
+        program.session = self._supervisor = Supervisor(program, start, recovers)
+        if importing:
+            importing.join()
         shelve = partial(saving.shelve, self._cleanup.new_name) if store else None
         has_room = partial(saving.has_room, program)
         program.checkpoints = CheckpointPolicy(program, self._supervisor, shelve, has_room)
@@ -434,6 +435,11 @@ class Mesh:
                 self.release()
             finally:
                 lock.release()
+
+
+def _import_early(module: str) -> None:
+    with contextlib.suppress(Exception):  # Its first use will raise it again.
+        import_module(module)
 
 
 _starting = threading.Lock()
