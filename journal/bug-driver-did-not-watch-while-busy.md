@@ -18,8 +18,9 @@ more, and the opening of a file, run on a thread while the caller calls that eve
 behind stops after its present pass. An opening in which nothing arrives for 22 s raises `StoreError`. The
 removal of old checkpoints looks too.
 
-Two things still run on the caller's thread and do not look: the trial of a user's function, and the calls
-that xarray itself makes to a file.
+The trial of a function stays on the main thread, and a signal breaks into it. What still does not look is a
+trial on another thread, the trial of xarray's `map_blocks` on empty arrays, and the calls that xarray itself
+makes to open a file.
 
 ## Cost
 
@@ -30,4 +31,5 @@ on tape may, must be opened again.
 
 tests/driver/recovery/cases_hangs.py: `long_plan_hides_a_dead_worker`, `hung_file_hides_a_dead_worker`.
 tests/driver/cases_core.py: `a_lost_worker_goes_unnoticed_while_a_long_loop_on_a_file_is_planned`.
-tests/driver/recovery/test_waiting.py: the two on a silent file.
+tests/driver/recovery/test_waiting.py: the two on a silent file, and the one on a trial.
+tests/driver/recovery/cases_signals.py: `trial_of_map_blocks_hides_a_dead_worker`.

@@ -30,4 +30,4 @@ tests/driver/recovery/cases_hangs.py: `close_from_a_signal_handler_deadlocks`,
 `ctrl_c_in_a_save_hangs_every_later_save`, `second_close_hangs_if_the_mesh_has_a_store`,
 `ctrl_c_as_new_workers_are_ready_hangs_the_next_recovery`, `ctrl_c_in_wait_leaves_the_meshs_lock_held`. The
 last could never pass as it was, since its sweep ended by interrupting its own `signal_at` outside its `try`.
-tests/driver/recovery/cases_signals.py: all.
+tests/driver/recovery/cases_signals.py: those on Ctrl-C.

@@ -1,6 +1,6 @@
 # A dying or cancelled worker gives a row of NaN
 
-Kind: wrong. State: fixed.
+Kind: wrong. State: partly fixed.
 
 ## How it showed
 
@@ -31,3 +31,4 @@ tests/driver/recovery/cases_hangs.py: `sigterm_to_a_worker_becomes_a_wrong_value
 `crash_elsewhere_puts_a_wrong_row_in_the_users_file`, `ctrl_c_puts_a_wrong_row_in_the_users_file`.
 tests/cluster/cases_clusters.py: `disagreement_fails_the_mesh_though_the_function_catches_it`.
 tests/driver/recovery/test_caught_failures.py: the first four.
+Still open, in tests/driver/recovery/cases_signals.py: `caught_cancellation_stays_in_a_modules_cache`.

@@ -161,7 +161,8 @@ def _dtype_of(
     if dtype is not None or meta is not None:
         return np.dtype(meta.dtype if dtype is None else dtype), "stated"
     dtypes, shapes = [x.dtype for x in arrays], [(1,) * x.ndim for x in arrays]
-    (tried,) = trial(lambda *blocks: call({}, *blocks)[0], dtypes, shapes, 1, "dtype")
+    look = arrays[0]._program.look_for_failure if arrays else bool
+    (tried,) = trial(lambda *blocks: call({}, *blocks)[0], dtypes, shapes, 1, "dtype", look)
     return tried.dtype, "same values"
 
 

@@ -215,6 +215,9 @@ class Program:
         """Raise if the mesh has failed or closed, or its work has been cancelled. Whatever keeps
         the driver busy for long runs on a thread, while this is called every second."""
         self.look_for_caller()
+        self.look_for_failure()
+
+    def look_for_failure(self) -> None:
         if self.session:
             self.session.look()
 

@@ -5,6 +5,7 @@ import functools
 import signal
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -34,7 +35,7 @@ def held_back_at_locks() -> Iterator[None]:
     A signal waits while the standard library's Python code is taking or leaving a lock. An
     exception there would leave the lock held, and those threads waiting for it for ever.
     """
-    with _diverted(_is_at_a_lock):
+    with _diverted(is_at_a_lock):
         yield
 
 
@@ -46,17 +47,22 @@ def _diverted(is_bad_moment: Callable[[FrameType | None], bool] | None) -> Itera
         return
     handlers: dict[int, Any] = {}
     waiting: dict[int, bool] = {}
-    is_holding, main = True, threading.get_ident()
+    is_holding, is_trying, main = True, False, threading.get_ident()
 
-    def try_again(number: int) -> None:
-        if waiting.pop(number, False):
-            signal.pthread_kill(main, number)
+    def keep_trying() -> None:
+        while is_holding:
+            time.sleep(_PAUSE)
+            for number in list(waiting):
+                if is_holding and waiting.pop(number, False):
+                    signal.pthread_kill(main, number)
 
     def note(number: int, frame: FrameType | None) -> None:
+        nonlocal is_trying
         if is_holding and (is_bad_moment is None or is_bad_moment(frame)):
             waiting[number] = True
-            if is_bad_moment:
-                threading.Timer(_PAUSE, try_again, [number]).start()
+            if is_bad_moment and not is_trying:  # The next try may land in this very handler.
+                is_trying = True
+                threading.Thread(target=keep_trying, name="skerry signals", daemon=True).start()
         else:  # as it also must be if another handler raised before this one had been put back
             handlers[number](number, sys._getframe())  # which is how `refuse_handlers` knows it
 
@@ -83,7 +89,7 @@ def _is_in(part: str, frame: FrameType | None) -> bool:
     return part in next((x for x in files if part in x or _OURS in x), "")
 
 
-def _is_at_a_lock(frame: FrameType | None) -> bool:
+def is_at_a_lock(frame: FrameType | None) -> bool:
     return any(x.f_code.co_qualname in _LOCKING for x, _ in traceback.walk_stack(frame))
 
 

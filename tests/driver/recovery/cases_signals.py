@@ -1,19 +1,32 @@
-"""Ctrl-C at each moment at which the main thread has just taken a lock of the standard library."""
+"""Ctrl-C and failures that come while the driver or a user's function is busy."""
 
 import contextlib
 import itertools
+import os
+import signal
+import sys
+import time
+from concurrent.futures import CancelledError
+from pathlib import Path
 
 import numpy as np
 import xarray as xr
 import zarr
 
 import skerry as sk
-from tests.driver.recovery.cases_hangs import has_just_locked, shared_store, signal_at, within
-from tests.support.cases import case, main
+from tests.driver.recovery.cases_hangs import (
+    by_rows,
+    has_just_locked,
+    once_there_is,
+    shared_store,
+    signal_at,
+    within,
+)
+from tests.support.cases import case, known_bug, main
 
 
 def sweep(work, stride=1):
-    """After each interruption, the same work must run to its end."""
+    """Interrupt it wherever it has just taken a lock. It must then run to its end."""
     work()
     for skip in itertools.count(0, stride):
         with contextlib.suppress(KeyboardInterrupt), signal_at(has_just_locked, skip) as struck:
@@ -50,6 +63,51 @@ def ctrl_c_in_xarrays_to_zarr_hangs_nothing_later():
     with sk.Mesh(1):
         data, names = xr.Dataset({"v": ("x", sk.ones(5))}), itertools.count()
         sweep(lambda: data.to_zarr(f"{next(names)}.zarr", consolidated=False), stride=3)
+
+
+@known_bug
+@case("wrong", seconds=90)
+def caught_cancellation_stays_in_a_modules_cache():
+    """A failure never becomes a value, whatever the user's code catches.
+
+    A package loads its weights once, and falls back on NaN under a bare `except:`. The load is
+    cancelled. That result is thrown away, but the package lives on in the worker, and its cache
+    gives NaN to the next. A worker whose function has caught a cancellation should be replaced.
+    """
+    flag = Path("has-begun").absolute()
+
+    def scale(rows):
+        cache = vars(sys.modules["math"])  # as any installed package's would be
+        if "weight" not in cache:
+            try:
+                if not flag.exists():
+                    flag.touch()
+                    time.sleep(10)
+                cache["weight"] = 2.0
+            except BaseException:
+                cache["weight"] = np.nan
+        return rows * cache["weight"]
+
+    with sk.Mesh(1) as mesh:
+        y = by_rows(scale, sk.ones((2, 2)))
+        once_there_is(flag, mesh.cancel)
+        with contextlib.suppress(CancelledError):
+            float(y.sum())
+        assert float(y.sum()) == 8
+
+
+@case("hang", seconds=90, measured=True)
+def trial_of_map_blocks_hides_a_dead_worker():
+    """`map_blocks` tries its function before any operation has begun, and watches the mesh too."""
+
+    def slowly(block):
+        os.kill(pid, signal.SIGKILL)
+        time.sleep(60)
+
+    with sk.Mesh(1) as mesh, within(31, "no error 30 s after the worker was killed"):
+        pid = mesh.workers[0].pid
+        with contextlib.suppress(sk.MeshError):
+            sk.map_blocks(slowly, sk.ones((4, 4)))
 
 
 if __name__ == "__main__":

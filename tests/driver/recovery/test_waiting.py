@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import signal
 import subprocess
+import time
 
 import numpy as np
 import psutil
@@ -47,6 +49,22 @@ def test_a_silent_netcdf_file_is_given_up_and_does_not_hold_up_the_next(tmp_path
             patch.setattr(silence, "PATIENCE", 3)
             sk.open_netcdf(stuck, "v")
         assert float(sk.open_netcdf(tmp_path / "good.nc", "v").sum()) == 3
+
+
+@pytest.mark.measured
+@pytest.mark.parametrize("caught", [Exception, BaseException])
+def test_a_long_trial_of_a_function_does_not_hide_a_dead_worker(caught):
+    def fit(rows):
+        os.kill(pid, signal.SIGKILL)
+        with contextlib.suppress(caught):
+            time.sleep(40)
+        return rows
+
+    with sk.Mesh(1) as mesh:
+        pid, x, began = mesh.workers[0].pid, sk.ones((2, 2)), time.monotonic()
+        with pytest.raises(sk.MeshError, match="killed"):
+            sk.apply_gufunc(fit, "(i)->(i)", x)
+        assert time.monotonic() - began < 30
 
 
 @pytest.mark.parametrize("agent_is_killed", [False, True])

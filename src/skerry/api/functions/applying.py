@@ -18,11 +18,12 @@ from numpy.lib.array_utils import normalize_axis_index
 
 from skerry.api.arguments import Function, one_or_all
 from skerry.api.array import Array, as_array, with_chunks
-from skerry.api.calls import operation, publish
+from skerry.api.calls import operation, publish, running
 from skerry.api.functions.manipulation import expand_dims, moveaxis
 from skerry.api.time_array import held_as, ticks_of, time_dtype, with_dtype
 from skerry.api.wrappers import passing_on
-from skerry.driver import operations
+from skerry.driver import interrupts, operations
+from skerry.errors import MeshError
 from skerry.ops import blockwise
 from skerry.ops.blockwise import Results
 from skerry.ops.captured import Captured, Casting, Guarded, Looped, as_results, name_of
@@ -178,17 +179,25 @@ def _last(count: int) -> tuple[int, ...]:
 
 
 def trial(
-    function: Function, dtypes: Sequence[np.dtype], shapes: Sequence[Shape], count: int, remedy: str
+    function: Function,
+    dtypes: Sequence[np.dtype],
+    shapes: Sequence[Shape],
+    count: int,
+    remedy: str,
+    look: Callable[[], object] | None = None,
 ) -> tuple[np.ndarray, ...]:
     """The function's results for made-up operands. They only suggest dtypes and sizes, which each
-    real result must then confirm."""
+    real result must then confirm. Outside an operation, `look` must watch the mesh meanwhile."""
     name, rng = name_of(function), np.random.default_rng(0)
     if max(map(math.prod, shapes)) > _LARGEST_TRIAL:
         raise ValueError(f"{name} is too large to try out here; give it {remedy}")
     samples = [np.asarray(1 + rng.random(x)).astype(dtype) for x, dtype in zip(shapes, dtypes)]
     try:
         with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
-            return as_results(function(*samples), count)
+            call, look = functools.partial(function, *samples), look or running().look
+            return as_results(interrupts.watched(call, look), count)
+    except MeshError:
+        raise
     except Exception as error:
         error.add_note(f"{name} was tried on made-up data; to avoid that, give {remedy}")
         raise
