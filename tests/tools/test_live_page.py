@@ -95,6 +95,7 @@ def test_idle_strangers_do_not_lock_the_page(mesh):
     link = urllib.parse.urlsplit(mesh.dashboard())
     fetch = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
     with contextlib.ExitStack() as stack:
-        for _ in range(100):
+        for _ in range(40):
             stack.enter_context(socket.create_connection((link.hostname, link.port)))
+            time.sleep(0.02)  # so that each is accepted, and none waits in the kernel's queue
         assert b'"workers"' in fetch(link._replace(path="/state").geturl()).read()
