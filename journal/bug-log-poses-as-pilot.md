@@ -14,13 +14,14 @@ output, and any part of a line could be an offer.
 
 ## Fix
 
-The two are read apart. An offer must be a whole line of standard output, for a node of the job that has made
-none.
+The two are read apart. An offer must be a whole line of standard output, and end with a random word that the
+driver passes in the environment, since a shell's start-up files print there too.
 
 ## Cost
 
-None.
+The line has changed, so a `job={'python': ...}` must have this release.
 
 ## Tests
 
-`tests/cluster/cases_security.py`: `text_in_a_jobs_log_cannot_pose_as_a_pilot`.
+`tests/cluster/cases_security.py`: `text_in_a_jobs_log_cannot_pose_as_a_pilot`,
+`text_from_a_shells_start_up_file_cannot_pose_as_a_pilot`.

@@ -577,6 +577,20 @@ def one_persons_record_does_not_end_everybodys_listing():
 
 
 @case("security", seconds=120)
+def text_from_a_shells_start_up_file_cannot_pose_as_a_pilot():
+    """It comes on the pilots' own standard output, and as whole lines."""
+    with Lab() as lab:
+        lab.with_slurm()
+        Path("profile").write_text("for x in '' ' 0'; do echo skerry-pilot n1 00ff$x; done\n")
+        code = """
+            with sk.Mesh(1, cluster="slurm", job={"output": "log"}):
+                print(int(sk.ones(3).sum()))
+        """
+        assert (said := last(lab.python(ANN, code, BASH_ENV=f"{lab.top}/profile"))) == "3", said
+        assert "skerry-pilot n1 00ff 0" in Path("ann/log").read_text()
+
+
+@case("security", seconds=120)
 def text_in_a_jobs_log_cannot_pose_as_a_pilot():
     """Ann's prologue prints Bob's command line, which ends as a pilot's offer does. Her workers
     must still be her own."""

@@ -15,6 +15,8 @@ from skerry.cluster.remote.slurm.commands import Node
 from skerry.units import MiB
 
 USABLE = 0.85  # of a job's memory; the rest is for Python, the agent and buffers
+# It holds a random word, which ends each line that a pilot means for its driver.
+WATCHWORD_VARIABLE = "SKERRY_WATCHWORD"
 DEFAULTS_VARIABLE = "SKERRY_SLURM_DEFAULTS"
 _PYTHON = 300 * MiB  # more for each slot, since a small job has as many processes as a large
 _SET_BY_US = ("ntasks", "input", "error", "array", "wait", "wrap", "parsable", "clusters", "quiet")
@@ -36,7 +38,7 @@ exec {pilot} "$@"
 
 if [ $# != 0 ]; then
     # The driver runs this part on every node, by `srun --jobid`.
-    say() {{ echo "skerry-pilot $SLURMD_NODENAME $1"; }}
+    say() {{ echo "skerry-pilot $SLURMD_NODENAME $1 ${watchword}"; }}
     while say starting; do sleep 2 >&- 2>&-; done &
     ticker=$!
     start_pilot "$@" | {{ grep -m1 '^skerry-pilot' || say failed; kill $ticker; cat; }}
@@ -112,7 +114,10 @@ def script_for(request: Request, nodes: Mapping[str, Node]) -> Script:
     if python := job.get("python"):  # it has a Skerry of its own, and may not see the driver's
         pilot = f"{python} -P -m skerry.cluster.remote.slurm.task"
     directives = "\n".join(f"#SBATCH {shlex.quote(argument)}" for argument in arguments)
-    text = _SCRIPT.format(directives=directives, prologue=job.get("prologue") or "", pilot=pilot)
+    prologue = job.get("prologue") or ""
+    text = _SCRIPT.format(
+        directives=directives, prologue=prologue, pilot=pilot, watchword=WATCHWORD_VARIABLE
+    )
     return Script(text, arguments)
 
 

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import os
 import re
+import secrets
 import select
 import signal
 import subprocess
@@ -16,6 +17,7 @@ from typing import TextIO
 from skerry.cluster.helpers import COLD_START
 from skerry.cluster.remote.protocol import Offer
 from skerry.cluster.remote.slurm import commands
+from skerry.cluster.remote.slurm.script import WATCHWORD_VARIABLE
 from skerry.linux import end_with_parent
 from skerry.net import wire
 from skerry.net.threads import in_background
@@ -29,7 +31,7 @@ _OPTIONS = (
 )
 # A prologue may hold a token. Other users can read a command line, but not the environment.
 _RUN_SCRIPT = ("/bin/bash", "-c", 'eval "$SKERRY_SCRIPT"', "skerry")
-_NEWS = re.compile(r"skerry-pilot (\S+) (starting|failed|here|(?:[0-9a-f]{2})+)\n")
+_NEWS = re.compile(r"skerry-pilot (\S+) (starting|failed|here|(?:[0-9a-f]{2})+) (\w+)\n")
 _PIECE = 2**16  # bytes, which is all that a pipe holds
 _ANSWER = 2.0  # seconds for running pilots to answer, or to end
 
@@ -44,14 +46,15 @@ class Step:
         self.failed: list[str] = []  # nodes whose prologue or Python ended with no offer
         self.said: collections.deque[str] = collections.deque(maxlen=6)  # the last lines printed
         self._heard: dict[str, float] = {}  # when each node last spoke
-        self._began = time.monotonic()
+        self._began, self._watchword = time.monotonic(), secrets.token_hex(16)
         size = f"--jobid={job}", f"--nodes={len(nodes)}", f"--ntasks={len(nodes)}"
         self._srun = subprocess.Popen(
             ["srun", *size, *_OPTIONS, *_RUN_SCRIPT, *words],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
-            env=commands.environment() | {"SKERRY_SCRIPT": script},
+            env=commands.environment()
+            | {"SKERRY_SCRIPT": script, WATCHWORD_VARIABLE: self._watchword},
             preexec_fn=partial(end_with_parent, signal.SIGTERM),
         )
         self._reader = in_background(self._read)
@@ -87,7 +90,7 @@ class Step:
         self._srun.terminate()
 
     def _read(self) -> None:
-        """Only the pilots write to standard output. The prologue and the user's functions, which
+        """The pilots write to standard output. The prologue and the user's functions, which
         may print other people's text, have standard error, where nothing is taken for news."""
         assert self._srun.stdout and self._srun.stderr
         # Errors are read first, since the news of a failure has them quoted.
@@ -109,9 +112,10 @@ class Step:
                     del takers[fd]
 
     def _hear(self, line: str) -> None:
-        if not (news := _NEWS.fullmatch(line)) or news[1] not in self.nodes:
+        """A site's start-up files may print here too, but nobody else knows the watchword."""
+        if not (news := _NEWS.fullmatch(line)) or news[3] != self._watchword:
             return self._pass_on(line)
-        name, word = news.groups()
+        name, word, _ = news.groups()
         self._heard[name] = time.monotonic()
         if word == "failed":
             self.failed.append(name)

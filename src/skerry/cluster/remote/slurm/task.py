@@ -8,7 +8,7 @@ import sys
 from skerry.cluster.local import machine_memory
 from skerry.cluster.remote.pilot import Host, Pilot, addresses_facing
 from skerry.cluster.remote.slurm.commands import ask
-from skerry.cluster.remote.slurm.script import USABLE, port_range
+from skerry.cluster.remote.slurm.script import USABLE, WATCHWORD_VARIABLE, port_range
 from skerry.linux import interfaces, is_readable
 from skerry.net import wire
 from skerry.net.watchdog import Watchdog
@@ -25,12 +25,16 @@ def main() -> None:
     address = interfaces()[interface] if interface else _own_address()
     host = Host(name, name, address, cores, _memory_by_cores(cores))
     pilot = Pilot(bytes.fromhex(key), host, port_range(ports))
-    print(f"skerry-pilot {name} {wire.frame(pilot.offer).hex()}", flush=True)
+    _tell_driver(name, wire.frame(pilot.offer).hex())
     is_orphaned = _answer_srun(name)
     pilot.stop()
     # If `srun` was killed outright, or its machine lost, nobody else would give the nodes back.
     if role == "own" and (is_orphaned or isinstance(_call_srun(), ConnectionRefusedError)):
         ask("scancel", os.environ["SLURM_JOB_ID"])
+
+
+def _tell_driver(name: str, news: str) -> None:
+    print(f"skerry-pilot {name} {news} {os.environ[WATCHWORD_VARIABLE]}", flush=True)
 
 
 def _answer_srun(name: str) -> bool:
@@ -40,7 +44,7 @@ def _answer_srun(name: str) -> bool:
         if is_readable(sys.stdin, _ORPHAN_CHECK):
             if not os.read(sys.stdin.fileno(), 1):
                 return False
-            print(f"skerry-pilot {name} here", flush=True)  # see `Step.answering`
+            _tell_driver(name, "here")  # see `Step.answering`
             continue
         error = _call_srun()
         if isinstance(error, ConnectionRefusedError) or unanswered.expired(alive=not error):
