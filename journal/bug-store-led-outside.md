@@ -28,8 +28,8 @@ Every path goes through `Folder._descending`, which takes one checked step at a 
   that is less open than the store would have made it.
 - A name's link is not made among somebody's own files, where it could pass for a module.
 - A file that exists is never written to, but unlinked and made anew.
-- A new folder is made with a mark in its mode, and is opened to the group only if its descriptor shows the
-  mark, or an empty folder of ours.
+- A new folder is made with a mark in its mode, and is opened to the group only if its descriptor shows it
+  to be empty, and marked or ours.
 
 The path that the user gives is still theirs to choose: a colleague who can rename its folders, or the user's
 own links in it, can have it lead to another of those.

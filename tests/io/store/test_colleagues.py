@@ -127,16 +127,17 @@ def test_a_closed_folder_that_is_moved_into_a_draft_is_not_written_to(tmp_path):
     assert (closed / "zarr.json").read_text() == "hers"
 
 
-def test_a_closed_folder_that_takes_a_new_folders_place_stays_closed(tmp_path, monkeypatch):
+@pytest.mark.parametrize("mode", [0o700, 0o1700])
+def test_a_closed_folder_that_takes_a_new_folders_place_stays_closed(tmp_path, monkeypatch, mode):
     def make_and_swap(name, *arguments, real=os.mkdir, **options):
         real(name, *arguments, **options)
         closed.rename(tmp_path / name)
 
     tmp_path.chmod(0o777)
-    ((closed := make(tmp_path / "thesis", 0o700)) / "one.tex").touch()
+    ((closed := make(tmp_path / "thesis", mode)) / "one.tex").touch()
     monkeypatch.setattr(os, "mkdir", make_and_swap)
     Folder(tmp_path).make_folder("run-7")
-    assert (tmp_path / "run-7/one.tex").exists() and mode_of(tmp_path / "run-7") == 0o700
+    assert (tmp_path / "run-7/one.tex").exists() and mode_of(tmp_path / "run-7") == mode
 
 
 def test_a_folder_whose_maker_died_before_opening_it_is_opened_by_the_next(tmp_path, monkeypatch):

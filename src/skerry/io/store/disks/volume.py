@@ -376,8 +376,8 @@ class Folder:
             # By now a colleague may have given this name to some closed folder of ours.
             with contextlib.suppress(OSError), beneath.opened(parent, name) as fd:
                 status = os.fstat(fd)
-                is_blank = is_new and status.st_uid == os.geteuid() and not os.listdir(fd)
-                if rights.is_unfinished(status) or is_blank:  # Some file servers drop the mark.
+                is_ours = is_new and status.st_uid == os.geteuid()  # A server may drop the mark.
+                if (is_ours or rights.is_unfinished(status)) and not os.listdir(fd):
                     rights.inherit(fd, model)
 
     @contextlib.contextmanager
