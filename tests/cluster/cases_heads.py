@@ -20,7 +20,7 @@ import numpy as np
 import psutil
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 SKERRY, DRIVER = (sys.executable, "-m", "skerry"), "10.7.0.100"
 
@@ -125,24 +125,9 @@ def three_of_which_the_head_is_blank(machines):
         yield cluster
 
 
-@known_bug
 @case("lost", seconds=400)
 def blank_machines_that_start_first_found_no_second_store():
-    """README: once `save` has returned, `load` gives the same bits "after any one machine is lost".
-    clusters.md names no order in which machines must start.
-
-    A cluster is switched off. One machine gets a new disk, and one machine is added. Those two
-    start first, and a waiting job's `save` returns. As the others join, EVERY load, old or new,
-    raises "these disks belong to different stores; take the strangers away", and so does
-    `skerry store repair`. No command merges the two: one side's disks must go, with its saves.
-
-    Cause, confirmed by a trial fix: `ClusterStore._disks` in src/skerry/io/store/cluster.py lists
-    only the machines that have joined by now. If all of those are blank, `membership.survey` in
-    src/skerry/io/store/protocol/membership.py takes the store for new, and `Catalog.ready` founds
-    one. `Standalone` is safe because all its listed disks must answer first.
-    Fix: call a cluster's store new only when every host of `--head` has shown a blank disk, and at
-    least two have. The nodes could found it then, so that a head that dies early stops no save.
-    """
+    """A blank head and a new machine that start before the others found no second store."""
     with three_of_which_the_head_is_blank(machines=4) as cluster:
         cluster.start(0, 3)
         cluster.wait()
@@ -157,20 +142,9 @@ def blank_machines_that_start_first_found_no_second_store():
                 assert (sk.load(name).to_numpy() == np.arange(1000)).all()
 
 
-@known_bug
 @case("wrong", seconds=400)
 def blank_head_does_not_say_that_nothing_is_saved():
-    """The brief: "Refusing is allowed; guessing is not". errors.py: with `NotSavedError` "the store
-    is sure that nothing is saved under this name".
-
-    The head comes back first, with a new disk. `load` raises `NotSavedError` for a name that is
-    whole on the other two machines. A job that follows the recipe in slurm.md (`except
-    FileNotFoundError`) starts again from its inputs, and later saves over its real progress.
-
-    Cause, confirmed by a trial fix: as in the case above. `Catalog._read` in
-    src/skerry/io/store/catalog.py answers "the store is new" from one blank disk.
-    Fix: the same. Mending only the founding of a store does not mend this.
-    """
+    """A head that comes back first, with a new disk, does not say that a name was never saved."""
     with three_of_which_the_head_is_blank(machines=3) as cluster:
         cluster.start(0)
         cluster.wait()
@@ -181,23 +155,9 @@ def blank_head_does_not_say_that_nothing_is_saved():
                 raise AssertionError(f"it was sure that {error}") from None
 
 
-@known_bug
 @case("promise", seconds=400)
 def job_carries_on_if_the_head_is_lost_just_before_a_save():
-    """README: with `on_failure="recover"` the job "carries on". recovery.md: "the program never
-    sees the failure [...] a save, a load or an `asarray` starts again".
-
-    The head loses power or its cable, and has none of this mesh's workers, as is usual on a shared
-    cluster. A save or a load that begins in the next few seconds raises `StoreError` after 13 s:
-    "the machines' disks cannot be found". That ends the job, though a second head was listed.
-
-    Cause, confirmed by a trial fix: `Finder.settled_status` in src/skerry/cluster/remote/finding.py
-    waits 10 s for a head, and the mesh misses its head only after 19 s or more. So
-    `Supervisor.restartable` in src/skerry/driver/recovery/supervisor.py finds that the workers
-    still answer, and takes the error for the store's last word.
-    Fix: wait for a head for as long as the mesh itself would, or use the disks that are already
-    known. Under "recover", try again after any refusal that only means that somebody is away.
-    """
+    """Under "recover", a save that begins as the head is lost waits for the next head."""
     with Cluster(4, heads=2) as cluster:
         cluster.start(0, cores=1)
         cluster.start(1, 2, 3)
@@ -211,22 +171,9 @@ def job_carries_on_if_the_head_is_lost_just_before_a_save():
             assert (sk.load("progress").to_numpy() == np.arange(1000) + 1).all()
 
 
-@known_bug
 @case("promise", seconds=400)
 def store_follows_the_cluster_to_its_next_head():
-    """clusters.md: if the head's machine is lost, "the rest re-form on the next host listed;
-    `mesh.recover()` follows them there". README: with "recover" the job "carries on".
-
-    The nodes list two heads, and the script names the first, as `cluster="head"` in recovery.md
-    does. That machine dies before the job has used the store. The mesh recovers under the second
-    head and computes rightly, but can never save: "the machines' disks cannot be found". So the
-    job's results are lost at its last line.
-
-    Cause, confirmed by a trial fix: `choose_launcher` in src/skerry/cluster/resources.py and
-    `ClusterStore` in src/skerry/io/store/cluster.py each have a `Finder` of their own. The store's
-    learns of the other heads only at its first use. `Cleanup` starts from the bare address too.
-    Fix: give a mesh one `Finder`, and pass the heads that it knows to the clean-up process.
-    """
+    """A mesh that was given only the first head can still save once that has gone."""
     with Cluster(3, heads=2) as cluster:
         cluster.start(0, 1, 2)
         cluster.wait()
@@ -241,17 +188,9 @@ def store_follows_the_cluster_to_its_next_head():
             sk.save(x, "results")
 
 
-@known_bug
 @case("promise", seconds=300)
 def pause_of_the_head_within_the_deadline_fails_no_save():
-    """failures.md: "A pause shorter than the deadline, however often", is not a failure.
-
-    The head is paused for 15 s, under a deadline of 19 s. The mesh is unharmed, but a save raises
-    `StoreError`. With the default deadline, a cut of 13 s did the same, also under "recover".
-
-    Cause, confirmed by a trial fix: the same fixed 10 s in `Finder.settled_status`. Trying again
-    only under "recover" does not mend this.
-    """
+    """A head that pauses for less than the mesh's deadline fails no save."""
     with Cluster(3, heads=2) as cluster:
         cluster.start(0, 1, 2)
         cluster.wait()
@@ -262,22 +201,9 @@ def pause_of_the_head_within_the_deadline_fails_no_save():
             sk.save(x + 1, "progress")
 
 
-@known_bug
 @case("promise", seconds=400)
 def driver_leaves_a_head_that_has_lost_all_its_machines():
-    """clusters.md: when the head is lost, "the rest re-form on the next host listed;
-    `mesh.recover()` follows them there". README: `load` works "after any one machine is lost".
-
-    The head is cut off from the other machines, but not from the driver. They re-form, and `skerry
-    status` shows three of them under the new head. The mesh recovers with all its workers on the
-    old head alone, and every load and save is refused for as long as the cut lasts: "3 of the
-    store's 4 voting disks must answer, and 1 did". A new process can load at once.
-
-    Cause, confirmed by a trial fix: `Finder._find` in src/skerry/cluster/remote/finding.py asks
-    only the head that it found last, for as long as that one answers.
-    Fix: ask the others again when that head has lost followers, before a recovery, and when the
-    store has no quorum. A mesh that has already moved onto the lone head must move again.
-    """
+    """A driver follows the machines to their new head, though it can still reach the old one."""
     with Cluster(4, heads=2) as cluster:
         cluster.start(0, 1, 2, 3)
         cluster.wait()
@@ -289,22 +215,9 @@ def driver_leaves_a_head_that_has_lost_all_its_machines():
             assert (sk.load("progress").to_numpy() == np.arange(1000)).all()
 
 
-@known_bug
 @case("promise", seconds=300)
 def machine_that_is_silent_for_less_than_its_patience_stays():
-    """clusters.md: `--patience` is the "seconds for which a machine may be silent, by default 20".
-    failures.md: a deadline below that keeps the engine from giving a machine up first.
-
-    The link from one machine to the head is cut for 17 s, and the deadline is 19 s. The mesh rides
-    that out. Some seconds after the link is back, Ray ends on that machine, and the mesh fails with
-    "it closed the connection". A cut of 16 s did the same. Under load one of 14 s did, with the
-    default deadline.
-
-    Cause, confirmed by a trial fix: `Membership._environment` in src/skerry/node/membership.py
-    gives Ray's health checks just `patience` in all. It seems that TCP, which has backed off, stays
-    silent for some time after the link is back, and Ray counts that too.
-    Fix: give Ray about twice as long. Our own watchdogs notice a lost machine anyway.
-    """
+    """A cut that is shorter than `--patience` does not make Ray give the machine up afterwards."""
     with Cluster(3, heads=1) as cluster:
         cluster.start(0, 1, 2)
         cluster.wait()
@@ -318,24 +231,9 @@ def machine_that_is_silent_for_less_than_its_patience_stays():
             assert int(x.sum()) == 499_500
 
 
-@known_bug
 @case("promise", seconds=120)
 def verify_does_not_call_lost_a_version_that_nobody_reads():
-    """saving.md: `verify` "exits with 1 if any [copy] is bad or missing", and an old version stays
-    "until the pin is let go".
-
-    While one machine is away, a name that a mesh had loaded is saved over, and the mesh closes. The
-    machine comes back. `verify` and `repair` now print "LOST: n of m chunks have no sound copy" and
-    exit with 1, though nothing is lost and nobody is reading. That lasts while the driver's process
-    does. If that was on another machine, the code lets the pin lapse only after a week.
-
-    Cause, from reading: the absent disk keeps its pin, and only a `Holder` that is still open
-    removes one late (src/skerry/io/store/pins.py). `Catalog.pinned` in
-    src/skerry/io/store/catalog.py believes a pin on any one disk, though the others have let it go
-    and dropped their chunks. `_show` in src/skerry/tools/cli/store.py then counts that version.
-    Fix: note on the other disks that a pin was let go, or a version dropped, and have repair finish
-    the job on one that was away.
-    """
+    """A pin that was let go while a disk was away does not come back with it as a lost version."""
     os.environ["SKERRY_SECRET_FILE"] = os.path.abspath("secret")
     Path("secret").touch(0o600)
     Path("secret").write_text(secrets.token_hex(32))

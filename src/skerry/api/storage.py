@@ -24,10 +24,10 @@ def save(x: Array | Mapping[str, Array], name: str) -> None:
     if isinstance(x, Mapping) and None in x:
         raise TypeError("the keys of a saved dict must be strings; got None")
     arrays: Mapping[Any, Any] = x if isinstance(x, Mapping) else {None: x}
-    values = {label: value_of(array) for label, array in arrays.items()}
+    values = {_plain(label): value_of(array) for label, array in arrays.items()}
     if values:
         operations.program_of(list(values.values()))
-    saving.save(running(), name, values)
+    saving.save(running(), _plain(name), values)
 
 
 @operation
@@ -55,6 +55,7 @@ def load(
         asked = placements.get(label) if isinstance(placements, Mapping) else placements
         return layout_for(shape, dtype, asked)
 
+    name = _plain(name)
     arrays = {label: Array(value) for label, value in saving.load(running(), name, choose).items()}
     if isinstance(placements, Mapping) and (unknown := placements.keys() - arrays.keys()):
         raise KeyError(f"{name!r} has no arrays called {sorted(unknown)}")
@@ -80,7 +81,12 @@ def share(name: str, readers: str | Iterable[str], *, device: Mesh | None = None
     """
     program, names = running(), [readers] if isinstance(readers, str) else list(readers)
     if not program.owner.dry_run:
-        saving.store_of(program).share(name, names)
+        saving.store_of(program).share(_plain(name), list(map(_plain, names)))
+
+
+def _plain(text: Any) -> Any:
+    """NumPy's strings and an enum's members are strings too, but no message can hold them."""
+    return str.__str__(text) if isinstance(text, str) else text
 
 
 publish(globals())

@@ -13,6 +13,7 @@ from skerry.cluster.local import LocalLauncher
 from skerry.linux import account_name
 
 if TYPE_CHECKING:
+    from skerry.cluster.remote.finding import Finder
     from skerry.cluster.remote.protocol import Request
 
 SLURM = "slurm"
@@ -37,7 +38,10 @@ def default_lease(cluster: str | None) -> float:
     return math.inf if cluster == SLURM else _RAY_LEASE
 
 
-def choose_launcher(asked: Resources, queue_timeout: float | None) -> Launcher:
+def choose_launcher(
+    asked: Resources, queue_timeout: float | None, finder: "Finder | None" = None
+) -> Launcher:
+    """`finder` is the store's, if that is on the cluster, so that both follow it to a new head."""
     cluster, instruction_set, spares = asked.cluster, asked.instruction_set, asked.spares
     if asked.workers_per_core < 1:
         raise ValueError("workers_per_core must be 1 or more")
@@ -61,7 +65,8 @@ def choose_launcher(asked: Resources, queue_timeout: float | None) -> Launcher:
         name = "the process that holds its Slurm job"
         engine = launcher.Engine("on Slurm", name, start, keep_failed=600.0, is_quick=False)
     else:
-        name, connect = f"the head of the Ray cluster at {cluster}", finding.Finder(cluster).connect
+        name = f"the head of the Ray cluster at {cluster}"
+        connect = (finder or finding.Finder(cluster)).connect
         engine = launcher.Engine(f"at {cluster}", name, connect, keep_failed=3.0, is_quick=True)
     return launcher.RemoteLauncher(engine, _request(asked), queue_timeout)
 

@@ -32,7 +32,7 @@ from skerry.driver.recovery.policy import CheckpointPolicy
 from skerry.driver.recovery.supervisor import Supervisor
 from skerry.driver.recovery.time_limit import TimeLimit
 from skerry.errors import Cancelled, MeshError
-from skerry.io.store.cluster import choose_store
+from skerry.io.store.cluster import ClusterStore, choose_store
 from skerry.net.threads import in_background
 from skerry.plan.policy import Policy
 from skerry.plan.steps import Report
@@ -168,14 +168,17 @@ class Mesh:
         program.owner = self
         self._pid, self._closing = os.getpid(), threading.Event()
         self._store = choose_store(store, cluster, machines, dry_run)
-        self._cleanup = Cleanup(store, cluster, machines)
+        if self._store:
+            self._store.deadline = deadline
+        finder = self._store.finder if isinstance(self._store, ClusterStore) else None
+        self._cleanup = Cleanup(store, cluster, machines, finder)
         self._resources = Resources(
             *(self.size, cluster, machines, workers_per_core, instruction_set),
             *(ledger.limit, job, spares),
         )
         if not dry_run:
             cells.make_way()
-            self._launcher = choose_launcher(self._resources, queue_timeout)
+            self._launcher = choose_launcher(self._resources, queue_timeout, finder)
             recovers = on_failure == "recover"
             folder = None if spill is False else "" if spill in (None, True) else str(spill)
             awaits_links = recovers and transport == "tcp"

@@ -36,6 +36,8 @@ DROPPED = ConnectionResetError, BrokenPipeError
 
 _MOST_PENDING = 512
 _BACKLOG = 4096
+_ADDRESS_LASTS = 300.0  # seconds
+_addresses: dict[str, tuple[str, float]] = {}
 
 
 def listen(host: str, ports: range | None = None) -> socket.socket:
@@ -48,6 +50,17 @@ def listen(host: str, ports: range | None = None) -> socket.socket:
             port = ports[(start + step) % len(ports)]
             return socket.create_server((host, port), backlog=_BACKLOG)
     raise OSError(f"no port from {ports[0]} to {ports[-1]} is free on {host}")
+
+
+def address_of(host: str) -> str:
+    """A host's address, or its name if it has none. It is remembered, as a look-up may be slow."""
+    now = time.monotonic()
+    address, expires = _addresses.get(host, (host, now))
+    if now >= expires:
+        with contextlib.suppress(OSError, UnicodeError):
+            address = socket.gethostbyname(host)
+        _addresses[host] = address, now + _ADDRESS_LASTS
+    return address
 
 
 def listen_locally() -> socket.socket:

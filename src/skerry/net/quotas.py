@@ -65,5 +65,6 @@ class Account:
         self.limits, self.calls = limits, Allowance(limits.calls)
         self.requests, self.answers = Allowance(limits.memory), Allowance(limits.memory)
         self.pool = ThreadPoolExecutor(_THREADS, "skerry-call")
+        self.relays = ThreadPoolExecutor(_THREADS, "skerry-relay")  # for calls that make calls
         self.links = set[Channel]()
         self.idle: dict[Channel, bool] = {}  # oldest first; the thread that pops one may use it

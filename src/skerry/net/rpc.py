@@ -11,7 +11,7 @@ import contextlib
 import errno
 import socket
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from concurrent.futures import wait
 from functools import partial
 from typing import Any, NamedTuple
@@ -106,6 +106,8 @@ class Server:
         check: Is called before each call and once a tick during it. If it raises `OSError`, the
             call is left behind.
         limits: Says what the caller of that name may take, over all its links.
+        relayed: The methods that call other servers. They have threads of their own, or two
+            servers could each fill all their threads with calls that wait for the other.
     """
 
     def __init__(
@@ -115,16 +117,19 @@ class Server:
         handle: Callable[..., Any],
         check: Callable[[], object] = lambda: None,
         limits: Callable[[str], Limits] = lambda _: Limits(),
+        relayed: Container[str] = (),
     ) -> None:
         self._acceptor = acceptor([listener], credentials)
         self._handle, self._check, self._limits = handle, check, limits
+        self._relayed = relayed
         self._accounts: dict[str, Account] = {}
         self._acceptor.attend(self._welcome)
 
     def close(self) -> None:
         self._acceptor.close()
         for account in self._accounts.values():
-            account.pool.shutdown(wait=False, cancel_futures=True)
+            for pool in account.pool, account.relays:
+                pool.shutdown(wait=False, cancel_futures=True)
             for channel in list(account.links):
                 channel.hang_up()
 
@@ -176,7 +181,8 @@ class Server:
         """A framed message, and the bytes that follow it."""
         try:
             self._check()
-            call = account.pool.submit(self._handle, caller, request.method, *request.arguments)
+            pool = account.relays if request.method in self._relayed else account.pool
+            call = pool.submit(self._handle, caller, request.method, *request.arguments)
             try:
                 while not wait([call], TICK).done:
                     self._check()

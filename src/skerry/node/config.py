@@ -12,12 +12,13 @@ from enum import IntEnum
 from pathlib import Path
 
 from skerry.cluster.remote.pilot import addresses_facing
-from skerry.cluster.remote.protocol import DEFAULT_PORT, Place
+from skerry.cluster.remote.protocol import DEFAULT_PORT, DISK_OFFSET, Place
 from skerry.linux import interfaces
 
 _log = logging.getLogger(__name__)
 
 FEWEST_PORTS = 60
+_STORES_NAMES = "ballast", "folders", "leases", "pins", "records", "retired", "versions", "writers"
 
 
 class Port(IntEnum):
@@ -26,7 +27,7 @@ class Port(IntEnum):
     RAY_HEAD = 0
     NODE = 1
     GATEWAY = 2
-    DISK = 3
+    DISK = DISK_OFFSET
     RAYLET = 4
     OBJECTS = 5
     AGENTS = 6  # and the next three
@@ -87,11 +88,22 @@ def claim_all(folders: Sequence[Path]) -> Path:
 
     first, *others = folders = list(dict.fromkeys(folder.absolute() for folder in folders))
     for folder in folders:
+        _refuse_others_files(folder)
         claim(folder)
         if folder != first and (folder / "records").exists():
             raise ValueError(f"{folder} has a disk's records, so it must be the first --data")
     Folders(first).add(others)
     return first
+
+
+def _refuse_others_files(folder: Path) -> None:
+    """A folder that is no disk yet must have nothing that the store would take for its own."""
+    is_a_disk = os.path.exists(folder / ".node") or os.path.exists(folder / "records/roster")
+    if not is_a_disk and (taken := [x for x in _STORES_NAMES if os.path.lexists(folder / x)]):
+        raise ValueError(
+            f"{folder} has {taken[0]!r} in it, which is a name that the store uses; give --data "
+            f"a folder of its own"
+        )
 
 
 def lasting_name(data: Path, address: str, ports: range | None, given: str | None) -> str:

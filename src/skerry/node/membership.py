@@ -117,7 +117,8 @@ class Membership:
             | self._keys
             | {
                 # Ray gives a machine up after five such waits. Until then it may stall new meshes.
-                "RAY_health_check_timeout_ms": str(int(200 * config.patience)),
+                # It gets twice our patience, as its links stay silent for a while after a cut.
+                "RAY_health_check_timeout_ms": str(int(400 * config.patience)),
                 "RAY_TMPDIR": str(self._folder),
                 "PYTHONPATH": os.pathsep.join(filter(None, paths)),
                 secret.VARIABLE: str(config.secret_file),

@@ -6,6 +6,7 @@ import sys
 
 from skerry.cluster.remote import secret
 from skerry.cluster.remote.finding import ask_nodes, best_head
+from skerry.cluster.remote.protocol import parse_places
 from skerry.io.store.cluster import ClusterStore
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.disks.server import DiskServer
@@ -23,5 +24,8 @@ def main() -> None:
 
     listener = socket.create_server((host, int(port)), backlog=4096)
     DiskServer(name, folder, disk_secret(key), listener)
-    Scrubber(ClusterStore(heads).catalog, float(grace), on_duty=is_head)
+    # Founding needs every head, so it is done while they are all there. With only one head, blank
+    # machines cannot be told from a new cluster, so that is left until somebody saves.
+    founds = len(parse_places(heads)) > 1
+    Scrubber(ClusterStore(heads).catalog, float(grace), on_duty=is_head, founds=founds)
     sys.stdin.read()

@@ -151,23 +151,9 @@ def two_meshes_that_open_a_new_folder_share_one_store():
         assert (got := load("x", "store", machines=2)[0]) == newest, f"version {got} was loaded"
 
 
-@known_bug
 @case("lost")
 def store_that_verifies_outlives_its_next_lost_machine():
-    """saving.md: a lost machine's "copies are made again by the machines [...], and then another
-    may fail", and `verify` "exits with 1 if any is bad or missing".
-
-    A store has two voters, as has any store of three once it has lost one. One is lost, and a
-    replacement is added under its own host name. The servers copy every chunk to it, `repair` and
-    `verify` print "ok" and exit with 0, but it is given no record. When the other old machine is
-    lost, every save is gone for good, as no record of it is left anywhere.
-    saving.md asks for `--forget` only "to save again", and nothing says that it is needed here.
-
-    Cause, confirmed (with `--forget b` the save loads): `repair` in src/skerry/io/store/repair.py
-    suppresses the failure of `catalog.ready`, and `Health` counts only chunks.
-    Fix: count the copies of records too, and have `ls`, `verify`, `repair` and the servers' log
-    say what to do. Better still, keep a readable copy of the records on the new machine.
-    """
+    """If `repair` and `verify` pass, then every save outlives the next machine that is lost."""
     with Servers(a=1, b=2, c=3) as servers:
         servers.start("ab", among="ab")
         save("x", field(0), servers.url("ab"))
@@ -207,24 +193,9 @@ def nodes(names, ports):
             node.wait()
 
 
-@known_bug
 @case("lost", seconds=400)
 def empty_machines_that_start_first_do_not_found_a_second_store():
-    """README: a save loads "after any one machine is lost". saving.md: FileNotFoundError is for "a
-    name that was never saved", and "If the store cannot be sure [...] you get `sk.StoreError`".
-
-    A cluster of two is stopped, the head's disk is replaced, and a third machine is added. Those
-    two empty machines are up before the other old one, which is listed in `--head`. A load then
-    says that "x" was never saved, so the loop in slurm.md would start afresh. A save returns, and
-    has founded a second store. Once the old machine joins, NOTHING loads or saves: "these disks
-    belong to different stores; take the strangers away". One set of saves must be given up, as no
-    command joins the two. An empty head that is up alone says "never saved" too.
-
-    Cause, confirmed by that error: `survey` in src/skerry/io/store/protocol/membership.py calls a
-    store new if all its disks answer, but `ClusterStore._disks` in src/skerry/io/store/cluster.py
-    lists only the machines that have joined so far. `disks://` waits for its whole list.
-    Fix: call a cluster's store new only when every host in `--head` has answered, and is blank.
-    """
+    """A cluster's store is new only when every host in `--head` has shown a blank disk."""
     own_secret()
     taken = {link.laddr.port for link in psutil.net_connections("tcp")}
     first = next(p for p in range(21000, 30000, 300) if taken.isdisjoint(range(p, p + 300)))
@@ -266,42 +237,18 @@ with sk.Mesh(2, machines=2, store="store", shard_above=0):
 """
 
 
-@known_bug
 @case("lost")
 def keys_that_differ_by_case_survive_a_file_system_that_folds_it():
-    """README: "Once `save` has returned, `load` gives the same bits".
-
-    `{"T": temperature, "t": time}` is saved to a folder that ignores case, as do WSL's /mnt/c,
-    many SMB shares, and a Mac's folder in Docker. Both arrays are written to the same files. `save`
-    returns and removes the old version, and then neither array loads: "no sound copy of chunk".
-    It was seen on a FUSE file system that folds case. Here a `sitecustomize` stands in for that.
-
-    Cause, confirmed by escaping capitals: `member_name` in
-    src/skerry/io/store/format/zarr3.py keeps a key's case, `Folder.create` writes over a chunk that
-    is there, and `Draft.finish` only counts files.
-    Fix: give such keys folders that differ by more than case, or refuse them.
-    """
+    """Keys that differ only by case are kept apart or refused, where the file system ignores case.
+    A `sitecustomize` stands in for one."""
     customise(FOLDING_CASE)
     status = subprocess.run([sys.executable, "-c", SAVE_OF_TWO_CASES]).returncode
     assert status == 0, "the save returned, and cannot be loaded"
 
 
-@known_bug
 @case("lost")
 def two_servers_on_one_machine_do_not_hold_both_copies():
-    """README: a save loads "after any one machine is lost". own-disks.md: "with every chunk on two
-    machines". `sk.save`'s docstring: "synced to disk, on two machines".
-
-    Four machines serve five disks, as one has a server for each of its two drives, in the
-    HOST:PORT form that own-disks.md offers. Nothing warns. When that ONE machine is lost, two
-    voters go with it, so nothing loads, and some saves have chunks with no copy left (2 of 12, in
-    one count). By reading, two `skerry node` on one host are treated alike.
-
-    Cause, confirmed by where the files lie: `Homes._least_loaded` in src/skerry/io/store/saving.py,
-    `Saved.preference`, `repair.copy` and `View.wanted` tell disks apart by name and never by host.
-    Fix: give each disk a machine, and never count two copies or a majority on one. Or refuse such
-    a list, unless all of it is on one computer, as in the tests.
-    """
+    """Copies and votes are counted by machine, though a machine may serve several disks."""
     with Servers(repair_after=600, a=1, b=1, c=2, d=3, e=4) as servers:
         if not servers.start("abcde"):
             return
@@ -317,21 +264,9 @@ def two_servers_on_one_machine_do_not_hold_both_copies():
                 assert np.array_equal(sk.load(f"x{k}").to_numpy(), field(k))
 
 
-@known_bug
 @case("lost")
 def data_folder_keeps_the_files_that_were_in_it():
-    """saving.md says that the store harms nothing of yours, and no page says that `--data` must be
-    empty. `claim` accepts any folder that the user owns.
-
-    `--data` names a folder that already has a subfolder called `writers`. The first save deletes
-    everything in it, recursively and in silence. A file called `ballast` is padded with zeros.
-
-    Cause, confirmed: `Folder._take_turn` in src/skerry/io/store/disks/volume.py removes every entry
-    of `writers/` that stays for 3 s, whatever its name. Pins, leases and versions are matched
-    against a pattern first.
-    Fix: remove only names that a turn can have, and have `claim` in src/skerry/node/config.py
-    refuse a folder that is neither empty nor a disk already.
-    """
+    """The store never deletes what was in `--data` before it."""
     (own := Path("a/writers/netcdf/export.py")).parent.mkdir(parents=True)
     own.write_text("a month of work")
     with Servers(a=1, b=2) as servers, contextlib.suppress(sk.StoreError):
@@ -355,22 +290,9 @@ with sk.Mesh(2, machines=2, store="store", shard_above=0):
 """
 
 
-@known_bug
 @case("lost")
 def damaged_record_is_repaired_though_a_dead_save_lies_beside_it():
-    """saving.md: "One disk at a time may be gone, empty, out of date or damaged. Its copies are
-    made again [...], and then another may fail."
-
-    A driver was killed while it saved over "x". One disk's record of "x" is then damaged. No
-    repair ever writes that record again, though `repair` prints "ok" and exits with 0, and the dead
-    save is never cleared away. When the other machine is lost, "x" is gone for good, and `load`
-    even says that it was never saved.
-
-    Cause, confirmed by a trial of the fix: `tidy` in src/skerry/io/store/repair.py tries
-    `abandon` INSTEAD of spreading an uneven record. `Voter.promise` refuses on the damaged disk,
-    and the `NoQuorum` is suppressed. The same happens on every pass.
-    Fix: settle an uneven record first, and then abandon.
-    """
+    """A damaged record is written again, though a killed driver has left a draft of that name."""
     save("x", field(0), "store", machines=2)
     subprocess.run([sys.executable, "-c", KILLED_IN_A_SAVE], timeout=60)
     assert list(Path("store").glob("*/leases/*")), "the set-up left no dead save"
@@ -390,21 +312,9 @@ with sk.Mesh(2, machines=2, store="store", shard_above=0) as mesh:
 """
 
 
-@known_bug
 @case("lost")
 def pin_of_a_suspended_driver_is_repaired():
-    """saving.md: "A pin outlasts a driver that is idle or suspended." reliability.md: "The version
-    that was loaded. No refusal, whichever disks have been lost and repaired since".
-
-    A driver loads "x" and is suspended, and somebody saves over "x". Each of the two machines is
-    replaced in turn, with a full repair after each. The second repair DELETES the pinned version,
-    and the driver's array raises StoreError when it wakes.
-
-    Cause, confirmed (with one replacement it is read): repair copies a pinned version's chunks and
-    its record, but never the pin. Only the driver does, in `Holder._run` of
-    src/skerry/io/store/pins.py. `Catalog.pin` is also content with one disk.
-    Fix: have `Catalog.pinned` or `tidy` bring each pin, with its age, to the voters that lack it.
-    """
+    """A pin outlasts the replacement of each machine in turn, while its driver is suspended."""
     save("x", field(0), "store", machines=2)
     with subprocess.Popen([sys.executable, "-c", SUSPENDED_READER]) as reader:
         try:
@@ -420,22 +330,9 @@ def pin_of_a_suspended_driver_is_repaired():
     assert np.array_equal(np.load("seen.npy"), field(0))
 
 
-@known_bug
 @case("wrong")
 def verify_does_not_call_a_copy_missing_because_its_disk_was_slow_once():
-    """saving.md: `verify` "reads every copy; exits with 1 if any is bad or missing". This is one
-    half of the journal's "Eight names not whole"; the other is `stand_in_disks_may_start_slowly`.
-
-    One disk's server is silent for 12 s, once. Every name with a chunk on it is printed as "AT
-    RISK: n chunks have one sound copy", and nothing says that a disk was never read. Every copy is
-    sound, and a second run prints "ok". After the same pause `repair` takes that disk's vote at
-    once, and makes third copies that are never removed. It deletes nothing.
-
-    Cause, confirmed: `_on_a_store` in src/skerry/tools/cli/store.py uses one `Fleet` for the whole
-    command, `Fleet.call` never asks a disk again after 8 s of silence, and `_holders` in
-    src/skerry/io/store/repair.py takes no answer for no copy.
-    Fix: ask a silent disk again, and tell "disk X did not answer" from a bad or missing copy.
-    """
+    """`verify` waits for a disk that pauses, or says that it did not answer."""
     with Servers(repair_after=600, north=1, south=2, east=3) as servers:
         servers.start(["north", "south", "east"])
         with sk.Mesh(3, store=(url := servers.url(["north"])), shard_above=0):
@@ -449,20 +346,9 @@ def verify_does_not_call_a_copy_missing_because_its_disk_was_slow_once():
         assert done.returncode == 0 or "east" in done.stdout + done.stderr, done.stdout
 
 
-@known_bug
 @case("wrong")
 def verify_fails_for_a_save_whose_record_is_damaged():
-    """saving.md: `verify` "reads every copy; exits with 1 if any is bad or missing".
-
-    One bit of a name's record is flipped in a plain folder, so `load` raises. `ls` and `verify`
-    leave that name out in silence, and `verify` exits with 0. On two disks, one damaged record is
-    "ok" too, though the save would not outlive the other machine.
-
-    Cause, confirmed: `Voter._entries` in src/skerry/io/store/protocol/voter.py drops damaged
-    entries, `Catalog._listed` drops senseless ones, and `_show` in src/skerry/tools/cli/store.py
-    judges only the chunks of what is left.
-    Fix: have `entries` name the damaged keys, and have `_show` report them and fail.
-    """
+    """`verify` never passes a store in which a name cannot be loaded."""
     save("x", field(0), "store")
     damage_record("store/.skerry")
     with contextlib.suppress(sk.StoreError):
@@ -485,20 +371,9 @@ with sk.Mesh(1, store="store"):
 """
 
 
-@known_bug
 @case("wrong")
 def link_shows_the_current_version_after_two_saves():
-    """saving.md: "`<store>/<name>` links to the current version". The journal has this as left.
-
-    The first saver is held up between its commit and its link, and a second saves over the name.
-    When both have returned, the link leads to the FIRST version. While a reader pins that, xarray
-    and Zarr open the older data in silence, and afterwards the link dangles. No open mesh mends it,
-    but only `skerry store repair`. A driver that is killed at that point leaves the same.
-
-    Cause, confirmed: `Shared.publish` in src/skerry/io/store/places.py sets the link outside the
-    records' lock, without comparing stamps.
-    Fix: set it under the lock from the record itself, and have `tidy` mend a link that is wrong.
-    """
+    """`<store>/<name>` leads to the current version, though an earlier saver sets its link last."""
     import zarr
 
     with sk.Mesh(1, store="store"), subprocess.Popen([sys.executable, "-c", SLOW_TO_LINK]) as first:
@@ -511,24 +386,10 @@ def link_shows_the_current_version_after_two_saves():
         assert (got := zarr.open_group("store/x", mode="r")["data"][0]) == 2, f"it shows {got}"
 
 
-@known_bug
 @case("hang", seconds=180, measured=True)
 def disks_that_copy_from_one_another_do_not_deadlock():
-    """README: "Never hangs". `Scrubber`: "Any number may run at once".
-
-    One machine of three is lost while many callers make copies, as does every save that was under
-    way, in `Draft.finish`. By arithmetic eight are enough. All 32 threads of each server then wait
-    in `fetch` for a `get` that is queued behind the other's 32. Both keep saying that they are
-    working, so every later call with the store's secret, as all on a `skerry node` cluster are,
-    waits without end. Here the callers are 16 repairs. They are made to start together, and half go
-    through the chunks backwards, since different saves have different orders.
-
-    Cause, confirmed (with 500 threads it ends): `DiskServer._fetch` in
-    src/skerry/io/store/disks/server.py calls another server from a thread of the trusted caller's
-    one pool (`_THREADS` in src/skerry/net/quotas.py), outside `Stalls` and `unless_hung`.
-    Fix: give `fetch` threads of its own, or refuse it while half the pool is fetching. A call that
-    only waits for a thread should also not pass for one that is working, without any limit.
-    """
+    """Servers that each fetch many chunks from the other still answer. The callers are 16 repairs,
+    of which half go through the chunks backwards, as different saves have different orders."""
     from skerry.io.store import repair
     from skerry.tools import cli
 
@@ -563,43 +424,18 @@ if "disks.server" in " ".join(sys.orig_argv):
 """
 
 
-@known_bug
 @case("promise")
 def stand_in_disks_may_start_slowly():
-    """failures.md, of a machine that is starting: "One that is only slow is waited for". This is
-    the likely cause of the journal's "Eight names not whole", in which nothing was lost.
-
-    Every command and every mesh starts a server for each stand-in disk, and gives it 8 s to answer,
-    its imports included. With 36 or 42 busy processes on the same core they took longer. `verify`
-    and `repair` then listed no name at all, which a lane reads as no name being whole, and every
-    chunk was intact afterwards. A mesh's first load or save is refused likewise. Here a
-    `sitecustomize` makes the start slow, as a cold shared file system also would.
-
-    Cause, confirmed under that load: `StandIns._serve` in src/skerry/io/store/places.py hands out a
-    listening socket at once, so the first call's `rpc.SILENCE` runs while Python is starting.
-    Fix: wait for each server to say that it is ready, for as long as its process is alive. And have
-    `verify` in tests/chaos/lane.py keep all that the command printed.
-    """
+    """A stand-in disk's server that is slow to start is waited for."""
     save("x", field(0), "store", machines=3)
     customise(SLOW_TO_START)
     assert (done := command("verify", "store")).returncode == 0, done.stderr
     assert np.array_equal(load("x", "store", machines=3), field(0))
 
 
-@known_bug
 @case("promise")
 def pause_under_the_deadline_does_not_fail_a_save():
-    """failures.md lists "A pause shorter than the deadline, however often" as no failure.
-
-    In a store of two machines, one pauses for 10 s as a save begins. The mesh has `deadline=60` and
-    `on_failure="recover"`, yet the job ends with "two copies need two machines' disks, and only 1
-    answered". A pause at the commit is alike, by reading. One in between costs a second attempt.
-
-    Cause, confirmed by that error: after `rpc.SILENCE`, 8 s whatever the deadline, `Fleet.call` in
-    src/skerry/io/store/disks/fleet.py never asks that disk again. So the retries of
-    `Catalog.persist` reach nobody new, and what it raises is not `Interrupted`.
-    Fix: where a save cannot do without a silent disk, keep asking it until the mesh's deadline.
-    """
+    """A disk that a save cannot do without is waited for until the mesh's deadline."""
     with Servers(repair_after=600, a=1, b=2) as servers:
         servers.start("ab")
         with sk.Mesh(2, store=servers.url("a"), deadline=60, on_failure="recover"):
@@ -609,22 +445,9 @@ def pause_under_the_deadline_does_not_fail_a_save():
             sk.save(sk.zeros(3), "x")
 
 
-@known_bug
 @case("promise")
 def one_full_disk_that_is_behind_does_not_stop_every_save():
-    """saving.md: a disk that "has no room is passed over for the next", `skerry store rm` "works on
-    one that something else has filled", and "One disk at a time may be gone, empty, out of date or
-    damaged".
-
-    One machine of three comes back with an empty disk that something else has filled. Then EVERY
-    save, and every `rm`, raises "its disks could not all be brought up to date", for as long as
-    that machine is on. The same follows if a disk has been full for 40 saves, and then a machine is
-    added. With the full one switched off, saves work. A read-only disk is alike.
-
-    Cause, confirmed by a trial: `Catalog.ready` in src/skerry/io/store/catalog.py needs
-    `View.is_ready`, which demands that every disk that answers `seat` has caught up.
-    Fix: treat a disk that refuses `install` as absent, and go on if a majority is ready.
-    """
+    """A disk that has no room for the records that it has missed is done without."""
     save("x", field(0), "store", machines=3)
     shutil.rmtree("store/machine-2")
     with small_disk("store/machine-2", "1m"):
@@ -634,21 +457,9 @@ def one_full_disk_that_is_behind_does_not_stop_every_save():
         save("y", field(1), "store", machines=3)
 
 
-@known_bug
 @case("promise")
 def open_mesh_can_save_after_machines_are_added():
-    """own-disks.md: "To add a machine, restart the servers with the longer list, one at a time",
-    and "Name one or more of the servers [...]. They know the rest."
-
-    A store of two grows to four in just that way, with no fault. A mesh that was already open can
-    then neither save nor load, ever again: "3 of the store's 4 voting disks must answer, and 2
-    did". So a long job cannot save its results. By reading, after growing from three to four such a
-    mesh cannot bear one lost machine.
-
-    Cause, confirmed by asking each time: `Standalone._listed` in src/skerry/io/store/standalone.py
-    asks for the list once, and keeps `_is_complete` for the life of the mesh.
-    Fix: ask again whenever the roster or a record names a disk that is not in the list.
-    """
+    """A mesh that is open while a store grows goes on saving and loading."""
     with Servers(repair_after=60, a=1, b=2, c=3, d=4) as servers:
         servers.start("ab", among="ab")
         with sk.Mesh(2, store=servers.url("ab"), shard_above=0):
@@ -662,22 +473,9 @@ def open_mesh_can_save_after_machines_are_added():
             assert np.array_equal(sk.load("by-a-new-mesh").to_numpy(), field(1))
 
 
-@known_bug
 @case("promise", seconds=300)
 def repair_begins_soon_however_much_is_saved():
-    """saving.md: a lost machine's "copies are made again by the machines (after `--repair-after`,
-    60 s) [...], and then another may fail."
-
-    The wait is really 100 times the processor time of a pass over the WHOLE store, and no lost
-    machine cuts it short. With 3,000 small arrays and `--repair-after 0`, nothing is copied in
-    45 s, and 1,500 gave 71 s. A pass also takes 6 us for each copy of a chunk, which by arithmetic
-    is over ten minutes of rest for each array of 3 TB in the store. Meanwhile there is one copy.
-
-    Cause, confirmed by taking the factor out: `Scrubber._run` in
-    src/skerry/io/store/repair.py sleeps for `100 * (time.thread_time() - start)`.
-    Fix: look at the seats every few seconds, which is cheap, and end the rest when a disk has gone
-    or come back empty. Ration only the passes that have no cause.
-    """
+    """A lost machine ends the rest between two passes of repair, however long that was to be."""
     with Servers(repair_after=0, a=1, b=2, c=3) as servers:
         servers.start("abc")
         with sk.Mesh(2, store=servers.url("ab")):
@@ -719,22 +517,10 @@ server.serve_forever()
 """
 
 
-@known_bug
 @case("promise", seconds=180)
 def running_save_is_not_cleared_away_by_a_clock_that_is_fast():
-    """failures.md: "No deadline reads the time of day." saving.md: only "A save that has been
-    silent for a minute is cleared away".
-
-    The driver's clock is two minutes ahead of the bucket's, which S3 allows. The mesh's own
-    background repair then takes each running save for abandoned, and deletes its chunks. Every save
-    that lasts for more than a few seconds fails, after three attempts. By reading, so do those of
-    everybody else while that mesh is open, and the same holds for a file server's clock.
-
-    Cause, confirmed (with equal clocks it saves): `Bucket.age` and `Folder.age` in
-    src/skerry/io/store/disks subtract the server's time from the client's, and `tidy` believes it.
-    Fix: measure an age by one clock. Watch for a lease that stays unchanged, or compare it with a
-    file that has just been written there.
-    """
+    """A running save is not taken for abandoned by a driver whose clock is ahead of the
+    bucket's."""
     with subprocess.Popen([sys.executable, "-c", BUCKET], stdout=subprocess.PIPE) as server:
         try:
             os.environ["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{int(server.stdout.readline())}"
@@ -792,21 +578,9 @@ with sk.Mesh(1, store="store", on_failure="recover") as mesh:
 """
 
 
-@known_bug
 @case("promise")
 def save_that_began_later_wins_though_the_earlier_one_recovers():
-    """saving.md: "Of two saves at once, the one that began later wins."
-
-    A long save is under way when a second one saves over the name, and returns. The first then
-    loses a worker, recovers, and replaces the second, whose confirmed data is removed. Without the
-    fault the second stays. By reading, a retry after a lost disk does the same, if the later save
-    has yet to commit.
-
-    Cause, confirmed by that control: each attempt takes a new stamp, in `Catalog.saving` of
-    src/skerry/io/store/catalog.py, and `_is_replaced` is asked only after a `StoreError`.
-    Fix: keep the first attempt's stamp as the save's place in the order, through `Store.save` and
-    `CheckpointPolicy.saving`, and give way to any record that began after it.
-    """
+    """A save that has to start again keeps its place, so one that began after it still wins."""
     with subprocess.Popen([sys.executable, "-c", EARLIER_SAVER], stdout=subprocess.PIPE) as first:
         try:
             worker = psutil.Process(int(first.stdout.readline()))
@@ -819,20 +593,9 @@ def save_that_began_later_wins_though_the_earlier_one_recovers():
     assert (got := load("x", "store")[0, 0]) == 1, f"the earlier save's {got} was loaded"
 
 
-@known_bug
 @case("crash")
 def names_and_keys_may_be_numpys_strings():
-    """`sk.save` takes `Mapping[str, Array]` and a `str`, and the docs say that a script stays the
-    same from one store to the next.
-
-    Keys from `ds.member.values` or `np.unique` are `np.str_`, which is a `str`. They save in a
-    plain folder. On any two-copy store the whole array is written, and then the commit raises
-    "TypeError: a message cannot hold a str_".
-
-    Cause, confirmed: `save` in src/skerry/api/storage.py passes them on as they are, and
-    `_to_plain` in src/skerry/net/wire.py takes no subclass of `str`.
-    Fix: make plain strings of names, keys and readers where they come in.
-    """
+    """Names and keys may be of any subclass of `str`, on every kind of store."""
     keys = np.array(["control", "warm"])
     with sk.Mesh(2, machines=2, store="store"):
         sk.save({key: sk.ones(3) for key in keys}, "runs")

@@ -73,6 +73,19 @@ def saver(roster: Roster | str, nonce: str) -> Actor:
     return act
 
 
+def retrier(roster: Roster, nonce: str) -> Actor:
+    """Its first attempt ends after it has taken a stamp, as when a worker is lost."""
+
+    def act() -> Generator[Any, Any, None]:
+        first = yield from records.reserve(roster, KEY, 0, nonce)
+        version = yield from records.reserve_again(roster, KEY, first, 0, "7")
+        yield "written", version
+        found = yield from records.commit(roster, KEY, {"version": version, "arrays": []})
+        yield "returned", found
+
+    return act
+
+
 def cleaner(roster: Roster, version: str) -> Actor:
     def act() -> Generator[Any, Any, None]:
         yield "collected", (yield from records.abandon(roster, KEY, version, "c"))

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,8 +11,10 @@ import pytest
 import skerry as sk
 from skerry.io.store import repair
 from skerry.io.store.places import open_store
+from skerry.io.store.standalone import Standalone
 from tests.io.store.support import field, is_whole, same_bits
 from tests.io.store.test_crashes import load, save
+from tests.io.store.test_standalone import servers  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
 
@@ -76,3 +79,21 @@ def test_a_folders_url_and_its_path_name_one_store(tmp_path):
         sk.save({"records": sk.ones(3), "x": sk.asarray(field(0))}, "machine-1")
     with sk.Mesh(1, store=(tmp_path / "my saves").as_uri()):
         assert same_bits(sk.load("machine-1")["x"], field(0))
+
+
+def test_a_disk_that_stays_silent_is_never_taken_for_blank(servers, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("skerry.net.rpc.SILENCE", 2.0)
+    servers.start(0, 1, 2)
+    servers.become(None)
+    save(Standalone(servers.url), 1)
+    servers.stop(0, 1)
+    servers.processes[2].send_signal(signal.SIGSTOP)
+    for k in 0, 1:
+        shutil.rmtree(servers.root / f"disks/machine-{k}")
+    servers.start(0, 1)
+    store = Standalone(servers.url)
+    store.deadline = 1.0
+    with store.catalog() as catalog:  # so that the next operation knows which disk is silent
+        catalog.fleet.ask(list(catalog.fleet.addresses), "seat")
+    with pytest.raises(sk.StoreError, match="no disk that answers has the store's records"):
+        load(store)

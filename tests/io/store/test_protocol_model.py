@@ -19,6 +19,12 @@ def cleaning(disks, **options):
     return Scenario(disks, disks, (saver(roster, "9"), cleaner(roster, stamp(2, "9"))), **options)
 
 
+def retrying(disks, other, **options):
+    roster = model.roster_of(disks)
+    second = saver(roster, "1") if other == "save" else cleaner(roster, stamp(2, "9"))
+    return Scenario(disks, disks, (model.retrier(roster, "3"), second), **options)
+
+
 def loading(disks):
     roster = model.roster_of(disks)
     return Scenario(disks, disks, (saver(roster, "9"), loader(roster)))
@@ -34,6 +40,10 @@ SMALL = {
     "a save after a crash, on 3": lambda: two_savers("ABC", in_turn=True),
     "two saves at once, on 2": lambda: two_savers("AB"),
     "a save and its cleaner, on 2": lambda: cleaning("AB"),
+    "a second attempt and a later save, on 2": lambda: retrying(
+        "AB", "save", in_turn=True, snapshots=True
+    ),
+    "a second attempt and a cleaner, on 2": lambda: retrying("AB", "cleaner"),
     "a save and a refilling": lambda: changing("AB", "AB", "AB"),
 }
 LARGE = {
@@ -43,6 +53,8 @@ LARGE = {
     "two saves at once, on 2, with any past": lambda: two_savers("AB", snapshots=True),
     "two saves at once, on 3": lambda: two_savers("ABC"),
     "a save and its cleaner, on 3": lambda: cleaning("ABC"),
+    "a second attempt and another save at once, on 2": lambda: retrying("AB", "save"),
+    "a second attempt and a later save, on 3": lambda: retrying("ABC", "save", in_turn=True),
     "a save and a load": lambda: loading("ABC"),
     "a save and a newcomer": lambda: changing("ABC", "AB", "ABC"),
     "a save and an eviction": lambda: changing("ABC", "ABC", "AB"),

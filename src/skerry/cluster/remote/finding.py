@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from skerry.cluster.remote import holder, probes, secret
 from skerry.cluster.remote.protocol import (
+    DISK_OFFSET,
     GATEWAY,
     NODE,
     AskMeshes,
@@ -24,6 +25,7 @@ from skerry.cluster.remote.protocol import (
 )
 from skerry.errors import MeshError
 from skerry.net.channel import Channel
+from skerry.net.connections import address_of
 from skerry.net.threads import in_parallel
 from skerry.net.watchdog import Watchdog
 
@@ -40,6 +42,7 @@ class Status(NamedTuple):
     head: str
     machines: tuple[Machine, ...]
     meshes: tuple[MeshStatus, ...] = ()
+    missing_heads: tuple[Place, ...] = ()  # hosts in `--head` that are not among the machines
 
 
 class NodeLink:
@@ -92,7 +95,13 @@ class Finder:
         this_machine = f"127.0.0.1,{socket.gethostname()}"
         self._places = parse_places(address if address != AUTO else this_machine)
         self._last: Place | None = None  # the head that was last found
+        self._most_followers = 0  # that it has been seen to have
         self._key = b""
+
+    @property
+    def heads(self) -> str:
+        """An address that names every head that is known by now."""
+        return ",".join(f"{host}:{port}" for host, port in self._places)
 
     def connect(self, patience: float = _NO_HEAD) -> Channel:
         """A link to a new holder."""
@@ -125,21 +134,30 @@ class Finder:
         except OSError as error:
             raise MeshError(f"the head at {self.address} gave no status: {error}") from None
 
-    def settled_status(self) -> Status:
-        """The machines, once those that were joining have. Ray's own clusters list none."""
+    def settled_status(self, deadline: float = 0.0) -> Status:
+        """The machines, once those that were joining have. Ray's own clusters list none.
+
+        Given a mesh's `deadline`, it waits for a head that pauses, and for the next to be chosen.
+        """
         waiting = Watchdog(_JOINING, blocking=_NOBODY)
-        while head := self._find(_NOBODY, _MACHINES):
+        patience = max(_NO_HEAD, deadline) if deadline else _NOBODY
+        while head := self._find(patience, _MACHINES, max(_NOBODY, deadline)):
             if sum(not m.silent for m in head.machines) > head.followers or waiting.expired():
-                return Status(self.address, head.machines)
+                others = [x for x in head.heads if x != self._last and len(head.heads) > 1]
+                missing = tuple(x for x in others if not _is_among(x, head.machines))
+                return Status(self.address, head.machines, missing_heads=missing)
             time.sleep(0.2)
         return Status(self.address, ())
 
-    def _find(self, patience: float, call: NodeCall) -> NodeStatus | None:
-        """A head that is ready, or None for a cluster that `skerry node` did not start."""
+    def _find(self, patience: float, call: NodeCall, silence: float = _NOBODY) -> NodeStatus | None:
+        """A head that is ready, or None for a cluster that `skerry node` did not start.
+
+        It gives up after `patience` seconds, or after `silence` if no node answers at all.
+        """
         if self._last:  # asking every head is slow if one of them is down
             head = best_head(ask_nodes([self._last], self._key, call))
-            if head and head[1].gateway:
-                return head[1]
+            if head and head[1].gateway and not self._is_deserted(*head):
+                return self._follow(*head)
         waiting, path = Watchdog(patience, blocking=_NO_HEAD), secret.location()
         self._key = secret.read(path) if path.exists() else secrets.token_bytes(32)
         while True:
@@ -155,20 +173,52 @@ class Finder:
                 self._places = tuple(dict.fromkeys((*self._places, *nodes[0].heads)))
                 continue
             if (head := best_head(answers)) and head[1].gateway:
-                self._last = head[0]
-                return head[1]
+                waiting.limit = min(patience, _NO_HEAD)
+                if not self._may_be_outvoted(*head, answers) or waiting.expired():
+                    return self._follow(*head)
             if not nodes and not self._last and self._is_plain_ray():
                 return None
-            waiting.limit = min(patience, _NO_HEAD if nodes else _NOBODY)
-            if waiting.expired():
+            waiting.limit = min(patience, max(_NO_HEAD, silence) if nodes else silence)
+            if not (head and head[1].gateway) and waiting.expired():
                 why = "its nodes have no head yet" if nodes else answers[self._places[0]]
                 raise MeshError(f"no cluster answers at {self.address}: {why}")
             time.sleep(0.25)
+
+    def _follow(self, place: Place, head: NodeStatus) -> NodeStatus:
+        self._most_followers = max(head.followers, self._most_followers * (place == self._last))
+        self._last = place
+        return head
+
+    def _is_deserted(self, place: Place, head: NodeStatus) -> bool:
+        """Whether so many have left our head that they could have formed a larger cluster."""
+        return place == self._last and 2 * head.followers < self._most_followers
+
+    def _may_be_outvoted(
+        self, place: Place, head: NodeStatus, answers: dict[Place, NodeStatus | OSError]
+    ) -> bool:
+        """Whether those who have left it are alive, and are about to have a head of their own."""
+        if not self._is_deserted(place, head):
+            return False
+        undecided = [x for x, s in answers.items() if isinstance(s, NodeStatus) and not s.gateway]
+        if not undecided:
+            return False
+        status = ask_nodes([place], self._key, _MACHINES)[place]
+        loyal = (
+            [m for m in status.machines if not m.silent] if isinstance(status, NodeStatus) else []
+        )
+        return not all(_is_among(node, loyal) for node in undecided)
 
     def _is_plain_ray(self) -> bool:
         if self.address == AUTO or len(self._places) > 1:
             return self.address == AUTO
         return probes.all_answer(self._places, _ANSWER) and not _is_a_node(self._places[0])
+
+
+def _is_among(place: Place, machines: Sequence[Machine]) -> bool:
+    """Whether an entry of `--head` means one of these machines."""
+    host, port = place
+    listens = address_of(host), port + DISK_OFFSET
+    return any((machine.address, machine.disk_port) == listens for machine in machines)
 
 
 def _is_a_node(place: Place) -> bool:

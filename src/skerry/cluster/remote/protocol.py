@@ -93,6 +93,9 @@ class Starting(NamedTuple):
 FROM_A_HOLDER = Waiting | Granted | Ended | Renewed
 
 
+DISK_OFFSET = 3  # from a node's first port to that of its disk's server
+
+
 class Machine(NamedTuple):
     """A machine that `skerry node` runs."""
 

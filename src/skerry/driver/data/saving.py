@@ -89,8 +89,10 @@ def save(program: Program, name: str, values: Mapping[Label, Value]) -> None:
             stacklevel=5,
         )
 
+    stamps: list[str] = []
+
     def attempt(pinned: bool) -> list[Source]:
-        version = _commit(program, name, values)
+        version = _commit(program, name, values, stamps)
         pin = _pin_if_current(program, version) if pinned else None
         fetches = (partial(_fetch, version, label, x.layout) for label, x in values.items())
         return [Source(fetch, name=name, pin=pin) for fetch in fetches]
@@ -128,7 +130,9 @@ def has_room(program: Program, nbytes: int) -> bool:
     return False
 
 
-def _commit(program: Program, name: str, values: Mapping[Label, Value]) -> Version:
+def _commit(
+    program: Program, name: str, values: Mapping[Label, Value], stamps: list[str] | None = None
+) -> Version:
     def write(labels: list[Label], order: Order) -> Iterator[chunks.Written]:
         job.stage(sum(values[label].spec.nbytes for label in labels))
         for slab in _slabs(batch := [values[label] for label in labels]):
@@ -138,7 +142,8 @@ def _commit(program: Program, name: str, values: Mapping[Label, Value]) -> Versi
 
     specs = {label: _reduced(value) for label, value in values.items()}
     with progress.job(f"saving {name}", sum(x.spec.nbytes for x in values.values())) as job:
-        return store_of(program).save(name, specs, _machines(program), write, _check(program))
+        store = store_of(program)
+        return store.save(name, specs, _machines(program), write, _check(program), stamps)
 
 
 def load(program: Program, name: str, choose: Choose) -> dict[Label, Value]:

@@ -15,6 +15,7 @@ import time
 from datetime import date
 
 from skerry.booting import python_command
+from skerry.cluster.remote.finding import Finder
 from skerry.errors import NotSavedError, StoreError
 from skerry.io.store.cluster import choose_store
 from skerry.io.store.places import Store
@@ -31,15 +32,17 @@ class Cleanup:
     """It names one mesh's checkpoints. The arguments are the mesh's, to find its store again."""
 
     def __init__(
-        self, store: str | os.PathLike[str] | None, cluster: str | None, machines: int
+        self,
+        store: str | os.PathLike[str] | None,
+        cluster: str | None,
+        machines: int,
+        finder: Finder | None = None,
     ) -> None:
         self._prefix = f"{CHECKPOINTS}/{date.today()}-{secrets.token_hex(8)}-"
         where = None if store is None else os.fspath(store)
         if where is not None and "://" not in where:
             where = os.path.abspath(os.path.expanduser(where))
-        self._command = python_command(
-            __name__, self._prefix, json.dumps([where, cluster, machines])
-        )
+        self._where, self._cluster, self._machines, self._finder = where, cluster, machines, finder
         self._process: subprocess.Popen[bytes] | None = None
         self._has_checkpoints = False
 
@@ -51,9 +54,12 @@ class Cleanup:
     def arm(self) -> None:
         """The mesh is about to put something of its own in the store."""
         if self._process is None:
+            cluster = self._finder.heads if self._finder else self._cluster
+            settings = json.dumps([self._where, cluster, self._machines])
+            command = python_command(__name__, self._prefix, settings)
             # It waits as a shell, which costs no memory, and where a notebook's restart misses it.
             self._process = subprocess.Popen(
-                ["/bin/sh", "-c", _AWAIT_DEATH, "skerry-cleanup", *self._command],
+                ["/bin/sh", "-c", _AWAIT_DEATH, "skerry-cleanup", *command],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,

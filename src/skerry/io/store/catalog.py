@@ -1,11 +1,14 @@
 """A store's names and versions: all that surrounds the writing and reading of chunks."""
 
 import contextlib
+import errno
+import json
 import logging
 import random
 import secrets
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
@@ -25,7 +28,15 @@ from skerry.io.store.owners import VARIABLE, Name, Person
 from skerry.io.store.protocol import membership, records
 from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.records import Found
-from skerry.io.store.protocol.terms import Busy, Document, NoQuorum, Procedure, Roster, just_above
+from skerry.io.store.protocol.terms import (
+    Busy,
+    Document,
+    NoQuorum,
+    Procedure,
+    Roster,
+    Unfounded,
+    just_above,
+)
 from skerry.net.threads import in_background
 from skerry.net.watchdog import Watchdog
 
@@ -37,6 +48,8 @@ _log = logging.getLogger("skerry")
 _T = TypeVar("_T")
 _PATIENCE, _WHILE_BUSY = 0.5, 20.0  # seconds
 _SEEING_THROUGH = 6.0  # seconds for which a commit holds back the news that the mesh has failed
+_UNWRITABLE = {*FULL, errno.EFBIG, errno.EROFS, errno.EACCES, errno.EPERM, errno.EIO}
+_UNFIT_FOR = 30.0  # seconds until such a disk is offered its vote again
 RENEWAL = 1.0  # seconds between a running save's signs of life
 # Seconds of silence from a driver on another machine. It may only be suspended, and one that is
 # killed has its pins removed at once, so this is only for those that die with their machine or job.
@@ -70,6 +83,14 @@ class Version(NamedTuple):
     def nbytes(self) -> int:
         return sum(saved.nbytes for saved in self.arrays.values())
 
+    def by_folded_case(self) -> dict[str, list[Saved]]:
+        """Arrays that some file systems would give one folder. A disk is always told of them
+        together, so that it can refuse; see `Disk.begin`."""
+        groups: dict[str, list[Saved]] = {}
+        for saved in self.arrays.values():
+            groups.setdefault(saved.folder.lower(), []).append(saved)
+        return groups
+
 
 class Catalog:
     """It lasts for one operation. `copies` is how many disks each chunk must be on."""
@@ -77,14 +98,19 @@ class Catalog:
     def __init__(self, fleet: Fleet, copies: int, person: Person, store: "Store") -> None:
         self.fleet, self.copies, self.person, self.store = fleet, copies, person, store
         self.current: dict[str, str] = {}  # the folders that this operation's commits left current
+        self.unreadable: dict[str, str] = {}  # the keys that `versions` passed over, and why
+        self.stamps: list[str] = []  # those of the attempts so far at the save that this is part of
         self.gives_way = False  # to jobs, as nobody is waiting for this operation
         self.collects = True  # a commit removes the version that it replaces before it returns
         self.pin_lapses = PIN_LAPSES
+        self.patience = 0.0  # seconds of silence to bear from a disk that cannot be done without
         self._view: View | None = None
 
     def view(self) -> View:
         if self._view is None or not self.fleet.silent.isdisjoint(self._view.seats):
-            view = self.fleet.run(membership.survey(list(self.fleet.addresses)))
+            view = self.fleet.run(
+                membership.survey(list(self.fleet.addresses), self.fleet.unlisted)
+            )
             if not view.roster.epoch and any(self.fleet.ask(list(view.seats), "versions").values()):
                 raise NoQuorum("its disks hold chunks, but none has a sound roster")
             self._view = view
@@ -95,7 +121,8 @@ class Catalog:
         return list(self.persist("reach the store", self.view).seats)
 
     def persist(self, doing: str, attempt: Callable[[], _T]) -> _T:
-        """Try a few times, since a refusal may only mean that the roster is being changed."""
+        """Try a few times, since a refusal may only mean that the roster is being changed, that
+        a disk has paused, or that a machine has yet to join."""
         waiting, pause = Watchdog(_PATIENCE, blocking=_WHILE_BUSY), 0.01
         while True:
             try:
@@ -103,22 +130,46 @@ class Catalog:
             except NoQuorum as error:
                 self._view = None
                 waiting.limit = _WHILE_BUSY if isinstance(error, Busy) else _PATIENCE
-                if waiting.expired() and pause > 0.04:
+                if is_joining := isinstance(error, Unfounded) and bool(self.fleet.unlisted):
+                    waiting.limit = self.patience
+                may_wake = not isinstance(error, Busy) and self.fleet.ask_again(self.patience)
+                if waiting.expired() and pause > 0.04 and not may_wake:
                     raise StoreError(f"cannot {doing}: {error}{self.fleet.troubles()}") from None
             self.fleet.check()
             time.sleep(random.uniform(0, pause := min(2 * pause, 2.0)))
+            if is_joining:
+                self.store.locate(self.fleet, self.patience)
+
+    def await_silent(self) -> bool:
+        """Give each silent disk the rest of `patience` to answer. False if none had any left."""
+        has_waited = False
+        while self.fleet.ask_again(self.patience):
+            self._view, has_waited = None, True
+            self.answering()
+            time.sleep(0.1)  # A stuck disk's server refuses at once.
+        return has_waited
 
     def ready(self, without: Sequence[str] = (), dead: Sequence[str] = ()) -> Roster:
-        """The roster, once it has been founded, joined by new disks and put right if need be."""
-        for _ in range(3):
-            view = self.view()
-            if len(view.seats) < self.copies:
+        """The roster, once it has been founded, joined by new disks and put right if need be.
+
+        A disk that answers, but cannot store the records, is left out as an absent one would be.
+        """
+        for attempt in range(4):
+            view, unfit = self.view(), self.store.unfit
+            if (count := self.fleet.count_machines(view.seats)) < self.copies:
                 raise NoQuorum(
-                    f"two copies need two machines' disks, and only {len(view.seats)} answered"
+                    f"two copies need two machines' disks, and only {count} answered"
                     if self.copies > 1
                     else "the store cannot be reached"
                 )
-            if view.is_ready(members := view.wanted([*without, *dead])):
+            now = time.monotonic()
+            for disk in view.seats if attempt else ():
+                error = self.fleet.errors.get(disk)
+                if error and error.errno in _UNWRITABLE and not view.can_vote(disk):
+                    unfit[disk] = now + _UNFIT_FOR
+            left_out = [disk for disk, until in unfit.copy().items() if now < until]
+            members = view.wanted([*without, *dead], left_out, self.fleet.machine_of)
+            if view.is_ready(members):
                 return view.roster
             self._view = None
             if self.person.is_guest:
@@ -144,10 +195,47 @@ class Catalog:
         resolved, record = self._resolve(f"load {name!r}", name)
         return Version.of(name, resolved.key, record)
 
+    def current_folder(self, name: str) -> str | None:
+        """That of the version which a name has now, if it has any."""
+        target = self.person.parse(name)
+        record = self._record(f"look up {name!r}", target)
+        return None if record["arrays"] is None else version_folder(target.key, record["version"])
+
     def versions(self) -> list[Version]:
         """Everybody's, unless the disks show a guest only some."""
-        entries, _ = self._read("list the store", records.look_up_all) or ({}, None)
-        return self._listed((key, entry["record"]) for key, entry in entries.items())
+        self.unreadable = {}
+        if not (census := self._read("list the store", records.look_up_all)):
+            return []
+        self.unreadable = dict.fromkeys(census.ruined, "its record is damaged")
+        return self._listed((key, entry["record"]) for key, entry in census.entries.items())
+
+    def name_in_chunks(self, key: str) -> str | None:
+        """What a save was called, by the Zarr metadata beside its chunks."""
+        for disk, folders in self.fleet.ask(self.answering(), "versions").items():
+            for folder in (x for x in folders if split_version(x)[0] == key):
+                with contextlib.suppress(OSError, LookupError, TypeError, ValueError):
+                    text = self.fleet.call(disk, "get", f"{folder}/zarr.json", "")
+                    return str(json.loads(bytes(text))["attributes"]["skerry_name"])
+        return None
+
+    def record_risk(self, version: Version) -> str:
+        """Why a current version's record is not safe from the loss of a machine, if it is not."""
+        (key, stamp), fleet = split_version(version.folder), self.fleet
+
+        def attempt() -> str:
+            roster, seats = self.view()
+            held = fleet.run(records.versions_by_member(roster, key))
+            if bad := [x for x in roster.members if x in seats.keys() - held.keys() - fleet.silent]:
+                return f"its record on {', '.join(bad)} is damaged or missing"
+            if self.copies == 1:
+                return ""
+            if fleet.count_machines(x for x in held if held[x] >= stamp) < self.copies:
+                return "its record is on one machine"
+            if len(held) - max(Counter(map(fleet.machine_of, held)).values()) < roster.to_read:
+                return "with one machine fewer, too few would be left to find its record"
+            return ""
+
+        return self.persist("reach the store", attempt)
 
     def retired(self) -> list[tuple[Version, float]]:
         """The versions that only pins keep, each with the seconds since one was last renewed."""
@@ -173,12 +261,15 @@ class Catalog:
                     versions.append(Version.of(self.person.calls(key, record), key, record))
             except (StoreError, LookupError, TypeError, ValueError) as error:
                 _log.info("skerry: the store's record %s is passed over: %s", key, error)
+                self.unreadable[key] = "its record makes no sense"
         return sorted(versions, key=lambda version: (version.name, version.folder))
 
     def remove(self, name: str) -> None:
         doing = f"remove {name!r}"
-        target, _ = self._resolve(doing, name)
-        self._claim(doing, target)
+        target = self.person.parse(name)
+        if not (self.person.overrules and self._is_ruined(doing, target)):
+            target, _ = self._resolve(doing, name)
+            self._claim(doing, target)
         self._commit(doing, target, {"version": self._reserve(doing, target), "arrays": None})
 
     def share(self, name: str, readers: Sequence[str]) -> None:
@@ -209,7 +300,7 @@ class Catalog:
         doing, target = f"save {name!r}", self.person.parse(name)
         self.persist(doing, self.ready)
         self._claim(doing, target)
-        stamp = self._reserve(doing, target)
+        self.stamps.append(stamp := self._reserve(doing, target))
         folder = version_folder(target.key, stamp)
         version, disks = Version(name, folder, {}), self.answering()
         with self._leased(folder):
@@ -265,6 +356,8 @@ class Catalog:
         replies = self.fleet.ask(roster.members, "pins", this_holder())
         names = sorted({pin for reply in replies.values() for pin in reply if pin not in wanted})
         reached = self.fleet.ask(list(replies), "unpin", names) if names else replies
+        if names:  # A repair may have copied one just now; see `spread_pins`.
+            self.fleet.ask(list(reached), "unpin", names)
         for key, stamp in {split_version(pinned_version(name)) for name in names}:
             if (latest := self.fleet.run(records.look_up(roster, key))).record["version"] != stamp:
                 self.clear_replaced(key, latest)
@@ -292,9 +385,52 @@ class Catalog:
             self.fleet.ask(list(replies), "unpin", lapsed)
         return versions
 
+    def doubtfully_pinned(self) -> dict[str, list[str]]:
+        """The pins of each version that has only pins which a majority of the voters lack.
+
+        Such a pin was most likely let go while its disk was away.
+        """
+        roster = self.view().roster
+        replies = self.fleet.ask(roster.members, "pins")
+        counts = Counter(name for reply in replies.values() for name in reply)
+        sure = {pinned_version(x) for x in counts if len(replies) - counts[x] < roster.to_write}
+        doubtful: dict[str, list[str]] = {}
+        for name in (x for x in counts if pinned_version(x) not in sure):
+            doubtful.setdefault(pinned_version(name), []).append(name)
+        return doubtful
+
+    def spread_pins(self, versions: Container[str]) -> None:
+        """Bring these versions' pins to the voters that lack them, as their drivers may be asleep.
+
+        The driver may also be removing it. So a copy is taken back if an original has gone by the
+        time that it is made, and a driver removes each pin twice.
+        """
+        before = self.fleet.ask(self.view().roster.members, "pins")
+        ages: dict[str, float] = {}
+        for name, age in (item for reply in before.values() for item in reply.items()):
+            if pinned_version(name) in versions:
+                ages[name] = min(age, ages.get(name, age))
+        lacking = {disk: sorted(ages.keys() - reply.keys()) for disk, reply in before.items()}
+        if calls := [(d, "pin", x, [ages[name] for name in x]) for d, x in lacking.items() if x]:
+            self.fleet.each(calls)
+            after = self.fleet.ask(list(before), "pins")
+            gone = {name for disk in after for name in before[disk].keys() - after[disk].keys()}
+            taken_back = {disk: sorted(gone.intersection(x)) for disk, x in lacking.items()}
+            self.fleet.each([(disk, "unpin", x) for disk, x in taken_back.items() if x])
+
     def _record(self, doing: str, name: Name) -> Document:
         latest = self._read(doing, lambda roster: records.look_up(roster, name.key))
+        # A disk that was refilled from a damaged one has never heard of the name.
+        if latest and not latest.stamp and self._has_met_damage() and self._is_ruined(doing, name):
+            raise StoreError(f"cannot {doing}: its record is damaged{self.fleet.troubles()}")
         return latest.record if latest else records.NOTHING
+
+    def _has_met_damage(self) -> bool:
+        return any(str(error).endswith("is damaged") for error in self.fleet.errors.values())
+
+    def _is_ruined(self, doing: str, name: Name) -> bool:
+        census = self._read(doing, records.look_up_all)
+        return census is not None and name.key in census.ruined
 
     def _resolve(self, doing: str, text: str) -> tuple[Name, Document]:
         """A name that this person has never used may be one from before names had owners."""
@@ -331,7 +467,12 @@ class Catalog:
 
     def _reserve(self, doing: str, name: Name) -> str:
         def attempt() -> str:
-            stamp = self.fleet.run(records.reserve(self.ready(), name.key, time.time_ns(), nonce()))
+            roster, fresh = self.ready(), (time.time_ns(), nonce())
+            stamp = self.fleet.run(
+                records.reserve_again(roster, name.key, self.stamps[-1], *fresh)
+                if self.stamps
+                else records.reserve(roster, name.key, *fresh)
+            )
             self.ready()  # a disk may have fallen silent, and must then be given no chunks
             return stamp
 

@@ -2,44 +2,61 @@
 
 import os
 from collections import Counter
+from functools import partial
 
 from skerry.cluster.remote import secret
-from skerry.cluster.remote.finding import Finder
+from skerry.cluster.remote.finding import Finder, Status
 from skerry.errors import MeshError, StoreError
+from skerry.io.store.disks.fleet import Fleet
 from skerry.io.store.disks.link import DiskAddress, disk_secret
 from skerry.io.store.places import Served, Store, open_store
 from skerry.io.store.standalone import SCHEME, Standalone
+from skerry.net.threads import attended
 
-_GIVEN_UP = 8.0  # seconds of silence, after which a machine's disk is not even asked
+_GIVEN_UP = 8.0  # seconds of silence, after which a machine's disk is asked only if it is needed
 
 
 class ClusterStore(Served):
     """Every machine's disk, not only the mesh's."""
 
     def __init__(self, address: str) -> None:
-        self._finder = Finder(address)
-        super().__init__(self._disks)
+        self.finder = Finder(address)
+        super().__init__(lambda: _disks(self._status(0.0)))
 
     def disk_of(self, machine: int | str) -> str:
         return str(machine)
 
-    def _disks(self) -> list[DiskAddress]:
+    def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
+        """A head knows only the machines that have joined it, and all of those may be blank. So a
+        store counts as new only once every host in `--head`, and two machines, have been heard."""
+        status = attended(partial(self._status, patience), fleet.check)
+        fleet.relist(_disks(status))
+        heard = {machine.name for machine in status.machines if machine.silent < _GIVEN_UP}
+        fleet.pass_over(fleet.addresses.keys() - heard)
+        fleet.unlisted = ["{}:{} (it is in --head)".format(*x) for x in status.missing_heads]
+        if len(fleet.addresses) < self.copies and not fleet.unlisted:
+            fleet.unlisted = ["a second machine (two copies need two machines' disks)"]
+
+    def _status(self, patience: float) -> Status:
         try:
-            listed = self._finder.settled_status().machines
+            return self.finder.settled_status(patience)
         except (MeshError, OSError) as error:
             raise StoreError(f"the machines' disks cannot be found: {error}") from None
-        if not (machines := [x for x in listed if x.data and x.silent < _GIVEN_UP]):
-            raise StoreError(
-                "this cluster was not started by `skerry node`, so it has no disks of its own; "
-                "give the mesh a shared folder or a bucket, as store=..."
-            )
-        answering = Counter(machine.name for machine in machines if not machine.silent)
-        if twice := [name for name, count in answering.items() if count > 1]:
-            raise StoreError(f"two machines are called {twice[0]}; give each its own --name")
-        key = disk_secret(secret.read(secret.location()))
-        machines.sort(key=lambda machine: -machine.silent)  # one that moved replaces its old self
-        by_name = sorted({machine.name: machine for machine in machines}.items())
-        return [DiskAddress(name, x.data, (x.address, x.disk_port), key) for name, x in by_name]
+
+
+def _disks(status: Status) -> list[DiskAddress]:
+    if not (machines := [machine for machine in status.machines if machine.data]):
+        raise StoreError(
+            "this cluster was not started by `skerry node`, so it has no disks of its own; "
+            "give the mesh a shared folder or a bucket, as store=..."
+        )
+    answering = Counter(machine.name for machine in machines if not machine.silent)
+    if twice := [name for name, count in answering.items() if count > 1]:
+        raise StoreError(f"two machines are called {twice[0]}; give each its own --name")
+    key = disk_secret(secret.read(secret.location()))
+    machines.sort(key=lambda machine: -machine.silent)  # one that moved replaces its old self
+    by_name = sorted({machine.name: machine for machine in machines}.items())
+    return [DiskAddress(name, x.data, (x.address, x.disk_port), key) for name, x in by_name]
 
 
 def store_at(

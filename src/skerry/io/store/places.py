@@ -12,13 +12,14 @@ from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import unquote
 
 from skerry.cluster import helpers
-from skerry.errors import StoreError
+from skerry.errors import MeshError, StoreError
 from skerry.io.store import kinds
 from skerry.io.store.catalog import Catalog, Interrupted, Label, Version, nonce
 from skerry.io.store.disks.fleet import Fleet
+from skerry.io.store.disks.keys import key_of
 from skerry.io.store.disks.link import DiskAddress
-from skerry.io.store.disks.server import ServerSettings
-from skerry.io.store.disks.stalls import unless_hung
+from skerry.io.store.disks.server import ServerSettings, Started
+from skerry.io.store.disks.stalls import advance, unless_hung
 from skerry.io.store.disks.volume import Folder
 from skerry.io.store.kinds import INSIDE, STAND_IN, Kind
 from skerry.io.store.owners import EVERYONE, Person, checked_user, current_user
@@ -26,6 +27,7 @@ from skerry.io.store.pins import Holder, Pin
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.io.store.repair import Scrubber
 from skerry.linux import allow_many_files
+from skerry.net import rpc
 from skerry.net.threads import attended, in_background
 from skerry.units import MiB
 
@@ -42,6 +44,7 @@ Machines = Mapping[int, int | str]  # of each rank
 # For more than a crowd of ranks, the driver reads small arrays and sends them with its orders.
 _CROWD, _SMALL, _MOST_CARRIED = 64, 1 * MiB, 16 * MiB
 _REMOVED_LATER = 64 * MiB  # a larger save does not wait while the version that it replaces goes
+_MOST_OVERTAKINGS = 20  # of one setting of a link; whoever overtakes it sets the link too
 _PATIENCE = 2.0  # seconds for killed servers to go
 
 
@@ -50,11 +53,13 @@ class Store:
 
     copies = 2
     has_one_disk = False  # so the analyst is warned
+    deadline = 15.0  # seconds for which a machine may pause; a mesh puts its own here
 
     def __init__(self, addresses: Callable[[], Sequence[DiskAddress]]) -> None:
         self.addresses, self.person = addresses, Person(current_user())
         self._known: dict[str, DiskAddress] = {}  # every disk so far, as one may be back later
         self._absent = frozenset[str]()
+        self.unfit: dict[str, float] = {}  # disks that could not take the records, and until when
         self.pins = Holder(self)
         self._removals: list[threading.Thread] = []
         self._scrubber: Scrubber | None = None
@@ -64,17 +69,23 @@ class Store:
         return None
 
     @contextlib.contextmanager
-    def catalog(self, check: Check = bool) -> Iterator[Catalog]:
-        """`check` is called while a head or a disk is slow, and may raise to end the wait."""
+    def catalog(self, check: Check = bool, *, patient: bool = False) -> Iterator[Catalog]:
+        """`check` is called while a head or a disk is slow, and may raise to end the wait.
+
+        A `patient` operation is one that a job depends on, so it waits for a machine that pauses.
+        """
         with contextlib.closing(Fleet([], check=check)) as fleet:
-            self.locate(fleet)
+            catalog = Catalog(fleet, self.copies, self.person, self)
+            catalog.patience = self.deadline if patient else 0.0
+            self.locate(fleet, catalog.patience)
             self._known = self._known | fleet.addresses
-            yield Catalog(fleet, self.copies, self.person, self)
+            yield catalog
+            self._known = self._known | fleet.addresses
             self._absent = frozenset(self._known.keys() - fleet.addresses.keys() | fleet.silent)
 
-    def locate(self, fleet: Fleet) -> None:
+    def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
         """Tell a fleet where the disks are now."""
-        fleet.add(attended(self.addresses, fleet.check))
+        fleet.relist(attended(self.addresses, fleet.check))
 
     def found(self, fleet: Fleet) -> None:
         """All the disks are blank, and are about to be made a store."""
@@ -85,12 +96,12 @@ class Store:
             self._known = self._known | {disk.name: disk for disk in self.addresses()}
 
     def find(self, name: str, check: Check = bool) -> Version:
-        with self.catalog(check) as catalog:
+        with self.catalog(check, patient=True) as catalog:
             return catalog.find(name)
 
     def pin(self, name: str, check: Check = bool) -> Pin:
         """Hold a name's current version, so that it stays readable."""
-        with self.catalog(check) as catalog:
+        with self.catalog(check, patient=True) as catalog:
             return self.pins.pin(catalog, name)
 
     def source(
@@ -114,17 +125,26 @@ class Store:
         machines: Machines,
         write: "Write",
         check: Check = bool,
+        stamps: list[str] | None = None,
     ) -> Version:
-        """Save arrays that have no partials. If a disk is lost, `write` may be asked again."""
+        """Save arrays that have no partials. If a disk is lost, `write` may be asked again.
+
+        Whoever may start the save again passes one list of `stamps` each time, and so the save
+        keeps its place among others of that name.
+        """
         from skerry.io.store import saving
 
+        stamps = [] if stamps is None else stamps
         is_small = sum(spec.nbytes for spec in specs.values()) <= _REMOVED_LATER
         for left in reversed(range(saving.ATTEMPTS)):
-            with contextlib.suppress(*[Interrupted] * bool(left)), self.catalog(check) as catalog:
-                catalog.collects = is_small
+            with (
+                contextlib.suppress(*[Interrupted] * bool(left)),
+                self.catalog(check, patient=True) as catalog,
+            ):
+                catalog.collects, catalog.stamps = is_small, stamps
                 version = saving.attempt(catalog, name, specs, self._own_disks(machines), write)
                 self.pins.current[name] = catalog.current.get(name)
-                self.publish(name, catalog.current.get(name))
+                self._keep_up(catalog, name, catalog.current.get(name))
                 break
         if not is_small:
             removal = in_background(self._clear_replaced, name)
@@ -139,11 +159,11 @@ class Store:
     def remove(self, name: str, check: Check = bool) -> None:
         with self.catalog(check) as catalog:
             catalog.remove(name)
-        self.pins.current.pop(name, None)
-        self.publish(name, None)
+            self.pins.current.pop(name, None)
+            self._keep_up(catalog, name, None)
 
     def share(self, name: str, readers: Sequence[str]) -> None:
-        with self.catalog() as catalog:
+        with self.catalog(patient=True) as catalog:
             catalog.share(name, [x if x == EVERYONE else checked_user(x) for x in readers])
 
     def _own_disks(self, machines: Machines) -> dict[int, str]:
@@ -151,6 +171,12 @@ class Store:
 
     def publish(self, name: str, folder: str | None) -> None:
         """Show other programs which version is current, if this kind of store can."""
+
+    def _keep_up(self, catalog: Catalog, name: str, folder: str | None) -> None:
+        """Publish a version, and then any that has replaced it meanwhile."""
+
+    def mend_links(self, catalog: Catalog, current: Sequence[Version]) -> None:
+        """Correct what a driver that died after its commit has left published."""
 
     def location(self, folder: str) -> str | None:
         """Where a version can be opened as a Zarr group, if it is whole in one place."""
@@ -190,7 +216,7 @@ class InFolder(Store):
         self._has_its_kind = self._is_bucket
         super().__init__(addresses)
 
-    def locate(self, fleet: Fleet) -> None:
+    def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
         if not self._has_its_kind:
             look = partial(_in_time, kinds.check, self._root, self._kind)
             self._has_its_kind = attended(look, fleet.check)
@@ -213,6 +239,32 @@ class Shared(InFolder):
         super().__init__(root, Kind.PLAIN, lambda: [DiskAddress("store", self._where)])
         self.has_one_disk = has_one_disk
         self._where = root if self._is_bucket else f"{root}/{INSIDE}"
+
+    def _keep_up(self, catalog: Catalog, name: str, folder: str | None) -> None:
+        """Whoever sets the link last reads the record afterwards, so the link ends up right."""
+        for _ in range(0 if self._is_bucket else _MOST_OVERTAKINGS):
+            self.publish(name, shown := folder)
+            try:
+                folder = catalog.current_folder(name)
+            except (StoreError, MeshError):  # It is committed, and a repair mends the link.
+                return
+            if folder == shown:
+                return
+
+    def mend_links(self, catalog: Catalog, current: Sequence[Version]) -> None:
+        def find_stale() -> list[Version]:
+            stale = []
+            for version in current:
+                with contextlib.suppress(OSError, ValueError):
+                    shown = os.path.basename(os.readlink(f"{self._root}/{version.name}"))
+                    if shown != version.folder and shown.startswith(key_of(version.name)):
+                        stale.append(version)
+                advance()
+            return stale
+
+        for version in () if self._is_bucket else unless_hung(find_stale):
+            with contextlib.suppress(StoreError):
+                self._keep_up(catalog, version.name, catalog.current_folder(version.name))
 
     def location(self, folder: str) -> str:
         return f"{self._where}/versions/{folder}"
@@ -237,11 +289,21 @@ class StandIns(InFolder):
         self._needed = {f"machine-{k}" for k in range(machines)}
         self._servers: dict[str, helpers.Helper] = {}
         self._found: dict[str, DiskAddress] = {}
+        self._starting, self._awaiting = list[helpers.Helper](), threading.Lock()
         self._end = weakref.finalize(self, _end, self._servers, os.getpid())
         super().__init__(root, Kind.STAND_INS, self._running)
-        self._running()
+        self._start()
 
     def _running(self) -> list[DiskAddress]:
+        """A server that is still starting is waited for, or it would be taken for silent."""
+        addresses = self._start()
+        with self._awaiting:
+            while self._starting:
+                with contextlib.suppress(OSError, ValueError):  # It has died, or been dismissed.
+                    self._starting.pop().first_word(Started, rpc.SILENCE)
+        return addresses
+
+    def _start(self) -> list[DiskAddress]:
         """Folders come and go, as when a larger mesh uses the same store, and servers may die."""
         names = sorted({*self._needed, *kinds.stand_ins(self._root)})
         with self._lock:
@@ -263,6 +325,7 @@ class StandIns(InFolder):
             fd, module = listener.fileno(), "skerry.io.store.disks.server"
             self._servers[name] = helpers.Helper(module, pass_fds=[fd], process_group=0)
             self._servers[name].tell(ServerSettings(name, folder, secret, fd))
+            self._starting.append(self._servers[name])
             return DiskAddress(name, folder, listener.getsockname(), secret)
 
     def disk_of(self, machine: int | str) -> str:

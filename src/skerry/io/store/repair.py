@@ -16,6 +16,7 @@ from skerry.io.store.disks.disk import is_sound
 from skerry.io.store.disks.keys import split_version, version_folder
 from skerry.io.store.format.manifest import Index, Saved
 from skerry.io.store.protocol import records
+from skerry.io.store.protocol.membership import View
 from skerry.io.store.protocol.terms import NoQuorum
 from skerry.net.threads import in_background, in_parallel
 
@@ -26,30 +27,32 @@ PRESSING = 8 * RENEWAL  # the same, when another save needs the room
 _INTERVAL = 2.0  # seconds between looks, at least
 _DISKS_A_SECOND = 30  # a look asks every disk, so a large store is looked at less often
 _SCRUB_INTERVAL = 24 * 3600.0  # seconds between readings of every chunk
+_LONGEST_WAIT = 300.0  # seconds between passes that have no cause, however costly they are
 _LONGEST_REST = 5.0  # seconds
 _LAST_WORDS = 10.0  # seconds that a closing mesh gives to a repair
 
 
 class Health(NamedTuple):
-    """Counts of one version's chunks."""
+    """Counts of one version's chunks. A copy on a disk that did not answer is not counted."""
 
     chunks: int
-    short: int  # with too few sound copies
+    short: int  # with sound copies on too few machines
     lost: int  # with none
     copied: int = 0
+    unheard: tuple[str, ...] = ()  # disks that may have some of those, and did not answer
 
 
 def inspect(catalog: Catalog, version: Version, *, deep: bool, fix: bool = False) -> Health:
     """Count the copies, by their sizes or, if `deep`, their checksums. `fix` makes more first."""
-    counts, chunks, copied = list[int](), 0, 0
+    counts, chunks, copied, unheard = list[int](), 0, 0, set[str]()
     for saved in version.arrays.values():
-        holders = _holders(catalog, saved, deep)
+        holders, silent = _holders(catalog, saved, deep)
         if fix:
             copied += copy(catalog, version, saved, holders, catalog.answering())
-        counts += map(len, holders.values())
-        chunks += math.prod(saved.grid)
-    whole = sum(count >= catalog.copies for count in counts)
-    return Health(chunks, chunks - whole, chunks - len(counts), copied)
+        counts += map(catalog.fleet.count_machines, holders.values())
+        chunks, unheard = chunks + math.prod(saved.grid), unheard | silent
+    short = chunks - sum(count >= catalog.copies for count in counts)
+    return Health(chunks, short, chunks - len(counts), copied, tuple(sorted(unheard) * bool(short)))
 
 
 def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
@@ -61,7 +64,7 @@ def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
     if not roster.epoch:
         return False
     held, pinned, has_drafts = fleet.ask(list(seats), "versions"), catalog.pinned(), False
-    entries, uneven = fleet.run(records.look_up_all(roster))
+    entries, uneven, _ = fleet.run(records.look_up_all(roster))
     ages: dict[str, dict[str, float]] = defaultdict(dict)
     for folders in held.values():
         for folder, age in folders.items():
@@ -73,6 +76,8 @@ def tidy(catalog: Catalog, abandoned_after: float = ABANDONED_AFTER) -> bool:
         others = {stamp for stamp in others if version_folder(key, stamp) not in pinned}
         with contextlib.suppress(NoQuorum):
             if others and max(others) > at and min(ages[key].values()) > abandoned_after:
+                if key in uneven:  # A disk cannot promise until its damaged record is replaced.
+                    fleet.run(records.settle(roster, key, at, record))
                 latest = fleet.run(records.abandon(roster, key, max(others), nonce()))
             elif key in uneven or (others and min(others) < at):
                 latest = fleet.run(records.settle(roster, key, at, record))
@@ -112,11 +117,13 @@ def repair(
     """
     if not catalog.persist("repair the store", catalog.view).roster.epoch:
         return {}
-    with contextlib.suppress(StoreError):  # chunks can be copied even so
+    with contextlib.suppress(StoreError):  # Chunks can be copied even so; see `advice`.
         catalog.persist("change the roster", lambda: catalog.ready(without, dead))
     catalog.persist("repair the store", lambda: tidy(catalog, abandoned_after))
-    healths = {}
-    for version in (*catalog.versions(), *(old for old, _ in catalog.retired())):
+    healths, current = {}, catalog.versions()
+    catalog.persist("repair the store", lambda: _mend_pins(catalog, current))
+    catalog.store.mend_links(catalog, current)
+    for version in (*current, *(old for old, _ in catalog.retired())):
         try:
             healths[version.folder] = health = inspect(catalog, version, deep=deep, fix=True)
         except StoreError:
@@ -129,23 +136,58 @@ def repair(
     return healths
 
 
-def _holders(catalog: Catalog, saved: Saved, deep: bool) -> dict[Index, list[str]]:
-    """Of the chunks that have any. So it takes memory for files, not for a number in a record."""
+def advice(view: View) -> str:
+    """What to do about voters that a repair has not been able to do without."""
+    if not (absent := view.absent):
+        return ""
+    return (
+        f"these voting disks do not answer: {', '.join(absent)}. Start each again, with an empty "
+        f"disk under the same name if need be. If one is gone for good, add any machine and run "
+        f"`skerry store repair STORE --forget {absent[0]}`"
+    )
+
+
+def _mend_pins(catalog: Catalog, current: Sequence[Version]) -> None:
+    """Finish removing what was let go while a disk was away, and spread the other pins.
+
+    A pin that most voters lack may only have been lost, so it stays if its version can be read.
+    """
+    doubtful, readable = catalog.doubtfully_pinned(), {version.folder for version in current}
+    for version, _ in catalog.retired():
+        if version.folder in doubtful and inspect(catalog, version, deep=False).lost:
+            catalog.fleet.ask(catalog.view().roster.members, "unpin", doubtful[version.folder])
+            catalog.clear_replaced(split_version(version.folder)[0])
+        else:
+            readable.add(version.folder)
+    catalog.spread_pins(readable)
+
+
+def _holders(catalog: Catalog, saved: Saved, deep: bool) -> tuple[dict[Index, list[str]], set[str]]:
+    """Of the chunks that have any. So it takes memory for files, not for a number in a record.
+
+    With them come the disks that did not say what they have.
+    """
     fleet, size = catalog.fleet, saved.file_size
     holders: dict[Index, list[str]] = defaultdict(list)
+    listings = fleet.ask(catalog.answering(), "sizes", saved.folder)
+    unheard = {*fleet.addresses, *catalog.view().roster.members} - listings.keys()
     copies = [
         (disk, index)
-        for disk, sizes in fleet.ask(catalog.answering(), "sizes", saved.folder).items()
+        for disk, sizes in listings.items()
         for name in sizes
         if sizes[name] == size and (index := saved.index_of(name)) is not None
     ]
     if deep:
         calls = [(disk, "is_sound", saved.key(i), size, saved.mark(i)) for disk, i in copies]
         sound = _paced(catalog, lambda call: fleet.call(*call), calls)
+        away = TimeoutError, ConnectionError
+        unheard |= {disk for (disk, _), verdict in zip(copies, sound) if isinstance(verdict, away)}
         copies = [copy for copy, verdict in zip(copies, sound) if verdict is True]
     for disk, index in copies:
         holders[index].append(disk)
-    return holders
+    if len(holders) < math.prod(saved.grid):  # A cluster soon stops listing a machine that is off.
+        unheard |= {disk for homes in saved.homes for disk in homes} - listings.keys()
+    return holders, unheard
 
 
 def copy(
@@ -156,21 +198,23 @@ def copy(
     disks: Collection[str],
 ) -> int:
     """Have some of `disks` fetch the chunks that are short, and add them to `holders`."""
-    short = [index for index, homes in holders.items() if 0 < len(homes) < catalog.copies]
+    fleet = catalog.fleet
+    short = [x for x, homes in holders.items() if 0 < fleet.count_machines(homes) < catalog.copies]
     if not short:
         return 0
     from skerry.io.store.format.zarr3 import metadata_files
 
-    fleet = catalog.fleet
-    metadata = metadata_files(version.name, version.folder, [saved])
+    alike = version.by_folded_case()[saved.folder.lower()]
+    metadata = metadata_files(version.name, version.folder, alike)
     roomy = [d for d, room in fleet.ask(list(disks), "room").items() if room >= saved.file_size]
     disks = fleet.ask(roomy, "begin", metadata).keys()
 
     def fetch(index: Index) -> str | None:
-        (source,) = holders[index]
+        source = holders[index][0]
+        elsewhere = {x for x in disks if fleet.machine_of(x) != fleet.machine_of(source)}
         chunk = saved.key(index), saved.file_size, saved.mark(index)
         server = fleet.addresses[source].server
-        for disk in itertools.islice(saved.preference(index, set(disks) - {source}), 3):
+        for disk in itertools.islice(saved.preference(index, elsewhere), 3):
             with contextlib.suppress(OSError):
                 if server:
                     fleet.call(disk, "fetch", *chunk, source, server)
@@ -206,9 +250,13 @@ def _paced(catalog: Catalog, function: Callable[[Any], Any], items: Sequence[Any
 class Scrubber:
     """Repairs a store in the background. Any number may run at once.
 
+    It looks at the disks every few seconds, which is cheap. A whole pass follows if one has gone,
+    come or been emptied, and otherwise only so often that passes take a hundredth of a core.
+
     Args:
         grace: Seconds for which a member may be absent before its vote and chunks are moved.
         on_duty: Asked before each look, so that of many machines only one does the work.
+        founds: Whether to found a store that is new, without waiting for its first save.
     """
 
     def __init__(
@@ -216,10 +264,14 @@ class Scrubber:
         open_catalog: Callable[[], contextlib.AbstractContextManager[Catalog]],
         grace: float,
         on_duty: Callable[[], bool] = lambda: True,
+        founds: bool = False,
     ) -> None:
+        self._founds = founds
         self._open_catalog, self._grace, self._on_duty = open_catalog, grace, on_duty
         self._last_seen: dict[str, float] = {}
-        self._scrubbed = time.monotonic()
+        self._scrubbed = self._due = time.monotonic()
+        self._disks: object = None  # as they were before the last pass
+        self._advice = ""
         self._stopping = threading.Event()
         self._thread = in_background(self._run)
 
@@ -230,10 +282,10 @@ class Scrubber:
 
     def _run(self) -> None:
         while True:
-            start, pause = time.thread_time(), _INTERVAL
+            pause = _INTERVAL
             try:
                 if not self._on_duty():
-                    self._last_seen = {}
+                    self._last_seen, self._disks = {}, None
                 else:
                     with self._open_catalog() as catalog:
                         catalog.gives_way = True
@@ -243,7 +295,7 @@ class Scrubber:
                 _log.info("the store cannot be repaired for now: %s", error)
             except Exception:
                 _log.exception("repairing the store failed")
-            if self._stopping.wait(max(pause, 100 * (time.thread_time() - start))):
+            if self._stopping.wait(pause):
                 return
 
     def _look(self, catalog: Catalog) -> None:
@@ -252,7 +304,21 @@ class Scrubber:
         seen |= dict.fromkeys(view.seats, now)
         if any(0 <= now - when < self._grace for d, when in seen.items() if d not in view.seats):
             return  # it may only be restarting
+        if self._founds and not view.roster.epoch:
+            catalog.ready()
+        held = catalog.fleet.ask(list(view.seats), "versions")
+        disks = view.roster, {x: (view.can_vote(x), bool(held.get(x))) for x in view.seats}
+        if disks == self._disks and now < self._due:
+            return
+        self._disks, start, longest = disks, time.thread_time(), 10 * _INTERVAL
         deep = now - self._scrubbed > _SCRUB_INTERVAL
-        repair(catalog, deep=deep, without=view.absent)
+        try:
+            repair(catalog, deep=deep, without=view.absent)
+            longest = _LONGEST_WAIT  # A pass that has failed is tried again sooner.
+        finally:
+            self._due = time.monotonic() + min(100 * (time.thread_time() - start), longest)
         if deep:
             self._scrubbed = now
+        said, self._advice = self._advice, advice(catalog.view())
+        if self._advice not in (said, "") and catalog.person.has_namespace:
+            _log.warning("saves are at risk, as %s", self._advice)

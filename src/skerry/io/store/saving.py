@@ -28,7 +28,7 @@ Write = Callable[[list[Label], Order], Iterable[Written]]
 
 ATTEMPTS = 3
 _BATCH = 8 * MiB  # on one worker
-_LASTING = {*FULL, errno.EFBIG, errno.EROFS, errno.EACCES}
+_LASTING = {*FULL, errno.EFBIG, errno.EROFS, errno.EACCES, errno.EEXIST}
 
 
 def check_names(name: str, specs: Mapping[Label, Spec]) -> None:
@@ -88,17 +88,19 @@ class Draft:
 
         fleet, (name, folder, arrays, _) = self._catalog.fleet, self.version
         causes: list[tuple[str, OSError]] = []
-        while len(self.room) >= self._catalog.copies:
-            homes = Homes(self.room, own, self._catalog.copies, zlib.crc32(folder.encode()))
+        while fleet.count_machines(self.room) >= self._catalog.copies:
+            turn = zlib.crc32(folder.encode())
+            homes = Homes(self.room, own, self._catalog.copies, turn, fleet.machine_of)
             for label, spec in specs.items():
                 arrays[label] = homes.place(f"{folder}/{zarr3.member_name(label)}", spec)
             metadata = zarr3.metadata_files(name, folder, arrays.values())
             used = set(+homes.load) or {min(self.room)}
             if not (refused := used - fleet.ask(sorted(used), "begin", metadata).keys()):
+                alike = self.version.by_folded_case()
                 for label, saved in arrays.items():
-                    key = f"{saved.folder}/zarr.json"
+                    keys = [f"{x.folder}/zarr.json" for x in alike[saved.folder.lower()]]
                     layout = grid_for(specs[label]).layout
-                    self.targets[label] = Target(saved, layout, {key: metadata[key]})
+                    self.targets[label] = Target(saved, layout, {x: metadata[x] for x in keys})
                 return
             causes += [(disk, fleet.errors.get(disk, TimeoutError())) for disk in refused]
             self.room = {disk: free for disk, free in self.room.items() if disk not in refused}
@@ -118,8 +120,13 @@ class Draft:
             self.version.arrays[label] = saved.marked(checksums)
 
     def finish(self) -> None:
-        """Sync the folders. What a disk has lost meanwhile is copied again from the others."""
-        arrays = self.version.arrays.values()
+        """Sync the folders. A chunk is copied again if a disk has lost it meanwhile, or if going
+        around a slow disk has left both its copies on one machine."""
+        arrays, fleet = self.version.arrays.values(), self._catalog.fleet
+
+        def are_apart(holders: Iterable[Sequence[str]]) -> bool:
+            return all(fleet.count_machines(disks) >= self._catalog.copies for disks in holders)
+
         expected = Counter(
             (disk, saved.folder)
             for saved in arrays
@@ -129,14 +136,14 @@ class Draft:
         places = list(expected.keys() | self._strays.keys())
         calls = [(disk, "finish", folder, self._strays[disk, folder]) for disk, folder in places]
         lost: dict[str, OSError] = {}
-        for place, found in zip(places, self._catalog.fleet.each(calls)):
+        for place, found in zip(places, fleet.each(calls)):
             if expected[place] and found != expected[place]:
                 short = OSError(f"only {found} of {expected[place]} chunks are there")
                 lost[place[0]] = found if isinstance(found, OSError) else short
-        for saved in arrays if lost else ():
+        for saved in (x for x in arrays if lost or not are_apart(self._moved[x.folder].values())):
             holders = {i: [d for d in disks if d not in lost] for i, disks in self._holders(saved)}
             repair.copy(self._catalog, self.version, saved, holders, self.room.keys() - lost.keys())
-            if any(len(disks) < self._catalog.copies for disks in holders.values()):
+            if not are_apart(holders.values()):
                 raise self._failure(list(lost.items()))
 
     def _holders(self, saved: Saved) -> Iterator[tuple[Index, Sequence[str]]]:
@@ -163,9 +170,14 @@ class Homes:
     """
 
     def __init__(
-        self, room: Mapping[str, float], own: Mapping[int, str], copies: int, turn: int
+        self,
+        room: Mapping[str, float],
+        own: Mapping[int, str],
+        copies: int,
+        turn: int,
+        machine_of: Callable[[str], str] = str,
     ) -> None:
-        self._room, self._own, self._copies = room, own, copies
+        self._room, self._own, self._copies, self._machine_of = room, own, copies, machine_of
         self._disks, self._turn = sorted(room), turn  # so that small saves do not all choose alike
         self.load, self._sent = Counter[str](), Counter[str]()  # bytes in all, and from others
 
@@ -196,7 +208,8 @@ class Homes:
         """If a whole block fits nowhere, its chunks will overflow from the emptiest disk."""
         # Ties go to the disk at one fixed distance from the first, so no two machines choose alike.
         start = self._disks.index(taken[0]) if taken else 0
-        others = [disk for disk in self._disks[start:] + self._disks[:start] if disk not in taken]
+        used, rotated = set(map(self._machine_of, taken)), self._disks[start:] + self._disks[:start]
+        others = [disk for disk in rotated if self._machine_of(disk) not in used]
         skip = self._turn % len(others)
         if roomy := [disk for disk in others[skip:] + others[:skip] if self._fits(disk, size)]:
             return min(roomy, key=lambda disk: (self._sent[disk], self.load[disk]))

@@ -13,6 +13,7 @@ import re
 import socket
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -57,10 +58,10 @@ def parse_places(text: str) -> list[Place]:
 
 
 class Listed(Served):
-    """The disks in a list. One that has fallen silent is left out until it answers again."""
+    """The disks in a list. One that has fallen silent is passed over until it answers again."""
 
     def __init__(self, places: Sequence[Place], key: bytes | tls.Credentials) -> None:
-        super().__init__(self._answering)
+        super().__init__(self._listed)
         self._places, self._key = list(places), key
         self._probes: dict[str, threading.Thread] = {}
         self._back = set[str]()
@@ -75,8 +76,9 @@ class Listed(Served):
     def _listed(self) -> list[DiskAddress]:
         return [DiskAddress(x.name, "", (x.host, x.port), self._key) for x in self._places]
 
-    def _answering(self) -> list[DiskAddress]:
-        addresses, absent = self._listed(), self._absent
+    def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
+        fleet.relist(addresses := self._listed())
+        absent = self._absent
         self._back &= absent
         self._probes = {name: probe for name, probe in self._probes.items() if probe.is_alive()}
         unasked = [x for x in addresses if x.name in absent - self._probes.keys()]
@@ -84,7 +86,8 @@ class Listed(Served):
         self._probes = self._probes | fresh
         for probe in fresh.values():
             probe.join(_RETURNING / len(fresh))
-        return [x for x in addresses if x.name not in absent - self._back] or addresses
+        if fleet.addresses.keys() - (silent := absent - self._back):
+            fleet.pass_over(silent & fleet.addresses.keys())
 
     def _probe(self, address: DiskAddress) -> None:
         with contextlib.suppress(OSError), contextlib.closing(address.open()) as link:
@@ -97,7 +100,7 @@ class Standalone(Listed):
 
     def __init__(self, url: str) -> None:
         super().__init__(parse_places(url.removeprefix(SCHEME).rstrip("/")), b"")
-        self._url, self._is_complete = url, False
+        self._url = url
         if (path := credentials_file()).exists():
             name, self._key = _parse_credentials(secret.read(path).decode(), str(path))
             self.person = Person(name, has_namespace=True, is_guest=True)
@@ -106,17 +109,17 @@ class Standalone(Listed):
         else:
             raise StoreError(f"there are no credentials in {path}. {_ASK}")
 
-    def _listed(self) -> list[DiskAddress]:
-        if not self._is_complete:
-            with contextlib.closing(Fleet(super()._listed())) as fleet:
-                lists = fleet.ask(list(fleet.addresses), "disks").values()
-            if not lists:
+    def locate(self, fleet: Fleet, patience: float = 0.0) -> None:
+        """The servers are asked for their list each time, as machines may have been added."""
+        super().locate(fleet)
+        while not (lists := fleet.ask(list(fleet.addresses), "disks").values()):
+            if not fleet.ask_again(patience):
                 is_refused = any(isinstance(x, PermissionError) for x in fleet.errors.values())
                 hint = f"\nSpell each host as the servers' list does. {_ASK}" * is_refused
                 raise StoreError(f"no disk of {self._url} answers{fleet.troubles()}{hint}")
-            self._places = list({x[0]: Place(*x) for listed in lists for x in listed}.values())
-            self._is_complete = True
-        return super()._listed()
+            time.sleep(_RETURNING)
+        self._places = list({x[0]: Place(*x) for listed in lists for x in listed}.values())
+        fleet.relist(self._listed())
 
 
 _ASK = "If you are new, ask whoever runs the store for the output of `skerry store admit YOU`"
@@ -137,7 +140,8 @@ def serve(places: Sequence[Place], own: Place, folder: Path, key: bytes, grace: 
             turns.release()
 
     def is_first() -> bool:
-        with contextlib.closing(Fleet(store.addresses())) as fleet:
+        with contextlib.closing(Fleet([])) as fleet:
+            store.locate(fleet)
             # The nearest is asked first, so that no server is called by all the others.
             earlier = (place.name for place in reversed(places[: places.index(own)]))
             return not any(fleet.ask([name], "seat") for name in earlier)

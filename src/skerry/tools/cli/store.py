@@ -17,6 +17,7 @@ from skerry.errors import MeshError, NotSavedError
 from skerry.io.store import repair, standalone
 from skerry.io.store.catalog import Catalog, Version
 from skerry.io.store.cluster import ClusterStore, store_at
+from skerry.io.store.disks.keys import is_owned_by
 from skerry.io.store.disks.link import disk_secret
 from skerry.io.store.places import Store
 from skerry.node.config import claim_all, lasting_name
@@ -25,6 +26,7 @@ from skerry.tools.cli._options import option
 from skerry.units import format_bytes
 
 _SILENCE = 5.0  # seconds, after which `repair` takes a save for abandoned
+_SAFE = "ok"
 _force = option("--force", is_flag=True, help="Though the name is another person's.")
 
 
@@ -57,7 +59,7 @@ def _on_a_store(action: Callable[..., Any]) -> Callable[..., Any]:
             raise ValueError("say which name")
         # Listing another's names is no accident that needs preventing, if the disks allow it.
         store.person = store.person._replace(overrules=options.pop("force", True))
-        with contextlib.closing(store), store.catalog() as catalog:
+        with contextlib.closing(store), store.catalog(patient=True) as catalog:
             return action(store, catalog, names, **options)
 
     return run
@@ -87,7 +89,7 @@ def ls(store: Store, catalog: Catalog, names: list[str]) -> None:
 @main.command()
 @_on_a_store
 def verify(store: Store, catalog: Catalog, names: list[str]) -> int:
-    """Read every copy of every chunk, and fail if any is bad or missing."""
+    """Read every copy of every chunk and record, and fail if any is bad or missing."""
     return _show(store, catalog, names, deep=True)
 
 
@@ -107,6 +109,8 @@ def mend(
         raise ValueError("the servers repair this store by themselves; only their account may ask")
     if unpin_after is not None:
         catalog.pin_lapses = 60 * unpin_after
+    catalog.answering()
+    catalog.await_silent()  # A disk that only pauses keeps its vote and its chunks.
     view = catalog.persist("repair the store", catalog.view)
     if alive := sorted(set(forget) & set(view.seats)):
         raise ValueError(f"{alive[0]} answers, so it cannot be forgotten")
@@ -173,47 +177,79 @@ def join() -> None:
 
 
 def _show(store: Store, catalog: Catalog, names: list[str], deep: bool) -> int:
-    """List the versions, old ones that are being read included. 1 if any is short of copies."""
-    versions, healths = [catalog.find(name) for name in names] or catalog.versions(), []
-    if not versions:
+    """List the versions, old ones that are being read included. 1 if any is not safe."""
+    states = []
+
+    def say(version: Version, state: str, note: str | None) -> None:
+        print(_line(version, state, note))
+        states.append(state)
+
+    versions = [catalog.find(name) for name in names] or catalog.versions()
+    unreadable = catalog.unreadable.copy()
+    if not (versions or unreadable):
         print("nothing is saved in this store", file=sys.stderr)
     for version in versions:
         if store.person.is_guest and store.person.parse(version.name).space != store.person.name:
-            print(_line(version, None, None))  # only its owner may look at its copies
+            print(_line(version, "shared with you", None))  # only its owner may look at its copies
             continue
         with contextlib.suppress(NotSavedError):  # it was removed meanwhile
-            version, health = _look_at(catalog, version, deep)
-            print(_line(version, health, store.location(version.folder)))
-            healths.append(health)
+            version, state = _look_at(catalog, version, deep)
+            say(version, state, store.location(version.folder))
+    for key, why in unreadable.items():
+        if not store.person.is_guest or is_owned_by(key, store.person.name):
+            states.append(state := f"LOST: {why}; `rm --force` removes what is left")
+            print(catalog.name_in_chunks(key) or key, "?", "?", state, sep="\t")
     chosen = [version for version, _ in catalog.retired() if not names or version.name in names]
-    retired = {version.folder: repair.inspect(catalog, version, deep=deep) for version in chosen}
+    retired = {version.folder: _inspect(catalog, version, deep) for version in chosen}
+    let_go = catalog.persist("list the store", catalog.doubtfully_pinned) if retired else {}
     for version, age in catalog.retired():  # again, since one that has gone meanwhile is not lost
-        if version.folder in retired:
+        if (health := retired.get(version.folder)) and not (
+            health.short and version.folder in let_go
+        ):
             note = f"old version, kept for a reader who was last heard from {age / 60:.0f} min ago"
-            print(_line(version, retired[version.folder], note))
-            healths.append(retired[version.folder])
-    return int(any(health.short for health in healths))
+            say(version, _state(health), note)
+    is_safe = all(state == _SAFE for state in states)
+    if not is_safe and (advice := repair.advice(catalog.persist("list the store", catalog.view))):
+        print(advice, file=sys.stderr)
+    return int(not is_safe)
 
 
-def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, repair.Health]:
+def _inspect(catalog: Catalog, version: Version, deep: bool) -> repair.Health:
+    """A disk that only pauses is waited for."""
+    health = repair.inspect(catalog, version, deep=deep)
+    if health.unheard and catalog.await_silent():
+        health = repair.inspect(catalog, version, deep=deep)
+    return health
+
+
+def _look_at(catalog: Catalog, version: Version, deep: bool) -> tuple[Version, str]:
     """The chunks of a version that is saved over meanwhile go, but are not lost."""
-    while (health := repair.inspect(catalog, version, deep=deep)).short:
+    while (health := _inspect(catalog, version, deep)).short:
         seen, version = version, catalog.find(version.name)
         if version.folder == seen.folder:
-            break
-    return version, health
+            return version, _state(health)
+    if risk := catalog.record_risk(version):
+        catalog.await_silent()
+        catalog.find(version.name)  # It completes a commit that has only reached some disks.
+        risk = catalog.record_risk(version)
+    return version, f"AT RISK: {risk}" if risk else _SAFE
 
 
-def _line(version: Version, health: repair.Health | None, location: str | None) -> str:
+def _state(health: repair.Health) -> str:
+    of_all, unheard = f"of {health.chunks} chunks", ", ".join(health.unheard)
+    if health.lost and unheard:
+        return f"NOT ANSWERING: {unheard}; {health.lost} {of_all} have no sound copy elsewhere"
+    if health.lost:
+        return f"LOST: {health.lost} {of_all} have no sound copy"
+    if health.short:
+        why = f"; no answer from {unheard}" if unheard else ""
+        return f"AT RISK: {health.short} {of_all} have one sound copy{why}"
+    return _SAFE
+
+
+def _line(version: Version, state: str, location: str | None) -> str:
     arrays = version.arrays
     what = f"{arrays[None].dtype}{list(arrays[None].shape)}" if None in arrays else None
-    state = "ok"
-    if health is None:
-        state = "shared with you"
-    elif health.lost:
-        state = f"LOST: {health.lost} of {health.chunks} chunks have no sound copy"
-    elif health.short:
-        state = f"AT RISK: {health.short} of {health.chunks} chunks have one sound copy"
     what = what or f"{len(arrays)} arrays"
     return "\t".join(
         filter(None, [version.name, what, format_bytes(version.nbytes), state, location])

@@ -3,16 +3,19 @@
 records/roster, records/<key>     the voter's documents
 versions/<key>-<stamp>/           a Zarr group, with this disk's share of its chunks
 leases/<key>-<stamp>              rewritten every second while that save is running
-pins/<key>-<stamp>.<holder>       empty; that version is being read
+pins/<key>-<stamp>.<holder>       that version is being read; empty, or a copy's age when made
 retired/<key>-<stamp>             its record, if it was replaced while pinned; repair needs that
 folders                           more folders for versions, if there are any; see `Folders`
+.skerry-clock                     rewritten to learn the time by the disk's own clock
 writers/, ballast                 a folder's lock, and room put by for records; see `Folder`
 """
 
 import contextlib
 import errno
+import itertools
 import math
 import os
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -35,6 +38,8 @@ from skerry.io.store.protocol.voter import Refused, Voter
 
 _MOST_CONFLICTS = 32
 _RUNNING = 5.0  # seconds since a lease was renewed
+_RENEWED_PIN = 30.0  # and since a pin was, if its driver is awake
+_CLOCK = ".skerry-clock"
 
 
 class Disk:
@@ -99,6 +104,16 @@ class Disk:
             self._volume.make_folder(_path(key).rpartition("/")[0])
             self._volume.create(_path(key), text.encode())
             advance()
+        folders = {key.rpartition("/")[0] for key in metadata}
+        counts = Counter(map(str.lower, folders))
+        for folder in (x for x in sorted(folders) if counts[x.lower()] > 1):
+            version, _, name = folder.rpartition("/")
+            if name not in self.sizes(version):
+                raise OSError(
+                    errno.EEXIST,
+                    f"its file system ignores case, so it cannot keep the key {name!r} apart from "
+                    f"another of this save; rename one of them",
+                )
 
     def renew(self, version: str) -> None:
         self._volume.make_folder("leases")
@@ -126,7 +141,7 @@ class Disk:
         for version in filter(VERSION.fullmatch, self._volume.sizes("leases")):
             with contextlib.suppress(FileNotFoundError):
                 ages[version] = self._volume.age(f"leases/{version}")
-        return ages
+        return self._by_one_clock(ages, _RUNNING)
 
     def retire(self, version: str, record: Document) -> None:
         self._documents.put(checked(VERSION, version), record)
@@ -139,10 +154,11 @@ class Disk:
                     records[version] = record
         return records
 
-    def pin(self, names: Iterable[str]) -> None:
+    def pin(self, names: Iterable[str], ages: Sequence[float] = ()) -> None:
+        """`ages` are for copies of other disks' pins, which making a copy must not renew."""
         self._volume.make_folder("pins")
-        for name in names:
-            self._volume.create(f"pins/{checked(PIN, name)}", b"")
+        for name, age in itertools.zip_longest(names, ages, fillvalue=0):
+            self._volume.create(f"pins/{checked(PIN, name)}", b"%d" % age if age >= 1 else b"")
             advance()
 
     def unpin(self, names: Sequence[str]) -> None:
@@ -153,12 +169,28 @@ class Disk:
     def pins(self, holder: str = "") -> dict[str, float]:
         """Each pin here, or each of one holder's, and the seconds since it was renewed."""
         ages = {}
-        for name in filter(PIN.fullmatch, self._volume.sizes("pins")):
+        sizes = self._volume.sizes("pins")
+        for name in filter(PIN.fullmatch, sizes):
             with contextlib.suppress(FileNotFoundError):
                 if holder in name:
-                    ages[name] = self._volume.age(f"pins/{name}")
+                    older = self._volume.read(f"pins/{name}") if 0 < sizes[name] < 12 else b""
+                    ages[name] = self._volume.age(f"pins/{name}") + int(
+                        older if older.isdigit() else 0
+                    )
             advance()
-        return ages
+        return self._by_one_clock(ages, _RENEWED_PIN)
+
+    def _by_one_clock(self, ages: dict[str, float], usual: float) -> dict[str, float]:
+        """A bucket or a file server dates files by its own clock, and ages are taken by ours.
+
+        So before an unusual age is believed, that of a file which is new is taken from it.
+        """
+        error = 0.0
+        if any(age < -1 or usual < age < math.inf for age in ages.values()):
+            with contextlib.suppress(OSError):  # Whoever may only read can clear nothing away.
+                self._volume.create(_CLOCK, b"")
+                error = self._volume.age(_CLOCK)
+        return {name: age - error for name, age in ages.items()}
 
     def room(self) -> float:
         return self._volume.room()

@@ -1,10 +1,12 @@
 """All of a store's disks, asked at once."""
 
+import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, TypeVar
 
 from skerry.io.store.disks.link import DiskAddress
 from skerry.io.store.protocol.terms import Procedure
+from skerry.net.connections import address_of
 from skerry.net.threads import in_parallel
 
 _T = TypeVar("_T")
@@ -13,35 +15,76 @@ Call = tuple[Any, ...]  # a disk's name, a method, and its arguments
 
 
 class Fleet:
-    """It lasts for one operation, in which a disk that falls silent is not waited for again."""
+    """It lasts for one operation. A disk that falls silent is left out of the rest of it, unless
+    the operation cannot do without it, and says so by `ask_again`."""
 
     def __init__(
         self, addresses: Iterable[DiskAddress], check: Callable[[], object] = bool
     ) -> None:
         self.addresses: dict[str, DiskAddress] = {}
+        self.machines: dict[str, str] = {}  # of each disk; one that is left out has its own
         self.check = check  # may raise, to end a wait for `each`
         self.errors: dict[str, OSError] = {}  # each disk's latest
         self._open: dict[str, Any] = {}
         self.silent = set[str]()
-        self.add(addresses)
+        # Since when, and in which method. A stuck disk may still answer the others.
+        self._silences: dict[str, tuple[float, str]] = {}
+        self.unlisted: Sequence[str] = ()  # hosts that should have a disk, and have not shown one
+        self.relist(addresses)
 
-    def add(self, addresses: Iterable[DiskAddress]) -> None:
-        self.addresses = self.addresses | {address.name: address for address in addresses}
+    def relist(self, addresses: Iterable[DiskAddress]) -> None:
+        """These are the disks now. What is known of one that has moved or gone is forgotten."""
+        before, self.addresses = self.addresses, {address.name: address for address in addresses}
+        hosts = {x.name: address_of(x.server[0]) for x in self.addresses.values() if x.server}
+        # Disks that are all on one computer stand in for machines.
+        self.machines = hosts if len(set(hosts.values())) > 1 else {}
+        for disk in (x for x in before if before[x] != self.addresses.get(x)):
+            self.silent.discard(disk)
+            self.errors.pop(disk, None)
+            if link := self._open.pop(disk, None):
+                link.close()
+
+    def machine_of(self, disk: str) -> str:
+        return self.machines.get(disk, disk)
+
+    def count_machines(self, disks: Iterable[str]) -> int:
+        """Copies are counted so, since the disks of one machine are lost together."""
+        return len({self.machine_of(disk) for disk in disks})
+
+    def pass_over(self, disks: Iterable[str]) -> None:
+        """These were silent before this operation began, so it first tries to do without them."""
+        for disk in disks:
+            self.silent.add(disk)
+            self._silences.setdefault(disk, (time.monotonic(), "seat"))
+            self.errors[disk] = TimeoutError("it does not answer")
+
+    def ask_again(self, patience: float) -> bool:
+        """Stop leaving out the servers that have been silent for less than `patience` seconds."""
+        now, since = time.monotonic(), self._silences.copy()
+        disks = {disk for disk in self.silent & since.keys() if now - since[disk][0] < patience}
+        self.silent -= disks
+        return bool(disks)
 
     def call(self, disk: str, method: str, *arguments: Any, into: memoryview | None = None) -> Any:
         if disk not in self.addresses:
             raise ConnectionError("it is not among the machines")
         if disk in self.silent:
             raise TimeoutError("it does not answer")
+        began = time.monotonic()
         try:
             if disk not in self._open:
                 self._open.setdefault(disk, self.addresses[disk].open())
-            return self._open[disk].call(method, *arguments, into=into)
+            result = self._open[disk].call(method, *arguments, into=into)
         except OSError as error:
             self.errors[disk] = error.with_traceback(None)
             if isinstance(error, TimeoutError):
                 self.silent.add(disk)
+                if self.addresses[disk].server:  # A folder or a bucket has had all its time.
+                    self._silences.setdefault(disk, (began, method))
             raise
+        if self._silences.get(disk, (0, ""))[1] == method:
+            self._silences.pop(disk, None)
+        return result
 
     def each(self, calls: Sequence[Call]) -> list[Any]:
         """The result of each call, or its `OSError`."""

@@ -33,6 +33,10 @@ class ServerSettings(NamedTuple):
     listener: int  # an inherited descriptor
 
 
+class Started(NamedTuple):
+    """Its answer, once Python has started."""
+
+
 class DiskServer:
     """It serves from threads, until the process ends.
 
@@ -51,7 +55,7 @@ class DiskServer:
         self._disk, self._secret, self._stalls = Disk(folder), secret, Stalls(folder)
         credentials = tls.issue(secret, link_name(name))
         # A stuck disk refuses everything, and so counts as absent.
-        rpc.Server(listener, credentials, self._handle, self._stalls.check, _limits)
+        rpc.Server(listener, credentials, self._handle, self._stalls.check, _limits, {"fetch"})
 
     def _handle(self, caller: str, method: str, *arguments: Any) -> Any:
         if method in self._services:
@@ -90,6 +94,7 @@ def main() -> None:
     starter = helpers.link_to_starter()
     with contextlib.suppress(ConnectionError):
         name, folder, secret, fd = starter.take(ServerSettings, math.inf)
+        starter.put(Started(), helpers.PATIENCE)
         DiskServer(name, folder, secret, socket.socket(fileno=fd))
         starter.take(ServerSettings, math.inf)  # None comes, so this ends when the link does.
     os._exit(0)

@@ -4,7 +4,7 @@ Accepting a next roster freezes a disk's records, so the new members start from 
 ones committed. An empty disk may help to choose its own refilling, but nothing is read from it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Container, Sequence
 from typing import NamedTuple
 
 from skerry.io.store.protocol.terms import (
@@ -13,6 +13,7 @@ from skerry.io.store.protocol.terms import (
     NoQuorum,
     Procedure,
     Roster,
+    Unfounded,
     ask,
     counter_of,
     stamp,
@@ -30,29 +31,47 @@ class View(NamedTuple):
     def absent(self) -> list[str]:
         return [member for member in self.roster.members if member not in self.seats]
 
-    def wanted(self, without: Sequence[str] = ()) -> tuple[str, ...]:
-        """The members there should be, if some are given up. It never drops below two."""
-        kept = [member for member in self.roster.members if member not in without]
-        kept += [disk for disk in sorted(self.seats) if disk not in kept]
+    def wanted(
+        self,
+        without: Sequence[str] = (),
+        unfit: Container[str] = (),
+        machine_of: Callable[[str], str] = str,
+    ) -> tuple[str, ...]:
+        """The members there should be: one on each machine, and never fewer than two.
+
+        Those in `without` are given up unless they answer, and the `unfit` even if they do.
+        """
+        members = [member for member in self.roster.members if member not in without]
+        members.sort(key=lambda member: member not in self.seats)
+        by_machine: dict[str, str] = {}
+        for disk in (*members, *sorted(self.seats)):
+            if disk not in unfit:
+                by_machine.setdefault(machine_of(disk), disk)
+        kept = list(by_machine.values())
         return tuple(sorted(kept[:MOST_MEMBERS] if len(kept) > 1 else self.roster.members or kept))
+
+    def can_vote(self, disk: str) -> bool:
+        seat = self.seats[disk]
+        return Roster.of(seat["roster"]) == self.roster and seat["caught_up"] and not seat["next"]
 
     def is_ready(self, members: Sequence[str]) -> bool:
         """Whether the roster has these members, and all of them that answered can vote."""
-        seats = [self.seats[member] for member in members if member in self.seats]
-        return tuple(members) == self.roster.members and all(
-            Roster.of(seat["roster"]) == self.roster and seat["caught_up"] and not seat["next"]
-            for seat in seats
-        )
+        answering = [member for member in members if member in self.seats]
+        return tuple(members) == self.roster.members and all(map(self.can_vote, answering))
 
 
-def survey(disks: Sequence[str]) -> Procedure[View]:
+def survey(disks: Sequence[str], unlisted: Sequence[str] = ()) -> Procedure[View]:
+    """`unlisted` hosts belong to the store too, but their disks cannot be asked."""
     seats = yield from ask(disks, "seat")
     rosters = [Roster.of(seat["roster"]) for seat in seats.values()]
     if len({roster.store for roster in rosters if roster.epoch}) > 1:
         raise NoQuorum("these disks belong to different stores; take the strangers away")
     newest = max(rosters, key=lambda roster: roster.epoch, default=Roster())
-    if not newest.epoch and len(seats) < len(disks):
-        raise NoQuorum("no disk that answers has the store's records")
+    if not newest.epoch and (unheard := [*(x for x in disks if x not in seats), *unlisted]):
+        raise Unfounded(
+            f"no disk that answers has the store's records, and it cannot be called new until "
+            f"these have answered too: {', '.join(unheard)}"
+        )
     return View(newest, seats)
 
 

@@ -15,6 +15,7 @@ from skerry.io.store.protocol.terms import (
     ask,
     counter_of,
     just_above,
+    next_after,
     stamp,
 )
 from skerry.io.store.protocol.voter import merged, merged_by_key
@@ -49,6 +50,22 @@ def reserve(roster: Roster, key: str, clock: int, nonce: str) -> Procedure[str]:
     return taken
 
 
+def reserve_again(roster: Roster, key: str, earlier: str, clock: int, nonce: str) -> Procedure[str]:
+    """A stamp for another attempt at the save that took `earlier`.
+
+    It is the very next stamp, so a save that began in between still wins. But if a save that
+    began later has been abandoned, no record so low can ever be taken, and it starts anew.
+    """
+    if taken := next_after(earlier):
+        replies = yield from ask(roster.members, "reserve", roster, key, taken)
+        _need(len(replies), max(roster.to_read, roster.to_write), roster)
+        known = merged(replies.values())
+        is_replaced = (known["record"] or NOTHING)["version"] > taken
+        if is_replaced or max(known["promised"], known["stamp"]) < taken:
+            return taken
+    return (yield from reserve(roster, key, clock, nonce))
+
+
 def commit(roster: Roster, key: str, record: Document) -> Procedure[Found]:
     """Settle `record`, or that of a save that began later and so replaces it."""
     current = yield from settle(roster, key, record["version"], record)
@@ -69,17 +86,30 @@ def look_up(roster: Roster, key: str) -> Procedure[Found]:
     return Found(newest["stamp"], newest["record"] or NOTHING, settled=False)
 
 
-def look_up_all(roster: Roster) -> Procedure[tuple[dict[str, Document], set[str]]]:
-    """Every name's entry, and the names whose record some disk that answered lacks."""
+class Census(NamedTuple):
+    entries: dict[str, Document]  # of every name
+    uneven: set[str]  # some disk that answered lacks the record, or has a damaged one
+    ruined: set[str]  # there are only damaged copies of the entry
+
+
+def look_up_all(roster: Roster) -> Procedure[Census]:
     replies = yield from ask(roster.members, "entries", roster)
     _check_read(roster, replies)
     tables = [reply["entries"] for reply in replies.values()]
+    damaged = {key for reply in replies.values() for key in reply.get("damaged", ())}
     entries = merged_by_key(tables)
-    return entries, {
+    uneven = {
         key
         for key, entry in entries.items()
-        if any(table.get(key, {}).get("stamp", "") < entry["stamp"] for table in tables)
+        if key in damaged or any(x.get(key, {}).get("stamp", "") < entry["stamp"] for x in tables)
     }
+    return Census(entries, uneven, damaged - entries.keys())
+
+
+def versions_by_member(roster: Roster, key: str) -> Procedure[dict[str, str]]:
+    """The version that each member has for a name, if it can say. It changes nothing."""
+    replies = yield from ask(roster.members, "read", roster, key)
+    return {disk: (x["entry"]["record"] or NOTHING)["version"] for disk, x in replies.items()}
 
 
 def settle(roster: Roster, key: str, at: str, record: Document) -> Procedure[Found]:

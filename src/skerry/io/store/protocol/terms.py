@@ -26,6 +26,10 @@ class Busy(NoQuorum):
     """Someone is changing the roster, so it is worth waiting."""
 
 
+class Unfounded(NoQuorum):
+    """Every disk that answers is blank, but one that does not may have the store's records."""
+
+
 MOVED = "moved"  # a disk's answer, if it knows of a later roster than the one that it was shown
 
 
@@ -68,6 +72,13 @@ def stamp(counter: int, nonce: str) -> str:
 
 def counter_of(stamp: str) -> int:
     return int(stamp[:16] or "0", 16)
+
+
+def next_after(stamp: str) -> str | None:
+    """The lowest stamp that a save can take above this one, unless its counter has no more."""
+    counter, _, nonce = stamp.partition("-")
+    following = f"{int(nonce, 16) + 1:0{len(nonce)}x}"
+    return f"{counter}-{following}" if len(following) == len(nonce) else None
 
 
 def just_above(stamp: str, nonce: str) -> str:

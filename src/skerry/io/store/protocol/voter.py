@@ -59,7 +59,13 @@ class Voter:
         return {"current": self._is_current(roster), "entry": self._entry(key)}
 
     def entries(self, roster: Sequence[Any]) -> Document:
-        return {"current": self._is_current(roster), "entries": self._entries()}
+        current, names = self._is_current(roster), list(self._documents.names())
+        entries = self._entries()
+        return {
+            "current": current,
+            "entries": entries,
+            "damaged": sorted(set(names) - set(entries)),
+        }
 
     def reserve(self, roster: Sequence[Any], key: str, stamp: str) -> Document:
         return self._merge(roster, key, reserved=stamp)

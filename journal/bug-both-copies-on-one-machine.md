@@ -1,0 +1,30 @@
+# Two servers on one machine held both copies
+
+Kind: lost. State: fixed.
+
+## How it showed
+
+A machine had a server for each of its drives. When it was lost, so were both copies of some chunks,
+and two votes.
+
+## Cause
+
+Disks were told apart by name, and never by host.
+
+## Fix
+
+A `Fleet` knows each disk's machine, by its server's address. Homes are chosen on different
+machines, a save copies again whatever went around a slow disk to the same machine, repair and
+`verify` count machines, and each machine has one vote. Disks that are all at one address count as
+machines, as in `skerry up`. Repair puts an existing store right.
+
+A machine that is listed under two different addresses still counts as two.
+
+## Cost
+
+A machine's second disk has no vote.
+
+## Tests
+
+`tests/io/store/cases_store.py`: `two_servers_on_one_machine_do_not_hold_both_copies`.
+`tests/io/store/test_risks.py`: `test_copies_that_share_a_machine_are_reported_and_moved_apart`.

@@ -1,0 +1,25 @@
+# A cut shorter than `--patience` lost the machine after it had healed
+
+Kind: promise. State: fixed.
+
+## How it showed
+
+Some seconds after a cut of 17 s had healed, Ray ended on that machine, and the mesh failed.
+
+## Cause
+
+Ray's health checks had just `--patience` in all. Its links seem to stay silent for a while after a
+cut, as TCP has backed off.
+
+## Fix
+
+Ray gets twice as long. Our own watchdogs notice a lost machine as soon as before.
+
+## Cost
+
+Ray counts a machine that has lost power for about 40 s in place of 20, and may hold up new meshes
+meanwhile.
+
+## Tests
+
+`tests/cluster/cases_heads.py`: `machine_that_is_silent_for_less_than_its_patience_stays`.

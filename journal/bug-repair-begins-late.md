@@ -1,0 +1,26 @@
+# Repair began minutes late in a large store
+
+Kind: promise. State: fixed.
+
+## How it showed
+
+With 3,000 arrays saved, nothing was copied in the 45 s after a machine was lost.
+
+## Cause
+
+The rest after a pass was 100 times its processor time, and nothing cut it short.
+
+## Fix
+
+The disks are looked at every few seconds, and a pass begins as soon as one has gone, come or been
+emptied. Other passes are at most five minutes apart. A pass that is running is still finished
+first.
+
+## Cost
+
+Two small calls to each disk every few seconds. A store whose pass takes over 3 s of processor time
+spends more than a hundredth of a core on them.
+
+## Tests
+
+`tests/io/store/cases_store.py`: `repair_begins_soon_however_much_is_saved`.

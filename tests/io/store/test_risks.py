@@ -1,0 +1,143 @@
+"""What the commands say of records, pins and machines, and what repair does about them."""
+
+import contextlib
+import os
+import shutil
+import time
+
+import numpy as np
+import pytest
+
+import skerry as sk
+from skerry.io.store import repair
+from skerry.io.store.catalog import Interrupted
+from skerry.io.store.disks.disk import Disk
+from skerry.io.store.disks.keys import key_of
+from skerry.io.store.places import open_store
+from skerry.tools.cli import main
+from tests.io.store.cases_store import Servers
+from tests.io.store.support import chunk_files, eventually, field, same_bits
+from tests.io.store.test_crashes import load, save, store_at
+
+pytestmark = pytest.mark.filterwarnings("ignore:this store is one folder")
+
+
+def saved_in(root, machines):
+    with contextlib.closing(open_store(root, machines)) as store:
+        save(store, 1)
+
+
+def damage_record(disk):
+    record = disk / "records" / key_of("x")
+    record.write_bytes(record.read_bytes()[:-1])
+
+
+@pytest.fixture
+def own_surroundings(tmp_path, monkeypatch):
+    """`Servers` works in the current folder, and sets these."""
+    monkeypatch.chdir(tmp_path)
+    for name in "SKERRY_SECRET_FILE", "SKERRY_STORE_CREDENTIALS":
+        monkeypatch.setenv(name, "")
+
+
+@pytest.mark.parametrize("machines", [2, 4])
+def test_one_damaged_record_of_several_fails_verify_until_it_is_repaired(
+    tmp_path, capsys, machines
+):
+    saved_in(tmp_path, machines)
+    damage_record(tmp_path / "machine-1")
+    assert main(["store", "verify", str(tmp_path)]) == 1
+    assert "AT RISK: its record on machine-1 is damaged" in capsys.readouterr().out
+    assert main(["store", "repair", str(tmp_path)]) == 0
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_name_with_no_sound_record_is_shown_and_can_be_removed(tmp_path, capsys, machines):
+    saved_in(tmp_path, machines)
+    damage_record(tmp_path / (".skerry" if machines == 1 else "machine-0"))
+    if machines > 1:
+        shutil.rmtree(tmp_path / "machine-1")
+        (tmp_path / "machine-1").mkdir()
+    assert main(["store", "repair", str(tmp_path)]) == 1
+    assert "x\t?\t?\tLOST: its record is damaged" in capsys.readouterr().out
+    with pytest.raises(sk.StoreError, match="damaged"):
+        load(open_store(tmp_path, idle=True))
+    assert chunk_files(tmp_path)
+    assert main(["store", "rm", "--force", str(tmp_path), "x"]) == 0
+    assert main(["store", "verify", str(tmp_path)]) == 0 and not chunk_files(tmp_path)
+
+
+def test_chunks_on_disks_that_do_not_answer_are_not_called_lost(tmp_path, capsys):
+    saved_in(tmp_path, 2)
+    shutil.rmtree(tmp_path / "machine-0/versions")
+    (tmp_path / "machine-1").rename(tmp_path / "away")
+    assert main(["store", "verify", str(tmp_path)]) == 1
+    said = capsys.readouterr()
+    assert "NOT ANSWERING: machine-1" in said.out and "--forget machine-1" in said.err
+    shutil.rmtree(tmp_path / "away/versions")
+    (tmp_path / "away").rename(tmp_path / "machine-1")
+    assert main(["store", "verify", str(tmp_path)]) == 1 and "LOST" in capsys.readouterr().out
+
+
+def test_copies_that_share_a_machine_are_reported_and_moved_apart(own_surroundings, capsys):
+    """The store was written while all its disks were on one computer, and one has moved since."""
+    with Servers(repair_after=600, a=1, b=1, c=1) as servers:
+        servers.start("abc")
+        with sk.Mesh(3, store=servers.url("a"), shard_above=0):
+            sk.save(sk.asarray(field(0)), "x")
+        servers.stop("abc")
+        servers.entries["c"] = servers.entries["c"].replace("127.0.0.1", "127.0.0.2")
+        servers.start("bc")  # Without the first, nothing is repaired for 600 s.
+        url = servers.url("c")
+        assert main(["store", "verify", url]) == 1
+        servers.start("a")
+        assert main(["store", "repair", url]) == 0
+        servers.lose("ab")
+        with sk.Mesh(2, store=url):
+            assert same_bits(sk.load("x"), field(0))
+
+
+def test_a_copied_pin_keeps_its_age(tmp_path, monkeypatch):
+    monkeypatch.setattr("skerry.io.store.catalog.is_holder_alive", lambda pin: None)
+    monkeypatch.setattr("skerry.io.store.pins._RENEWAL", 1000)
+    with contextlib.closing(store_at(tmp_path, "AB")) as store:
+        save(store, 1)
+        pin = store.pin("x")
+        os.utime(tmp_path / "A/pins" / pin.name, (time.time() - 7200,) * 2)
+        shutil.rmtree(tmp_path / "B")
+        with store.catalog() as catalog:
+            repair.repair(catalog, deep=False)
+        assert 7100 < Disk(f"{tmp_path}/B").pins()[pin.name] < 7800
+
+
+def test_an_open_mesh_mends_a_link_that_a_dead_driver_left(tmp_path):
+    store = open_store(tmp_path)
+    save(store, 1)
+    store.publish = lambda name, folder: None
+    save(store, 2)
+    assert not (tmp_path / "x").exists()
+    with sk.Mesh(1, store=tmp_path):
+        eventually((tmp_path / "x").exists, 30)
+        assert np.all(sk.load("x")["a"].to_numpy() == 2)
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_a_second_attempt_keeps_its_place_unless_the_later_save_was_abandoned(
+    tmp_path, is_abandoned
+):
+    """The later save begins during the first attempt, and ends during the second or never."""
+
+    def between():
+        if not begun:
+            begun.append(later.enter_context(store.catalog()))
+            begun.append(later.enter_context(begun[0].saving("x")))
+            if is_abandoned:
+                repair.tidy(begun[0], abandoned_after=-1.0)
+            raise Interrupted
+
+    store, begun = store_at(tmp_path, "AB"), []
+    save(store, 1)
+    with contextlib.suppress(*[Interrupted] * is_abandoned), contextlib.ExitStack() as later:
+        save(store, 2, between)
+        assert load(store) == 2
+    assert (store.find("x").folder == begun[1].folder) != is_abandoned
