@@ -13,8 +13,8 @@ The rest after a pass was 100 times its processor time, and nothing cut it short
 ## Fix
 
 The disks are looked at every few seconds, and a pass begins as soon as one has gone, come or been
-emptied. Other passes are at most five minutes apart. A pass that is running is still finished
-first.
+emptied. Other passes are at most five minutes apart. The daily reading of every
+chunk, which can take hours, has a thread of its own.
 
 ## Cost
 
@@ -24,3 +24,4 @@ spends more than a hundredth of a core on them.
 ## Tests
 
 `tests/io/store/cases_store.py`: `repair_begins_soon_however_much_is_saved`.
+`tests/io/store/test_risks.py`: `test_the_daily_reading_does_not_hold_up_the_repair_of_a_lost_disk`.

@@ -247,8 +247,10 @@ def verify(store: Sequence[str]) -> Event:
     """Drivers load only some names. Every one must be whole, before two disks are lost."""
     began = time.time()
     repair(store)
-    rows = [row for row in _rows("verify", store) if row[3] == "ok"]
-    return {"began": began, "whole": [row[0] for row in rows if not _is_old(row)]}
+    with contextlib.redirect_stderr(io.StringIO()) as errors:
+        rows = _rows("verify", store)
+    whole = [row[0] for row in rows if row[3] == "ok" and not _is_old(row)]
+    return {"began": began, "whole": whole, "rows": rows, "errors": errors.getvalue()}
 
 
 def _rows(action: str, store: Sequence[str]) -> list[list[str]]:

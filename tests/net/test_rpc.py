@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -190,3 +191,20 @@ def test_a_link_without_tls_is_only_for_the_process_that_was_named():
             with listener.accept()[0] as sock:
                 sock.send(b"?")
                 assert isinstance(outcome.exception(), PermissionError) == (pid != os.getpid())
+
+
+def test_a_handshake_that_is_slow_but_keeps_moving_is_waited_for():
+    """As when a thousand others are calling. It takes 6 s in all."""
+
+    def answer_slowly():
+        with listener.accept()[0] as sock, contextlib.suppress(OSError):
+            for _ in range(12):
+                time.sleep(0.5)
+                sock.sendall(b".")
+
+    def handshake(sock):
+        return (yield 12)
+
+    with listen("127.0.0.1") as listener, ThreadPoolExecutor(1) as pool:
+        pool.submit(answer_slowly)
+        assert dial(listener.getsockname(), handshake, patience=4) == b"." * 12

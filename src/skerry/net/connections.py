@@ -36,6 +36,7 @@ DROPPED = ConnectionResetError, BrokenPipeError
 
 _MOST_PENDING = 512
 _BACKLOG = 4096
+_SLOWEST_HANDSHAKE = 3  # times a caller's patience
 _ADDRESS_LASTS = 300.0  # seconds
 _addresses: dict[str, tuple[str, float]] = {}
 
@@ -237,14 +238,16 @@ def connect(address: Address, credentials: Credentials, name: str, patience: flo
 
 
 def dial(address: Address, handshake: Handshake[_T], patience: float) -> _T:
-    deadline = Watchdog(patience)
+    """`patience` limits silence. A listener that a crowd is calling takes each step slowly, but
+    it does take them, so the whole handshake may last several times as long."""
+    deadline, in_all = Watchdog(patience), Watchdog(_SLOWEST_HANDSHAKE * patience)
     while True:
-        connector = Connector(address, handshake)
+        connector, has_spoken = Connector(address, handshake), False
         try:
             while (link := connector.advance()) is None:
-                if deadline.expired():
+                if deadline.expired(alive=not in_all.expired() and has_spoken):
                     raise deadline.error()
-                is_readable(connector.sock, deadline.remaining())
+                has_spoken = is_readable(connector.sock, deadline.remaining())
             return link
         except BaseException as error:
             connector.sock.close()

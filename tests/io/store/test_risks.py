@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import threading
 import time
 
 import numpy as np
@@ -141,3 +142,24 @@ def test_a_second_attempt_keeps_its_place_unless_the_later_save_was_abandoned(
         save(store, 2, between)
         assert load(store) == 2
     assert (store.find("x").folder == begun[1].folder) != is_abandoned
+
+
+def test_the_daily_reading_does_not_hold_up_the_repair_of_a_lost_disk(tmp_path, monkeypatch):
+    def slowly(catalog, version, *, deep, **more):
+        if deep and not is_reading.is_set():
+            is_reading.set()
+            has_ended.wait()
+        return inspect(catalog, version, deep=deep, **more)
+
+    inspect, is_reading, has_ended = repair.inspect, threading.Event(), threading.Event()
+    saved_in(tmp_path, 2)
+    monkeypatch.setattr(repair, "_SCRUB_INTERVAL", 0.0)
+    monkeypatch.setattr(repair, "inspect", slowly)
+    with contextlib.closing(open_store(tmp_path, 2)) as store:
+        store.watch()
+        try:
+            assert is_reading.wait(60)
+            (tmp_path / "machine-1/versions").rename(tmp_path / "away")
+            eventually(lambda: chunk_files(tmp_path / "machine-1"))
+        finally:
+            has_ended.set()

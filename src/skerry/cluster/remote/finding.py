@@ -172,14 +172,13 @@ class Finder:
             if nodes and not set(nodes[0].heads) <= set(self._places):
                 self._places = tuple(dict.fromkeys((*self._places, *nodes[0].heads)))
                 continue
+            waiting.limit = min(patience, max(_NO_HEAD, silence) if nodes else silence)
             if (head := best_head(answers)) and head[1].gateway:
-                waiting.limit = min(patience, _NO_HEAD)
                 if not self._may_be_outvoted(*head, answers) or waiting.expired():
                     return self._follow(*head)
-            if not nodes and not self._last and self._is_plain_ray():
+            elif not nodes and not self._last and self._is_plain_ray():
                 return None
-            waiting.limit = min(patience, max(_NO_HEAD, silence) if nodes else silence)
-            if not (head and head[1].gateway) and waiting.expired():
+            elif waiting.expired():
                 why = "its nodes have no head yet" if nodes else answers[self._places[0]]
                 raise MeshError(f"no cluster answers at {self.address}: {why}")
             time.sleep(0.25)

@@ -298,6 +298,24 @@ class Scrubber:
             if self._stopping.wait(pause):
                 return
 
+    def _scrub(self, began: float) -> None:
+        """Read every chunk. That may take hours, and a lost machine must not wait for it."""
+
+        def check() -> None:
+            if self._stopping.is_set():
+                raise StoreError("it is being closed")
+
+        scrubbed = began - _SCRUB_INTERVAL  # If it fails, it is due again after the next pass.
+        try:
+            with self._open_catalog() as catalog:
+                catalog.gives_way, catalog.fleet.check = True, check
+                repair(catalog, deep=True)
+            scrubbed = began
+        except (OSError, NoQuorum) as error:
+            _log.info("the store's chunks cannot be read for now: %s", error)
+        finally:
+            self._scrubbed = scrubbed
+
     def _look(self, catalog: Catalog) -> None:
         now, view = time.monotonic(), catalog.view()
         seen = self._last_seen = dict.fromkeys(view.absent, now) | self._last_seen
@@ -311,14 +329,14 @@ class Scrubber:
         if disks == self._disks and now < self._due:
             return
         self._disks, start, longest = disks, time.thread_time(), 10 * _INTERVAL
-        deep = now - self._scrubbed > _SCRUB_INTERVAL
         try:
-            repair(catalog, deep=deep, without=view.absent)
+            repair(catalog, deep=False, without=view.absent)
             longest = _LONGEST_WAIT  # A pass that has failed is tried again sooner.
         finally:
             self._due = time.monotonic() + min(100 * (time.thread_time() - start), longest)
-        if deep:
-            self._scrubbed = now
+        if now - self._scrubbed > _SCRUB_INTERVAL:
+            self._scrubbed = math.inf
+            in_background(self._scrub, now)
         said, self._advice = self._advice, advice(catalog.view())
         if self._advice not in (said, "") and catalog.person.has_namespace:
             _log.warning("saves are at risk, as %s", self._advice)

@@ -157,7 +157,7 @@ class Disk:
     def pin(self, names: Iterable[str], ages: Sequence[float] = ()) -> None:
         """`ages` are for copies of other disks' pins, which making a copy must not renew."""
         self._volume.make_folder("pins")
-        for name, age in itertools.zip_longest(names, ages, fillvalue=0):
+        for name, age in zip(names, itertools.chain(ages, itertools.repeat(0.0))):
             self._volume.create(f"pins/{checked(PIN, name)}", b"%d" % age if age >= 1 else b"")
             advance()
 

@@ -47,7 +47,8 @@ class View(NamedTuple):
         for disk in (*members, *sorted(self.seats)):
             if disk not in unfit:
                 by_machine.setdefault(machine_of(disk), disk)
-        kept = list(by_machine.values())
+        if len(kept := list(by_machine.values())) < 2 and unfit:
+            return self.wanted(without, (), machine_of)
         return tuple(sorted(kept[:MOST_MEMBERS] if len(kept) > 1 else self.roster.members or kept))
 
     def can_vote(self, disk: str) -> bool:
