@@ -17,7 +17,7 @@ import numpy as np
 import psutil
 
 import skerry as sk
-from tests.support.cases import Skipped, case, known_bug, main
+from tests.support.cases import Skipped, case, main
 
 warnings.filterwarnings("ignore", "this store is one folder")
 SKERRY = sys.executable, "-m", "skerry"
@@ -539,23 +539,10 @@ if "serve" in sys.orig_argv:
 """
 
 
-@known_bug
 @case("promise")
 def disk_that_is_removing_an_old_version_is_not_stuck():
-    """saving.md: a disk counts as absent if it "has written nothing for 15 s, while a write waits",
-    and only a removal "that gets nowhere for 20 s fails".
-
-    Saving over a name has every disk remove the old version at once. If that takes over 15 s,
-    though it never stops, each refuses ALL calls with "the disk is stuck" until it is done. So a
-    load just after the save fails, with no fault anywhere. It needs a file system that is not on
-    one block device, as ZFS and Btrfs are not. Here it is a tmpfs, and a few slow removals stand
-    in for the 90,000 files that 3 TB leaves on each of 16 machines. By reading, a listing of over
-    15 s does the same on any idle disk, and every pass of repair lists every chunk.
-
-    Cause, confirmed (it passes if `advance` feeds them): the watchdogs of `Stalls` in
-    src/skerry/io/store/disks/stalls.py hear only of `put`, `repair` and the kernel's counters.
-    Fix: let a call's own `advance` count for that call, and watch only calls that write.
-    """
+    """A disk that is removing an old version slowly, but never stops, goes on answering. It is a
+    tmpfs, which has no counters in the kernel, and a few slow removals stand in for many."""
     customise(SLOW_TO_UNLINK)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, contextlib.chdir(folder):
         with Servers(repair_after=600, a=1, b=2) as servers:
