@@ -5,8 +5,13 @@ otherwise wait for one another in a ring, with no two of them ever comparing not
 """
 
 import contextlib
+import dis
+import functools
+import itertools
 import math
+import zlib
 from collections.abc import Callable, Iterable, Sequence
+from types import CodeType, FrameType
 from typing import NamedTuple
 
 import numpy as np
@@ -28,6 +33,7 @@ class Call(NamedTuple):
     dtype: str = ""
     shape: tuple[int, ...] = ()
     place: str = ""  # the user's line. Ranks may differ in it
+    stack: tuple[int, ...] = ()  # see `OrderCheck.stack_of`
 
     def __str__(self) -> str:
         if not self.dtype:
@@ -84,6 +90,54 @@ class CollectiveCheck:
         return [
             dict(tally.calls) for tally in receive_messages(self._worker.transfer, peers, _Tally)
         ]
+
+
+class OrderCheck:
+    """Finds ranks that make like calls in different orders, which would mix up their data.
+
+    Ranks may call one collective from different lines, as in the branches of an `if`, and the role
+    of a root may pass from rank to rank. But if the same ranks later come to the line that their
+    partners were at, while those are elsewhere again, then the two have changed places.
+    """
+
+    def __init__(self) -> None:
+        # By the line that others were at, and the ranks that were with this one meanwhile.
+        self._apart: dict[tuple[int, frozenset[int]], tuple[int, Calls]] = {}
+
+    @staticmethod
+    def stack_of(frame: FrameType | None) -> tuple[int, ...]:
+        """A digest of each of the user's lines that led to a call, the innermost first."""
+        digests = []
+        while frame and not frame.f_globals.get("__name__", "").startswith("skerry."):
+            digests.append(_digest_of_line(frame.f_code, frame.f_lineno))
+            frame = frame.f_back
+        return tuple(digests)
+
+    def note(self, number: int, own: Call, calls: Calls) -> None:
+        """`calls` are those of the ranks that exchange data with this one."""
+        company = frozenset(r for call in calls if call.stack == own.stack for r in calls[call])
+        for stack in {call.stack for call in calls} - {own.stack}:
+            pairs = itertools.zip_longest(own.stack, stack, fillvalue=0)
+            ours, theirs = next(pair for pair in pairs if pair[0] != pair[1])
+            earlier, before = self._apart.get((ours, company), (number, calls))
+            if earlier < number:
+                raise misuse(
+                    f"local_map: ranks disagree on the order of their collectives. In number "
+                    f"{earlier}:{who_did_what(before.items())}\nand in number {number}:"
+                    f"{who_did_what(calls.items())}\nIf they are meant to change places, choose "
+                    f"the operand first, and then call the collective from one line"
+                )
+            self._apart.setdefault((theirs, company), (number, calls))
+
+
+@functools.lru_cache(maxsize=1024)
+def _digest_of_line(code: CodeType, line: int) -> int:
+    """It goes by names and constants, so that a line is known again in another branch."""
+    steps = [x for x in dis.get_instructions(code) if x.positions and x.positions.lineno == line]
+    kinds = {*dis.hasname, *dis.haslocal, *dis.hasfree, *dis.hasconst}
+    values = (x.argval for x in steps if x.opcode in kinds)
+    words = [word for x in values for word in (x if isinstance(x, tuple) else [x])]
+    return zlib.crc32(repr([x for x in words if isinstance(x, (str, int, float))]).encode())
 
 
 def require_same(calls: Calls, key: Callable[[Call], object], what: str) -> None:

@@ -13,7 +13,13 @@ from skerry.layout import MONOIDS
 from skerry.layout.layout import peers
 from skerry.units import KiB, MiB
 from skerry.worker.context import Worker
-from skerry.worker.spmd.collective_check import Call, Calls, CollectiveCheck, require_same
+from skerry.worker.spmd.collective_check import (
+    Call,
+    Calls,
+    CollectiveCheck,
+    OrderCheck,
+    require_same,
+)
 
 Axis = int | Sequence[int] | None
 
@@ -37,7 +43,7 @@ class Comm:
             CollectiveCheck(worker),
             timeout,
         )
-        self._count, self._last = 0, Call("")
+        self._count, self._last, self._order = 0, Call(""), OrderCheck()
         self._failure: MeshError | None = None  # kept, so that catching it changes nothing
 
     def all_reduce(self, array: ArrayLike, axis: Axis = None, *, op: str = "sum") -> np.ndarray:
@@ -96,7 +102,8 @@ class Comm:
         ndim, frame = len(self.mesh_shape), sys._getframe(2)
         axes = tuple(sorted(normalize_axis_tuple(range(ndim) if axis is None else axis, ndim)))
         place = f"{frame.f_code.co_filename}:{frame.f_lineno}"
-        self._last = Call(name, axes, options, str(data.dtype), data.shape, place)
+        stack = self._order.stack_of(frame)
+        self._last = Call(name, axes, options, str(data.dtype), data.shape, place, stack)
         members = peers(self.mesh_shape, axes, self.rank)
         try:
             calls = self._meet(self._last, self._timeout)
@@ -109,6 +116,7 @@ class Comm:
                 lambda call: call.shape if free is None else _resized(call.shape, free, 0),
                 f"on the shape in collective number {self._count}",
             )
+            self._order.note(self._count, self._last, ours)
         except MeshError as error:
             self._failure = self._failure or error
             raise
