@@ -160,23 +160,9 @@ def rows(sk, shape):
 # Wrong answers
 
 
-@known_bug
 @case("wrong", seconds=60)
 def collectives_in_the_order_of_a_set_are_mixed_up_between_machines():
-    """The brief: "one rank that orders its collectives differently", and "Any value a user reads
-    equals a single-process reference". README: "The same program on the same mesh shape gives the
-    same bits".
-
-    Every rank runs the same line, `for name in set(...)`, and reduces one field for each name.
-    That is right in one process, and on one machine. On two, one machine's salinity is added to
-    the other's temperature, with no error, and each run gives other numbers.
-
-    Cause (confirmed by a trial fix): `_ENVIRONMENT` in cluster/local.py has no PYTHONHASHSEED, so
-    each agent, and each recovery, hashes strings in its own way. Any function of the user's that
-    depends on the order of a set is affected.
-
-    Fix: give every agent of every start the same seed.
-    """
+    """A loop over a set of names reduces the same field on every machine."""
     import numpy as np
 
     import skerry as sk
@@ -195,24 +181,9 @@ def collectives_in_the_order_of_a_set_are_mixed_up_between_machines():
         assert (got == 2 * 10.0 ** np.arange(8)).all(), f"{count} machines give {got[0].tolist()}"
 
 
-@known_bug
 @case("wrong", seconds=60)
 def rank_that_swaps_two_like_collectives_is_refused():
-    """The brief: "one rank that orders its collectives differently", and "Refusing is allowed;
-    guessing is not." docs/local-map.md: "Ranks compare calls before any data moves. If they
-    disagree ... the mesh fails at once".
-
-    One rank reduces its count before its sum, and the others after. Both are float64 scalars, so
-    the check passes, and the mean comes out as 2.9 or 0.34 where it is 100.
-
-    Cause (confirmed): `Comm._meet` in worker/spmd/comm.py compares `call[:4]`, which leaves out
-    `place`. That is on purpose, so that two branches may each have their own line. But here every
-    rank knows that the same two lines were called, in opposite orders.
-
-    Fix: keep the pairs of differing places that have met. Fail once two places have met both ways
-    round, or when a rank reaches a place that it was earlier paired against. No result has left
-    the function by then.
-    """
+    """A rank that reduces its count before its sum, and the others after, is refused."""
     import numpy as np
 
     import skerry as sk
@@ -271,23 +242,10 @@ def function_on_a_cluster_sees_a_variable_set_before_the_import():
     assert said == "48.0" or "SCALE_BY" in said, f"a local mesh gives 48.0, and the cluster {said}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 @isolated
 def machine_with_another_commit_of_skerry_is_refused():
-    """docs/clusters.md: a mesh is refused if it "is given a machine with another version of
-    Skerry".
-
-    Skerry is installed from its folder, and has been "0.1.0" in every commit, so that check has
-    never been able to fire. A machine or a container image that missed an update joins the mesh,
-    and runs its own kernels. Here the copy on one node differs by one line, in `Comm.all_reduce`.
-
-    Cause (confirmed by a trial fix): `versions` in cluster/numerics.py gives only
-    `skerry.__version__`, and `sample` runs none of Skerry's own code.
-
-    Fix: compare a digest of the package's source, or a version that the build derives from it.
-    Take it in the agent, so that a local mesh that is upgraded under its driver is covered too.
-    """
+    """A machine whose copy of Skerry differs by one line is refused, and is named."""
     import skerry as sk
 
     slurm(2)
@@ -305,24 +263,11 @@ def machine_with_another_commit_of_skerry_is_refused():
     assert (got == 4).all(), f"four ones add up to {got.tolist()}"
 
 
-@known_bug
 @case("wrong", seconds=90)
 @isolated
 def script_in_a_job_gives_the_bits_of_one_on_the_login_node():
-    """README: "The same program on the same mesh shape gives the same bits". docs/clusters.md: on
-    unlike machines NumPy is "held to a level that all have", and "On Slurm, a partition counts as
-    mixed if its nodes differ in their cores or features."
-
-    On a mixed partition, a script that submits its own job is held to x86-64-v3. The same script
-    under `sbatch` or `srun` is not, so `exp`, `log` and `**` give other bits. Its bits then depend
-    on the nodes that it happens to get, also between the parts of one requeued job.
-
-    Cause (confirmed by a trial fix): `SlurmJob._follow` in cluster/remote/slurm/job.py looks at the
-    partition only if the job is its own. By reading, it also takes a partition for uniform if
-    `sinfo` has not answered in 3 s.
-
-    Fix: look at the partition of whichever job is used, and never take no answer for "uniform".
-    """
+    """On a mixed partition, a script in a job is held to the same instruction set as one that
+    submits its own."""
     if "avx512f" not in text_of("/proc/cpuinfo"):
         raise Skipped("it needs a processor that goes beyond x86-64-v3")
     slurm(2)

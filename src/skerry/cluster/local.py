@@ -28,6 +28,7 @@ class AgentProcess(helpers.Helper):
     def __init__(self, settings: AgentSettings) -> None:
         self._name = f"{settings.label} (rank {settings.ranks[0]} to rank {settings.ranks[-1]})"
         environment = os.environ | _ENVIRONMENT | numerics.environment(settings.instruction_set)
+        environment["PYTHONHASHSEED"] = str(settings.hash_seed)
         # Its own process group keeps Ctrl-C from it, and lets the kernel wake it if orphaned.
         super().__init__("skerry.cluster.agent", env=environment, process_group=0)
         self.tell(settings)
@@ -60,6 +61,7 @@ class LocalLauncher(Launcher):
                 instruction_set=self.instruction_set,
                 cores=self._cores,
                 is_alone=len(self._shares) == 1,
+                hash_seed=numerics.HASH_SEED,
             )
             for machine, ranks in enumerate(self._shares)
         ]

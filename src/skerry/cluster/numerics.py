@@ -10,6 +10,7 @@ import platform
 import sys
 from collections.abc import Mapping
 from importlib import import_module
+from pathlib import Path
 
 import numpy as np
 
@@ -22,6 +23,9 @@ _LEVELS = {
     "x86-64-v2": (("SSE42",), "Nehalem", ("AVX", "F16C", "FMA", "X86_V3", "X86_V4")),
 }
 LEVELS = tuple(_LEVELS)
+# Workers take the script's seed for hashing strings. One that Python drew cannot be passed on.
+_SEED = "" if sys.flags.ignore_environment else os.environ.get("PYTHONHASHSEED", "")
+HASH_SEED = int(_SEED) % 2**32 if _SEED.isdecimal() else 0
 
 
 def instruction_sets() -> tuple[str, ...]:
@@ -53,7 +57,7 @@ def environment(instruction_set: str | None) -> dict[str, str]:
 def versions() -> dict[str, str]:
     """What must be the same in the driver and on every machine."""
     python = ".".join(map(str, sys.version_info[:2]))
-    return {"Skerry": skerry.__version__, "NumPy": np.__version__, "Python": python}
+    return {"Skerry": f"{skerry.__version__}+{SOURCE}", "NumPy": np.__version__, "Python": python}
 
 
 def sample() -> dict[str, str]:
@@ -86,3 +90,12 @@ def _processor() -> list[str]:
 
 def _digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()[:8]
+
+
+def _digest_of_source() -> str:
+    """Many commits share a version number, so only the code itself can tell them apart."""
+    files = sorted(Path(skerry.__file__).parent.rglob("[!.]*.py"))
+    return _digest(b"\0".join(file.read_bytes() for file in files))
+
+
+SOURCE = _digest_of_source()  # It is taken now, as the files may be upgraded under this process.

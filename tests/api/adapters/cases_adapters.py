@@ -306,21 +306,9 @@ def generator_of_an_imported_module_is_not_repeated():
         assert distinct == 400 * 500, f"{distinct} distinct of {400 * 500}"
 
 
-@known_bug
 @case("wrong")
 def set_of_names_has_one_order_on_every_machine():
-    """Each machine puts the tracers in another order, and a second run in others again.
-
-    The brief: a value "is bit-identical across reruns on the same mesh". docs/accuracy.md adds
-    "whatever ... the number of machines". The function loops over a set of names, as from
-    `a.keys() & b.keys()`. In one process a set has one order, so the columns would at least agree
-    from row to row. It could pass by chance, if four machines drew the same order.
-
-    Cause (confirmed, as setting PYTHONHASHSEED hides it): every machine's agent starts with a hash
-    seed of its own, and its workers inherit that. Nothing in src/skerry/cluster sets one.
-
-    Fix: give every agent the same fixed PYTHONHASHSEED, under every launcher and in a recovery.
-    """
+    """A function that loops over a set of names finds one order on every machine."""
     os.environ.pop("PYTHONHASHSEED", None)
     ratios = {"salt": 1.0, "oxygen": 2.0, "nitrate": 3.0, "iron": 4.0, "silicate": 5.0, "dic": 6.0}
 

@@ -393,6 +393,7 @@ class RemoteLauncher(Launcher):
                 preload=self.preload,
                 memory=offer.memory,
                 cores=offer.cores // len(ranks),
+                hash_seed=numerics.HASH_SEED,
             )
             for machine, (offer, ranks) in enumerate(shares)
         ]

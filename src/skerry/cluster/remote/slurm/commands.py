@@ -80,8 +80,16 @@ def memory_of(job: str) -> tuple[int, bool] | None:
     return parse_bytes(match[2]), match[1] == "CPU"
 
 
-def nodes_of(partition: str | None) -> dict[str, Node]:
-    rows = (line.split("|") for line in ask("sinfo", "-hN", "-o%P|%N|%c|%z %f").splitlines())
+def choice_of_nodes(job: str) -> tuple[str, bool]:
+    """The job's partition, and whether it asked for nodes with certain features."""
+    command = "squeue", "--noheader", f"--jobs={job}", "--format=%P|%f"
+    partition, _, features = ask(*command, patience=None).partition("\n")[0].partition("|")
+    return partition, features not in ("", "(null)")
+
+
+def nodes_of(partition: str | None, patience: float | None = _ANSWER) -> dict[str, Node]:
+    listing = ask("sinfo", "-hN", "-o%P|%N|%c|%z %f", patience=patience)
+    rows = (line.split("|") for line in listing.splitlines())
     return {
         name: Node(int(cpus), kind)
         for listed, name, cpus, kind in (row for row in rows if len(row) == 4 and row[2].isdigit())

@@ -134,8 +134,7 @@ class SlurmJob:
         step = self._step = Step(self._id, names, script.text, words, self._open_log(script))
         if isinstance(grant := self._await_pilots(step), Ended):
             return grant
-        # The next job may get other processors, and must give the same bits.
-        if len(set(nodes.values())) > 1 and "constraint" not in self._options:
+        if self._may_get_other_processors(nodes):  # The next job must give the same bits.
             grant = grant._replace(instruction_sets=("x86-64-v3", "x86-64-v2"))
         self._state, unasked = grant, Watchdog(_ASK_LATEST)
         while not (step.has_ended or self._released.wait(_ASK_SOONEST)):
@@ -145,6 +144,16 @@ class SlurmJob:
                     return ended
                 self._note_time_left(status)
         return self._obituary(step) if step.has_ended else Ended("the mesh was closed")
+
+    def _may_get_other_processors(self, nodes: dict[str, commands.Node]) -> bool:
+        """`nodes` are the partition's, if they are known. No answer is not taken for "no"."""
+        partition, is_constrained = self._options.get("partition"), "constraint" in self._options
+        if not self._is_ours:
+            partition, is_constrained = commands.choice_of_nodes(self._id)
+            partition = partition or os.environ.get("SLURM_JOB_PARTITION")
+        if is_constrained:
+            return False
+        return len(set((nodes or commands.nodes_of(partition, patience=None)).values())) != 1
 
     def _submit(self, script: Script) -> Ended | None:
         """Slurm ends a batch job that loses its first node, however many spares it has.
